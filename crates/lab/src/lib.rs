@@ -1,1 +1,3 @@
-//! lab
+//! Stratum's laboratory. It knows the server only from outside, through its documented interface.
+
+pub mod s3;

@@ -1,0 +1,28 @@
+//! `stratum-lab`: the tools that exercise Stratum from outside.
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Tools that exercise Stratum from outside.
+#[derive(Parser)]
+#[command(name = "stratum-lab", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// Each command's flags and work live in the library module of the same name.
+#[derive(Subcommand)]
+enum Command {
+    /// Serve an S3-compatible bucket with cloud-like latency and injected faults.
+    S3(stratum_lab::s3::Args),
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    match Cli::parse().command {
+        Command::S3(args) => stratum_lab::s3::run(args).await,
+    }
+}
