@@ -1,1 +1,21 @@
-//! model
+//! The words that every other crate uses: records, ids, times, tokens and catalog entries.
+//!
+//! Plain data and pure functions. Nothing here knows of Arrow, the bucket or the network.
+
+mod entry;
+mod ids;
+mod object;
+mod record;
+mod time;
+pub mod token;
+mod value;
+
+pub use entry::{Entry, ServiceRange};
+pub use ids::{InvalidTenant, RequestId, SpanId, Tenant, TraceId, Version};
+pub use object::{Extent, Kind, ObjectName, checksum};
+pub use record::{
+    Attributes, EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, UNKNOWN_SERVICE,
+    attribute,
+};
+pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges};
+pub use value::Value;
