@@ -1,8 +1,177 @@
-//! A stand-in for cloud object storage.
+//! A stand-in for cloud object storage: S3's protocol, S3's latency, and faults on demand.
+//!
+//! A request passes `gate` (delays, faults, counters), then `protocol` (S3's operations), then `objects`.
+//! Every bucket exists, and signatures are not checked. Paths under `/_lab/` are the [`Control`] API.
+
+mod conditions;
+mod control;
+mod counters;
+mod gate;
+mod objects;
+mod protocol;
+mod request;
+#[cfg(test)]
+mod tests;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+
+pub use conditions::{Conditions, Faults, Latency, Outage};
+pub use control::{Control, ObjectInfo};
+pub use counters::{Counters, Tally};
+pub use request::{Family, Operation};
+
+use gate::Gate;
+use objects::Objects;
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[arg(long, default_value = "127.0.0.1:9000")]
+    listen: SocketAddr,
+    /// Keep objects in this folder, across restarts, and not in memory.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// No latency, no errors and no SlowDown.
+    #[arg(long)]
+    fast: bool,
+    /// Threads that serve requests.
+    #[arg(long, default_value_t = Config::default().threads)]
+    threads: usize,
+}
 
-pub async fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("the S3 stand-in is not built yet")
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let conditions = if args.fast { Conditions::default() } else { Conditions::cloud() };
+    let server = Server::start(Config { listen: args.listen, dir: args.dir, conditions, threads: args.threads })?;
+    println!("S3 at {0}, controls at {0}/_lab/. For clients:", server.endpoint());
+    for (name, value) in client_env(&server.endpoint()) {
+        println!("export {name}={value}");
+    }
+    Ok(tokio::signal::ctrl_c().await?)
+}
+
+/// The variables that point an S3 client at `endpoint`.
+pub fn client_env(endpoint: &str) -> Vec<(String, String)> {
+    [
+        ("AWS_ENDPOINT_URL", endpoint),
+        ("AWS_ACCESS_KEY_ID", protocol::CREDENTIAL),
+        ("AWS_SECRET_ACCESS_KEY", protocol::CREDENTIAL),
+        ("AWS_REGION", "us-east-1"),
+    ]
+    .map(|(name, value)| (name.to_owned(), value.to_owned()))
+    .into()
+}
+
+pub struct Config {
+    pub listen: SocketAddr,
+    /// Where objects are kept; `None` is memory.
+    pub dir: Option<PathBuf>,
+    pub conditions: Conditions,
+    pub threads: usize,
+}
+
+impl Config {
+    /// Like the default, but with no latency and no faults.
+    pub fn fast() -> Self {
+        Self { conditions: Conditions::default(), threads: 2, ..Self::default() }
+    }
+}
+
+/// In memory, on a free loopback port, as slow and unreliable as the cloud.
+impl Default for Config {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 0).into(), dir: None, conditions: Conditions::cloud(), threads: 4 }
+    }
+}
+
+/// A running stand-in, which stops when dropped. It has threads of its own, so a busy caller does not slow it.
+pub struct Server {
+    address: SocketAddr,
+    runtime: Option<Runtime>,
+}
+
+impl Server {
+    pub fn start(config: Config) -> anyhow::Result<Self> {
+        let objects = Arc::new(Objects::open(config.dir).context("opening the objects' folder")?);
+        let gate = Arc::new(Gate::new(protocol::service(objects.clone()), config.conditions));
+        let socket = if config.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(config.listen).with_context(|| format!("listening on {}", config.listen))?;
+        raise_open_file_limit()?;
+
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(config.threads)
+            .thread_name("s3")
+            .enable_all()
+            .build()?;
+        let server = Self { address: socket.local_addr()?, runtime: Some(runtime) };
+        let entered = server.runtime.as_ref().map(Runtime::enter);
+        // One query may open a thousand connections at once, and a dropped SYN costs it a second.
+        let listener = socket.listen(16_384)?;
+        tokio::spawn(serve(listener, gate.clone(), control::routes(gate, objects)));
+        drop(entered);
+        Ok(server)
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The value for `AWS_ENDPOINT_URL`.
+    pub fn endpoint(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    pub fn control(&self) -> Control {
+        Control::new(&self.endpoint())
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        // Dropping a runtime plainly would panic inside the caller's.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Each request in flight is a connection, and the usual limit is 1,024.
+fn raise_open_file_limit() -> nix::Result<()> {
+    use nix::sys::resource::{Resource, getrlimit, setrlimit};
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
+}
+
+async fn serve(listener: TcpListener, gate: Arc<Gate>, controls: axum::Router) {
+    let controls = TowerToHyperService::new(controls);
+    let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
+        let (gate, controls) = (gate.clone(), controls.clone());
+        async move {
+            if request.uri().path().starts_with("/_lab/") {
+                let Ok(response) = controls.call(request).await;
+                return Ok(response.map(s3s::Body::http_body_unsync));
+            }
+            gate.pass(request).await
+        }
+    });
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            // Out of file descriptors, most likely: some will be back soon.
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            continue;
+        };
+        stream.set_nodelay(true).ok();
+        tokio::spawn(
+            hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service.clone()),
+        );
+    }
 }
