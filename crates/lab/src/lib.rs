@@ -1,3 +1,5 @@
 //! Stratum's laboratory. It knows the server only from outside, through its documented interface.
 
+pub mod client;
+pub mod cluster;
 pub mod s3;

@@ -1,0 +1,13 @@
+//! A small typed client of Stratum's HTTP interface.
+
+mod failure;
+mod fleet;
+mod node;
+mod otlp;
+mod sql;
+
+pub use failure::Failure;
+pub use fleet::Fleet;
+pub use node::{Client, Status, Traced};
+pub use otlp::{Ack, Export, Signal};
+pub use sql::{Answer, Query, Stats};

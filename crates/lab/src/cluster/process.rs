@@ -1,0 +1,117 @@
+//! A child process that cannot be left behind.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, ExitStatus};
+use std::sync::{LazyLock, mpsc};
+
+use nix::sched::{CpuSet, sched_setaffinity};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Usage {
+    /// User and system time.
+    pub cpu_seconds: f64,
+    pub rss_bytes: u64,
+    pub peak_rss_bytes: u64,
+}
+
+impl Usage {
+    pub fn of(pid: u32) -> Option<Self> {
+        const TICKS_PER_SECOND: f64 = 100.0;
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        // The program's name comes second and may hold anything, so count from its end: utime and stime are 14th and 15th.
+        let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2).flat_map(str::parse::<f64>);
+        let bytes = |field: &str| {
+            let kib = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next()?.parse().ok());
+            kib.unwrap_or(0_u64) * 1024
+        };
+        let cpu_seconds = ticks.sum::<f64>() / TICKS_PER_SECOND;
+        Some(Self { cpu_seconds, rss_bytes: bytes("VmRSS:"), peak_rss_bytes: bytes("VmHWM:") })
+    }
+}
+
+pub(super) struct Process {
+    child: Child,
+    /// Once set, the id may be another process's.
+    exit: Option<ExitStatus>,
+}
+
+impl Process {
+    /// Runs `command` on `cpus`, or anywhere if there are none.
+    pub fn spawn(mut command: Command, cpus: &[usize]) -> io::Result<Self> {
+        let mut cpu_set = CpuSet::new();
+        cpus.iter().try_for_each(|cpu| cpu_set.set(*cpu))?;
+        let pinned = !cpus.is_empty();
+        let prepare = move || {
+            nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+            if pinned {
+                sched_setaffinity(Pid::from_raw(0), &cpu_set)?;
+            }
+            Ok(())
+        };
+        #[expect(unsafe_code, reason = "only the child itself can ask to die with its parent")]
+        // SAFETY: `prepare` makes two system calls, and neither allocates nor locks.
+        unsafe {
+            command.pre_exec(prepare);
+        }
+        // A group of its own keeps the terminal's Ctrl-C for the parent, which decides how its children end.
+        command.process_group(0);
+        Ok(Self { child: spawn_from_lasting_thread(command)?, exit: None })
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.exit.is_none().then(|| self.child.id())
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.pid() {
+            kill(Pid::from_raw(pid as i32), signal).ok();
+        }
+    }
+
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.exit = self.child.try_wait().ok().flatten();
+        self.exit
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+/// The "parent" whose death kills a child is the thread that forked it, and the caller's thread may end at any time.
+fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
+    type Job = (Command, mpsc::Sender<io::Result<Child>>);
+    static SPAWNER: LazyLock<mpsc::SyncSender<Job>> = LazyLock::new(|| {
+        let (sender, jobs) = mpsc::sync_channel::<Job>(0);
+        std::thread::spawn(|| jobs.into_iter().for_each(|(mut command, reply)| drop(reply.send(command.spawn()))));
+        sender
+    });
+    let (reply, child) = mpsc::channel();
+    SPAWNER.send((command, reply)).ok();
+    child.recv().map_err(io::Error::other)?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_child_outlives_its_thread_but_not_its_handle() {
+        let mut command = Command::new("sleep");
+        command.arg("600");
+        let mut process = std::thread::spawn(|| Process::spawn(command, &[])).join().unwrap().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert_eq!(process.exit_status(), None);
+        let pid = process.pid().unwrap();
+        assert!(Usage::of(pid).unwrap().rss_bytes > 0);
+        drop(process);
+        assert_eq!(Usage::of(pid), None);
+    }
+}
