@@ -1,1 +1,127 @@
-//! store
+//! The bucket, with deadlines, retries, checksums, a cache and counters.
+//!
+//! Invariant: a byte that [`Store::read`] returns matches the checksum that the caller gave, wherever it came from.
+//!
+//! A read passes through `reader` (shared GETs), `cache`, `join` (few GETs) and `bucket` (one patient request).
+//! Nothing here knows what an object holds.
+
+mod backend;
+mod bucket;
+mod cache;
+mod error;
+pub mod faulty;
+mod join;
+mod probe;
+mod reader;
+mod reads;
+mod retry;
+
+use std::{fmt, path::Path, sync::Arc};
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use object_store::{ObjectStore, memory::InMemory};
+use stratum_model::{Extent, Kind, Nanos, ObjectName};
+
+use crate::{backend::Backend, bucket::Bucket, cache::Cache, reader::Reader};
+pub use crate::{
+    cache::CacheConfig,
+    error::{Result, StoreError},
+    reads::Reads,
+};
+
+/// A handle on the bucket. Clones share their connections, limits and cache.
+#[derive(Clone)]
+pub struct Store {
+    bucket: Arc<Bucket>,
+    reader: Arc<Reader>,
+    cache: Option<Cache>,
+}
+
+impl Store {
+    /// Opens a folder, creating it if need be, or `s3://bucket/prefix`. Sends no request: see [`Store::check`].
+    ///
+    /// GETs run on the runtime that this is called on, so a reader on a busy runtime does not cause false timeouts.
+    pub fn open(url: &str) -> Result<Self> {
+        Backend::open(url).map(Self::new)
+    }
+
+    pub fn in_memory() -> Self {
+        Self::from_object_store(Arc::new(InMemory::new()))
+    }
+
+    pub fn from_object_store(objects: Arc<dyn ObjectStore>) -> Self {
+        Self::new(Backend::of(objects))
+    }
+
+    fn new(backend: Backend) -> Self {
+        let bucket = Arc::new(Bucket::new(backend));
+        Self { reader: Arc::new(Reader::new(bucket.clone())), bucket, cache: None }
+    }
+
+    /// A disk that cannot be used is logged and done without.
+    pub async fn with_cache(self, config: CacheConfig) -> Result<Self> {
+        Ok(Self { cache: Cache::open(&config).await?, ..self })
+    }
+
+    /// The objects under the prefix, for the catalog and other control objects. Requests are not counted, and are
+    /// retried a few times unseen, so a conditional PUT can be refused because of its own first attempt.
+    pub fn raw(&self) -> Arc<dyn ObjectStore> {
+        self.bucket.backend.control.clone()
+    }
+
+    /// The folder, if the store is one. A folder has no conditional update.
+    pub fn folder(&self) -> Option<&Path> {
+        self.bucket.backend.folder.as_deref()
+    }
+
+    /// Makes sure that the bucket can be written, and that it honours conditional PUTs.
+    pub async fn check(&self) -> Result<()> {
+        probe::check(&self.bucket.backend).await
+    }
+
+    /// The bucket's clock, at the cost of a PUT and a HEAD. Never ahead of it; S3 rounds it down to a second.
+    pub async fn now(&self) -> Result<Nanos> {
+        probe::now(&self.bucket.backend).await
+    }
+
+    /// Stores an object durably. After an error it may or may not exist.
+    pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
+        self.bucket.put(object, bytes).await
+    }
+
+    /// The verified bytes of each extent, in the order asked. What is not cached is fetched all at once, with
+    /// neighbours joined into one GET, and shared with whoever else is waiting for it.
+    pub async fn read(&self, object: &ObjectName, extents: &[Extent], reads: &Reads) -> Result<Vec<Bytes>> {
+        self.reader.read(object, extents, self.cache.as_ref(), reads).await
+    }
+
+    /// As [`Store::read`], for bytes that the caller keeps in a better form.
+    pub async fn read_uncached(&self, object: &ObjectName, extents: &[Extent], reads: &Reads) -> Result<Vec<Bytes>> {
+        self.reader.read(object, extents, None, reads).await
+    }
+
+    /// A whole object, known to be `bytes` long, past the cache. Only its length is verified.
+    pub async fn get(&self, object: &ObjectName, bytes: u64) -> Result<Bytes> {
+        self.bucket.get_whole(object, bytes).await
+    }
+
+    /// Objects that are already gone count as deleted.
+    pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
+        self.bucket.delete(objects).await
+    }
+
+    /// Every object of one kind, in no particular order. Paths that Stratum would not have written are left out.
+    pub fn list(&self, kind: Kind) -> BoxStream<'static, Result<ObjectName>> {
+        self.bucket.list(kind)
+    }
+}
+
+impl fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Store({})", self.bucket.backend.name)
+    }
+}
+
+#[cfg(test)]
+mod tests;

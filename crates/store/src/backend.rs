@@ -1,0 +1,84 @@
+//! From `--store` to clients for it, and the limits that suit its kind.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use object_store::{
+    BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    local::LocalFileSystem,
+    path::Path,
+    prefix::PrefixStore,
+};
+
+use crate::error::{Result, StoreError};
+
+pub(crate) struct Backend {
+    pub name: String,
+    /// Never retries by itself, so that every attempt is ours to time and count.
+    pub data: Arc<dyn ObjectStore>,
+    /// Retries a few times by itself.
+    pub control: Arc<dyn ObjectStore>,
+    pub folder: Option<PathBuf>,
+    /// How long a first attempt may stay silent before it is given up.
+    pub patience: Duration,
+    pub gets_in_flight_max: usize,
+}
+
+impl Backend {
+    pub fn open(url: &str) -> Result<Self> {
+        match url.split_once("://") {
+            Some(("s3", location)) => Self::s3(location),
+            Some(("file", folder)) => Self::folder(folder),
+            None => Self::folder(url),
+            Some(_) => Err("give a folder or s3://bucket/prefix, and the endpoint in AWS_ENDPOINT_URL".into()),
+        }
+        .map_err(|error| StoreError::Config(format!("cannot open the store {url}: {error}")))
+    }
+
+    pub fn of(objects: Arc<dyn ObjectStore>) -> Self {
+        Self {
+            name: objects.to_string(),
+            data: objects.clone(),
+            control: objects,
+            folder: None,
+            // Five times S3's p99 for a first byte: by then a new attempt is likelier to answer than the old one.
+            patience: Duration::from_millis(750),
+            // At 40 ms each that is 25,000 GETs a second, which takes three cores. Each holds a socket.
+            gets_in_flight_max: 1024,
+        }
+    }
+
+    fn folder(folder: &str) -> Result<Self, Box<dyn std::error::Error>> {
+        std::fs::create_dir_all(folder)?;
+        let folder = std::fs::canonicalize(folder)?;
+        let files = LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true);
+        Ok(Self {
+            name: folder.display().to_string(),
+            folder: Some(folder),
+            // A slow disk is not helped by being asked again.
+            patience: Duration::from_secs(20),
+            // Each holds a thread.
+            gets_in_flight_max: 64,
+            ..Self::of(Arc::new(files))
+        })
+    }
+
+    fn s3(location: &str) -> Result<Self, Box<dyn std::error::Error>> {
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        if bucket.is_empty() {
+            return Err("it names no bucket".into());
+        }
+        let prefix = Path::parse(prefix)?;
+        let client = |builder: AmazonS3Builder, max_retries| -> object_store::Result<Arc<dyn ObjectStore>> {
+            let backoff = BackoffConfig { init_backoff: Duration::from_millis(20), ..Default::default() };
+            let retry = RetryConfig { backoff, max_retries, retry_timeout: Duration::from_secs(5) };
+            Ok(Arc::new(PrefixStore::new(builder.with_retry(retry).build()?, prefix.clone())))
+        };
+        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+        let control = client(builder.clone(), 3)?;
+        // Data carries its own checksums, and its requests have deadlines that fit their size.
+        let builder = builder.with_unsigned_payload(true);
+        let data = client(builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h"), 0)?;
+        Ok(Self { name: format!("s3://{location}"), control, ..Self::of(data) })
+    }
+}

@@ -1,0 +1,152 @@
+//! Requests for data objects, each with a deadline and bounded retries. Names are never reused, so all can be repeated.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt, future,
+    stream::{self, BoxStream},
+};
+use object_store::{GetOptions, GetResultPayload, ObjectStoreExt, path::Path};
+use stratum_model::{Kind, ObjectName};
+use tokio::sync::Semaphore;
+
+use crate::{
+    backend::Backend,
+    error::{Result, StoreError},
+    reads::Reads,
+    retry::{Failure, retry, within},
+};
+
+/// A first attempt may be this slow, which is about a quarter of what S3 gives one request.
+const BYTES_PER_SECOND_MIN: f64 = 20e6;
+/// A body that keeps arriving may take this many times longer: it is sharing a full network, and a retry would too.
+const SLOW_BODY_FACTOR: u32 = 16;
+/// Large enough that transfer outweighs the wait for the first byte.
+pub(crate) const PART_BYTES: u64 = 8 << 20;
+const PARTS_IN_FLIGHT_MAX: usize = 4;
+/// S3 takes 1,000 in a request, but needs seconds for so many.
+const DELETES_PER_REQUEST_MAX: usize = 250;
+
+pub(crate) struct Bucket {
+    pub backend: Backend,
+    gets_in_flight: Semaphore,
+}
+
+impl Bucket {
+    pub fn new(backend: Backend) -> Self {
+        Self { gets_in_flight: Semaphore::new(backend.gets_in_flight_max), backend }
+    }
+
+    pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
+        let path = path(object);
+        // A PUT takes about twice as long as a GET.
+        let patience = self.backend.patience * 3 / 2 + transfer_time(bytes.len() as u64);
+        retry("PUT", patience, |patience| {
+            let put = self.backend.data.put(&path, bytes.clone().into());
+            async move { Ok(within(patience, put).await??) }
+        })
+        .await?;
+        metrics::counter!("stratum_store_written_bytes_total").increment(bytes.len() as u64);
+        Ok(())
+    }
+
+    /// The bytes of a range, in a buffer of their own; fewer if the object ends early.
+    pub async fn get_range(&self, object: &ObjectName, range: Range<u64>, reads: &Reads) -> Result<Bytes> {
+        let attempt = |patience: Duration| {
+            let range = range.clone();
+            async move {
+                let _permit = self.gets_in_flight.acquire().await;
+                let deadline = (patience + transfer_time(range.end - range.start)) * SLOW_BODY_FACTOR;
+                within(deadline, self.get_once(object, range, patience, reads)).await?
+            }
+        };
+        match retry("GET", self.backend.patience, attempt).await {
+            // The client reports a range that starts past the end like any passing fault.
+            Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => Ok(Bytes::new()),
+            result => result,
+        }
+    }
+
+    async fn get_once(
+        &self,
+        object: &ObjectName,
+        range: Range<u64>,
+        patience: Duration,
+        reads: &Reads,
+    ) -> Result<Bytes, Failure> {
+        reads.count_request();
+        let options = GetOptions { range: Some(range.into()), ..Default::default() };
+        let reply = within(patience, self.backend.data.get_opts(&path(object), options)).await?;
+        let reply = reply.map_err(|error| StoreError::reading(object, error))?;
+        let length = (reply.range.end - reply.range.start) as usize;
+        let body = if let GetResultPayload::Stream(mut chunks) = reply.payload {
+            let mut body = Vec::with_capacity(length);
+            while let Some(chunk) = within(patience, chunks.try_next()).await?? {
+                reads.count_bytes(chunk.len());
+                body.extend_from_slice(&chunk);
+            }
+            body.into()
+        } else {
+            reply.bytes().await.inspect(|body| reads.count_bytes(body.len()))?
+        };
+        metrics::counter!("stratum_store_read_bytes_total").increment(body.len() as u64);
+        if body.len() != length {
+            return Err(StoreError::Unavailable(format!("a reply for {object} was cut short")).into());
+        }
+        Ok(body)
+    }
+
+    async fn ends_before(&self, object: &ObjectName, end: u64, reads: &Reads) -> bool {
+        reads.count_request();
+        let head = within(self.backend.patience, self.backend.data.head(&path(object))).await;
+        matches!(head, Ok(Ok(meta)) if meta.size < end)
+    }
+
+    pub async fn get_whole(&self, object: &ObjectName, bytes: u64) -> Result<Bytes> {
+        let reads = &Reads::default();
+        let mut parts = stream::iter((0..bytes).step_by(PART_BYTES as usize))
+            .map(|start| self.get_range(object, start..bytes.min(start + PART_BYTES), reads))
+            .buffered(PARTS_IN_FLIGHT_MAX);
+        let mut whole = Vec::new();
+        while let Some(part) = parts.try_next().await? {
+            if part.len() as u64 == bytes {
+                return Ok(part);
+            }
+            whole.reserve_exact(bytes as usize - whole.len());
+            whole.extend_from_slice(&part);
+        }
+        if whole.len() as u64 == bytes { Ok(whole.into()) } else { Err(StoreError::Damaged(object.clone())) }
+    }
+
+    pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
+        for objects in objects.chunks(DELETES_PER_REQUEST_MAX) {
+            retry("DELETE", self.backend.patience * 4, |patience| async move {
+                let paths: Vec<_> = objects.iter().map(|object| Ok(path(object))).collect();
+                let mut outcomes = self.backend.data.delete_stream(stream::iter(paths).boxed());
+                while let Some(outcome) = within(patience, outcomes.next()).await? {
+                    if !matches!(outcome, Err(object_store::Error::NotFound { .. })) {
+                        outcome?;
+                    }
+                }
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Through the control client, because only a client can retry one page of a listing.
+    pub fn list(&self, kind: Kind) -> BoxStream<'static, Result<ObjectName>> {
+        let listing = self.backend.control.list(Some(&kind.folder().into()));
+        listing.try_filter_map(|meta| future::ok(ObjectName::parse(meta.location.as_ref()))).err_into().boxed()
+    }
+}
+
+fn path(object: &ObjectName) -> Path {
+    object.to_string().into()
+}
+
+fn transfer_time(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN)
+}

@@ -1,0 +1,244 @@
+//! Recently read extents, in memory and then on disk.
+//!
+//! Objects never change, so nothing is ever invalidated. Only verified bytes go in, and what comes back from the disk
+//! is verified again: a disk that is full, slow or wrong costs a GET and nothing else.
+
+use std::{
+    io::{Read, Write},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use foyer::{
+    BlockEngineConfig, Code, DeviceBuilder, FileDeviceBuilder, HybridCache, HybridCacheBuilder, HybridCachePolicy,
+    RecoverMode, S3FifoConfig,
+};
+use stratum_model::{Extent, ObjectName};
+
+use crate::error::{Result, StoreError};
+
+/// About what foyer and the allocator spend on an entry in memory, which for small extents is most of it.
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// The unit in which the disk is written and reclaimed.
+const BLOCK_BYTES: u64 = 8 << 20;
+/// Entries on their way to the disk: a queue and two buffers of a block each.
+const WRITE_BUFFERS_BYTES: u64 = 3 * BLOCK_BYTES;
+/// With fewer blocks, most of the disk would be waiting to be reclaimed.
+const DISK_BYTES_MIN: u64 = 4 * BLOCK_BYTES;
+/// By then the bucket would have been quicker.
+const DISK_PATIENCE: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug)]
+pub struct CacheConfig {
+    /// Where the cache's file goes. It is unlinked at once, so that it ends with the process however that ends.
+    pub dir: PathBuf,
+    /// Memory and disk together; 0 turns the cache off.
+    pub bytes: u64,
+    /// Memory is used first, up to this much.
+    pub memory_bytes_max: u64,
+}
+
+/// Stands for an object's name, which is hashed once for all the extents of a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ObjectKey(u128);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Key(ObjectKey, Extent);
+
+impl ObjectKey {
+    pub fn of(object: &ObjectName) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_128(object.to_string().as_bytes()))
+    }
+
+    pub fn at(self, extent: Extent) -> Key {
+        Key(self, extent)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Cache {
+    entries: HybridCache<Key, Cached>,
+    /// A larger extent would push out too much else, or not fit at all.
+    extent_bytes_max: usize,
+}
+
+impl Cache {
+    pub async fn open(config: &CacheConfig) -> Result<Option<Self>> {
+        if config.bytes == 0 {
+            return Ok(None);
+        }
+        let memory_bytes = config.bytes.min(config.memory_bytes_max);
+        let disk_bytes = (config.bytes - memory_bytes).saturating_sub(WRITE_BUFFERS_BYTES);
+        if disk_bytes >= DISK_BYTES_MIN {
+            let with_disk = async {
+                std::fs::create_dir_all(&config.dir)?;
+                let file = tempfile::Builder::new().prefix("stratum-cache-").tempfile_in(&config.dir)?;
+                Self::build(memory_bytes, Some((file.path(), disk_bytes))).await.map_err(std::io::Error::other)
+            };
+            match with_disk.await {
+                Ok(cache) => return Ok(Some(cache)),
+                Err(error) => tracing::warn!(dir = %config.dir.display(), %error, "caching in memory only"),
+            }
+        }
+        let cache = Self::build(memory_bytes, None).await;
+        cache.map(Some).map_err(|error| StoreError::Config(format!("cannot start the cache: {error}")))
+    }
+
+    async fn build(memory_bytes: u64, disk: Option<(&Path, u64)>) -> foyer::Result<Self> {
+        let shards = (memory_bytes / BLOCK_BYTES).clamp(1, 32);
+        let mut builder = HybridCacheBuilder::new()
+            .with_policy(HybridCachePolicy::WriteOnEviction)
+            .with_flush_on_close(false)
+            .memory(memory_bytes as usize)
+            .with_shards(shards as usize)
+            // One long scan must not push out what everybody reads.
+            .with_eviction_config(S3FifoConfig::default())
+            .with_weighter(|_: &Key, cached: &Cached| cached.0.len() + ENTRY_OVERHEAD_BYTES)
+            .storage()
+            .with_recover_mode(RecoverMode::None);
+        if let Some((file, bytes)) = disk {
+            let device = FileDeviceBuilder::new(file).with_capacity(bytes as usize).build()?;
+            let engine = BlockEngineConfig::new(device)
+                .with_block_size(BLOCK_BYTES as usize)
+                .with_buffer_pool_size(BLOCK_BYTES as usize)
+                .with_submit_queue_size_threshold(BLOCK_BYTES as usize);
+            builder = builder.with_engine_config(engine);
+        }
+        let extent_bytes_max = (memory_bytes / shards).min(BLOCK_BYTES) as usize / 2;
+        Ok(Self { entries: builder.build().await?, extent_bytes_max })
+    }
+
+    pub fn in_memory(&self, key: &Key) -> Option<Bytes> {
+        self.entries.memory().get(key).map(|entry| entry.value().0.clone())
+    }
+
+    pub fn may_be_on_disk(&self, key: &Key) -> bool {
+        self.entries.storage().may_contains(key)
+    }
+
+    /// Brings an extent from the disk back into memory.
+    pub async fn load(&self, key: Key) -> Option<Bytes> {
+        // Not `HybridCache::get`, which would put the bytes into memory before they are verified.
+        let bytes = match tokio::time::timeout(DISK_PATIENCE, self.entries.storage().load(&key)).await.ok()?.ok()? {
+            foyer::Load::Entry { value, .. } => value.0,
+            foyer::Load::Piece { piece, .. } => piece.value().0.clone(),
+            foyer::Load::Throttled | foyer::Load::Miss => return None,
+        };
+        key.1.matches(&bytes).then(|| {
+            self.insert(key, bytes.clone());
+            bytes
+        })
+    }
+
+    pub fn insert(&self, key: Key, bytes: Bytes) {
+        if bytes.len() <= self.extent_bytes_max {
+            self.entries.insert(key, Cached(bytes));
+        }
+    }
+}
+
+/// Has its own encoding: foyer's for `Bytes` depends on features that other crates choose.
+#[derive(Debug)]
+struct Cached(Bytes);
+
+impl Code for Cached {
+    fn encode(&self, writer: &mut impl Write) -> foyer::Result<()> {
+        (self.0.len() as u32).encode(writer)?;
+        writer.write_all(&self.0).map_err(foyer::Error::io_error)
+    }
+
+    fn decode(reader: &mut impl Read) -> foyer::Result<Self> {
+        let mut bytes = vec![0; u32::decode(reader)?.min(BLOCK_BYTES as u32) as usize];
+        reader.read_exact(&mut bytes).map_err(foyer::Error::io_error)?;
+        Ok(Self(bytes.into()))
+    }
+
+    fn estimated_size(&self) -> usize {
+        size_of::<u32>() + self.0.len()
+    }
+}
+
+impl Code for Key {
+    fn encode(&self, writer: &mut impl Write) -> foyer::Result<()> {
+        let Self(ObjectKey(object), Extent { offset, length, checksum }) = self;
+        object.encode(writer)?;
+        offset.encode(writer)?;
+        length.encode(writer)?;
+        checksum.encode(writer)
+    }
+
+    fn decode(reader: &mut impl Read) -> foyer::Result<Self> {
+        let object = ObjectKey(u128::decode(reader)?);
+        Ok(object.at(Extent {
+            offset: u64::decode(reader)?,
+            length: u32::decode(reader)?,
+            checksum: u32::decode(reader)?,
+        }))
+    }
+
+    fn estimated_size(&self) -> usize {
+        size_of::<Self>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    const EXTENT_BYTES: usize = 100_000;
+
+    fn extent(index: u8) -> (Key, Bytes) {
+        let bytes = Bytes::from(vec![index; EXTENT_BYTES]);
+        (ObjectKey(7).at(Extent::of(index.into(), &bytes)), bytes)
+    }
+
+    /// Forty extents, of which memory holds ten.
+    async fn overflowing(file: &Path) -> Cache {
+        let cache = Cache::build(1 << 20, Some((file, DISK_BYTES_MIN))).await.unwrap();
+        for (key, bytes) in (0..40).map(extent) {
+            cache.insert(key, bytes);
+        }
+        cache.entries.storage().wait().await;
+        assert!(cache.entries.memory().usage() <= 1 << 20);
+        cache
+    }
+
+    #[tokio::test]
+    async fn what_leaves_memory_comes_back_from_disk() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let cache = overflowing(file.path()).await;
+        let (key, bytes) = extent(3);
+        assert_eq!(cache.in_memory(&key), None);
+        assert!(cache.may_be_on_disk(&key));
+        assert_eq!(cache.load(key).await, Some(bytes.clone()));
+        assert_eq!(cache.in_memory(&key), Some(bytes));
+    }
+
+    #[tokio::test]
+    async fn a_damaged_disk_is_a_miss() {
+        let damages: [fn(&std::fs::File); 3] = [
+            |file| file.set_len(0).unwrap(),
+            |file| file.write_all_at(&vec![0xff; DISK_BYTES_MIN as usize], 0).unwrap(),
+            |file| (0..DISK_BYTES_MIN).step_by(50_001).for_each(|at| file.write_all_at(&[0xff], at).unwrap()),
+        ];
+        for damage in damages {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let cache = overflowing(file.path()).await;
+            damage(file.as_file());
+            for (key, _) in (0..20).map(extent) {
+                assert_eq!(cache.load(key).await, None);
+            }
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_full_disk_is_a_miss() {
+        let cache = overflowing(Path::new("/dev/full")).await;
+        assert_eq!(cache.load(extent(3).0).await, None);
+        assert_eq!(cache.in_memory(&extent(39).0), Some(extent(39).1));
+    }
+}

@@ -1,0 +1,49 @@
+//! What can go wrong, sorted by what the caller should do about it.
+
+use stratum_model::ObjectName;
+
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// Try again later.
+    #[error("the object store is unavailable: {0}")]
+    Unavailable(String),
+    #[error("{0} is missing from the object store")]
+    Missing(ObjectName),
+    #[error("{0} is damaged: the object store returns other bytes than were written")]
+    Damaged(ObjectName),
+    /// The operator has to change something; the text says what.
+    #[error("{0}")]
+    Config(String),
+}
+
+impl StoreError {
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unavailable(_))
+    }
+
+    /// For a request that named one object, which may turn out not to exist.
+    pub(crate) fn reading(object: &ObjectName, error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { .. } => Self::Missing(object.clone()),
+            error => error.into(),
+        }
+    }
+}
+
+impl From<object_store::Error> for StoreError {
+    fn from(error: object_store::Error) -> Self {
+        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+        match error {
+            NotFound { .. } => Self::Config(format!(
+                "the bucket does not exist: create it, or correct --store and AWS_ENDPOINT_URL ({error})"
+            )),
+            PermissionDenied { .. } | Unauthenticated { .. } => Self::Config(format!(
+                "the object store denied access: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they \
+                 may get, put, list and delete under the prefix ({error})"
+            )),
+            error => Self::Unavailable(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! An object store in memory that fails as it is told to, for the tests of this crate and of those above it.
+
+use std::{collections::VecDeque, fmt, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
+};
+use parking_lot::Mutex;
+
+/// What happens to one GET, HEAD or PUT.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Error,
+    Hang,
+    Delay(Duration),
+    /// A PUT is applied and then reported as failed. A GET fails halfway through its body.
+    Reset,
+    /// A GET stops halfway through its body.
+    Stall,
+    /// A GET's first byte is wrong.
+    Flip,
+    /// A PUT is applied whatever its condition.
+    IgnoreCondition,
+}
+
+#[derive(Debug, Default)]
+pub struct FaultyStore {
+    objects: InMemory,
+    faults: Mutex<VecDeque<Fault>>,
+}
+
+impl FaultyStore {
+    /// The next requests meet these faults, one each, in place of any still waiting.
+    pub fn inject(&self, faults: impl IntoIterator<Item = Fault>) {
+        *self.faults.lock() = faults.into_iter().collect();
+    }
+
+    /// Plays the faults that come before a request is applied, and returns the others.
+    async fn next_fault(&self) -> Result<Option<Fault>> {
+        let fault = self.faults.lock().pop_front();
+        match fault {
+            Some(Fault::Error) => return Err(injected()),
+            Some(Fault::Hang) => std::future::pending().await,
+            Some(Fault::Delay(delay)) => tokio::time::sleep(delay).await,
+            _ => {}
+        }
+        Ok(fault)
+    }
+}
+
+fn injected() -> Error {
+    Error::Generic { store: "FaultyStore", source: "an injected fault".into() }
+}
+
+impl fmt::Display for FaultyStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("FaultyStore")
+    }
+}
+
+#[async_trait]
+impl ObjectStore for FaultyStore {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        match self.next_fault().await? {
+            Some(Fault::Reset) => self.objects.put_opts(path, payload, options).await.and(Err(injected())),
+            Some(Fault::IgnoreCondition) => self.objects.put_opts(path, payload, PutOptions::default()).await,
+            _ => self.objects.put_opts(path, payload, options).await,
+        }
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let fault = self.next_fault().await?;
+        let reply = self.objects.get_opts(path, options.clone()).await?;
+        let body = self.objects.get_opts(path, options).await?.bytes().await?;
+        let half = stream::iter([Ok(body.slice(..body.len() / 2))]);
+        let chunks = match fault {
+            Some(Fault::Reset) => half.chain(stream::iter([Err(injected())])).boxed(),
+            Some(Fault::Stall) => half.chain(stream::pending()).boxed(),
+            Some(Fault::Flip) => stream::iter([Ok(Bytes::from(vec![!body[0]])), Ok(body.slice(1..))]).boxed(),
+            _ => return Ok(reply),
+        };
+        Ok(GetResult { payload: GetResultPayload::Stream(chunks), ..reply })
+    }
+
+    async fn put_multipart_opts(&self, path: &Path, options: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(path, options).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, options).await
+    }
+}

@@ -1,0 +1,76 @@
+//! Questions about the bucket itself: what time it has, and whether it can be trusted with a catalog.
+
+use futures::future::join_all;
+use object_store::{Error, ObjectStoreExt, PutMode, PutResult, path::Path};
+use stratum_model::Nanos;
+
+use crate::{
+    backend::Backend,
+    error::{Result, StoreError},
+    retry::{retry, within},
+};
+
+const RACERS: usize = 4;
+
+pub(crate) async fn now(backend: &Backend) -> Result<Nanos> {
+    // All nodes share the object. If another one overwrites it meanwhile, its time is only the more recent.
+    let path = &Path::from("probe/clock");
+    let put = |patience| async move { Ok(within(patience, backend.data.put(path, "now".into())).await??) };
+    retry("PUT", backend.patience * 2, put).await?;
+    let head = |patience| async move { Ok(within(patience, backend.data.head(path)).await??) };
+    let written = retry("HEAD", backend.patience, head).await?.last_modified;
+    let nonsense = || StoreError::Config(format!("the object store's clock says {written}: set it right"));
+    written.timestamp_nanos_opt().ok_or_else(nonsense)
+}
+
+pub(crate) async fn check(backend: &Backend) -> Result<()> {
+    let attempt = |patience| async move { Ok(within(patience, check_once(backend)).await??) };
+    retry("check", backend.patience * 4, attempt).await.map_err(|error| match error {
+        StoreError::Unavailable(cause) => StoreError::Unavailable(format!(
+            "cannot write to {}: check that it is up, and for S3 check AWS_ENDPOINT_URL, AWS_REGION and the \
+             credentials ({cause})",
+            backend.name
+        )),
+        error => error,
+    })
+}
+
+async fn check_once(backend: &Backend) -> Result<()> {
+    let path = Path::from(format!("probe/{:016x}", rand::random::<u64>()));
+    let mut outcome = race(backend, &path, PutMode::Create).await;
+    if let (Ok(created), None) = (&outcome, &backend.folder) {
+        outcome = race(backend, &path, PutMode::Update(created.clone().into())).await;
+    }
+    // A probe that is left behind does no harm.
+    let _ = within(backend.patience, backend.data.delete(&path)).await;
+    outcome.map(drop)
+}
+
+/// Sends several PUTs at once under a condition that only one of them can meet, and returns that one.
+async fn race(backend: &Backend, path: &Path, mode: PutMode) -> Result<PutResult> {
+    // The bodies all differ, because S3 derives the version tag from the body.
+    let put = |_| backend.data.put_opts(path, rand::random::<u64>().to_string().into(), mode.clone().into());
+    let (mut winners, mut refused, mut fault) = (Vec::new(), false, None);
+    for outcome in join_all((0..RACERS).map(put)).await {
+        match outcome {
+            Ok(result) => winners.push(result),
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => refused = true,
+            Err(Error::NotImplemented { .. } | Error::NotSupported { .. }) => return Err(no_conditions(backend)),
+            Err(error) => fault = Some(error.into()),
+        }
+    }
+    match (winners.pop(), fault) {
+        (Some(winner), _) if winners.is_empty() && refused => Ok(winner),
+        (_, Some(fault)) if winners.is_empty() => Err(fault),
+        (None, _) => Err(StoreError::Unavailable("every conditional PUT was refused".into())),
+        (Some(_), _) => Err(no_conditions(backend)),
+    }
+}
+
+fn no_conditions(backend: &Backend) -> StoreError {
+    StoreError::Config(format!(
+        "{} does not honour conditional PUTs (If-None-Match and If-Match), so two nodes could overwrite each other's \
+         commits: upgrade it, or use a store that does",
+        backend.name
+    ))
+}

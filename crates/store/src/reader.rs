@@ -1,0 +1,214 @@
+//! Reads extents: from memory, from the cache's disk, from a GET already under way, or from a new one.
+//!
+//! A GET runs in a task of its own, which all its readers own together. It goes on while any of them waits,
+//! and stops when the last one leaves.
+
+use std::{collections::HashMap, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared, WeakShared, join_all, try_join, try_join_all},
+};
+use parking_lot::Mutex;
+use stratum_model::{Extent, ObjectName};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    bucket::Bucket,
+    cache::{Cache, Key, ObjectKey},
+    error::{Result, StoreError},
+    join::join,
+    reads::Reads,
+};
+
+/// The outcome for each extent of one GET. One damaged extent does not fail a reader who wants only its neighbour.
+type Fetched = BoxFuture<'static, Result<Arc<[Result<Bytes>]>>>;
+
+pub(crate) struct Reader {
+    bucket: Arc<Bucket>,
+    runtime: Option<Handle>,
+    /// For each extent on its way: the GET that brings it, and its place among that GET's extents.
+    in_flight: Mutex<HashMap<Key, (WeakShared<Fetched>, usize)>>,
+}
+
+impl Reader {
+    pub fn new(bucket: Arc<Bucket>) -> Self {
+        Self { bucket, runtime: Handle::try_current().ok(), in_flight: Mutex::default() }
+    }
+
+    pub async fn read(
+        self: &Arc<Self>,
+        object: &ObjectName,
+        extents: &[Extent],
+        cache: Option<&Cache>,
+        reads: &Reads,
+    ) -> Result<Vec<Bytes>> {
+        let read = Read { reader: self, object, key: ObjectKey::of(object), extents, cache, reads };
+        let mut found = vec![Bytes::new(); extents.len()];
+        let (mut on_disk, mut absent) = (Vec::new(), Vec::new());
+        for index in (0..extents.len()).filter(|&index| extents[index].length > 0) {
+            let key = read.key(index);
+            match cache.and_then(|cache| cache.in_memory(&key)) {
+                Some(bytes) => found[index] = bytes,
+                None if cache.is_some_and(|cache| cache.may_be_on_disk(&key)) => on_disk.push(index),
+                None => absent.push(index),
+            }
+        }
+        if cache.is_some() {
+            count("memory", extents.len() - on_disk.len() - absent.len());
+        }
+        let (loaded, fetched) = try_join(read.load(on_disk), read.fetch(absent)).await?;
+        for (index, bytes) in loaded.into_iter().chain(fetched) {
+            found[index] = bytes;
+        }
+        Ok(found)
+    }
+
+    #[cfg(test)]
+    pub fn extents_in_flight(&self) -> usize {
+        self.in_flight.lock().len()
+    }
+}
+
+/// One call to [`Reader::read`]. Its methods take and return places in `extents`.
+struct Read<'a> {
+    reader: &'a Arc<Reader>,
+    object: &'a ObjectName,
+    key: ObjectKey,
+    extents: &'a [Extent],
+    cache: Option<&'a Cache>,
+    reads: &'a Reads,
+}
+
+impl Read<'_> {
+    fn key(&self, index: usize) -> Key {
+        self.key.at(self.extents[index])
+    }
+
+    /// From the disk, and from the bucket whatever the disk turns out not to have.
+    async fn load(&self, indices: Vec<usize>) -> Result<Vec<(usize, Bytes)>> {
+        let Some(cache) = self.cache.filter(|_| !indices.is_empty()) else { return Ok(Vec::new()) };
+        let outcomes = join_all(indices.iter().map(|&index| cache.load(self.key(index)))).await;
+        let (mut loaded, mut absent) = (Vec::new(), Vec::new());
+        for (index, outcome) in indices.into_iter().zip(outcomes) {
+            match outcome {
+                Some(bytes) => loaded.push((index, bytes)),
+                None => absent.push(index),
+            }
+        }
+        count("disk", loaded.len());
+        loaded.extend(self.fetch(absent).await?);
+        Ok(loaded)
+    }
+
+    async fn fetch(&self, indices: Vec<usize>) -> Result<Vec<(usize, Bytes)>> {
+        if indices.is_empty() {
+            return Ok(Vec::new());
+        }
+        count("bucket", indices.len());
+        let sources = self.join_or_start(&indices);
+        let arrivals = indices
+            .into_iter()
+            .zip(sources)
+            .map(|(index, (get, place))| async move { Ok((index, get.await?[place].clone()?)) });
+        try_join_all(arrivals).await
+    }
+
+    /// For each extent, a GET that brings it and its place there.
+    fn join_or_start(&self, indices: &[usize]) -> Vec<(Shared<Fetched>, usize)> {
+        let mut sources = HashMap::with_capacity(indices.len());
+        let mut in_flight = self.reader.in_flight.lock();
+        let mut new = Vec::new();
+        for &index in indices {
+            match in_flight.get(&self.key(index)).and_then(|(get, place)| Some((get.upgrade()?, *place))) {
+                Some(source) => sources.extend([(self.extents[index], source)]),
+                None => new.push(self.extents[index]),
+            }
+        }
+        new.sort_unstable();
+        new.dedup();
+        for (range, extents) in join(&new) {
+            let get = self.get(range, extents);
+            for (place, &extent) in extents.iter().enumerate() {
+                in_flight.insert(self.key.at(extent), (get.downgrade().expect("not polled yet"), place));
+                sources.insert(extent, (get.clone(), place));
+            }
+        }
+        // Dropping the last handle on a GET takes this lock, so `sources` holds one of each until here.
+        drop(in_flight);
+        indices.iter().map(|&index| sources[&self.extents[index]].clone()).collect()
+    }
+
+    fn get(&self, range: Range<u64>, extents: &[Extent]) -> Shared<Fetched> {
+        let get = Get {
+            reader: self.reader.clone(),
+            object: self.object.clone(),
+            key: self.key,
+            range,
+            extents: extents.to_vec(),
+            cache: self.cache.cloned(),
+            reads: self.reads.clone(),
+        };
+        let runtime = self.reader.runtime.clone().unwrap_or_else(Handle::current);
+        let fetched = async move {
+            let outcome = AbortOnDropHandle::new(runtime.spawn(get.run())).await;
+            outcome.map_err(|error| StoreError::Unavailable(format!("a GET was stopped: {error}")))?
+        };
+        fetched.boxed().shared()
+    }
+}
+
+/// One range of an object, and the extents within it.
+struct Get {
+    reader: Arc<Reader>,
+    object: ObjectName,
+    key: ObjectKey,
+    range: Range<u64>,
+    extents: Vec<Extent>,
+    cache: Option<Cache>,
+    reads: Reads,
+}
+
+impl Get {
+    async fn run(self) -> Result<Arc<[Result<Bytes>]>> {
+        let mut outcomes = vec![Err(StoreError::Damaged(self.object.clone())); self.extents.len()];
+        // Bytes that changed on the way will be right the second time. Bytes that changed in the bucket will not.
+        for _ in 0..2 {
+            let joined = self.reader.bucket.get_range(&self.object, self.range.clone(), &self.reads).await?;
+            for (outcome, &extent) in outcomes.iter_mut().zip(&self.extents).filter(|(outcome, _)| outcome.is_err()) {
+                if let Some(bytes) = self.cut(&joined, extent) {
+                    self.cache.iter().for_each(|cache| cache.insert(self.key.at(extent), bytes.clone()));
+                    *outcome = Ok(bytes);
+                }
+            }
+            if outcomes.iter().all(Result::is_ok) {
+                break;
+            }
+            metrics::counter!("stratum_store_checksum_mismatches_total").increment(1);
+        }
+        Ok(outcomes.into())
+    }
+
+    /// A copy and not a slice, which would keep the whole of `joined` alive without being charged for it.
+    fn cut(&self, joined: &Bytes, extent: Extent) -> Option<Bytes> {
+        let start = (extent.offset - self.range.start) as usize;
+        let bytes = joined.get(start..start + extent.length as usize).filter(|bytes| extent.matches(bytes))?;
+        Some(if bytes.len() == joined.len() { joined.clone() } else { Bytes::copy_from_slice(bytes) })
+    }
+}
+
+impl Drop for Get {
+    fn drop(&mut self) {
+        // After a cancellation this may remove a successor's entry, which at worst costs one more GET.
+        let mut in_flight = self.reader.in_flight.lock();
+        for &extent in &self.extents {
+            in_flight.remove(&self.key.at(extent));
+        }
+    }
+}
+
+fn count(source: &'static str, extents: usize) {
+    metrics::counter!("stratum_store_extents_total", "source" => source).increment(extents as u64);
+}

@@ -1,0 +1,179 @@
+//! One suite for every backend, and then what faults, sharing and the cache do to answers and requests.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use stratum_model::{MINUTE, Tenant, Version};
+
+use super::*;
+use crate::{
+    bucket::PART_BYTES,
+    faulty::{Fault, FaultyStore},
+    retry::ATTEMPTS_MAX,
+};
+
+const SLOW: Fault = Fault::Delay(Duration::from_millis(100));
+
+fn name(unique: u64) -> ObjectName {
+    ObjectName { tenant: Tenant::default(), kind: Kind::Data, began: Version(1), unique }
+}
+
+fn noise(length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    SmallRng::seed_from_u64(1).fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+/// The extents with these offsets and lengths, and what they hold.
+fn parts(object: &Bytes, places: &[(usize, usize)]) -> (Vec<Extent>, Vec<Bytes>) {
+    let part = |&(offset, length)| {
+        let bytes = object.slice(offset..offset + length);
+        (Extent::of(offset as u64, &bytes), bytes)
+    };
+    places.iter().map(part).unzip()
+}
+
+/// A store that holds a mebibyte under `name(1)`.
+async fn faulty() -> (Arc<FaultyStore>, Store, Bytes) {
+    let (faults, object) = (Arc::new(FaultyStore::default()), noise(1 << 20));
+    let store = Store::from_object_store(faults.clone());
+    store.put(&name(1), object.clone()).await.unwrap();
+    (faults, store, object)
+}
+
+async fn suite(store: Store) {
+    store.check().await.unwrap();
+    let local = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as Nanos;
+    assert!((store.now().await.unwrap() - local).abs() < 10 * MINUTE);
+
+    let object = noise(2 * PART_BYTES as usize + 5);
+    let length = object.len() as u64;
+    store.put(&name(1), object.clone()).await.unwrap();
+    store.put(&name(2), object.slice(..100)).await.unwrap();
+    assert!(store.get(&name(1), length).await.unwrap() == object);
+    assert_eq!(store.get(&name(2), 100).await.unwrap(), object[..100]);
+
+    // Out of order, repeated, overlapping, empty and far away.
+    let (extents, expected) = parts(&object, &[(500, 50), (0, 10), (500, 50), (5, 10), (7, 0), (1 << 20, 99)]);
+    let reads = Reads::default();
+    assert_eq!(store.read(&name(1), &extents, &reads).await.unwrap(), expected);
+    assert_eq!((reads.requests(), reads.bytes()), (2, 550 + 99));
+
+    let wrong = Extent { checksum: 1, ..extents[0] };
+    assert_eq!(store.read(&name(1), &[wrong], &reads).await, Err(StoreError::Damaged(name(1))));
+    assert_eq!(store.read(&name(2), &extents[..1], &reads).await, Err(StoreError::Damaged(name(2))));
+    assert_eq!(store.get(&name(2), 101).await, Err(StoreError::Damaged(name(2))));
+    assert_eq!(store.read(&name(3), &extents, &reads).await, Err(StoreError::Missing(name(3))));
+    assert_eq!(store.get(&name(3), 1).await, Err(StoreError::Missing(name(3))));
+
+    store.raw().put(&"data/notes.txt".into(), "not ours".into()).await.unwrap();
+    store.delete(&[name(3), name(1)]).await.unwrap();
+    assert_eq!(store.list(Kind::Data).try_collect::<Vec<_>>().await.unwrap(), [name(2)]);
+    assert_eq!(store.list(Kind::Index).try_collect::<Vec<_>>().await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn memory_passes_the_suite() {
+    suite(Store::in_memory()).await;
+}
+
+#[tokio::test]
+async fn a_folder_passes_the_suite() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path().join("new").to_str().unwrap()).unwrap();
+    assert!(store.folder().is_some());
+    suite(store).await;
+}
+
+#[test]
+fn refuses_urls_that_name_no_store() {
+    for url in ["http://localhost:9000/bucket", "s3://", "/dev/null/data"] {
+        assert!(matches!(Store::open(url), Err(StoreError::Config(_))), "{url}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_outlast_faults_and_count_every_attempt() {
+    async fn check(injected: &[Fault], outcome: Result<(), &str>, requests: u64) {
+        let (faults, store, object) = faulty().await;
+        let ((extents, expected), reads) = (parts(&object, &[(10, 100), (200, 100)]), Reads::default());
+        faults.inject(injected.iter().copied());
+        match (store.read(&name(1), &extents, &reads).await, outcome) {
+            (Ok(found), Ok(())) => assert_eq!(found, expected),
+            (Err(error), Err(word)) => assert!(error.to_string().contains(word), "{injected:?}: {error}"),
+            (found, _) => panic!("{injected:?}: {found:?}"),
+        }
+        assert_eq!(reads.requests(), requests, "{injected:?}");
+    }
+    check(&[Fault::Error, Fault::Hang, Fault::Reset, Fault::Stall], Ok(()), 5).await;
+    check(&[Fault::Delay(Duration::from_secs(1)); 2], Ok(()), 2).await;
+    check(&[Fault::Flip], Ok(()), 2).await;
+    check(&[Fault::Flip, Fault::Flip], Err("damaged"), 2).await;
+    // The last request asks whether the object is shorter than it should be.
+    check(&[Fault::Error; 20], Err("unavailable"), u64::from(ATTEMPTS_MAX) + 1).await;
+    check(&[Fault::Hang; 20], Err("unavailable"), 4 + 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_outlast_faults() {
+    let (faults, store, object) = faulty().await;
+    faults.inject([Fault::Error, Fault::Hang, Fault::Reset]);
+    store.put(&name(2), object.clone()).await.unwrap();
+    assert!(store.get(&name(2), object.len() as u64).await.unwrap() == object);
+    faults.inject([Fault::Hang; 20]);
+    assert!(store.put(&name(3), object).await.unwrap_err().is_retryable());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_check_tells_faults_from_ignored_conditions() {
+    let (faults, store, _) = faulty().await;
+    faults.inject([Fault::Reset, Fault::Error, SLOW, Fault::Error, Fault::Hang]);
+    store.check().await.unwrap();
+    for honoured in [0, 4] {
+        faults.inject([SLOW].repeat(honoured).into_iter().chain([Fault::IgnoreCondition; 4]));
+        assert!(matches!(store.check().await, Err(StoreError::Config(text)) if text.contains("conditional")));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_share_a_get_that_outlives_the_one_who_started_it() {
+    let (faults, store, object) = faulty().await;
+    let ((extents, expected), reads, name) = (parts(&object, &[(0, 100), (200, 100)]), Reads::default(), name(1));
+    faults.inject([SLOW]);
+    let impatient = tokio::time::timeout(Duration::from_millis(10), store.read(&name, &extents, &reads));
+    let (first, second) = tokio::join!(biased; impatient, store.read(&name, &extents[1..], &reads));
+    assert!(first.is_err());
+    assert_eq!(second.unwrap(), expected[1..]);
+    assert_eq!((reads.requests(), store.reader.extents_in_flight()), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_stops_when_its_last_reader_leaves() {
+    let (faults, store, object) = faulty().await;
+    let ((extents, _), reads) = (parts(&object, &[(0, 100)]), Reads::default());
+    faults.inject([Fault::Hang; 4]);
+    tokio::time::timeout(Duration::from_millis(10), store.read(&name(1), &extents, &reads)).await.unwrap_err();
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert_eq!((reads.requests(), store.reader.extents_in_flight()), (1, 0));
+}
+
+#[tokio::test]
+async fn only_a_cache_that_is_on_saves_requests() {
+    let folder = tempfile::tempdir().unwrap();
+    for (dir, bytes, requests) in
+        [(folder.path(), 0, 3), (folder.path(), 1 << 30, 2), ("/dev/null/x".as_ref(), 1 << 30, 2)]
+    {
+        let (_, store, object) = faulty().await;
+        let config = CacheConfig { dir: dir.into(), bytes, memory_bytes_max: 1 << 20 };
+        let store = store.with_cache(config).await.unwrap();
+        let ((extents, expected), reads) = (parts(&object, &[(0, 100), (200, 100)]), Reads::default());
+        assert_eq!(store.read_uncached(&name(1), &extents, &reads).await.unwrap(), expected);
+        for _ in 0..2 {
+            assert_eq!(store.read(&name(1), &extents, &reads).await.unwrap(), expected);
+        }
+        assert_eq!(reads.requests(), requests);
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+}
