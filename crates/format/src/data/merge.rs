@@ -1,0 +1,193 @@
+//! Makes data files: from the rows of requests, or by merging other files.
+
+use std::{
+    collections::{BTreeMap, btree_map},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use stratum_model::{Entry, Extent, Nanos, TimeRange};
+
+use super::{
+    Directory, EncodedFile, GroupReader,
+    gather::{Source, count_keys},
+    layout::{KeyCounts, Layout},
+    writer::FileWriter,
+};
+use crate::{
+    Bag, FormatError, Rows,
+    error::Damage,
+    rows::{Place, SortKey, sorted},
+};
+
+/// Flushed files live for seconds, so the time to write them matters more than their size.
+const FLUSH_ZSTD_LEVEL: i32 = 1;
+const MERGE_ZSTD_LEVEL: i32 = 3;
+
+/// One sorted file of all of `batches`, which must be of one signal and hold at least one row.
+pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
+    let mut counts = KeyCounts::default();
+    batches.iter().for_each(|rows| count_keys(rows.table(), &mut counts));
+    let layout = Layout::choose(batches[0].signal(), &counts);
+    let sources: Vec<_> = batches.iter().map(|rows| Source::new(rows.clone(), &layout)).collect();
+    let sources: Vec<_> = sources.iter().collect();
+    let places = sorted(&batches.iter().map(|rows| (rows.table(), 0..rows.len())).collect::<Vec<_>>());
+
+    let mut writer = FileWriter::new(layout, FLUSH_ZSTD_LEVEL)?;
+    let mut rest = &places[..];
+    while !rest.is_empty() {
+        rest = writer.append(&sources, rest)?;
+    }
+    writer.finish()
+}
+
+pub struct MergeOptions<'a> {
+    /// Older rows have expired, and are left out.
+    pub keep_since: Nanos,
+    /// The window that holds a time. No output has rows of two windows.
+    pub window_of: &'a dyn Fn(Nanos) -> TimeRange,
+    /// A file ends with the row group that passes this, and the window goes on in another.
+    pub file_bytes_max: u64,
+}
+
+/// Merges whole files of one signal, holding one row group of each in memory at a time.
+pub fn merge_files(inputs: &[(Arc<Entry>, Bytes)], options: &MergeOptions) -> Result<Vec<EncodedFile>, FormatError> {
+    let Some((first, _)) = inputs.first() else { return Ok(Vec::new()) };
+    let files = inputs.iter().map(|(entry, bytes)| WholeFile::open(entry, bytes)).collect::<Result<Vec<_>, _>>()?;
+    let mut counts = KeyCounts::default();
+    for file in &files {
+        for (bag, keys) in Bag::ALL.into_iter().zip(&file.directory.contents.key_counts) {
+            keys.iter().for_each(|(key, rows)| counts.add(bag, key, *rows));
+        }
+    }
+    let layout = Layout::choose(first.signal, &counts);
+
+    let mut outputs = Outputs { layout: &layout, options, open: BTreeMap::new(), finished: Vec::new() };
+    let mut cursors = Vec::new();
+    for file in &files {
+        cursors.extend(Cursor::at(file, 0, &layout)?);
+    }
+    // Whatever is still unread sorts after the end of some cursor's row group, so all up to the earliest end is final.
+    while let Some(bound) = cursors.iter().map(Cursor::last_key).min() {
+        let ready: Vec<_> =
+            cursors.iter().map(|cursor| (cursor.source.table(), cursor.row..cursor.end(bound))).collect();
+        let ends: Vec<_> = ready.iter().map(|(_, rows)| rows.end).collect();
+        outputs.append(&cursors.iter().map(|cursor| &cursor.source).collect::<Vec<_>>(), sorted(&ready))?;
+        for (cursor, end) in std::mem::take(&mut cursors).into_iter().zip(ends) {
+            cursors.extend(cursor.advance(end, &layout)?);
+        }
+    }
+    outputs.finish()
+}
+
+/// A data file that is wholly in memory.
+struct WholeFile<'a> {
+    directory: Directory,
+    bytes: &'a Bytes,
+}
+
+impl<'a> WholeFile<'a> {
+    fn open(entry: &Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
+        let directory = verified(bytes, entry.directory).map_err(|damage| damage.of(&entry.object))?;
+        Ok(Self { directory: Directory::decode(entry, &directory)?, bytes })
+    }
+
+    fn rows(&self, group: usize) -> Result<Rows, FormatError> {
+        let extents = self.directory.extents(group, &Directory::all_columns(self.directory.signal()));
+        let fetched: Result<Vec<_>, Damage> =
+            extents.into_iter().map(|extent| Ok((extent, verified(self.bytes, extent)?))).collect();
+        let fetched = fetched.map_err(|damage| damage.of(self.directory.object()))?;
+        GroupReader::new(&self.directory, group, &fetched).read_rows()
+    }
+}
+
+fn verified(file: &Bytes, extent: Extent) -> Result<Bytes, Damage> {
+    let range = extent.range();
+    let bytes = file.get(range.start as usize..range.end as usize).filter(|bytes| extent.matches(bytes));
+    Ok(file.slice_ref(bytes.ok_or(Damage::new("a checksum does not match"))?))
+}
+
+/// The next unmerged row of an input.
+struct Cursor<'a> {
+    file: &'a WholeFile<'a>,
+    group: usize,
+    source: Source,
+    row: usize,
+}
+
+impl<'a> Cursor<'a> {
+    fn at(file: &'a WholeFile, group: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
+        if group == file.directory.groups().len() {
+            return Ok(None);
+        }
+        Ok(Some(Self { file, group, source: Source::new(file.rows(group)?, layout), row: 0 }))
+    }
+
+    fn last_key(&self) -> SortKey<'_> {
+        SortKey::of(self.source.table(), self.source.table().len() - 1)
+    }
+
+    /// The first row that sorts after `bound`.
+    fn end(&self, bound: SortKey) -> usize {
+        let (mut low, mut high) = (self.row, self.source.table().len());
+        if self.last_key() <= bound {
+            return high;
+        }
+        while low < high {
+            let middle = low.midpoint(high);
+            if SortKey::of(self.source.table(), middle) <= bound { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+
+    fn advance(self, row: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
+        if row < self.source.table().len() {
+            return Ok(Some(Self { row, ..self }));
+        }
+        Self::at(self.file, self.group + 1, layout)
+    }
+}
+
+/// The files being written, one for each window that has rows so far.
+struct Outputs<'a> {
+    layout: &'a Layout,
+    options: &'a MergeOptions<'a>,
+    open: BTreeMap<TimeRange, FileWriter>,
+    finished: Vec<EncodedFile>,
+}
+
+impl Outputs<'_> {
+    fn append(&mut self, sources: &[&Source], mut places: Vec<Place>) -> Result<(), FormatError> {
+        places.retain(|place| place.time >= self.options.keep_since);
+        let mut by_window: BTreeMap<TimeRange, Vec<Place>> = BTreeMap::new();
+        let mut rest = &places[..];
+        while let Some(first) = rest.first() {
+            let window = (self.options.window_of)(first.time);
+            let run = 1 + rest[1..].iter().take_while(|place| window.contains(place.time)).count();
+            by_window.entry(window).or_default().extend_from_slice(&rest[..run]);
+            rest = &rest[run..];
+        }
+        by_window.into_iter().try_for_each(|(window, places)| self.append_to(window, sources, &places))
+    }
+
+    fn append_to(&mut self, window: TimeRange, sources: &[&Source], mut places: &[Place]) -> Result<(), FormatError> {
+        while !places.is_empty() {
+            let mut writer = match self.open.entry(window) {
+                btree_map::Entry::Occupied(open) => open,
+                vacant => vacant.insert_entry(FileWriter::new(self.layout.clone(), MERGE_ZSTD_LEVEL)?),
+            };
+            places = writer.get_mut().append(sources, places)?;
+            if writer.get().bytes_written() >= self.options.file_bytes_max {
+                self.finished.push(writer.remove().finish()?);
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Vec<EncodedFile>, FormatError> {
+        for writer in self.open.into_values() {
+            self.finished.push(writer.finish()?);
+        }
+        Ok(self.finished)
+    }
+}

@@ -1,0 +1,20 @@
+//! Data files: plain Parquet, sorted by service and time, in row groups small enough to be fetched whole.
+//!
+//! Between the last row group and Parquet's footer lies our own [`Directory`]. Other readers never see it, and we never
+//! read their footer: the directory is a tenth of the size, and carries a checksum for every column chunk.
+
+mod chunk;
+mod directory;
+mod gather;
+mod layout;
+mod merge;
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+pub use directory::{Directory, Group, TraceFilter};
+pub use layout::string_map_type;
+pub use merge::{MergeOptions, encode_file, merge_files};
+pub use reader::GroupReader;
+pub use writer::EncodedFile;

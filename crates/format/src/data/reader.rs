@@ -1,0 +1,212 @@
+//! Reads columns, or whole records, from the fetched chunks of one row group.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BooleanArray, MapArray, StringArray, StringViewArray, new_null_array},
+    buffer::BooleanBuffer,
+    datatypes::{DataType, Int32Type, Int64Type, TimestampNanosecondType},
+};
+use bytes::Bytes;
+use parquet::arrow::arrow_reader::RowSelection;
+use stratum_model::{Extent, Origin, Span};
+
+use super::{
+    chunk::Decoder,
+    directory::{Chunk, Directory, Group},
+    gather::string_map_builder,
+    layout::Layout,
+};
+use crate::{
+    Bag, Column, Fixed, FormatError, Rows, Storage,
+    error::Damage,
+    rows::{Cell, Pair, Pairs, Table, Values, id_to_number},
+};
+
+pub struct GroupReader<'a> {
+    directory: &'a Directory,
+    group: &'a Group,
+    fetched: &'a [(Extent, Bytes)],
+    /// `None` for all rows.
+    selection: Option<RowSelection>,
+}
+
+impl<'a> GroupReader<'a> {
+    /// `fetched` must hold, verified and in order, the [`Directory::extents`] of every column that will be read.
+    pub fn new(directory: &'a Directory, group: usize, fetched: &'a [(Extent, Bytes)]) -> Self {
+        Self { directory, group: &directory.groups()[group], fetched, selection: None }
+    }
+
+    /// The number of rows that reads return.
+    pub fn rows(&self) -> usize {
+        self.selection.as_ref().map_or(self.group.rows as usize, RowSelection::row_count)
+    }
+
+    /// Narrows later reads to those of the current rows that are set in `keep`. At least one must be.
+    pub fn keep(&mut self, keep: &BooleanBuffer) {
+        let keep = RowSelection::from_filters(&[BooleanArray::new(keep.clone(), None)]);
+        self.selection = Some(match &self.selection {
+            Some(selection) => selection.and_then(&keep),
+            None => keep,
+        });
+    }
+
+    /// Text comes as a dictionary array or a view array, ids as bytes, and a whole bag as a map.
+    pub fn read(&self, column: &Column) -> Result<ArrayRef, FormatError> {
+        let array = match column {
+            Column::Fixed(fixed) => self.fixed(*fixed),
+            Column::Attribute(bag, key) => match self.layout().slot(*bag, key) {
+                Some(slot) => self.promoted(*bag, slot),
+                None => self.unpromoted(*bag, key),
+            },
+            Column::Whole(bag) => self.whole(*bag),
+        };
+        array.map_err(|damage| damage.of(self.directory.object()))
+    }
+
+    /// Needs [`Directory::all_columns`].
+    pub fn spans(&self) -> Result<Vec<(Arc<Origin<'static>>, Span<'static>)>, FormatError> {
+        let spans = self.read_rows()?.table().spans();
+        spans.ok_or_else(|| Damage::new("a span's columns disagree").of(self.directory.object()))
+    }
+
+    pub(crate) fn read_rows(&self) -> Result<Rows, FormatError> {
+        let table = self.table(self.layout().fixed(), &Bag::ALL);
+        table.map(Rows::from).map_err(|damage| damage.of(self.directory.object()))
+    }
+
+    fn layout(&self) -> &'a Layout {
+        &self.directory.contents.layout
+    }
+
+    fn fixed(&self, column: Fixed) -> Result<ArrayRef, Damage> {
+        self.leaf(self.layout().fixed_leaf(column), column.storage(), column.is_nullable())
+    }
+
+    fn promoted(&self, bag: Bag, slot: usize) -> Result<ArrayRef, Damage> {
+        self.leaf(self.layout().bag_leaves(bag).start + slot, Storage::Label, true)
+    }
+
+    fn leaf(&self, leaf: usize, storage: Storage, nullable: bool) -> Result<ArrayRef, Damage> {
+        match self.group.chunks[leaf] {
+            Some(chunk) => self.decode(Decoder::for_column(storage, nullable, chunk.has_dictionary), &[chunk]),
+            None if nullable => Ok(new_null_array(&Decoder::for_column(storage, true, true).output, self.rows())),
+            None => Err(Damage::new("a required column is missing")),
+        }
+    }
+
+    /// The keys that have no column, unless no row has any.
+    fn others(&self, bag: Bag) -> Result<Option<MapArray>, Damage> {
+        let [Some(keys), Some(values)] = self.group.chunks[self.layout().map_leaves(bag)] else {
+            return Ok(None);
+        };
+        Ok(Some(self.decode(Decoder::for_map(), &[keys, values])?.as_map().clone()))
+    }
+
+    fn decode(&self, decoder: &Decoder, chunks: &[Chunk]) -> Result<ArrayRef, Damage> {
+        let bytes = |chunk: &Chunk| {
+            let position = self.fetched.binary_search_by_key(&chunk.extent, |(extent, _)| *extent);
+            self.fetched[position.expect("the caller fetched every column that it reads")].1.clone()
+        };
+        let chunks: Vec<_> = chunks.iter().map(bytes).collect();
+        decoder.decode(&chunks, self.group.rows as usize, self.selection.as_ref())
+    }
+
+    fn unpromoted(&self, bag: Bag, key: &str) -> Result<ArrayRef, Damage> {
+        let absent = || Ok(new_null_array(&DataType::Utf8View, self.rows()));
+        let Some(map) = self.others(bag)? else { return absent() };
+        let keys = map.keys().as_dictionary::<Int32Type>();
+        let is_wanted: Vec<bool> = keys.values().as_string::<i32>().iter().map(|other| other == Some(key)).collect();
+        if !is_wanted.contains(&true) {
+            return absent();
+        }
+        let values = map.values().as_string::<i32>();
+        let value_of = |bounds: &[i32]| {
+            let mut pairs = bounds[0] as usize..bounds[1] as usize;
+            pairs.find(|&pair| is_wanted[keys.keys().value(pair) as usize]).map(|pair| values.value(pair))
+        };
+        Ok(Arc::new(map.value_offsets().windows(2).map(value_of).collect::<StringViewArray>()))
+    }
+
+    fn whole(&self, bag: Bag) -> Result<ArrayRef, Damage> {
+        let table = self.table(if bag == Bag::Resource { &[Fixed::Host] } else { &[] }, &[bag])?;
+        let mut map = string_map_builder();
+        for row in 0..self.rows() {
+            for (key, value) in table.sorted_pairs(bag, row) {
+                map.keys().append_value(key);
+                map.values().append_value(value);
+            }
+            map.append(true)?;
+        }
+        Ok(Arc::new(map.finish()))
+    }
+
+    fn table(&self, columns: &[Fixed], bags: &[Bag]) -> Result<Table, Damage> {
+        let mut table = Table::new(self.directory.signal());
+        for &column in columns {
+            let array = self.fixed(column)?;
+            table.fixed[column as usize] = match column.storage() {
+                Storage::Time => Values::Integers(array.as_primitive::<TimestampNanosecondType>().iter().collect()),
+                Storage::Integer => Values::Integers(array.as_primitive::<Int64Type>().iter().collect()),
+                Storage::Label | Storage::Prose => Values::Texts(store_texts(&mut table, &array)),
+                Storage::Id(_) => {
+                    Values::Ids(array.as_fixed_size_binary().iter().map(|id| id.map_or(0, id_to_number)).collect())
+                }
+            };
+        }
+        for &bag in bags {
+            table.bags[bag as usize] = self.pairs(bag, &mut table)?;
+        }
+        Ok(table)
+    }
+
+    fn pairs(&self, bag: Bag, table: &mut Table) -> Result<Pairs, Damage> {
+        let mut keys = Vec::new();
+        let mut columns = Vec::new();
+        for (slot, key) in self.layout().promoted(bag).iter().enumerate() {
+            if self.group.chunks[self.layout().bag_leaves(bag).start + slot].is_some() {
+                keys.push(table.store(key));
+                columns.push(store_texts(table, &self.promoted(bag, slot)?));
+            }
+        }
+        let others = self.others(bag)?.map(|map| {
+            let other_keys = map.keys().as_dictionary::<Int32Type>();
+            let first = keys.len() as u32;
+            keys.extend(store_all(table, other_keys.values().as_string()));
+            let pair = |(&key, value): (&i32, Cell)| Pair { key: first + key as u32, value };
+            let values = store_all(table, map.values().as_string());
+            (map.offsets().clone(), other_keys.keys().values().iter().zip(values).map(pair).collect::<Vec<_>>())
+        });
+
+        let mut pairs = Pairs { keys, offsets: vec![0], pairs: Vec::new() };
+        for row in 0..self.rows() {
+            for (key, cells) in columns.iter().enumerate().filter(|(_, cells)| cells[row] != Cell::NULL) {
+                pairs.pairs.push(Pair { key: key as u32, value: cells[row] });
+            }
+            if let Some((offsets, others)) = &others {
+                pairs.pairs.extend_from_slice(&others[offsets[row] as usize..offsets[row + 1] as usize]);
+            }
+            pairs.end_row();
+        }
+        Ok(pairs)
+    }
+}
+
+fn store_texts(table: &mut Table, array: &ArrayRef) -> Vec<Cell> {
+    let Some(dictionary) = array.as_dictionary_opt::<Int32Type>() else {
+        return array.as_string_view().iter().map(|text| text.map_or(Cell::NULL, |text| table.store(text))).collect();
+    };
+    let values = dictionary.values().as_string::<i32>();
+    if array.len() < values.len() {
+        return dictionary
+            .keys_iter()
+            .map(|key| key.map_or(Cell::NULL, |key| table.store(values.value(key))))
+            .collect();
+    }
+    let cells = store_all(table, values);
+    dictionary.keys().iter().map(|key| key.map_or(Cell::NULL, |key| cells[key as usize])).collect()
+}
+
+fn store_all(table: &mut Table, texts: &StringArray) -> Vec<Cell> {
+    texts.iter().map(|text| table.store(text.unwrap_or_default())).collect()
+}

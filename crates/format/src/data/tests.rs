@@ -1,0 +1,165 @@
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, AsArray},
+    buffer::BooleanBuffer,
+    compute::cast,
+    datatypes::DataType,
+};
+use bytes::Bytes;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use stratum_model::*;
+
+use crate::*;
+
+type Sent = (Arc<Origin<'static>>, Span<'static>);
+
+fn text(text: String) -> Value<'static> {
+    Value::Text(text.into())
+}
+
+fn random_span(random: &mut SmallRng, number: u64) -> Sent {
+    let mut resource = vec![("service.name".into(), text(format!("service-{}", random.random_range(0..9))))];
+    if random.random_bool(0.9) {
+        resource.insert(0, ("host.name".into(), Value::Int(random.random_range(0..50))));
+    }
+    let mut origin = Origin { resource, scope_name: "scope".into(), ..Origin::default() };
+    let mut span = Span::new(TraceId(random.random()), SpanId((number + 1).to_be_bytes()));
+    span.start = random.random_range(0..3 * HOUR);
+    span.duration_ns = random.random();
+    span.attributes = vec![
+        ("common".into(), if number.is_multiple_of(2) { Value::Int(7) } else { "7".into() }),
+        (format!("rare-{}", random.random_range(0..5000)).into(), Value::Double(random.random())),
+        ("unique".into(), text(format!("id-{number}"))),
+    ];
+    if random.random_bool(0.01) {
+        let nested = vec![("list".into(), Value::Array(vec![Value::Bytes(vec![1, 2].into()), Value::Empty]))];
+        let entity = EntityRef { kind: "pod".into(), id_keys: vec!["a".into()], ..EntityRef::default() };
+        origin = Origin { scope_attributes: nested.clone(), entity_refs: vec![entity], ..origin };
+        span.events = vec![Event { time: 5, name: "boom".into(), attributes: nested, dropped_attributes: 1 }];
+        span.links = vec![Link { trace_id: vec![0; 16].into(), flags: 3, ..Link::default() }];
+        (span.status, span.status_message, span.dropped_links) = (SpanStatus::Error, "declined".into(), 2);
+    }
+    (Arc::new(origin), span)
+}
+
+fn random_file(seed: u64, rows: u64) -> (Vec<Sent>, (Arc<Entry>, Bytes)) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let sent: Vec<_> = (0..rows).map(|row| random_span(&mut random, seed << 32 | row)).collect();
+    let batch = |spans: &[Sent]| {
+        let mut builder = RowsBuilder::new(Signal::Spans);
+        for (origin, span) in spans {
+            builder.set_origin(origin);
+            builder.push_span(span);
+        }
+        builder.finish()
+    };
+    let file = encode_file(&sent.chunks(700).map(batch).collect::<Vec<_>>()).unwrap();
+    (sent, stored(&file))
+}
+
+fn stored(file: &EncodedFile) -> (Arc<Entry>, Bytes) {
+    let object = ObjectName { tenant: Tenant::default(), kind: Kind::Data, began: Version(1), unique: 1 };
+    (Arc::new(file.entry(object)), file.bytes.clone())
+}
+
+fn each_group((entry, bytes): &(Arc<Entry>, Bytes), mut visit: impl FnMut(GroupReader)) {
+    let slice = |extent: Extent| bytes.slice(extent.range().start as usize..extent.range().end as usize);
+    let directory = Directory::decode(entry, &slice(entry.directory)).unwrap();
+    for group in 0..directory.groups().len() {
+        let extents = directory.extents(group, &Directory::all_columns(entry.signal));
+        let fetched: Vec<_> = extents.into_iter().map(|extent| (extent, slice(extent))).collect();
+        assert!(fetched.iter().all(|(extent, bytes)| extent.matches(bytes)));
+        visit(GroupReader::new(&directory, group, &fetched));
+    }
+}
+
+fn read_spans(file: &(Arc<Entry>, Bytes)) -> Vec<Sent> {
+    let mut spans = Vec::new();
+    each_group(file, |reader| spans.extend(reader.spans().unwrap()));
+    assert!(spans.is_sorted_by_key(|(origin, span)| {
+        (attribute(&origin.resource, "service.name").unwrap().to_text(), span.start)
+    }));
+    assert!(spans.iter().all(|(_, span)| file.0.times.overlaps(TimeRange::at(span.start))));
+    spans
+}
+
+fn assert_same(mut found: Vec<Sent>, mut expected: Vec<Sent>) {
+    found.sort_by_key(|(_, span)| span.span_id);
+    expected.sort_by_key(|(_, span)| span.span_id);
+    assert_eq!(found.len(), expected.len());
+    found.iter().zip(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
+}
+
+fn hourly(keep_since: Nanos, file_bytes_max: u64) -> MergeOptions<'static> {
+    MergeOptions { keep_since, window_of: &|time| TimeRange::window(time, HOUR), file_bytes_max }
+}
+
+#[test]
+fn spans_come_back_as_they_were_sent() {
+    for rows in [1, 300, 40_000] {
+        let (sent, file) = random_file(rows, rows);
+        assert_same(read_spans(&file), sent);
+    }
+}
+
+#[test]
+fn a_merge_keeps_every_unexpired_row_once_in_its_window() {
+    let (sent, inputs): (Vec<_>, Vec<_>) =
+        [1, 90, 20_000, 60_000].map(|rows| random_file(rows, rows)).into_iter().unzip();
+    let outputs: Vec<_> = merge_files(&inputs, &hourly(MINUTE, 100_000)).unwrap().iter().map(stored).collect();
+    assert_eq!(outputs.len(), 6, "three windows of two row groups");
+    for (entry, _) in &outputs {
+        assert!(TimeRange::window(entry.times.hull().min, HOUR).covers(entry.times.hull()));
+    }
+    let kept = sent.into_iter().flatten().filter(|(_, span)| span.start >= MINUTE);
+    assert_same(outputs.iter().flat_map(read_spans).collect(), kept.collect());
+}
+
+#[test]
+fn an_attribute_reads_alike_from_its_column_and_from_the_map() {
+    for rows in [100, 20_000] {
+        each_group(&random_file(3, rows).1, |mut reader| {
+            reader.keep(&(0..reader.rows()).map(|row| row % 3 != 1).collect::<BooleanBuffer>());
+            reader.keep(&(0..reader.rows()).map(|row| row % 1000 < 30).collect::<BooleanBuffer>());
+            let spans = reader.spans().unwrap();
+            for key in ["common", "unique", "absent", &spans[0].1.attributes[1].0] {
+                let values = reader.read(&Column::attribute(Bag::Attributes, key)).unwrap();
+                let values = cast(&values, &DataType::Utf8).unwrap();
+                let found: Vec<_> = values.as_string::<i32>().iter().map(|text| text.map(str::to_owned)).collect();
+                let expected = spans.iter().map(|(_, span)| attribute(&span.attributes, key).map(Value::to_text));
+                assert_eq!(found, expected.collect::<Vec<_>>());
+            }
+            let whole = reader.read(&Column::Whole(Bag::Resource)).unwrap();
+            assert_eq!(whole.data_type(), &string_map_type());
+            assert_eq!(
+                whole.as_map().keys().len(),
+                spans.iter().map(|(origin, _)| origin.resource.len()).sum::<usize>()
+            );
+        });
+    }
+}
+
+#[test]
+fn a_stock_reader_sees_every_row() {
+    let (_, (_, bytes)) = random_file(4, 20_000);
+    let batches = ParquetRecordBatchReaderBuilder::try_new(bytes).unwrap().build().unwrap();
+    assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 20_000);
+}
+
+#[test]
+fn a_flipped_byte_fails_a_merge_or_changes_nothing() {
+    let (sent, (entry, bytes)) = random_file(5, 300);
+    let mut failures = 0;
+    for position in (0..bytes.len()).step_by(97) {
+        let mut damaged = bytes.to_vec();
+        damaged[position] ^= 0x10;
+        match merge_files(&[(entry.clone(), damaged.into())], &hourly(0, u64::MAX)) {
+            Ok(files) => assert_same(files.iter().flat_map(|file| read_spans(&stored(file))).collect(), sent.clone()),
+            Err(FormatError::Damaged { .. }) => failures += 1,
+            Err(other) => panic!("{other}"),
+        }
+    }
+    assert!(failures > 100);
+}

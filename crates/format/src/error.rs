@@ -1,0 +1,41 @@
+use stratum_model::ObjectName;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum FormatError {
+    #[error("{object} is damaged ({reason}): restore it from the bucket's versions or a backup")]
+    Damaged { object: ObjectName, reason: String },
+    #[error("{object} is in format {version}, which is newer than this node reads: upgrade Stratum")]
+    TooNew { object: ObjectName, version: u8 },
+    #[error("could not write Parquet, which is a bug in Stratum: {0}")]
+    Encode(String),
+}
+
+impl From<parquet::errors::ParquetError> for FormatError {
+    fn from(error: parquet::errors::ParquetError) -> Self {
+        Self::Encode(error.to_string())
+    }
+}
+
+/// Why stored bytes make no sense, before it is known whose they are.
+#[derive(Debug)]
+pub(crate) struct Damage(String);
+
+impl Damage {
+    pub fn new(reason: &str) -> Self {
+        Self(reason.to_owned())
+    }
+
+    pub fn check(holds: bool, otherwise: &str) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(Self::new(otherwise)) }
+    }
+
+    pub fn of(self, object: &ObjectName) -> FormatError {
+        FormatError::Damaged { object: object.clone(), reason: self.0 }
+    }
+}
+
+impl<E: std::error::Error> From<E> for Damage {
+    fn from(error: E) -> Self {
+        Self(error.to_string())
+    }
+}

@@ -1,0 +1,202 @@
+//! Turns records into rows.
+
+use ahash::AHashMap;
+use stratum_model::{Attributes, Level, Log, Origin, Signal, Span, UNKNOWN_SERVICE, Value, attribute};
+
+use super::{Cell, Pair, Rows, Table, Values, details, id_to_number};
+use crate::{
+    Bag, Fixed,
+    column::{HOST_KEY, SERVICE_KEY},
+};
+
+pub struct RowsBuilder {
+    table: Table,
+    /// The number of each key seen so far, by bag.
+    key_numbers: [AHashMap<Box<str>, u32>; 2],
+    /// What the current origin gives to each of its rows.
+    origin_cells: [(Fixed, Cell); 5],
+    origin_pairs: Vec<Pair>,
+    signature: String,
+    scratch: String,
+    positions: Vec<usize>,
+}
+
+impl RowsBuilder {
+    pub fn new(signal: Signal) -> Self {
+        let mut builder = Self {
+            table: Table::new(signal),
+            key_numbers: Default::default(),
+            origin_cells: [(Fixed::Service, Cell::NULL); 5],
+            origin_pairs: Vec::new(),
+            signature: String::new(),
+            scratch: String::new(),
+            positions: Vec::new(),
+        };
+        builder.set_origin(&Origin::default());
+        builder
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        const BYTES_PER_KEY: usize = 64;
+        self.table.memory_bytes() + self.key_numbers.iter().map(|keys| keys.len() * BYTES_PER_KEY).sum::<usize>()
+    }
+
+    pub fn finish(mut self) -> Rows {
+        self.table.shrink_to_fit();
+        self.table.into()
+    }
+
+    /// Applies to the records pushed from now on.
+    pub fn set_origin(&mut self, origin: &Origin) {
+        let mut pairs = std::mem::take(&mut self.origin_pairs);
+        pairs.clear();
+        self.signature.clear();
+        self.store_attributes(Bag::Resource, &origin.resource, &mut pairs);
+
+        let host_number = self.key_numbers[Bag::Resource as usize].get(HOST_KEY).copied();
+        let host = pairs.iter().position(|pair| Some(pair.key) == host_number).map(|at| pairs.remove(at).value);
+        self.origin_pairs = pairs;
+
+        let service = match attribute(&origin.resource, SERVICE_KEY) {
+            None | Some(Value::Empty) => UNKNOWN_SERVICE,
+            Some(name) => name.text(&mut self.scratch),
+        };
+        let service = self.table.store(service);
+        details::write_origin(origin, &mut self.signature);
+        self.origin_cells = [
+            (Fixed::Service, service),
+            (Fixed::Host, host.unwrap_or(Cell::NULL)),
+            (Fixed::Origin, self.table.store(&self.signature)),
+            (Fixed::ScopeName, self.store_unless_empty(&origin.scope_name)),
+            (Fixed::ScopeVersion, self.store_unless_empty(&origin.scope_version)),
+        ];
+    }
+
+    pub fn push_log(&mut self, log: &Log) {
+        self.start_row(log.time, &log.attributes, log.dropped_attributes, log.flags);
+        self.push_value(Fixed::Body, &log.body);
+        self.push_label(Fixed::Level, Level::of(log.severity_number, &log.severity_text).map_or("", Level::name));
+        self.push_label(Fixed::SeverityText, &log.severity_text);
+        self.push_label(Fixed::EventName, &log.event_name);
+        self.push_unless_zero(Fixed::SeverityNumber, log.severity_number.into());
+        self.push_integer(Fixed::ObservedTime, log.observed_time);
+        self.push_id(Fixed::TraceId, log.trace_id.as_ref().map_or(&[], |id| &id.0));
+        self.push_id(Fixed::SpanId, log.span_id.as_ref().map_or(&[], |id| &id.0));
+        self.end_row();
+    }
+
+    pub fn push_span(&mut self, span: &Span) {
+        self.start_row(span.start, &span.attributes, span.dropped_attributes, span.flags);
+        self.push_value(Fixed::Events, &details::events_to_value(&span.events));
+        self.push_value(Fixed::Links, &details::links_to_value(&span.links));
+        let name = self.table.store(&span.name);
+        self.push_cell(Fixed::Name, name);
+        self.push_label(Fixed::Kind, span.kind.name());
+        self.push_label(Fixed::Status, span.status.name());
+        self.push_label(Fixed::StatusMessage, &span.status_message);
+        self.push_label(Fixed::TraceState, &span.trace_state);
+        self.push_integer(Fixed::Duration, Some(span.duration_ns));
+        self.push_unless_zero(Fixed::DroppedEvents, span.dropped_events.into());
+        self.push_unless_zero(Fixed::DroppedLinks, span.dropped_links.into());
+        self.push_id(Fixed::TraceId, &span.trace_id.0);
+        self.push_id(Fixed::SpanId, &span.span_id.0);
+        self.push_id(Fixed::ParentSpanId, span.parent_span_id.as_ref().map_or(&[], |id| &id.0));
+        self.end_row();
+    }
+
+    fn start_row(&mut self, time: i64, attributes: &Attributes, dropped_attributes: u32, flags: u32) {
+        self.push_integer(Fixed::Time, Some(time));
+        self.push_unless_zero(Fixed::DroppedAttributes, dropped_attributes.into());
+        self.push_unless_zero(Fixed::Flags, flags.into());
+        for (column, cell) in self.origin_cells {
+            self.push_cell(column, cell);
+        }
+        self.table.bags[Bag::Resource as usize].pairs.extend_from_slice(&self.origin_pairs);
+
+        self.signature.clear();
+        let mut pairs = std::mem::take(&mut self.table.bags[Bag::Attributes as usize].pairs);
+        self.store_attributes(Bag::Attributes, attributes, &mut pairs);
+        self.table.bags[Bag::Attributes as usize].pairs = pairs;
+    }
+
+    fn end_row(&mut self) {
+        let types = self.table.store(&self.signature);
+        self.push_cell(Fixed::Types, types);
+        self.table.bags.iter_mut().for_each(super::Pairs::end_row);
+    }
+
+    /// Adds the types to the signature in the order of the keys, which is the one order that a reader can know.
+    fn store_attributes(&mut self, bag: Bag, attributes: &Attributes, pairs: &mut Vec<Pair>) {
+        let mut positions = std::mem::take(&mut self.positions);
+        positions.clear();
+        // Backwards and with a stable sort, so that of equal keys the last is kept.
+        positions.extend((0..attributes.len()).rev());
+        positions.sort_by_key(|&position| &attributes[position].0);
+        positions.dedup_by_key(|position| &attributes[*position].0);
+        for &position in &positions {
+            let (key, value) = &attributes[position];
+            value.write_signature(&mut self.signature);
+            let key = self.key_number(bag, key);
+            pairs.push(Pair { key, value: self.table.store(value.text(&mut self.scratch)) });
+        }
+        self.positions = positions;
+    }
+
+    fn key_number(&mut self, bag: Bag, key: &str) -> u32 {
+        let numbers = &mut self.key_numbers[bag as usize];
+        if let Some(&number) = numbers.get(key) {
+            return number;
+        }
+        let number = numbers.len() as u32;
+        numbers.insert(key.into(), number);
+        let cell = self.table.store(key);
+        self.table.bags[bag as usize].keys.push(cell);
+        number
+    }
+
+    fn push_value(&mut self, column: Fixed, value: &Value) {
+        value.write_signature(&mut self.signature);
+        let cell = if *value == Value::Empty { Cell::NULL } else { self.table.store(value.text(&mut self.scratch)) };
+        self.push_cell(column, cell);
+    }
+
+    fn store_unless_empty(&mut self, text: &str) -> Cell {
+        if text.is_empty() { Cell::NULL } else { self.table.store(text) }
+    }
+
+    fn push_label(&mut self, column: Fixed, text: &str) {
+        let cell = self.store_unless_empty(text);
+        self.push_cell(column, cell);
+    }
+
+    fn push_unless_zero(&mut self, column: Fixed, integer: i64) {
+        self.push_integer(column, (integer != 0).then_some(integer));
+    }
+
+    fn push_cell(&mut self, column: Fixed, cell: Cell) {
+        let Values::Texts(cells) = &mut self.table.fixed[column as usize] else { wrong_signal(column) };
+        cells.push(cell);
+    }
+
+    fn push_integer(&mut self, column: Fixed, integer: Option<i64>) {
+        let Values::Integers(integers) = &mut self.table.fixed[column as usize] else { wrong_signal(column) };
+        integers.push(integer);
+    }
+
+    fn push_id(&mut self, column: Fixed, id: &[u8]) {
+        let Values::Ids(ids) = &mut self.table.fixed[column as usize] else { wrong_signal(column) };
+        ids.push(id_to_number(id));
+    }
+}
+
+fn wrong_signal(column: Fixed) -> ! {
+    panic!("this builder's signal has no column {column:?}")
+}

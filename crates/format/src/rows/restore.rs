@@ -1,0 +1,81 @@
+//! Turns rows back into the spans that were sent.
+
+use std::{borrow::Cow, sync::Arc};
+
+use stratum_model::{Attributes, Origin, Span, SpanId, SpanKind, SpanStatus, TraceId, Value};
+
+use super::{Table, details};
+use crate::{Bag, Fixed, column::HOST_KEY};
+
+impl Table {
+    /// `None` if the columns contradict each other.
+    pub fn spans(&self) -> Option<Vec<(Arc<Origin<'static>>, Span<'static>)>> {
+        let mut spans: Vec<(Arc<Origin>, Span)> = Vec::with_capacity(self.len());
+        for row in 0..self.len() {
+            let origin = self.origin(row)?;
+            let shared = spans.last().map(|(last, _)| last.clone()).filter(|last| **last == origin);
+            spans.push((shared.unwrap_or_else(|| Arc::new(origin)), self.span(row)?));
+        }
+        Some(spans)
+    }
+
+    fn origin(&self, row: usize) -> Option<Origin<'static>> {
+        let mut written = self.text_at(Fixed::Origin, row)?;
+        let resource = self.attributes(Bag::Resource, row, &mut written)?;
+        Some(Origin {
+            resource,
+            scope_name: self.owned(Fixed::ScopeName, row),
+            scope_version: self.owned(Fixed::ScopeVersion, row),
+            ..details::read_origin(written)?
+        })
+    }
+
+    fn span(&self, row: usize) -> Option<Span<'static>> {
+        let mut signature = self.text_at(Fixed::Types, row)?;
+        let attributes = self.attributes(Bag::Attributes, row, &mut signature)?;
+        let mut value = |column| Value::restore(self.text_at(column, row).unwrap_or_default(), &mut signature);
+        let (events, links) = (value(Fixed::Events)?, value(Fixed::Links)?);
+        let id = |column| self.ids(column)[row].to_le_bytes();
+        let count = |column| self.integers(column)[row].unwrap_or(0) as u32;
+        Some(Span {
+            trace_id: TraceId::from_bytes(&id(Fixed::TraceId))?,
+            span_id: SpanId::from_bytes(&id(Fixed::SpanId)[..8])?,
+            parent_span_id: SpanId::from_bytes(&id(Fixed::ParentSpanId)[..8]),
+            trace_state: self.owned(Fixed::TraceState, row),
+            flags: count(Fixed::Flags),
+            name: self.owned(Fixed::Name, row),
+            kind: SpanKind::from_name(self.text_at(Fixed::Kind, row)?)?,
+            start: self.time_at(row),
+            duration_ns: self.integers(Fixed::Duration)[row]?,
+            attributes,
+            dropped_attributes: count(Fixed::DroppedAttributes),
+            events: details::events_from_value(events),
+            dropped_events: count(Fixed::DroppedEvents),
+            links: details::links_from_value(links),
+            dropped_links: count(Fixed::DroppedLinks),
+            status: SpanStatus::from_name(self.text_at(Fixed::Status, row)?)?,
+            status_message: self.owned(Fixed::StatusMessage, row),
+        })
+    }
+
+    fn attributes(&self, bag: Bag, row: usize, signature: &mut &str) -> Option<Attributes<'static>> {
+        let restore = |(key, text): (&str, &str)| Some((key.to_owned().into(), Value::restore(text, signature)?));
+        self.sorted_pairs(bag, row).into_iter().map(restore).collect()
+    }
+
+    /// A row's whole bag, in the order of its keys.
+    pub fn sorted_pairs(&self, bag: Bag, row: usize) -> Vec<(&str, &str)> {
+        let stored = self.bag(bag);
+        let text_of = |pair: &super::Pair| (self.str(stored.keys[pair.key as usize]), self.str(pair.value));
+        let mut pairs: Vec<_> = stored.of_row(row).iter().map(text_of).collect();
+        if bag == Bag::Resource {
+            pairs.extend(self.text_at(Fixed::Host, row).map(|host| (HOST_KEY, host)));
+        }
+        pairs.sort_unstable();
+        pairs
+    }
+
+    fn owned(&self, column: Fixed, row: usize) -> Cow<'static, str> {
+        self.text_at(column, row).unwrap_or_default().to_owned().into()
+    }
+}
