@@ -2,4 +2,6 @@
 
 pub mod client;
 pub mod cluster;
+pub mod kestrel;
+pub mod load;
 pub mod s3;

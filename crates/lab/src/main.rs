@@ -18,11 +18,14 @@ struct Cli {
 enum Command {
     /// Serve an S3-compatible bucket with cloud-like latency and injected faults.
     S3(stratum_lab::s3::Args),
+    /// Send Kestrel Pay's logs and traces to a running cluster.
+    Load(stratum_lab::load::Args),
 }
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::S3(args) => stratum_lab::s3::run(args).await,
+        Command::Load(args) => stratum_lab::load::run(args).await,
     }
 }

@@ -1,0 +1,25 @@
+//! Kestrel Pay, a made-up payments company, and the logs and traces that it sends.
+//!
+//! Everything is a pure function of a seed, in two steps. A [`Slice`] holds the *facts* of a few thousand records
+//! (when, where, which message) and is cheap to make; *text* is rendered from the facts only when it is needed. So
+//! nothing has to be remembered: whoever knows a [`Stream`] can replay any part of it.
+
+mod attribute;
+mod company;
+mod context;
+mod dice;
+mod message;
+mod otlp;
+mod record;
+mod slice;
+mod stream;
+
+pub use attribute::Attribute;
+pub use company::{Host, Operation, Pod, Service};
+pub use context::Context;
+pub use dice::Dice;
+pub use message::{Level, SEARCH_WORDS};
+pub use otlp::{Batch, batches};
+pub use record::{Detail, PARTS, Record, Signal};
+pub use slice::Slice;
+pub use stream::{Stream, nanos, now};
