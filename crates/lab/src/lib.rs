@@ -1,5 +1,6 @@
 //! Stratum's laboratory. It knows the server only from outside, through its documented interface.
 
+pub mod bench;
 pub mod client;
 pub mod cluster;
 pub mod kestrel;

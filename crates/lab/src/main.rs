@@ -20,6 +20,8 @@ enum Command {
     S3(stratum_lab::s3::Args),
     /// Send Kestrel Pay's logs and traces to a running cluster.
     Load(stratum_lab::load::Args),
+    /// Time a crowd's queries under live ingest, and check every answer.
+    Bench(Box<stratum_lab::bench::Args>),
 }
 
 #[tokio::main]
@@ -27,5 +29,6 @@ async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::S3(args) => stratum_lab::s3::run(args).await,
         Command::Load(args) => stratum_lab::load::run(args).await,
+        Command::Bench(args) => stratum_lab::bench::run(*args).await,
     }
 }

@@ -131,7 +131,7 @@ impl Attribute {
     fn is_on(self, record: &Record) -> bool {
         let percent = match record.detail {
             Detail::Log { .. } => match self {
-                Logger => 45,
+                Logger => 80,
                 Thread | Route | StatusCode => 22,
                 MerchantId | AmountCents | Currency => 12,
                 PaymentId | UserId => 8,

@@ -1,0 +1,206 @@
+//! The benchmark's flags, and the loads that have names.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::ValueEnum;
+use clap::builder::ArgPredicate;
+use humantime::parse_duration;
+
+use super::kind::Kind;
+use crate::load::parse_count;
+
+/// Each sets other defaults for some flags; flags that are given still win.
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Preset {
+    /// Ten engineers, everyday kinds, no cache, a trickle of ingest: what each kind costs.
+    TenUsers,
+    /// 200 engineers on two nodes, 50,000 records a second.
+    Engineers,
+    /// 200 dashboards on two nodes, 150,000 records a second.
+    Dashboards,
+    /// 16 heavy users on two nodes, and trace look-ups beside them.
+    Heavy,
+    /// 200 engineers on four nodes, one of which is killed half-way.
+    Failure,
+    /// 400,000 gzipped records a second and no queries.
+    Ingest,
+}
+
+/// `(preset, value)` pairs as clap takes them.
+fn by_preset<const N: usize>(
+    values: [(&'static str, &'static str); N],
+) -> [(&'static str, ArgPredicate, &'static str); N] {
+    values.map(|(preset, value)| ("preset", preset.into(), value))
+}
+
+/// The presets that run as a small team would deploy for a crowd.
+fn for_crowds(value: &'static str) -> [(&'static str, ArgPredicate, &'static str); 5] {
+    by_preset(["engineers", "dashboards", "heavy", "failure", "ingest"].map(|preset| (preset, value)))
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long)]
+    preset: Option<Preset>,
+    /// Also write the report to this file, as JSON.
+    #[arg(long)]
+    pub json: Option<PathBuf>,
+    #[command(flatten)]
+    pub data: DataArgs,
+    #[command(flatten)]
+    pub crowd: CrowdArgs,
+    #[command(flatten)]
+    pub rig: RigArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Data")]
+pub struct DataArgs {
+    /// Records of history.
+    #[arg(long, default_value = "20M", value_parser = parse_count)]
+    pub records: u64,
+    /// How far back the history goes; 1h makes it dense.
+    #[arg(long, default_value = "14d", value_parser = parse_duration)]
+    pub span: Duration,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Keep the loaded store in this folder. Later runs start from a copy of it, and ignore --records and --span.
+    #[arg(long)]
+    pub keep: Option<PathBuf>,
+    /// Live records a second.
+    #[arg(long, default_value = "50k", value_parser = parse_count)]
+    #[arg(default_value_ifs = by_preset([("ten-users", "1k"), ("dashboards", "150k"), ("ingest", "400k")]))]
+    pub rate: u64,
+    /// Compress live requests.
+    #[arg(long, default_value_ifs = by_preset([("ingest", "true")]))]
+    pub gzip: bool,
+    /// The longest to wait for compaction to settle.
+    #[arg(long, default_value = "30m", value_parser = parse_duration)]
+    pub settle_max: Duration,
+}
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Queries")]
+pub struct CrowdArgs {
+    /// People who ask, wait, think and ask again.
+    #[arg(long, default_value_t = 200)]
+    #[arg(default_value_ifs = by_preset([("ten-users", "10"), ("dashboards", "0"), ("heavy", "20"), ("ingest", "0")]))]
+    pub engineers: usize,
+    /// What engineers ask; heavy users keep to the heavy ones among them [default: every kind].
+    #[arg(long, value_delimiter = ',', default_value_ifs = by_preset([("heavy", "trace-old")]))]
+    pub kinds: Vec<Kind>,
+    /// Engineers leave out the heavy kinds.
+    #[arg(long, default_value_ifs = by_preset([("ten-users", "true")]))]
+    pub everyday: bool,
+    /// Dashboards of nine panels, opened within 5 s.
+    #[arg(long, default_value_t = 20)]
+    #[arg(default_value_ifs = by_preset([("dashboards", "200"), ("ten-users", "0")]), default_value_ifs = for_crowds("0"))]
+    pub dashboards: usize,
+    /// People who run only the heavy kinds, over the whole company and one to three days.
+    #[arg(long, default_value_t = 0, default_value_ifs = by_preset([("heavy", "16")]))]
+    pub heavy_users: usize,
+    /// The mean pause between a person's queries.
+    #[arg(long, default_value = "5s", value_parser = parse_duration)]
+    #[arg(default_value_ifs = by_preset([("ten-users", "500ms")]))]
+    pub think: Duration,
+    /// How often dashboards refresh, answered or not.
+    #[arg(long, default_value = "30s", value_parser = parse_duration)]
+    pub refresh: Duration,
+    /// How long to measure. 200 engineers take 6 minutes to ask each everyday kind 1,000 times.
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    pub duration: Duration,
+    /// Ask for this long before measuring. With none, the nodes are measured from a cold start.
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    pub warm_up: Duration,
+    /// A query that takes longer has failed.
+    #[arg(long, default_value = "60s", value_parser = parse_duration)]
+    pub timeout: Duration,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct RigArgs {
+    /// Use these running nodes, and start nothing. They must hold nothing but what --keep says was sent to them.
+    #[arg(long = "url", value_delimiter = ',', conflicts_with = "fault")]
+    pub urls: Vec<String>,
+    /// The S3 stand-in behind --url, for its counters.
+    #[arg(long, requires = "urls")]
+    pub s3_url: Option<String>,
+    #[arg(long, default_value = "target/release/stratum")]
+    pub binary: PathBuf,
+    #[arg(long, default_value_t = 3)]
+    #[arg(default_value_ifs = by_preset([("failure", "4"), ("ten-users", "2")]), default_value_ifs = for_crowds("2"))]
+    pub nodes: usize,
+    /// The cores that the nodes share while measured; 0 for all. The benchmark and S3 keep to the others.
+    #[arg(long, default_value_t = 8)]
+    pub cores: usize,
+    /// The first of those cores, so that two benchmarks can run side by side.
+    #[arg(long, default_value_t = 0)]
+    pub first_core: usize,
+    /// Give each node its own share of the cores.
+    #[arg(long)]
+    pub split_cores: bool,
+    /// For each node.
+    #[arg(long, default_value = "8GiB")]
+    pub memory: ByteSize,
+    /// A size for each node, or a share of the stored bytes, like 2%, for all nodes together.
+    #[arg(long, default_value = "2%", value_parser = parse_cache_size)]
+    #[arg(default_value_ifs = by_preset([("ten-users", "0")]))]
+    pub cache_size: CacheSize,
+    /// Any other flag for the nodes, like flush-interval=500ms. May be repeated.
+    #[arg(long = "flag")]
+    pub flags: Vec<String>,
+    /// What befalls the catalog's leader half-way through.
+    #[arg(long, default_value_ifs = by_preset([("failure", "kill")]))]
+    pub fault: Option<Fault>,
+    /// Keep the nodes' logs in this folder.
+    #[arg(long)]
+    pub logs: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Fault {
+    Kill,
+    Pause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum CacheSize {
+    Each(ByteSize),
+    ShareOfStored(f64),
+}
+
+fn parse_cache_size(text: &str) -> Result<CacheSize, String> {
+    match text.strip_suffix('%') {
+        Some(percent) => {
+            Ok(CacheSize::ShareOfStored(percent.parse::<f64>().map_err(|error| error.to_string())? / 100.0))
+        }
+        None => text.parse().map(CacheSize::Each),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, FromArgMatches};
+
+    use super::*;
+
+    fn check(line: &str, expected: (usize, usize, usize, u64, bool)) {
+        let command = Args::augment_args(clap::Command::new("bench").no_binary_name(true));
+        let Args { crowd, rig, data, .. } =
+            Args::from_arg_matches(&command.get_matches_from(line.split_whitespace())).unwrap();
+        assert_eq!((crowd.engineers, crowd.dashboards, rig.nodes, data.rate, data.gzip), expected, "{line}");
+    }
+
+    #[test]
+    fn presets_change_defaults_and_flags_change_presets() {
+        // Engineers, dashboards, nodes, rate, gzip.
+        check("", (200, 20, 3, 50_000, false));
+        check("--preset engineers", (200, 0, 2, 50_000, false));
+        check("--preset dashboards", (0, 200, 2, 150_000, false));
+        check("--preset failure --engineers 300", (300, 0, 4, 50_000, false));
+        check("--preset ingest --rate 1.5M", (0, 0, 2, 1_500_000, true));
+    }
+}

@@ -1,0 +1,186 @@
+//! The benchmark: a crowd queries a store full of Kestrel Pay's history while more comes in, and every answer is checked.
+//!
+//! [`history`] fills the [`rig`]. The [`crowd`] makes up a [`question`] of some [`kind`], the [`stratum`] driver asks it,
+//! and the [`answer`] is put aside. When the clock has stopped, the [`oracle`] checks them all, for the [`report`].
+
+mod answer;
+mod args;
+mod crowd;
+mod history;
+mod kind;
+mod oracle;
+mod question;
+mod report;
+mod rig;
+mod stratum;
+mod verdict;
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use itertools::Itertools;
+use tokio::time::{sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+pub use args::Args;
+
+use crate::client::Status;
+use crate::kestrel::{self, Dice, PARTS, Stream};
+use crate::load::{self, Exporter, Ledger, Receipt};
+use crate::s3::Operation;
+use crowd::{Call, Crowd, Sample};
+use history::Manifest;
+use oracle::Sent;
+use report::{CostReport, IngestReport, Report, StoreReport};
+use rig::{Meters, Rig};
+
+/// Live records flow for this long before the first question, so that there are just-written ones to ask about.
+const LEAD_IN: Duration = Duration::from_secs(3);
+const AFTER_FAULT: Duration = Duration::from_secs(60);
+
+pub async fn run(args: Args) -> Result<()> {
+    // Dropping the run ends its nodes and deletes its copy of the store.
+    let report = tokio::select! {
+        report = benchmark(&args) => report?,
+        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+    };
+    if let Some(path) = &args.json {
+        std::fs::write(path, serde_json::to_vec_pretty(&report)?)?;
+    }
+    println!("{report}");
+    ensure!(report.wrong == 0, "{} answers were wrong", report.wrong);
+    Ok(())
+}
+
+async fn benchmark(args: &Args) -> Result<Report> {
+    let mut loaded = history::prepare(&args.data, &args.rig).await?;
+    let (rig, manifest) = (&mut loaded.rig, &mut loaded.manifest);
+    let found = rig.settle(args.data.settle_max).await?;
+    rig.restart_for_measuring(&args.rig, found.bytes).await?;
+    let run = measure(args, rig, &manifest.streams).await;
+    rig.crashes().iter().for_each(|crash| eprintln!("{crash}"));
+    let run = run?;
+
+    let mut sent = manifest.streams.iter().map(|stream| Sent { stream: stream.clone(), receipts: None }).collect_vec();
+    sent.push(Sent { stream: run.live.clone(), receipts: Some(run.receipts.clone()) });
+    if let Some(folder) = args.data.keep.as_ref().filter(|_| !args.rig.urls.is_empty()) {
+        manifest.streams.push(run.live.clone());
+        manifest.write(folder)?;
+    }
+    let started = Instant::now();
+    let verdict = tokio::task::block_in_place(|| verdict::judge(&sent, &run.samples, &run.census));
+    eprintln!("checked {} queries in {:.1?}", run.samples.len(), started.elapsed());
+    Ok(run.report(&verdict, manifest, &found))
+}
+
+/// All that was seen between the restart and the final count.
+struct Run {
+    /// Queries that were due in this time count.
+    period: Range<Instant>,
+    fault_at: Option<Instant>,
+    samples: Vec<Sample>,
+    census: Vec<Call>,
+    live: Stream,
+    receipts: Vec<[Option<Receipt>; PARTS]>,
+    retries: u64,
+    /// From the first live record to the last answer and ack, and in a run without queries until compaction settled.
+    meters: [Meters; 2],
+    metered: Duration,
+    left: Status,
+}
+
+async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
+    // Runs on copies of one store ask alike, and so can be compared. A second run on the same nodes asks anew.
+    let (history, seeds) = (&stored[0], Dice::new(args.data.seed, stored.len() as u64));
+    let stream = Stream::live(history.seed, args.data.rate, kestrel::now());
+    let stream = if args.data.rate == 0 { stream.cut(0) } else { stream };
+    let (exporter, ledger, stop) =
+        (Exporter::new(&rig.fleet, args.data.gzip), Ledger::default(), CancellationToken::new());
+    let crowd = Crowd::new(&args.crowd, &rig.fleet, history.clone(), (stream.clone(), ledger.clone()));
+    let (before, started) = (rig.meters().await?, Instant::now());
+    let start = started + LEAD_IN + args.crowd.warm_up;
+    let period = start..start + args.crowd.duration;
+    eprintln!("measuring for {}", humantime::format_duration(args.crowd.duration));
+
+    let asking = async {
+        sleep(LEAD_IN).await;
+        crowd.run(seeds, period.end).await
+    };
+    let directing = async {
+        let mut fault_at = None;
+        if let Some(fault) = args.rig.fault {
+            sleep_until((start + args.crowd.duration / 2).into()).await;
+            crowd.avoid(rig.strike(fault).await?);
+            fault_at = Some(Instant::now());
+        }
+        sleep_until(period.end.into()).await;
+        stop.cancel();
+        rig.resume();
+        anyhow::Ok(fault_at)
+    };
+    let (live, samples, fault_at) =
+        tokio::try_join!(load::live(&exporter, &stream, &ledger, &stop), asking, directing)?;
+
+    let left = if samples.is_empty() { rig.settle(args.data.settle_max).await? } else { rig.status().await? };
+    let (meters, metered) = ([before, rig.meters().await?], started.elapsed());
+    let census = futures::future::join_all(kind::census().map(|question| crowd.call(question))).await;
+    let (receipts, retries) = (ledger.receipts(), exporter.retries());
+    Ok(Run { period, fault_at, samples, census, live, receipts, retries, meters, metered, left })
+}
+
+impl Run {
+    fn report(&self, verdict: &verdict::Verdict, manifest: &Manifest, found: &Status) -> Report {
+        let due_in = |period: Range<Instant>| {
+            let judged = self.samples.iter().zip(&verdict.outcomes);
+            report::by_kind(judged.filter(|(sample, _)| period.contains(&sample.due)).map(|(_, outcome)| outcome))
+        };
+        let kinds = due_in(self.period.clone());
+        let [before, after] = &self.meters;
+        let s3 = after.s3.clone().since(&before.s3);
+        let node_cpu_seconds = after.node_cpu_seconds - before.node_cpu_seconds;
+        let receipts = self.receipts.iter().flatten().flatten();
+        let (ack_p50_ms, ack_p99_ms) =
+            report::p50_and_p99(receipts.clone().map(|it| (it.acked - it.due).as_secs_f64() * 1e3));
+        let acked_in_period: u64 = receipts.filter(|it| self.period.contains(&it.acked)).map(|it| it.records).sum();
+        let seconds = (self.period.end - self.period.start).as_secs_f64();
+        Report {
+            command: std::env::args().skip(1).join(" "),
+            seconds,
+            minute_after_fault: self.fault_at.map(|at| due_in(at..at + AFTER_FAULT)).unwrap_or_default(),
+            store: StoreReport {
+                records: found.rows,
+                files: found.files,
+                bytes: found.bytes,
+                bytes_per_record: found.bytes as f64 / found.rows as f64,
+                raw_bytes_per_record: manifest.raw_bytes_per_record,
+                write_amplification: manifest.write_amplification,
+                backlog: found.compaction_backlog,
+            },
+            ingest: IngestReport {
+                records: self.live.records,
+                records_per_second: acked_in_period as f64 / seconds,
+                ack_p50_ms,
+                ack_p99_ms,
+                retries: self.retries,
+                write_amplification: report::bytes_written(&s3) as f64 / (self.left.bytes as f64 - found.bytes as f64),
+                files_at_end: self.left.files,
+                backlog_at_end: self.left.compaction_backlog,
+            },
+            cost: CostReport {
+                node_cores: node_cpu_seconds / self.metered.as_secs_f64(),
+                node_peak_rss_bytes: after.node_peak_rss_bytes,
+                lab_cores: (after.lab_cpu_seconds - before.lab_cpu_seconds) / self.metered.as_secs_f64(),
+                records_per_cpu_second: self.live.records as f64 / node_cpu_seconds,
+                claimed_requests: verdict.outcomes.iter().map(|outcome| outcome.requests).sum(),
+                claimed_bytes: verdict.outcomes.iter().map(|outcome| outcome.bytes_read).sum(),
+                served: report::reads(&s3),
+                puts: s3.sum(|operation, _| operation == Operation::Put).requests,
+            },
+            wrong: verdict.wrong,
+            failed: verdict.failed,
+            worst_everyday_p99_ms: report::worst_everyday(&kinds).map(|worst| worst.p99_ms).unwrap_or_default(),
+            kinds,
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! A run's figures, as a table and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Serialize, Serializer};
+
+use super::kind::Kind;
+use crate::s3::{Counters, Family, Operation, Tally};
+
+/// One query, judged.
+pub struct Outcome {
+    pub kind: Kind,
+    /// Infinite if it failed or was wrong.
+    pub wait_ms: f64,
+    pub is_wrong: bool,
+    pub requests: u64,
+    pub bytes_read: u64,
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    pub command: String,
+    pub seconds: f64,
+    pub kinds: Vec<KindReport>,
+    /// The same, of the queries that were due in the minute after a node was struck.
+    pub minute_after_fault: Vec<KindReport>,
+    pub store: StoreReport,
+    pub ingest: IngestReport,
+    pub cost: CostReport,
+    /// Over the whole run: the warm-up and the final count too.
+    pub wrong: usize,
+    pub failed: usize,
+    pub worst_everyday_p99_ms: Wait,
+}
+
+/// Milliseconds. JSON has no infinity, so that is written as the text `inf`.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Wait(pub f64);
+
+#[derive(Serialize)]
+pub struct KindReport {
+    pub kind: Kind,
+    pub queries: usize,
+    pub failed: usize,
+    pub wrong: usize,
+    pub p50_ms: Wait,
+    pub p99_ms: Wait,
+    pub mean_requests: f64,
+    pub mean_bytes_read: f64,
+}
+
+/// As the run found it.
+#[derive(Serialize)]
+pub struct StoreReport {
+    pub records: u64,
+    pub files: u64,
+    pub bytes: u64,
+    pub bytes_per_record: f64,
+    pub raw_bytes_per_record: f64,
+    pub write_amplification: f64,
+    pub backlog: u64,
+}
+
+#[derive(Serialize)]
+pub struct IngestReport {
+    pub records: u64,
+    pub records_per_second: f64,
+    pub ack_p50_ms: Wait,
+    pub ack_p99_ms: Wait,
+    pub retries: u64,
+    pub write_amplification: f64,
+    pub files_at_end: u64,
+    pub backlog_at_end: u64,
+}
+
+#[derive(Serialize)]
+pub struct CostReport {
+    pub node_cores: f64,
+    pub node_peak_rss_bytes: u64,
+    pub lab_cores: f64,
+    /// Of all the nodes' CPU, whatever it was spent on.
+    pub records_per_cpu_second: f64,
+    /// What the answers say that they read.
+    pub claimed_requests: u64,
+    pub claimed_bytes: u64,
+    /// What the stand-in served, to compaction as well.
+    pub served: Tally,
+    pub puts: u64,
+}
+
+fn holds_records(family: Family) -> bool {
+    matches!(family, Family::Data | Family::Index | Family::Rollup)
+}
+
+pub fn bytes_written(counters: &Counters) -> u64 {
+    counters.sum(|operation, family| operation == Operation::Put && holds_records(family)).bytes
+}
+
+pub fn reads(counters: &Counters) -> Tally {
+    counters.sum(|operation, family| !operation.writes() && holds_records(family))
+}
+
+/// The median and the 99th percentile, by nearest rank: of under a hundred waits, the latter is the longest.
+pub fn p50_and_p99(waits_ms: impl Iterator<Item = f64>) -> (Wait, Wait) {
+    let mut waits: Vec<f64> = waits_ms.collect();
+    waits.sort_by(f64::total_cmp);
+    let at = |percent: usize| Wait(waits.get((waits.len() * percent).div_ceil(100).max(1) - 1).copied().unwrap_or(0.0));
+    (at(50), at(99))
+}
+
+pub fn by_kind<'a>(outcomes: impl Iterator<Item = &'a Outcome>) -> Vec<KindReport> {
+    let mut kinds: BTreeMap<Kind, Vec<&Outcome>> = BTreeMap::new();
+    outcomes.for_each(|outcome| kinds.entry(outcome.kind).or_default().push(outcome));
+    let summarise = |(kind, all): (Kind, Vec<&Outcome>)| {
+        let (p50_ms, p99_ms) = p50_and_p99(all.iter().map(|outcome| outcome.wait_ms));
+        let right: Vec<_> = all.iter().filter(|outcome| outcome.wait_ms.is_finite()).collect();
+        let mean =
+            |of: fn(&Outcome) -> u64| right.iter().map(|it| of(it) as f64).sum::<f64>() / right.len().max(1) as f64;
+        let wrong = all.iter().filter(|outcome| outcome.is_wrong).count();
+        KindReport {
+            kind,
+            queries: all.len(),
+            failed: all.len() - right.len() - wrong,
+            wrong,
+            p50_ms,
+            p99_ms,
+            mean_requests: mean(|outcome| outcome.requests),
+            mean_bytes_read: mean(|outcome| outcome.bytes_read),
+        }
+    };
+    kinds.into_iter().map(summarise).collect()
+}
+
+pub fn worst_everyday(kinds: &[KindReport]) -> Option<&KindReport> {
+    kinds.iter().filter(|row| row.kind.is_everyday()).max_by(|a, b| a.p99_ms.0.total_cmp(&b.p99_ms.0))
+}
+
+impl Serialize for Wait {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.0.is_finite() { serializer.serialize_f64(self.0.round()) } else { serializer.serialize_str("inf") }
+    }
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{:.0}", self.0))
+    }
+}
+
+fn write_table(f: &mut fmt::Formatter<'_>, kinds: &[KindReport]) -> fmt::Result {
+    writeln!(f, "| kind              | queries | failed | wrong | p50 ms | p99 ms | requests | MB read |")?;
+    writeln!(f, "|-------------------|--------:|-------:|------:|-------:|-------:|---------:|--------:|")?;
+    for KindReport { kind, queries, failed, wrong, p50_ms, p99_ms, mean_requests, mean_bytes_read } in kinds {
+        let name = if kind.is_everyday() { kind.name() } else { format!("({})", kind.name()) };
+        write!(f, "| {name:<17} | {queries:>7} | {failed:>6} | {wrong:>5} | {p50_ms:>6} | {p99_ms:>6} ")?;
+        writeln!(f, "| {mean_requests:>8.1} | {:>7.2} |", mean_bytes_read / 1e6)?;
+    }
+    writeln!(f)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { store, ingest, cost, .. } = self;
+        let megabytes = |bytes: u64| bytes / 1_000_000;
+        if !self.kinds.is_empty() {
+            write_table(f, &self.kinds)?;
+        }
+        if !self.minute_after_fault.is_empty() {
+            writeln!(f, "In the minute after the fault:\n")?;
+            write_table(f, &self.minute_after_fault)?;
+        }
+        write!(f, "store:   {} records in {} files, backlog {}; ", store.records, store.files, store.backlog)?;
+        write!(f, "{} MB, {:.1} bytes a record ", megabytes(store.bytes), store.bytes_per_record)?;
+        writeln!(f, "({:.0} raw), written {:.1} times", store.raw_bytes_per_record, store.write_amplification)?;
+        if ingest.records > 0 {
+            write!(f, "ingest:  {:.0} records/s; ", ingest.records_per_second)?;
+            write!(f, "ack p50 {} ms, p99 {} ms, {} retries; ", ingest.ack_p50_ms, ingest.ack_p99_ms, ingest.retries)?;
+            write!(f, "written {:.1} times; ", ingest.write_amplification)?;
+            writeln!(f, "ended with {} files, backlog {}", ingest.files_at_end, ingest.backlog_at_end)?;
+        }
+        write!(
+            f,
+            "cpu:     nodes {:.2} cores, {:.0} records a CPU-second, ",
+            cost.node_cores, cost.records_per_cpu_second
+        )?;
+        writeln!(
+            f,
+            "largest {} MB; benchmark and S3 {:.2} cores",
+            megabytes(cost.node_peak_rss_bytes),
+            cost.lab_cores
+        )?;
+        write!(f, "bucket:  answers claim {} reads of {} MB; ", cost.claimed_requests, megabytes(cost.claimed_bytes))?;
+        write!(f, "S3 served {} of {} MB, to compaction too, ", cost.served.requests, megabytes(cost.served.bytes))?;
+        writeln!(f, "with {} SlowDowns, and took {} PUTs", cost.served.slow_downs, cost.puts)?;
+        writeln!(f, "answers: {} wrong, {} failed", self.wrong, self.failed)?;
+        match worst_everyday(&self.kinds) {
+            Some(worst) => write!(f, "worst everyday p99: {} ms ({})", worst.p99_ms, worst.kind.name()),
+            None => write!(f, "worst everyday p99: none asked"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_failures_in_a_hundred_make_the_p99_infinite() {
+        let p99 = |failures| p50_and_p99((1..=100).map(|n| if n <= failures { f64::INFINITY } else { n.into() })).1;
+        assert_eq!([p99(0), p99(1), p99(2)], [Wait(99.0), Wait(100.0), Wait(f64::INFINITY)]);
+    }
+
+    #[test]
+    fn the_headline_ignores_heavy_kinds() {
+        let outcomes = [(Kind::Join, 900.0), (Kind::Word, 70.0), (Kind::Id, 20.0)].map(|(kind, wait_ms)| Outcome {
+            kind,
+            wait_ms,
+            is_wrong: false,
+            requests: 0,
+            bytes_read: 0,
+        });
+        assert_eq!(worst_everyday(&by_kind(outcomes.iter())).map(|worst| worst.kind), Some(Kind::Word));
+    }
+}

@@ -1,0 +1,154 @@
+//! The store under test: nodes and an S3 stand-in that the benchmark starts, or a cluster that is already running.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+
+use super::args::{CacheSize, Fault, RigArgs};
+use crate::client::{Client, Fleet, Status};
+use crate::cluster::{Cluster, NodeSpec, Store, Usage};
+use crate::s3::{self, Control, Counters};
+
+/// Compaction's backlog can be empty for a moment between two rounds of work.
+const SETTLED_POLLS: usize = 3;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Rig {
+    pub fleet: Fleet,
+    s3: Option<Control>,
+    /// Nodes first, so that they end before their store does.
+    own: Option<(Cluster, s3::Server)>,
+}
+
+/// Running totals. What cannot be seen from here stays at zero.
+#[derive(Default)]
+pub struct Meters {
+    pub node_cpu_seconds: f64,
+    pub node_peak_rss_bytes: u64,
+    pub lab_cpu_seconds: f64,
+    pub s3: Counters,
+}
+
+impl Rig {
+    /// The stand-in keeps its objects in `bucket`, or else in memory. The nodes may use every core for now.
+    pub async fn start(args: &RigArgs, bucket: Option<&Path>) -> Result<Self> {
+        if !args.urls.is_empty() {
+            let fleet = Fleet::new(args.urls.iter().map(|url| Client::new(url)));
+            return Ok(Self { fleet, s3: args.s3_url.as_deref().map(Control::new), own: None });
+        }
+        let server = s3::Server::start(s3::Config { dir: bucket.map(Into::into), threads: 8, ..Default::default() })?;
+        let mut cluster = Cluster::new(&args.binary, Store::s3(server.endpoint()))?;
+        if let Some(logs) = &args.logs {
+            cluster = cluster.keep_logs_in(logs)?;
+        }
+        for _ in 0..args.nodes {
+            let mut spec = NodeSpec::new("all").flag("memory", args.memory.as_u64());
+            spec.flags.extend(args.flags.iter().map(|flag| format!("--{flag}")));
+            cluster.add(spec)?;
+        }
+        cluster.start_stopped().await?;
+        Ok(Self { fleet: cluster.fleet("all"), s3: Some(server.control()), own: Some((cluster, server)) })
+    }
+
+    /// Restarts the nodes with empty caches of the size asked for, on their own cores.
+    pub async fn restart_for_measuring(&mut self, args: &RigArgs, stored_bytes: u64) -> Result<()> {
+        let Some((cluster, _)) = &mut self.own else { return Ok(()) };
+        let cache_bytes = match args.cache_size {
+            CacheSize::Each(size) => size.as_u64(),
+            CacheSize::ShareOfStored(share) => (stored_bytes as f64 * share) as u64 / args.nodes as u64,
+        };
+        let cores = set_cores_aside(args.first_core, args.cores)?;
+        ensure!(!args.split_cores || cores.len() >= args.nodes, "--split-cores needs a core for each node");
+        futures::future::try_join_all(cluster.nodes.iter_mut().map(|node| node.terminate())).await?;
+        for (index, node) in cluster.nodes.iter_mut().enumerate() {
+            let share = index * cores.len() / args.nodes..(index + 1) * cores.len() / args.nodes;
+            node.spec.cpus = if args.split_cores { cores[share].into() } else { cores.clone() };
+            node.spec.flags.push(format!("--cache-size={cache_bytes}"));
+            node.start_with_empty_cache()?;
+        }
+        cluster.start_stopped().await
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        Ok(self.fleet.retry(Client::status).await?)
+    }
+
+    /// Waits until compaction has nothing left to do, or for `patience`.
+    pub async fn settle(&self, patience: Duration) -> Result<Status> {
+        let (started, mut calm_polls) = (Instant::now(), 0);
+        loop {
+            let status = self.status().await?;
+            calm_polls = if status.compaction_backlog == 0 { calm_polls + 1 } else { 0 };
+            if calm_polls == SETTLED_POLLS || started.elapsed() >= patience {
+                let Status { files, compaction_backlog: backlog, .. } = status;
+                eprintln!("after {:.0?} of compaction: {files} files, a backlog of {backlog}", started.elapsed());
+                return Ok(status);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Strikes the leader, the worst node to lose, and returns its place in the fleet.
+    pub async fn strike(&mut self, fault: Fault) -> Result<usize> {
+        let (cluster, _) = self.own.as_mut().context("only nodes started here can be struck")?;
+        let victim = cluster.leader().await.unwrap_or(0);
+        match fault {
+            Fault::Kill => cluster.nodes[victim].kill(),
+            Fault::Pause => cluster.nodes[victim].pause(),
+        }
+        Ok(victim)
+    }
+
+    pub fn resume(&self) {
+        self.nodes().iter().for_each(|node| node.resume());
+    }
+
+    /// What each node that died unasked said last.
+    pub fn crashes(&mut self) -> Vec<String> {
+        let nodes = self.own.iter_mut().flat_map(|(cluster, _)| &mut cluster.nodes);
+        nodes.filter_map(|node| Some(format!("a node ended ({}):\n{}", node.exit_status()?, node.log_tail()))).collect()
+    }
+
+    pub async fn meters(&self) -> Result<Meters> {
+        let usages = self.nodes().iter().map(|node| node.usage());
+        Ok(Meters {
+            node_cpu_seconds: usages.clone().map(|usage| usage.cpu_seconds).sum(),
+            node_peak_rss_bytes: usages.map(|usage| usage.peak_rss_bytes).max().unwrap_or(0),
+            lab_cpu_seconds: Usage::of(std::process::id()).unwrap_or_default().cpu_seconds,
+            s3: match &self.s3 {
+                Some(control) => control.counters().await?,
+                None => Counters::default(),
+            },
+        })
+    }
+
+    /// Lets the nodes finish what they are doing, so that the bucket can be kept.
+    pub async fn stop(mut self) -> Result<()> {
+        let nodes = self.own.iter_mut().flat_map(|(cluster, _)| &mut cluster.nodes);
+        futures::future::try_join_all(nodes.map(|node| node.terminate())).await.map(drop)
+    }
+
+    fn nodes(&self) -> &[crate::cluster::Node] {
+        self.own.as_ref().map_or(&[], |(cluster, _)| &cluster.nodes)
+    }
+}
+
+/// Chooses `count` cores for the nodes, and moves this process off them if the machine has others.
+fn set_cores_aside(first: usize, count: usize) -> Result<Vec<usize>> {
+    let mut others = sched_getaffinity(Pid::this())?;
+    let allowed: Vec<usize> = (0..CpuSet::count()).filter(|core| others.is_set(*core) == Ok(true)).collect();
+    ensure!(first < allowed.len(), "--first-core must be below {}", allowed.len());
+    let cores: Vec<usize> =
+        allowed.iter().copied().skip(first).take(if count == 0 { usize::MAX } else { count }).collect();
+    if cores.len() < allowed.len() {
+        cores.iter().try_for_each(|core| others.unset(*core))?;
+        for thread in std::fs::read_dir("/proc/self/task")? {
+            // A thread may have ended meanwhile.
+            sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), &others).ok();
+        }
+    }
+    Ok(cores)
+}
