@@ -59,14 +59,19 @@ enum Content {
 
 impl Object {
     pub fn read(&self, range: Range<u64>) -> io::Result<Vec<Bytes>> {
-        match &self.content {
-            Content::Memory(chunks) => Ok(slice(chunks, range)),
-            Content::File { path, .. } => tokio::task::block_in_place(|| {
-                let mut bytes = vec![0; (range.end - range.start) as usize];
-                File::open(path)?.read_exact_at(&mut bytes, range.start)?;
-                Ok(vec![bytes.into()])
-            }),
-        }
+        /// Handing this thread's other work away costs more than a read this small.
+        const INLINE_BYTES_MAX: u64 = 1 << 20;
+        let path = match &self.content {
+            Content::Memory(chunks) => return Ok(slice(chunks, range)),
+            Content::File { path, .. } => path,
+        };
+        let length = range.end - range.start;
+        let read = || {
+            let mut bytes = vec![0; length as usize];
+            File::open(path)?.read_exact_at(&mut bytes, range.start)?;
+            Ok(vec![bytes.into()])
+        };
+        if length <= INLINE_BYTES_MAX { read() } else { tokio::task::block_in_place(read) }
     }
 
     fn load(path: PathBuf) -> io::Result<Self> {
