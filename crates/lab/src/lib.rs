@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod client;
 pub mod cluster;
+pub mod demo;
 pub mod kestrel;
 pub mod load;
 pub mod s3;

@@ -16,6 +16,8 @@ struct Cli {
 /// Each command's flags and work live in the library module of the same name.
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster with 14 days of made-up logs and traces, and more arriving.
+    Demo(stratum_lab::demo::Args),
     /// Serve an S3-compatible bucket with cloud-like latency and injected faults.
     S3(stratum_lab::s3::Args),
     /// Send Kestrel Pay's logs and traces to a running cluster.
@@ -27,6 +29,7 @@ enum Command {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
+        Command::Demo(args) => stratum_lab::demo::run(args).await,
         Command::S3(args) => stratum_lab::s3::run(args).await,
         Command::Load(args) => stratum_lab::load::run(args).await,
         Command::Bench(args) => stratum_lab::bench::run(*args).await,

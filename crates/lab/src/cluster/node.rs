@@ -17,7 +17,7 @@ use crate::client::Client;
 const PATIENCE: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct NodeSpec {
     /// The value of `--role`.
     pub roles: String,
@@ -30,12 +30,13 @@ pub struct NodeSpec {
     pub s3_endpoint: Option<String>,
     /// Where other nodes should call, such as a proxy in front of [`Node::peer`].
     pub advertise: Option<SocketAddr>,
+    /// Take OTLP's usual ports, 4318 and 4317, if they are free.
+    pub usual_ports: bool,
 }
 
 impl NodeSpec {
     pub fn new(roles: &str) -> Self {
-        let roles = roles.to_owned();
-        Self { roles, flags: Vec::new(), env: Vec::new(), cpus: Vec::new(), s3_endpoint: None, advertise: None }
+        Self { roles: roles.to_owned(), ..Self::default() }
     }
 
     /// `.flag("memory", "1GiB")` passes `--memory=1GiB`.
@@ -79,7 +80,8 @@ impl Node {
         cache_dir: PathBuf,
         log_path: PathBuf,
     ) -> anyhow::Result<Self> {
-        let (http, grpc, peer) = (Port::reserve()?, Port::reserve()?, Port::reserve()?);
+        let reserve = |usual| Port::reserve_preferring(spec.usual_ports.then_some(usual));
+        let (http, grpc, peer) = (reserve(4318)?, reserve(4317)?, Port::reserve()?);
         let client = Client::new(&format!("http://{}", http.address()));
         let (process, spent_cpu_seconds) = (None, 0.0);
         Ok(Self { spec, binary, store_url, http, grpc, peer, cache_dir, log_path, client, process, spent_cpu_seconds })

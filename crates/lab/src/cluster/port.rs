@@ -16,14 +16,19 @@ pub struct Port {
 
 impl Port {
     pub fn reserve() -> anyhow::Result<Self> {
+        Self::reserve_preferring(None)
+    }
+
+    pub(super) fn reserve_preferring(preferred: Option<u16>) -> anyhow::Result<Self> {
         const BELOW_EPHEMERAL: std::ops::Range<u16> = 10_000..32_768;
-        let attempt = |_| {
-            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(BELOW_EPHEMERAL)));
+        let attempt = |number| {
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, number));
             let lock = UdpSocket::bind(address).ok()?;
             TcpListener::bind(address).ok()?;
             Some(Self { address, _lock: lock })
         };
-        (0..1000).find_map(attempt).context("found no free loopback port")
+        let drawn = (0..1000).map(|_| rand::random_range(BELOW_EPHEMERAL));
+        preferred.into_iter().chain(drawn).find_map(attempt).context("found no free loopback port")
     }
 
     pub fn address(&self) -> SocketAddr {

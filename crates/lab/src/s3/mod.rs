@@ -137,10 +137,9 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        // Dropping a runtime plainly would panic inside the caller's.
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
+        // Waits, so that the folder can be deleted next, and on another thread, because the caller's may be a runtime's.
+        let runtime = self.runtime.take();
+        std::thread::spawn(|| drop(runtime)).join().ok();
     }
 }
 
