@@ -116,7 +116,7 @@ pub fn by_kind<'a>(outcomes: impl Iterator<Item = &'a Outcome>) -> Vec<KindRepor
         let (p50_ms, p99_ms) = p50_and_p99(all.iter().map(|outcome| outcome.wait_ms));
         let right: Vec<_> = all.iter().filter(|outcome| outcome.wait_ms.is_finite()).collect();
         let mean =
-            |of: fn(&Outcome) -> u64| right.iter().map(|it| of(it) as f64).sum::<f64>() / right.len().max(1) as f64;
+            |of: fn(&Outcome) -> u64| right.iter().map(|it| of(it)).sum::<u64>() as f64 / right.len().max(1) as f64;
         let wrong = all.iter().filter(|outcome| outcome.is_wrong).count();
         KindReport {
             kind,
