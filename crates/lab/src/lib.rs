@@ -1,6 +1,7 @@
 //! Stratum's laboratory. It knows the server only from outside, through its documented interface.
 
 pub mod bench;
+pub mod check;
 pub mod client;
 pub mod cluster;
 pub mod demo;

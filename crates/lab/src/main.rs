@@ -24,6 +24,8 @@ enum Command {
     Load(stratum_lab::load::Args),
     /// Time a crowd's queries under live ingest, and check every answer.
     Bench(Box<stratum_lab::bench::Args>),
+    /// Inject faults under load, and hold all that clients saw against every promise.
+    Check(Box<stratum_lab::check::Args>),
 }
 
 #[tokio::main]
@@ -33,5 +35,6 @@ async fn main() -> anyhow::Result<()> {
         Command::S3(args) => stratum_lab::s3::run(args).await,
         Command::Load(args) => stratum_lab::load::run(args).await,
         Command::Bench(args) => stratum_lab::bench::run(*args).await,
+        Command::Check(args) => stratum_lab::check::run(*args).await,
     }
 }

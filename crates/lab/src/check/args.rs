@@ -1,0 +1,103 @@
+//! The command line of `stratum-lab check`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::{Parser, ValueEnum};
+
+use super::plan::{Episode, FaultKind, Scenario, deal};
+
+#[derive(Clone, Debug, Parser)]
+pub struct Args {
+    /// Judge this history again, and run nothing.
+    #[arg(long, value_name = "HISTORY")]
+    pub(super) judge: Option<PathBuf>,
+    #[arg(long, value_enum, default_value = "mixed")]
+    pub(super) scenario: Scenario,
+    /// Of the first run; the others count on from it.
+    #[arg(long, default_value_t = 1)]
+    pub(super) seed: u64,
+    /// Clusters to check side by side.
+    #[arg(long, default_value_t = 1)]
+    pub(super) runs: u64,
+    /// In each run [default: one of each kind].
+    #[arg(long)]
+    faults: Option<usize>,
+    /// Draw from these kinds of fault only.
+    #[arg(long, value_enum, value_delimiter = ',')]
+    kinds: Vec<FaultKind>,
+    /// Never let faults overlap.
+    #[arg(long)]
+    alone: bool,
+    /// Records a second, in each run.
+    #[arg(long, default_value_t = 12_000.0)]
+    pub(super) rate: f64,
+    /// Of an outage, an overload, a soak or a recording.
+    #[arg(long, default_value = "60s")]
+    pub(super) duration: humantime::Duration,
+    /// How long the bucket may take to match the catalog at the end.
+    #[arg(long, default_value = "3m")]
+    pub(super) settle: humantime::Duration,
+    /// The cores that the servers share during an overload.
+    #[arg(long, default_value_t = 1)]
+    pub(super) overload_cores: usize,
+    /// Gets summary.json, and for each run a folder with its history, its verdict and its nodes' logs.
+    #[arg(long, default_value = "target/check")]
+    pub(super) out: PathBuf,
+    /// The server [default: `stratum`, beside this program].
+    #[arg(long)]
+    server: Option<PathBuf>,
+    /// Use this S3 server, with the AWS_* credentials if they are set, and not the stand-in.
+    #[arg(long, value_name = "http://HOST:PORT")]
+    pub(super) s3_endpoint: Option<String>,
+    /// Each run makes a store of its own in it.
+    #[arg(long, default_value = "stratum")]
+    pub(super) bucket: String,
+    /// Start nothing: record against these nodes of an empty store, while faults come from outside.
+    #[arg(long, value_delimiter = ',', value_name = "URL", conflicts_with_all = ["runs", "s3_endpoint"])]
+    pub(super) nodes: Vec<String>,
+    /// The gRPC addresses of the same nodes, in the same order.
+    #[arg(long, value_delimiter = ',', value_name = "URL", requires = "nodes")]
+    pub(super) grpc_nodes: Vec<String>,
+
+    #[arg(long, default_value = "1GiB", help_heading = SERVER_FLAGS)]
+    pub(super) memory: ByteSize,
+    #[arg(long, default_value = "30d", help_heading = SERVER_FLAGS)]
+    pub(super) retention: humantime::Duration,
+    #[arg(long, default_value = "6s", help_heading = SERVER_FLAGS)]
+    pub(super) snapshot_lifetime: humantime::Duration,
+    #[arg(long, default_value = "5s", help_heading = SERVER_FLAGS)]
+    pub(super) query_timeout_max: humantime::Duration,
+    /// [default: 4s, or 15s for the failover scenario, so that queries are answered through a takeover]
+    #[arg(long, help_heading = SERVER_FLAGS)]
+    stale_limit: Option<humantime::Duration>,
+}
+
+const SERVER_FLAGS: &str = "The servers' flags (with --nodes, say what they were started with)";
+
+impl Args {
+    pub(super) fn server(&self) -> std::io::Result<PathBuf> {
+        self.server.clone().map_or_else(|| Ok(std::env::current_exe()?.with_file_name("stratum")), Ok)
+    }
+
+    pub(super) fn stale_limit(&self) -> humantime::Duration {
+        self.stale_limit.unwrap_or(Duration::from_secs(if self.scenario == Scenario::Failover { 15 } else { 4 }).into())
+    }
+
+    pub(super) fn collection_delay(&self) -> Duration {
+        *self.snapshot_lifetime + *self.query_timeout_max + *self.stale_limit()
+    }
+
+    pub(super) fn episodes(&self, seed: u64) -> Vec<Episode> {
+        let kinds = match self.scenario {
+            _ if !self.kinds.is_empty() => &self.kinds[..],
+            Scenario::Mixed => FaultKind::value_variants(),
+            Scenario::Failover => &[FaultKind::KillLeader, FaultKind::TerminateLeader, FaultKind::RollingRestart],
+            Scenario::Overload => &[FaultKind::Overload],
+            Scenario::Outage => &[FaultKind::StoreOutage],
+            Scenario::Soak => &[],
+        };
+        deal(seed, kinds, self.faults.unwrap_or(kinds.len()), self.scenario == Scenario::Mixed && !self.alone)
+    }
+}

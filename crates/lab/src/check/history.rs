@@ -1,0 +1,234 @@
+//! The record of a run: one JSON event a line. It is all that the judge sees.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, LineWriter, Write};
+use std::ops::Range;
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::batch::{Batch, BatchId};
+use super::plan::{FaultKind, Scenario};
+use super::question::Question;
+
+/// Seconds since the run began, by the checker's monotonic clock.
+pub type Moment = f64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    Began(Settings),
+    /// Recorded before the batch is first sent.
+    Made {
+        at: Moment,
+        batch: Batch,
+    },
+    Wrote(Attempt),
+    Asked(Reading),
+    Fault(Fault),
+    /// Recorded before the retention is changed.
+    Retention {
+        at: Moment,
+        seconds: f64,
+    },
+    /// How the wait for every node to ack and answer ended.
+    Recovery {
+        at: Moment,
+        stuck: Option<String>,
+    },
+    /// A process ended, asked to or not.
+    Exited {
+        at: Moment,
+        node: usize,
+        status: String,
+        clean: bool,
+        terminated: bool,
+    },
+    /// An audit gave up on a question.
+    Unanswered {
+        at: Moment,
+        error: String,
+        damaged: Option<String>,
+    },
+    /// The load has stopped, and the last audit follows.
+    Quiet {
+        at: Moment,
+    },
+    Sampled(Sample),
+    Overloaded(Overload),
+    Inventory(Inventory),
+    /// Something that the run could not do, and its reader should know.
+    Note(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    pub seed: u64,
+    pub scenario: Scenario,
+    /// The time of day at moment 0.
+    pub epoch_ns: i64,
+    pub retention_s: f64,
+    pub snapshot_lifetime_s: f64,
+    pub stale_limit_s: f64,
+    pub memory_bytes: u64,
+    /// Faults come from outside, at unknown times.
+    pub record_only: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Transport {
+    Http,
+    HttpGzip,
+    Grpc,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub batch: BatchId,
+    pub node: usize,
+    pub transport: Transport,
+    pub during: Range<Moment>,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Acked {
+        rejected: u64,
+        reason: String,
+    },
+    /// With a status and a delay that tell a client to retry.
+    Refused(String),
+    /// With any other status.
+    Dropped(String),
+    Silence(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub question: Question,
+    pub node: usize,
+    pub pinned: Option<u64>,
+    pub allow_partial: bool,
+    pub during: Range<Moment>,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Answer(Answer),
+    Failure { status: u16, error: String, retryable: Option<bool> },
+    Silence(String),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answer {
+    pub snapshot: Option<u64>,
+    pub stale: bool,
+    pub partial: bool,
+    pub lines: Vec<String>,
+}
+
+impl Reading {
+    pub fn answer(&self) -> Option<&Answer> {
+        if let Reply::Answer(answer) = &self.reply { Some(answer) } else { None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub alone: bool,
+    pub during: Range<Moment>,
+    pub detail: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub at: Moment,
+    pub status: Option<Status>,
+    /// Data files that have left the bucket so far, if it can be seen.
+    pub files_deleted: Option<u64>,
+    pub leader: Option<usize>,
+    /// Of each node: now, and the most since it started.
+    pub resident_bytes: Vec<(u64, u64)>,
+}
+
+/// From `/api/v1/status`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub snapshot: u64,
+    pub files: u64,
+    pub bytes: u64,
+    pub rows: u64,
+    pub compaction_backlog: u64,
+    pub leader: Option<String>,
+}
+
+/// In records a second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overload {
+    pub peak: f64,
+    pub offered: f64,
+    pub acked: f64,
+}
+
+/// The bucket and the catalog, side by side.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub status: Status,
+    pub data_files: u64,
+    /// Of data, indexes and rollups.
+    pub bytes: u64,
+    /// The sizes of objects that the checker put back after damage, perhaps after the server had rightly deleted them.
+    pub restored: Vec<u64>,
+}
+
+impl Inventory {
+    pub fn balances(&self) -> bool {
+        let mut excesses = std::collections::BTreeSet::from([0]);
+        for size in &self.restored {
+            excesses.extend(excesses.clone().into_iter().map(|excess| excess + size));
+        }
+        let surplus = self.data_files.checked_sub(self.status.files);
+        surplus.is_some_and(|files| files <= self.restored.len() as u64)
+            && self.bytes.checked_sub(self.status.bytes).is_some_and(|excess| excesses.contains(&excess))
+    }
+}
+
+pub struct Recorder {
+    began: Instant,
+    pub epoch_ns: i64,
+    file: Mutex<LineWriter<File>>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
+        let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
+        let epoch_ns = chrono::Utc::now().timestamp_nanos_opt().context("the clock is centuries off")?;
+        Ok(Self { began: Instant::now(), epoch_ns, file: Mutex::new(LineWriter::new(file)) })
+    }
+
+    pub fn now(&self) -> Moment {
+        self.began.elapsed().as_secs_f64()
+    }
+
+    pub fn now_ns(&self) -> i64 {
+        self.epoch_ns + self.began.elapsed().as_nanos() as i64
+    }
+
+    pub fn record(&self, event: Event) {
+        let line = serde_json::to_string(&event).expect("events are plain data") + "\n";
+        self.file.lock().write_all(line.as_bytes()).expect("a history with holes cannot be judged");
+    }
+}
+
+pub fn read(path: &Path) -> anyhow::Result<Vec<Event>> {
+    let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+    let parse = |(at, line): (usize, std::io::Result<String>)| {
+        serde_json::from_str(&line?).with_context(|| format!("line {} of {}", at + 1, path.display()))
+    };
+    BufReader::new(file).lines().enumerate().map(parse).collect()
+}

@@ -1,0 +1,201 @@
+//! What a history shows about each batch: when it was sent and acked, and which snapshots hold it.
+//!
+//! Snapshots are numbered in order, so a batch seen in one is in all later ones, and a batch missed in one is in no
+//! earlier one. That is how an answer which names batches pins down the counts in an answer which does not.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::bail;
+use rayon::prelude::*;
+
+use crate::check::batch::{Batch, BatchId, SECOND_NS};
+use crate::check::history::{Answer, Attempt, Event, Fault, Moment, Outcome, Reading, Settings};
+use crate::check::question::Question;
+
+/// The cluster's idea of the time may be this far ahead of the checker's.
+const CLOCK_SLACK_S: f64 = 60.0;
+
+pub struct Facts<'a> {
+    pub settings: &'a Settings,
+    pub batches: BTreeMap<BatchId, Life<'a>>,
+    pub readings: Vec<&'a Reading>,
+    pub faults: Vec<&'a Fault>,
+    retentions: Vec<(Moment, f64)>,
+    /// Each snapshot holds all that was acked before its moment.
+    current_at: BTreeMap<u64, Moment>,
+}
+
+pub struct Life<'a> {
+    pub batch: &'a Batch,
+    made: Moment,
+    pub attempts: Vec<&'a Attempt>,
+    pub acked: Option<Moment>,
+    pub seen_from: Option<u64>,
+    missed_until: Option<u64>,
+}
+
+/// Whether an answer must reflect a batch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Presence {
+    /// It was acked in time.
+    Acked,
+    /// This snapshot or an earlier one was seen to hold it.
+    Seen,
+    Unknown,
+    /// Any part of it may have expired.
+    Expiring,
+    Absent,
+}
+
+impl Presence {
+    pub fn is_due(self) -> bool {
+        matches!(self, Self::Acked | Self::Seen)
+    }
+}
+
+/// The point of view of one answer.
+pub struct View {
+    pub snapshot: Option<u64>,
+    pub acked_before: Moment,
+    pub ended: Moment,
+    horizon_ns: i64,
+}
+
+impl View {
+    pub fn presence(&self, life: &Life) -> Presence {
+        let known = |bound: Option<u64>, holds: fn(&u64, &u64) -> bool| {
+            self.snapshot.zip(bound).is_some_and(|(snapshot, bound)| holds(&snapshot, &bound))
+        };
+        if life.made > self.ended {
+            Presence::Absent
+        } else if life.batch.start_ns < self.horizon_ns {
+            Presence::Expiring
+        } else if life.acked.is_some_and(|acked| acked < self.acked_before) {
+            Presence::Acked
+        } else if known(life.seen_from, u64::ge) {
+            Presence::Seen
+        } else if known(life.missed_until, u64::le) {
+            Presence::Absent
+        } else {
+            Presence::Unknown
+        }
+    }
+}
+
+impl<'a> Facts<'a> {
+    pub fn gather(events: &'a [Event]) -> anyhow::Result<Self> {
+        let Some(Event::Began(settings)) = events.first() else { bail!("a history must start with its settings") };
+        let mut facts = Self {
+            settings,
+            batches: BTreeMap::new(),
+            readings: Vec::new(),
+            faults: Vec::new(),
+            retentions: vec![(f64::MIN, settings.retention_s)],
+            current_at: BTreeMap::new(),
+        };
+        for event in events {
+            match event {
+                Event::Made { at, batch } => {
+                    let life =
+                        Life { batch, made: *at, attempts: vec![], acked: None, seen_from: None, missed_until: None };
+                    facts.batches.insert(batch.id, life);
+                }
+                Event::Wrote(attempt) => {
+                    let Some(life) = facts.batches.get_mut(&attempt.batch) else { bail!("{attempt:?} has no batch") };
+                    life.attempts.push(attempt);
+                    if is_stored(attempt, life.batch) {
+                        life.acked = Some(attempt.during.end.min(life.acked.unwrap_or(f64::MAX)));
+                    }
+                }
+                Event::Asked(reading) => facts.readings.push(reading),
+                Event::Fault(fault) => facts.faults.push(fault),
+                Event::Retention { at, seconds } => facts.retentions.push((*at, *seconds)),
+                _ => {}
+            }
+        }
+        facts.date_snapshots();
+        facts.place_batches();
+        Ok(facts)
+    }
+
+    /// Records older than this may have expired, or been refused, by `moment`.
+    pub fn horizon_ns(&self, moment: Moment) -> i64 {
+        let retention = self.retentions.iter().filter(|(at, _)| *at <= moment).map(|(_, seconds)| *seconds);
+        let seconds = moment + CLOCK_SLACK_S - retention.fold(f64::MAX, f64::min);
+        self.settings.epoch_ns + (seconds * SECOND_NS as f64) as i64
+    }
+
+    pub fn view(&self, reading: &Reading, answer: &Answer) -> View {
+        let acked_before = match reading.pinned {
+            Some(snapshot) => self.current_at.get(&snapshot).copied().unwrap_or(f64::MIN),
+            None => reading.during.start - if answer.stale { self.settings.stale_limit_s } else { 0.0 },
+        };
+        let ended = reading.during.end;
+        View { snapshot: answer.snapshot, acked_before, ended, horizon_ns: self.horizon_ns(ended) }
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = (&'a Reading, &'a Answer)> {
+        self.readings.iter().filter_map(|reading| Some((*reading, reading.answer()?)))
+    }
+
+    /// The batches that a question could reflect.
+    pub fn concerned(&self, question: &Question) -> impl Iterator<Item = &Life<'a>> {
+        let ids = match question {
+            Question::Token { batch, .. } => *batch..batch + 1,
+            Question::Trace(trace) | Question::TraceLogs(trace) => trace.batches(),
+            _ => 0..BatchId::MAX,
+        };
+        let (signal, loose) = (question.signal(), *question == Question::Loose);
+        let lives = self.batches.range(ids).map(|(_, life)| life);
+        lives.filter(move |life| life.batch.signal == signal && life.batch.is_loose() == loose)
+    }
+
+    fn date_snapshots(&mut self) {
+        let mut current_at = BTreeMap::new();
+        for (reading, answer) in self.answers().filter(|(reading, _)| reading.pinned.is_none()) {
+            if let Some(snapshot) = answer.snapshot {
+                let moment = current_at.entry(snapshot).or_insert(f64::MIN);
+                *moment = self.view(reading, answer).acked_before.max(*moment);
+            }
+        }
+        self.current_at = current_at;
+    }
+
+    fn place_batches(&mut self) {
+        let sightings: Vec<_> = self.readings.par_iter().flat_map_iter(|reading| self.sightings(reading)).collect();
+        for (id, snapshot, seen) in sightings {
+            let Some(life) = self.batches.get_mut(&id) else { continue };
+            if seen {
+                life.seen_from = Some(snapshot.min(life.seen_from.unwrap_or(u64::MAX)));
+            } else {
+                life.missed_until = life.missed_until.max(Some(snapshot));
+            }
+        }
+    }
+
+    /// Each batch that an answer shows to be in its snapshot, or not to be.
+    fn sightings(&self, reading: &Reading) -> Vec<(BatchId, u64, bool)> {
+        let Some(answer @ Answer { snapshot: Some(snapshot), .. }) = reading.answer() else { return Vec::new() };
+        if matches!(reading.question, Question::Tally(_)) {
+            return Vec::new();
+        }
+        let seen: HashSet<BatchId> = answer.lines.iter().filter_map(|line| field(line, 0)).collect();
+        let mut sightings: Vec<_> = seen.iter().map(|id| (*id, *snapshot, true)).collect();
+        if !answer.partial && !matches!(reading.question, Question::Newest { .. }) {
+            let horizon_ns = self.horizon_ns(reading.during.end);
+            let unseen = self.concerned(&reading.question).map(|life| life.batch).filter(|b| !seen.contains(&b.id));
+            let missed = unseen.filter(|b| b.start_ns >= horizon_ns && !reading.question.lines(b).is_empty());
+            sightings.extend(missed.map(|batch| (batch.id, *snapshot, false)));
+        }
+        sightings
+    }
+}
+
+/// An ack that rejects good records promises nothing for them; it is judged as a rejection.
+pub fn is_stored(attempt: &Attempt, batch: &Batch) -> bool {
+    matches!(attempt.outcome, Outcome::Acked { rejected, .. } if rejected <= batch.unstorable.into())
+}
+
+pub fn field<T: std::str::FromStr>(line: &str, index: usize) -> Option<T> {
+    line.split('|').nth(index)?.parse().ok()
+}

@@ -1,0 +1,85 @@
+//! Checks a history against every promise. It does no I/O and reads no clock, so a verdict can be had again.
+
+mod answers;
+mod facts;
+mod findings;
+mod operations;
+mod protocol;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use super::history::{Event, Moment, Reading, Reply};
+use super::question::Call;
+use facts::Facts;
+use findings::Findings;
+pub use verdict::{Totals, Verdict};
+
+pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
+    let facts = Facts::gather(events)?;
+    let mut findings = (facts.readings.par_iter())
+        .filter_map(|reading| Some(answers::check(&facts, reading, reading.answer()?)))
+        .reduce(Findings::default, Findings::merge);
+    protocol::check_writes(&facts, &mut findings);
+    protocol::check_readings(&facts, &mut findings);
+    let measures = operations::check(events, &facts, &mut findings);
+
+    let mut faults = BTreeMap::new();
+    facts.faults.iter().for_each(|fault| *faults.entry(fault.kind).or_default() += 1);
+    let acked = facts.batches.values().filter(|life| life.acked.is_some());
+    let unacked = facts.batches.values().filter(|life| life.acked.is_none());
+    let totals = Totals {
+        faults,
+        acked_records: acked.clone().map(|life| u64::from(life.batch.records)).sum(),
+        acked_requests: acked.count(),
+        unacked_requests: unacked.clone().count(),
+        unacked_but_stored: unacked.filter(|life| life.seen_from.is_some()).count(),
+        answers: facts.answers().count(),
+        stale_answers: facts.answers().filter(|(_, answer)| answer.stale).count(),
+        partial_answers: facts.answers().filter(|(_, answer)| answer.partial).count(),
+        failed_queries: facts.readings.len() - facts.answers().count(),
+    };
+    let vacuous = [
+        (totals.acked_records == 0, "nothing was acked"),
+        (totals.answers == 0, "nothing was answered"),
+        (measures.swaps_seen == 0, "no files were seen swapped"),
+        (measures.files_deleted == Some(0), "no files were seen deleted"),
+        (!events.iter().any(|event| matches!(event, Event::Quiet { .. })), "the run ended before its last audit"),
+    ];
+    Ok(Verdict {
+        settings: facts.settings.clone(),
+        vacuous: vacuous.into_iter().filter_map(|(applies, why)| applies.then_some(why)).collect(),
+        notes: events
+            .iter()
+            .filter_map(|e| if let Event::Note(note) = e { Some(note.clone()) } else { None })
+            .collect(),
+        totals,
+        measures,
+        findings,
+    })
+}
+
+/// Enough about a reading to find it in the nodes' logs and to ask it again.
+fn describe(facts: &Facts, reading: &Reading) -> String {
+    let Reading { question, node, pinned, during, reply, .. } = reading;
+    let (Call::Sql(call) | Call::Jaeger(call)) = question.call();
+    let reply = match reply {
+        Reply::Answer(a) => format!("snapshot {:?}, stale {}, partial {}", a.snapshot, a.stale, a.partial),
+        failure => format!("{failure:?}"),
+    };
+    let time = chrono::DateTime::from_timestamp_nanos(facts.settings.epoch_ns + (during.start * 1e9) as i64).time();
+    format!(
+        "node {node} at {during:.3?} ({time}), pinned {pinned:?}: {reply}\n{call:.700}{}",
+        faults_near(facts, during)
+    )
+}
+
+fn faults_near(facts: &Facts, during: &Range<Moment>) -> String {
+    let near = facts.faults.iter().filter(|f| f.during.start < during.end && during.start < f.during.end + 10.0);
+    near.map(|fault| format!("\nnear {:?} at {:.1?}: {}", fault.kind, fault.during, fault.detail)).collect()
+}

@@ -1,0 +1,149 @@
+//! The promises made to operators, and the measurements that go with them.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::facts::{Facts, field};
+use super::findings::Findings;
+use crate::check::batch::{BatchId, SECOND_NS};
+use crate::check::history::{Event, Fault, Moment, Outcome, Overload, Sample};
+use crate::check::plan::{FaultKind, Scenario};
+use crate::check::promise::Promise;
+use crate::check::question::Question;
+
+const FAILOVER_S_MAX: f64 = 6.0;
+const HANDOVER_S_MAX: f64 = 3.0;
+const OVERLOAD_SHARE_MIN: f64 = 0.8;
+/// Nothing says how soon records expire, so they are held to it only once they are this far past the retention.
+const EXPIRY_GRACE_NS: i64 = 2 * 86_400 * SECOND_NS;
+
+#[derive(Debug, Default, Serialize)]
+pub struct Measures {
+    /// Times that the count of live files fell while that of rows did not.
+    pub swaps_seen: u64,
+    /// The most that it fell by, between two looks a second apart.
+    pub largest_swap: u64,
+    pub files_deleted: Option<u64>,
+    pub batches_expired: u64,
+    pub interruptions: Vec<Interruption>,
+    pub overloads: Vec<Overload>,
+    pub resident_bytes_max: u64,
+    /// The median in each tenth of the run.
+    pub leader_resident_bytes: Vec<u64>,
+}
+
+/// The longest wait for an ack around a fault that struck alone.
+#[derive(Debug, Serialize)]
+pub struct Interruption {
+    pub kind: FaultKind,
+    pub seconds: f64,
+    pub answers_meanwhile: usize,
+}
+
+pub fn check(events: &[Event], facts: &Facts, findings: &mut Findings) -> Measures {
+    let mut measures = Measures::default();
+    let mut samples = Vec::new();
+    for event in events {
+        let evidence = || format!("{event:.3?}");
+        match event {
+            Event::Recovery { stuck, .. } => findings.expect(Promise::Recovers, stuck.is_none(), evidence),
+            Event::Exited { terminated: true, clean, .. } => findings.expect(Promise::Handover, *clean, evidence),
+            Event::Exited { .. } | Event::Unanswered { damaged: None, .. } => {
+                findings.expect(Promise::Recovers, false, evidence);
+            }
+            Event::Unanswered { error, damaged: Some(name), .. } => {
+                findings.expect(Promise::DamageNamed, error.contains(name), evidence);
+            }
+            Event::Inventory(inventory) => findings.expect(Promise::NoOrphans, inventory.balances(), evidence),
+            Event::Overloaded(overload) => {
+                if facts.settings.scenario == Scenario::Overload {
+                    let kept = overload.acked > OVERLOAD_SHARE_MIN * overload.peak;
+                    findings.expect(Promise::OverloadRate, kept, evidence);
+                }
+                measures.overloads.push(overload.clone());
+            }
+            Event::Quiet { at } => measures.batches_expired = check_expiry(facts, *at, findings),
+            Event::Sampled(sample) => samples.push(sample),
+            _ => {}
+        }
+    }
+    check_samples(&samples, facts, findings, &mut measures);
+    measures.interruptions = check_interruptions(facts, findings);
+    measures
+}
+
+fn check_samples(samples: &[&Sample], facts: &Facts, findings: &mut Findings, measures: &mut Measures) {
+    for sample in samples {
+        let Some(peak) = sample.resident_bytes.iter().map(|(_, peak)| *peak).max() else { continue };
+        // A peak lasts as long as its process, and is one violation.
+        let kept = peak <= facts.settings.memory_bytes.max(measures.resident_bytes_max);
+        findings.expect(Promise::MemoryBound, kept, || format!("{sample:.3?}{}", near(facts, sample.at)));
+        measures.resident_bytes_max = measures.resident_bytes_max.max(peak);
+    }
+    let statuses: Vec<_> = samples.iter().filter_map(|sample| sample.status.as_ref()).collect();
+    for pair in statuses.windows(2) {
+        let (before, after) = (pair[0], pair[1]);
+        if after.snapshot > before.snapshot && after.files < before.files && after.rows >= before.rows {
+            measures.swaps_seen += 1;
+            measures.largest_swap = measures.largest_swap.max(before.files - after.files);
+        }
+    }
+    measures.files_deleted = samples.iter().filter_map(|sample| sample.files_deleted).max();
+    let mut leader: Vec<_> = samples.iter().filter_map(|s| Some(s.resident_bytes.get(s.leader?)?.0)).collect();
+    let tenth = leader.len().div_ceil(10).max(1);
+    let median = |part: &mut [u64]| *part.select_nth_unstable(part.len() / 2).1;
+    measures.leader_resident_bytes = leader.chunks_mut(tenth).map(median).collect();
+}
+
+fn near(facts: &Facts, at: Moment) -> String {
+    super::faults_near(facts, &(at..at))
+}
+
+/// Counts the acked batches that the last audit no longer found.
+fn check_expiry(facts: &Facts, quiet: Moment, findings: &mut Findings) -> u64 {
+    let last = facts.answers().filter(|(reading, _)| reading.during.start > quiet);
+    let censuses = last.filter(|(reading, _)| matches!(reading.question, Question::Census { .. }));
+    let found: BTreeMap<BatchId, _> =
+        censuses.flat_map(|(_, answer)| &answer.lines).filter_map(|line| Some((field(line, 0)?, line))).collect();
+    let (horizon_ns, mut expired) = (facts.horizon_ns(quiet), 0);
+    for life in facts.batches.values().filter(|life| life.acked.is_some() && life.batch.start_ns < horizon_ns) {
+        let line = found.get(&life.batch.id);
+        expired += u64::from(line.is_none());
+        if line.is_none() || life.batch.window().end < horizon_ns - EXPIRY_GRACE_NS {
+            findings.expect(Promise::Expiry, line.is_none(), || format!("{:?} still gives {line:?}", life.batch));
+        }
+    }
+    expired
+}
+
+/// Times are held to their limits only in the scenario that is meant for a machine with nothing else to do.
+fn check_interruptions(facts: &Facts, findings: &mut Findings) -> Vec<Interruption> {
+    use FaultKind::{KillLeader, RollingRestart, TerminateLeader};
+    let timed =
+        facts.faults.iter().filter(|f| f.alone && matches!(f.kind, KillLeader | TerminateLeader | RollingRestart));
+    let interruptions: Vec<_> = timed.map(|fault| interruption(facts, fault)).collect();
+    for pause in interruptions.iter().filter(|_| facts.settings.scenario == Scenario::Failover) {
+        let (promise, kept) = if pause.kind == KillLeader {
+            (Promise::Failover, pause.seconds <= FAILOVER_S_MAX && (pause.answers_meanwhile > 0 || pause.seconds < 1.0))
+        } else {
+            (Promise::Handover, pause.seconds <= HANDOVER_S_MAX)
+        };
+        findings.expect(promise, kept, || format!("{pause:.2?}"));
+    }
+    interruptions
+}
+
+fn interruption(facts: &Facts, fault: &Fault) -> Interruption {
+    let began = fault.during.start;
+    // The ack of a resend, or one that was already on its way, does not show that commits work.
+    let firsts = facts.batches.values().filter_map(|life| {
+        life.attempts.iter().find(|attempt| matches!(attempt.outcome, Outcome::Acked { .. })).map(|ack| &ack.during)
+    });
+    let mut acks: Vec<_> = firsts.filter(|ack| ack.start > began).map(|ack| ack.end).chain([began, f64::MAX]).collect();
+    acks.sort_by(f64::total_cmp);
+    let gaps = acks.windows(2).map(|pair| pair[0]..pair[1]).take_while(|gap| gap.start <= fault.during.end);
+    let gap = gaps.max_by(|a, b| (a.end - a.start).total_cmp(&(b.end - b.start))).unwrap_or(began..began);
+    let meanwhile = facts.answers().filter(|(r, _)| gap.contains(&r.during.start) && gap.contains(&r.during.end));
+    Interruption { kind: fault.kind, seconds: gap.end - gap.start, answers_meanwhile: meanwhile.count() }
+}

@@ -1,0 +1,97 @@
+//! The promises about statuses, flags and snapshots, which hold whatever the data is.
+
+use std::collections::HashMap;
+
+use super::describe;
+use super::facts::Facts;
+use super::findings::Findings;
+use crate::check::history::{Moment, Outcome, Reading, Reply};
+use crate::check::plan::FaultKind;
+use crate::check::promise::Promise;
+
+/// How an error says that a file is not as the catalog has it.
+const DAMAGE_WORDS: [&str; 7] = ["not found", "notfound", "nosuchkey", "missing", "damaged", "corrupt", "checksum"];
+
+pub fn check_writes(facts: &Facts, findings: &mut Findings) {
+    for life in facts.batches.values() {
+        for attempt in &life.attempts {
+            let evidence =
+                || format!("{attempt:.3?} of {:?}{}", life.batch, super::faults_near(facts, &attempt.during));
+            match attempt.outcome {
+                Outcome::Acked { rejected, .. } => {
+                    let unstorable = u64::from(life.batch.unstorable);
+                    let expiring = life.batch.start_ns < facts.horizon_ns(attempt.during.end);
+                    let kept = rejected == unstorable || (expiring && rejected > unstorable);
+                    findings.expect(Promise::Rejections, kept, evidence);
+                }
+                Outcome::Refused(_) => findings.observe(Promise::RetryableRefusal, 1),
+                Outcome::Dropped(_) => findings.expect(Promise::RetryableRefusal, false, evidence),
+                Outcome::Silence(_) => {}
+            }
+        }
+    }
+}
+
+pub fn check_readings(facts: &Facts, findings: &mut Findings) {
+    // An answer was given no earlier than it was asked for, so its snapshot's lifetime counts at least from then.
+    let mut handed_out = HashMap::<u64, Vec<&Reading>>::new();
+    for (reading, answer) in facts.answers().filter(|(reading, _)| reading.pinned.is_none()) {
+        answer.snapshot.into_iter().for_each(|snapshot| handed_out.entry(snapshot).or_default().push(reading));
+    }
+    let is_alive = |reading: &Reading| {
+        let earlier = reading.pinned.and_then(|snapshot| handed_out.get(&snapshot)).into_iter().flatten();
+        let mut earlier = earlier.filter(|earlier| earlier.during.end <= reading.during.start);
+        earlier.any(|earlier| reading.during.end < earlier.during.start + facts.settings.snapshot_lifetime_s)
+    };
+    let first_fault = facts.faults.iter().map(|fault| fault.during.start).fold(Moment::MAX, Moment::min);
+    let mut first_answers = HashMap::<_, (&Reading, Vec<&String>)>::new();
+
+    for reading in &facts.readings {
+        let evidence = || describe(facts, reading);
+        let is_calm = !facts.settings.record_only && reading.during.end < first_fault;
+        match &reading.reply {
+            Reply::Answer(answer) => {
+                findings.expect(Promise::OneSnapshot, answer.snapshot.is_some() || answer.lines.is_empty(), evidence);
+                if reading.allow_partial || answer.partial {
+                    let has_cause = reading.allow_partial && !is_calm;
+                    findings.expect(Promise::PartialOnRequest, !answer.partial || has_cause, evidence);
+                }
+                if reading.pinned.is_some() {
+                    findings.expect(Promise::SnapshotLifetime, answer.snapshot == reading.pinned, evidence);
+                    findings.observe(Promise::FilesOutliveReaders, 1);
+                }
+                if let (Some(snapshot), false) = (answer.snapshot, answer.partial) {
+                    let mut lines: Vec<_> = answer.lines.iter().collect();
+                    lines.sort();
+                    if let Some((other, first)) = first_answers.get(&(snapshot, &reading.question)) {
+                        findings.expect(Promise::Repeatable, lines == *first, || {
+                            let odd =
+                                |a: &[&String], b: &[&String]| a.iter().find(|x| !b.contains(x)).map(|x| x.to_string());
+                            let odd = (odd(first, &lines), odd(&lines, first));
+                            format!("lines differ: {odd:?}\n{}\n{}", describe(facts, other), evidence())
+                        });
+                    } else {
+                        first_answers.insert((snapshot, &reading.question), (*reading, lines));
+                    }
+                }
+            }
+            Reply::Failure { status: 410, .. } if reading.pinned.is_some() => {
+                findings.expect(Promise::SnapshotLifetime, !is_alive(reading), evidence);
+            }
+            Reply::Failure { status, error, retryable } => {
+                let documented = matches!(status, 429 | 504) || (*status == 503 && !is_calm);
+                findings.expect(Promise::QueryStatus, documented && retryable.is_some(), evidence);
+                let error = error.to_lowercase();
+                if DAMAGE_WORDS.iter().any(|word| error.contains(word)) && !is_during_damage(facts, reading) {
+                    findings.expect(Promise::FilesOutliveReaders, false, evidence);
+                }
+            }
+            Reply::Silence(_) => {}
+        }
+    }
+}
+
+fn is_during_damage(facts: &Facts, reading: &Reading) -> bool {
+    let mut damage = facts.faults.iter().filter(|f| matches!(f.kind, FaultKind::FlippedBytes | FaultKind::LostFile));
+    damage.any(|fault| fault.during.start < reading.during.end && reading.during.start < fault.during.end)
+}

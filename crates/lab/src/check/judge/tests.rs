@@ -1,0 +1,281 @@
+//! Histories made by hand: an honest one passes, and each way of going wrong is caught as what it is.
+
+use super::judge;
+use crate::check::batch::{ALL_TIME, Batch, Identity, Label, SECOND_NS, Signal, TICK_NS};
+use crate::check::history::*;
+use crate::check::plan::{FaultKind, Scenario};
+use crate::check::promise::Promise::{self, *};
+use crate::check::question::{Question, Search, Tally, record_line};
+
+const EPOCH_NS: i64 = 1_800_000_000 * SECOND_NS;
+const DAY_S: f64 = 86_400.0;
+
+fn batch(id: u32, signal: Signal) -> Batch {
+    let (identity, start_ns) = (Identity::Bytes, EPOCH_NS + i64::from(id) * (SECOND_NS + 1));
+    Batch { id, signal, identity, json: false, records: 100, unstorable: 0, start_ns, step_ns: TICK_NS }
+}
+
+fn logs() -> Batch {
+    batch(0, Signal::Logs)
+}
+
+fn spans() -> Batch {
+    batch(1, Signal::Spans)
+}
+
+/// Sent, but its ack never came.
+fn unacked() -> Batch {
+    batch(2, Signal::Logs)
+}
+
+fn wrote(batch: Batch, at: f64, outcome: Outcome) -> Event {
+    Event::Wrote(Attempt { batch: batch.id, node: 0, transport: Transport::Http, during: at..at + 0.5, outcome })
+}
+
+fn acked(batch: Batch, at: f64) -> Event {
+    wrote(batch, at, Outcome::Acked { rejected: 0, reason: String::new() })
+}
+
+fn fault(kind: FaultKind, during: std::ops::Range<f64>) -> Event {
+    Event::Fault(Fault { kind, alone: true, during, detail: String::new() })
+}
+
+fn census() -> Question {
+    Question::Census { signal: Signal::Logs, windows: vec![ALL_TIME] }
+}
+
+fn lines(question: &Question, batches: &[Batch]) -> Vec<String> {
+    batches.iter().flat_map(|batch| question.lines(batch)).collect()
+}
+
+fn reading(at: f64, question: Question, snapshot: u64, lines: Vec<String>) -> Reading {
+    let reply = Reply::Answer(Answer { snapshot: Some(snapshot), lines, ..Answer::default() });
+    Reading { question, node: 0, pinned: None, allow_partial: false, during: at..at + 0.1, reply }
+}
+
+fn said(at: f64, question: Question, snapshot: u64, lines: Vec<String>) -> Event {
+    Event::Asked(reading(at, question, snapshot, lines))
+}
+
+fn saw(at: f64, snapshot: u64, batches: &[Batch]) -> Event {
+    said(at, census(), snapshot, lines(&census(), batches))
+}
+
+fn amended(event: Event, amend: impl FnOnce(&mut Reading, &mut Answer)) -> Event {
+    let Event::Asked(mut reading) = event else { panic!("not a reading") };
+    let mut answer = reading.answer().unwrap().clone();
+    amend(&mut reading, &mut answer);
+    Event::Asked(Reading { reply: Reply::Answer(answer), ..reading })
+}
+
+fn failed(at: f64, pinned: Option<u64>, status: u16, error: &str) -> Event {
+    let reply = Reply::Failure { status, error: error.into(), retryable: Some(true) };
+    Event::Asked(Reading { reply, pinned, ..reading(at, census(), 0, vec![]) })
+}
+
+fn history(scenario: Scenario, more: &[Event]) -> Vec<Event> {
+    let settings = Settings {
+        seed: 0,
+        scenario,
+        epoch_ns: EPOCH_NS,
+        retention_s: 30.0 * DAY_S,
+        snapshot_lifetime_s: 6.0,
+        stale_limit_s: 4.0,
+        memory_bytes: 1000,
+        record_only: false,
+    };
+    let mut events = vec![Event::Began(settings), fault(FaultKind::StoreErrors, 1.0..2.0)];
+    events.extend([logs(), spans(), unacked()].map(|batch| Event::Made { at: 1.0, batch }));
+    events.extend([acked(logs(), 1.0), acked(spans(), 1.0), wrote(unacked(), 1.0, Outcome::Silence(String::new()))]);
+    [events, more.to_vec()].concat()
+}
+
+#[track_caller]
+fn check_in(scenario: Scenario, events: &[Event], broken: &[Promise]) {
+    let verdict = judge(&history(scenario, events)).unwrap();
+    assert_eq!(verdict.findings.broken(), broken, "{verdict}");
+}
+
+#[track_caller]
+fn check(events: &[Event], broken: &[Promise]) {
+    check_in(Scenario::Mixed, events, broken);
+}
+
+#[test]
+fn acked_records_are_there_once_whole_and_intact() {
+    check(&[saw(10.0, 5, &[logs()]), saw(11.0, 6, &[logs(), unacked()])], &[]);
+    check(&[saw(10.0, 5, &[])], &[Durable]);
+    check(&[saw(10.0, 5, &[logs()]), saw(11.0, 6, &[])], &[Durable]);
+    check(&[saw(10.0, 5, &[Batch { records: 200, ..logs() }])], &[Once]);
+    check(&[saw(10.0, 5, &[logs(), Batch { records: 99, ..unacked() }])], &[Whole]);
+    check(&[saw(10.0, 5, &[Batch { step_ns: 7, ..logs() }])], &[Intact]);
+    check(&[saw(10.0, 5, &[logs(), batch(9, Signal::Logs)])], &[Intact]);
+    check(&[saw(0.1, 5, &[logs()])], &[Intact]);
+}
+
+#[test]
+fn only_a_stale_answer_may_be_behind_and_only_so_far() {
+    let stale = |at| amended(saw(at, 4, &[]), |_, answer| answer.stale = true);
+    check(&[saw(1.2, 4, &[]), stale(5.0), saw(20.0, 5, &[logs()])], &[]);
+    check(&[saw(1.6, 4, &[]), saw(20.0, 5, &[logs()])], &[Fresh]);
+    check(&[stale(6.0), saw(20.0, 5, &[logs()])], &[StaleBound]);
+}
+
+#[test]
+fn snapshots_hold_still() {
+    check(&[saw(10.0, 5, &[logs(), unacked()]), saw(11.0, 6, &[logs()])], &[OneSnapshot]);
+    check(&[saw(10.0, 5, &[logs()]), saw(11.0, 5, &[logs(), unacked()])], &[OneSnapshot, Repeatable]);
+    check(&[amended(saw(10.0, 6, &[logs()]), |reading, _| reading.pinned = Some(5))], &[SnapshotLifetime]);
+    check(&[saw(10.0, 5, &[logs()]), failed(15.0, Some(5), 410, "expired")], &[SnapshotLifetime]);
+    check(&[saw(10.0, 5, &[logs()]), failed(17.0, Some(5), 410, "expired")], &[]);
+}
+
+#[test]
+fn counts_are_exact_once_the_snapshot_is_known() {
+    let window = logs().time_ns(10) - 1..i64::MAX;
+    let tally = Tally { signal: Signal::Logs, window, bin_seconds: None, by: vec![], only: None };
+    let counted = |count: u32| said(10.0, Question::Tally(tally.clone()), 5, vec![count.to_string()]);
+    check(&[counted(90)], &[]);
+    check(&[counted(190)], &[]);
+    check(&[counted(89)], &[ExactCounts]);
+    check(&[counted(191)], &[ExactCounts]);
+    check(&[counted(190), saw(11.0, 6, &[logs()])], &[ExactCounts]);
+    check(&[counted(90), saw(9.0, 4, &[logs(), unacked()])], &[ExactCounts]);
+}
+
+#[test]
+fn a_tally_in_closed_form_equals_counting_record_by_record() {
+    let batch = Batch { records: 1000, step_ns: 7_300_000, ..logs() };
+    let window = batch.time_ns(17)..batch.time_ns(903) + 1;
+    let only = Some((Label::Level, "INFO".into()));
+    let tally = Tally { signal: Signal::Logs, window, bin_seconds: Some(1), by: vec![Label::Host], only };
+    let (mut fast, mut slow) = (Default::default(), std::collections::HashMap::new());
+    tally.add(&batch, &mut fast);
+    for n in (17..=903).filter(|n| batch.label(Label::Level, *n) == "INFO") {
+        let group = (batch.time_ns(n) / SECOND_NS * SECOND_NS, [batch.label(Label::Host, n), "", "", ""]);
+        *slow.entry(group).or_insert(0) += 1;
+    }
+    assert!(slow.len() > 8);
+    assert_eq!(fast, slow);
+}
+
+#[test]
+fn lookups_skip_nothing() {
+    let token = Question::Token { batch: 0, n: 7 };
+    let seen = saw(9.0, 5, &[logs()]);
+    check(&[said(10.0, token.clone(), 5, vec![record_line(&logs(), 7)])], &[]);
+    check(&[seen.clone(), said(10.0, token.clone(), 5, vec![])], &[ExactLookups]);
+    check(&[said(10.0, token.clone(), 5, vec![record_line(&logs(), 7); 2])], &[Once]);
+    check(&[said(10.0, token, 5, vec![record_line(&logs(), 8)])], &[Intact]);
+
+    let newest = Question::Newest { service: logs().label(Label::Service, 0).into(), window: ALL_TIME, limit: 2 };
+    let all: Vec<_> = newest.lines(&logs()).into_iter().rev().collect();
+    let page = |at: &[usize]| said(10.0, newest.clone(), 5, at.iter().map(|at| all[*at].clone()).collect());
+    check(&[page(&[0, 1])], &[]);
+    for wrong in [&[0, 2][..], &[1, 2], &[1, 0], &[0]] {
+        check(&[page(wrong)], &[ExactLookups]);
+    }
+}
+
+#[test]
+fn traces_come_whole_and_newest_first() {
+    let trace = |n| Question::Trace(spans().trace(n));
+    let whole = |n| trace(n).lines(&spans());
+    check(&[said(10.0, trace(0), 5, whole(0))], &[]);
+    check(&[said(10.0, trace(0), 5, whole(0)[1..].to_vec())], &[WholeTraces]);
+
+    let service = spans().label(Label::Service, 99).into();
+    let search = Question::Search(Search { service, errors_only: false, window: 0..2 * EPOCH_NS, limit: 1 });
+    check(&[said(10.0, search.clone(), 5, whole(99))], &[]);
+    check(&[said(10.0, search, 5, whole(3)), said(9.0, trace(0), 5, whole(0))], &[WholeTraces]);
+}
+
+#[test]
+fn repeats_are_kept_unless_they_are_retries() {
+    let copies = |identity, count: u32| {
+        let batch = Batch { identity, records: 5, ..batch(3, Signal::Logs) };
+        let answer = said(10.0, Question::Loose, 5, vec![format!("3|{count}")]);
+        [Event::Made { at: 2.0, batch }, acked(batch, 2.0), acked(batch, 3.0), answer]
+    };
+    check(&copies(Identity::TimelessUnkeyed, 10), &[]);
+    check(&copies(Identity::TimelessUnkeyed, 5), &[Distinct]);
+    check(&copies(Identity::KeyPerAttempt, 15), &[Once]);
+    check(&copies(Identity::TimelessKeyed, 5), &[]);
+    check(&copies(Identity::TimelessKeyed, 10), &[Once]);
+    check(&copies(Identity::TimelessKeyed, 1), &[Distinct]);
+}
+
+#[test]
+fn failures_are_honest() {
+    let partial = |allowed, batches: &[Batch]| {
+        amended(saw(10.0, 5, batches), |reading, answer| (reading.allow_partial, answer.partial) = (allowed, true))
+    };
+    check(&[partial(true, &[])], &[]);
+    check(&[partial(false, &[])], &[PartialOnRequest]);
+    check(&[partial(true, &[Batch { records: 101, ..logs() }])], &[Once]);
+    check(&[wrote(logs(), 3.0, Outcome::Dropped("500".into()))], &[RetryableRefusal]);
+    check(&[wrote(unacked(), 3.0, Outcome::Acked { rejected: 100, reason: "too old".into() })], &[Rejections]);
+    check(&[failed(10.0, None, 503, "outage")], &[]);
+    check(&[failed(0.1, None, 503, "outage")], &[QueryStatus]);
+    check(&[failed(10.0, None, 500, "oops")], &[QueryStatus]);
+    check(&[failed(10.0, None, 503, "x is missing")], &[FilesOutliveReaders]);
+    check(&[failed(10.0, None, 503, "x is missing"), fault(FaultKind::LostFile, 9.0..12.0)], &[]);
+    let blamed = |error: &str| Event::Unanswered { at: 10.0, error: error.into(), damaged: Some("f17".into()) };
+    check(&[blamed("data/f17 is damaged")], &[]);
+    check(&[blamed("something is damaged")], &[DamageNamed]);
+}
+
+#[test]
+fn records_may_expire_only_past_the_retention_and_then_must() {
+    let old = Batch { start_ns: EPOCH_NS - 20 * 86_400 * SECOND_NS, ..batch(3, Signal::Logs) };
+    let ending = |days: f64, batches: &[Batch]| {
+        let retention = Event::Retention { at: 5.0, seconds: days * DAY_S };
+        [
+            Event::Made { at: 2.0, batch: old },
+            acked(old, 2.0),
+            retention,
+            Event::Quiet { at: 9.0 },
+            saw(10.0, 5, batches),
+        ]
+    };
+    check(&ending(10.0, &[logs()]), &[]);
+    check(&ending(21.0, &[logs()]), &[Durable]);
+    check(&ending(10.0, &[logs(), old]), &[Expiry]);
+}
+
+#[test]
+fn operators_get_what_they_were_promised() {
+    let inventory = |data_files, bytes, restored| {
+        let status = Status { files: 2, bytes: 100, ..Status::default() };
+        Event::Inventory(Inventory { status, data_files, bytes, restored })
+    };
+    check(&[inventory(2, 100, vec![]), inventory(3, 130, vec![20, 30])], &[]);
+    check(&[inventory(2, 101, vec![30])], &[NoOrphans]);
+    check(&[inventory(1, 60, vec![])], &[NoOrphans]);
+    check(&[Event::Recovery { at: 9.0, stuck: Some("node 1".into()) }], &[Recovers]);
+    check(&[Event::Exited { at: 9.0, node: 0, status: String::new(), clean: false, terminated: false }], &[Recovers]);
+    check(&[Event::Sampled(Sample { resident_bytes: vec![(10, 1001)], ..Sample::default() })], &[MemoryBound]);
+
+    let overloaded = |acked| [Event::Overloaded(Overload { peak: 100.0, offered: 500.0, acked })];
+    check_in(Scenario::Overload, &overloaded(81.0), &[]);
+    check_in(Scenario::Overload, &overloaded(79.0), &[OverloadRate]);
+
+    let resumed = |kind, at| vec![fault(kind, 10.0..11.0), acked(unacked(), at), saw(10.5, 5, &[logs()])];
+    check_in(Scenario::Failover, &resumed(FaultKind::KillLeader, 15.0), &[]);
+    check_in(Scenario::Failover, &resumed(FaultKind::KillLeader, 15.0)[..2], &[Failover]);
+    check_in(Scenario::Failover, &resumed(FaultKind::KillLeader, 16.0), &[Failover]);
+    check_in(Scenario::Failover, &resumed(FaultKind::TerminateLeader, 13.0), &[Handover]);
+}
+
+#[test]
+fn a_run_that_saw_no_swap_or_no_deletion_is_vacuous() {
+    let passes = |files, files_deleted| {
+        let sample = |snapshot, files| {
+            let status = Some(Status { snapshot, files, ..Status::default() });
+            Event::Sampled(Sample { status, files_deleted: Some(files_deleted), ..Sample::default() })
+        };
+        let events = [sample(1, 10), sample(2, files), Event::Quiet { at: 9.0 }, saw(10.0, 5, &[logs()])];
+        judge(&history(Scenario::Mixed, &events)).unwrap().passed()
+    };
+    assert_eq!([passes(3, 7), passes(11, 7), passes(3, 0)], [true, false, false]);
+}

@@ -1,0 +1,98 @@
+//! Overload: finds what the cluster can take, and then offers five times as much.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+use super::export::export;
+use super::{Load, sleep};
+use crate::check::batch::Batch;
+use crate::check::history::{Event, Moment, Overload, Transport};
+use crate::client::Export;
+
+const RECORDS: u32 = 2000;
+/// Enough to saturate a few cores, at the latency of a cloud store.
+const PEAK_WRITERS: usize = 96;
+/// About 400 MB of requests.
+const UNDER_WAY_MAX: usize = 1024;
+/// For when another fault keeps the peak from being measured.
+const PEAK_MIN: f64 = 20_000.0;
+/// Of each phase, the share that is left out of its rate while queues fill.
+const RAMP_SHARE: f64 = 0.25;
+
+struct Flood {
+    load: Arc<Load>,
+    /// Refused requests are offered again, as clients would, which also spares making five times the data.
+    refused: Mutex<Vec<(Batch, Export)>>,
+    measured: Range<Moment>,
+    acked_records: AtomicU64,
+}
+
+impl Load {
+    pub async fn overload(self: &Arc<Self>, seconds: f64) {
+        let (flood, mut writers) = (Flood::new(self, (seconds / 2.0).min(20.0)), JoinSet::new());
+        for _ in 0..PEAK_WRITERS {
+            let flood = flood.clone();
+            writers.spawn(async move {
+                while !flood.is_over() {
+                    if !flood.clone().offer().await {
+                        sleep(0.2).await;
+                    }
+                }
+            });
+        }
+        writers.join_all().await;
+        let peak = flood.finish();
+
+        let (flood, mut offers, mut offered) = (Flood::new(self, seconds), JoinSet::new(), 0.0);
+        let mut ticks = tokio::time::interval(Duration::from_secs_f64(f64::from(RECORDS) / (5.0 * peak.max(PEAK_MIN))));
+        while !flood.is_over() {
+            ticks.tick().await;
+            while offers.try_join_next().is_some() {}
+            if offers.len() < UNDER_WAY_MAX {
+                offers.spawn(flood.clone().offer());
+                offered += f64::from(RECORDS) / seconds;
+            }
+        }
+        offers.join_all().await;
+        self.recorder.record(Event::Overloaded(Overload { peak, offered, acked: flood.finish() }));
+    }
+}
+
+impl Flood {
+    fn new(load: &Arc<Load>, seconds: f64) -> Arc<Self> {
+        let now = load.recorder.now();
+        let measured = now + seconds * RAMP_SHARE..now + seconds;
+        Arc::new(Self { load: load.clone(), refused: Mutex::default(), measured, acked_records: AtomicU64::new(0) })
+    }
+
+    fn is_over(&self) -> bool {
+        self.load.recorder.now() > self.measured.end
+    }
+
+    async fn offer(self: Arc<Self>) -> bool {
+        let (load, refused) = (&self.load, self.refused.lock().pop());
+        let (batch, export) = refused.unwrap_or_else(|| {
+            let batch = load.register(load.plain(RECORDS));
+            (batch, export(&batch))
+        });
+        let node = rand::random_range(0..load.targets.len());
+        let acked = load.attempt(&batch, export.clone(), node, Transport::Http, None).await;
+        if !acked {
+            self.refused.lock().push((batch, export));
+        } else if self.measured.contains(&load.recorder.now()) {
+            self.acked_records.fetch_add(RECORDS.into(), Relaxed);
+        }
+        acked
+    }
+
+    /// Gives up on what is still refused, and returns the acked rate.
+    fn finish(&self) -> f64 {
+        self.refused.lock().drain(..).for_each(|(batch, _)| self.load.settle(&batch, 0.0));
+        self.acked_records.load(Relaxed) as f64 / (self.measured.end - self.measured.start)
+    }
+}

@@ -1,0 +1,147 @@
+//! One node as a client sees it. Calls are made once, and replies are put in the history's terms.
+
+use std::error::Error;
+use std::time::Duration;
+
+use opentelemetry_proto::tonic::collector::logs::v1::logs_service_client::LogsServiceClient;
+use opentelemetry_proto::tonic::collector::trace::v1::trace_service_client::TraceServiceClient;
+use prost::Message;
+use serde_json::Value;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Request, Status};
+
+use crate::check::history::{Answer, Outcome, Reply, Transport};
+use crate::check::question::Call;
+use crate::client::{Client, Export, Failure, Query, Signal};
+
+/// What OpenTelemetry's SDKs allow an export.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Beyond a query's own deadline, for the error that says so to arrive.
+const REPLY_GRACE: Duration = Duration::from_secs(3);
+
+pub struct Target {
+    pub client: Client,
+    grpc: Option<Channel>,
+    query_timeout: Duration,
+}
+
+impl Target {
+    pub fn new(http_url: &str, grpc_url: Option<String>, query_timeout: Duration) -> anyhow::Result<Self> {
+        let grpc = grpc_url.map(Endpoint::from_shared).transpose()?;
+        let grpc = grpc.map(|endpoint| endpoint.connect_timeout(WRITE_TIMEOUT).connect_lazy());
+        let client = Client::new(http_url).with_timeout(WRITE_TIMEOUT.max(query_timeout + REPLY_GRACE));
+        Ok(Self { client, grpc, query_timeout })
+    }
+
+    pub async fn write(&self, export: Export, transport: Transport, patience: Option<Duration>) -> Outcome {
+        let write = async {
+            match (transport, &self.grpc) {
+                (Transport::Grpc, Some(channel)) => write_grpc(channel.clone(), &export).await,
+                (Transport::HttpGzip, _) => self.write_http(&export.gzip()).await,
+                _ => self.write_http(&export).await,
+            }
+        };
+        let outcome = tokio::time::timeout(patience.unwrap_or(WRITE_TIMEOUT), write).await;
+        outcome.unwrap_or_else(|_| Outcome::Silence("the client hung up".into()))
+    }
+
+    async fn write_http(&self, export: &Export) -> Outcome {
+        match self.client.send(export).await {
+            Ok(ack) => Outcome::Acked { rejected: ack.rejected, reason: ack.reason },
+            Err(Failure::NoAnswer(why)) => Outcome::Silence(why),
+            Err(Failure::Refused { status: 429 | 503, retry_after: Some(_), message, .. }) => Outcome::Refused(message),
+            Err(failure) => Outcome::Dropped(format!("{failure:?}")),
+        }
+    }
+
+    pub async fn ask(&self, call: Call, snapshot: Option<u64>, allow_partial: bool) -> Reply {
+        let ask = async {
+            match call {
+                Call::Sql(sql) => {
+                    let timeout_ms = Some(self.query_timeout.as_millis() as u64);
+                    self.ask_sql(&Query { sql, timeout_ms, allow_partial, snapshot }).await
+                }
+                Call::Jaeger(path) => self.ask_jaeger(&path).await,
+            }
+        };
+        match tokio::time::timeout(self.query_timeout + REPLY_GRACE, ask).await {
+            Ok(Ok(answer)) => Reply::Answer(answer),
+            Ok(Err(Failure::Refused { status, message, retryable, .. })) => {
+                Reply::Failure { status, error: message, retryable }
+            }
+            Ok(Err(Failure::Malformed(error))) => Reply::Failure { status: 200, error, retryable: None },
+            Ok(Err(Failure::NoAnswer(why))) => Reply::Silence(why),
+            Err(_) => Reply::Silence("the client hung up".into()),
+        }
+    }
+
+    async fn ask_sql(&self, query: &Query) -> Result<Answer, Failure> {
+        let answer = self.client.query(query).await?;
+        let lines = answer.rows.iter().map(line).collect();
+        Ok(Answer { snapshot: Some(answer.snapshot), stale: answer.stale, partial: answer.partial, lines })
+    }
+
+    /// Not through the client's own call, because a 404 is an answer too, and its snapshot matters.
+    async fn ask_jaeger(&self, path: &str) -> Result<Answer, Failure> {
+        let response = self.client.get(path).send().await?;
+        let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+        let snapshot = header("Stratum-Snapshot").and_then(|number| number.parse().ok());
+        let stale = header("Stratum-Stale") == Some("true");
+        let status = response.status().as_u16();
+        let body = response.bytes().await?;
+        let body: Value = serde_json::from_slice(&body).map_err(|error| Failure::Malformed(error.to_string()))?;
+        if !matches!(status, 200 | 404) {
+            let (message, retryable) = (body["error"].to_string(), body["retryable"].as_bool());
+            return Err(Failure::Refused { status, message, retry_after: None, retryable });
+        }
+        let lines = items(&body["data"]).flat_map(|trace| items(&trace["spans"]).map(|span| span_line(trace, span)));
+        Ok(Answer { snapshot, stale: stale || body["stale"] == true, partial: false, lines: lines.collect() })
+    }
+}
+
+fn span_line(trace: &Value, span: &Value) -> String {
+    fn tag<'a>(owner: &'a Value, key: &str) -> &'a Value {
+        items(&owner["tags"]).find(|tag| tag["key"] == key).map_or(&Value::Null, |tag| &tag["value"])
+    }
+    let process = &trace["processes"][span["processID"].as_str().unwrap_or_default()];
+    let origin =
+        [tag(span, "req"), tag(span, "n"), &span["startTime"], &process["serviceName"], tag(process, "host.name")];
+    line(origin.into_iter().chain(["traceID", "spanID", "operationName", "duration"].map(|field| &span[field])))
+}
+
+fn items(array: &Value) -> impl Iterator<Item = &Value> {
+    array.as_array().into_iter().flatten()
+}
+
+fn line<'a>(values: impl IntoIterator<Item = &'a Value>) -> String {
+    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    values.into_iter().map(text).collect::<Vec<_>>().join("|")
+}
+
+async fn write_grpc(channel: Channel, export: &Export) -> Outcome {
+    let rejection = match export.signal {
+        Signal::Logs => (LogsServiceClient::new(channel).export(grpc_request(export)).await)
+            .map(|reply| reply.into_inner().partial_success.map(|p| (p.rejected_log_records, p.error_message))),
+        Signal::Traces => (TraceServiceClient::new(channel).export(grpc_request(export)).await)
+            .map(|reply| reply.into_inner().partial_success.map(|p| (p.rejected_spans, p.error_message))),
+    };
+    match rejection.map(Option::unwrap_or_default) {
+        Ok((rejected, reason)) => Outcome::Acked { rejected: rejected as u64, reason },
+        // Only a status that this side made up, for a broken connection, has a cause.
+        Err(status) if status.source().is_some() => Outcome::Silence(status.message().into()),
+        Err(status) if is_retryable(&status) => Outcome::Refused(status.message().into()),
+        Err(status) => Outcome::Dropped(format!("{status:?}")),
+    }
+}
+
+fn is_retryable(status: &Status) -> bool {
+    status.code() == Code::Unavailable && String::from_utf8_lossy(status.details()).contains("google.rpc.RetryInfo")
+}
+
+fn grpc_request<T: Message + Default>(export: &Export) -> Request<T> {
+    let mut request = Request::new(T::decode(export.body.clone()).expect("only protobuf goes over gRPC"));
+    if let Some(key) = &export.idempotency_key {
+        request.metadata_mut().insert("idempotency-key", key.parse().expect("keys are ASCII"));
+    }
+    request
+}

@@ -1,0 +1,115 @@
+//! Which faults strike, in what order and together with which: a function of the seed.
+
+use clap::ValueEnum;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+pub enum FaultKind {
+    KillNode,
+    KillLeader,
+    KillAll,
+    TerminateLeader,
+    RollingRestart,
+    PauseNode,
+    PauseLeader,
+    EmptyCache,
+    OldCache,
+    FullCache,
+    Partition,
+    OneWayPartition,
+    BucketPartition,
+    OneWayBucketPartition,
+    ClockHours,
+    ClockWeeks,
+    StoreErrors,
+    StoreLostReplies,
+    StoreHangs,
+    StoreOutage,
+    RivalCompactors,
+    BigSwap,
+    TwinRequests,
+    Expiry,
+    Overload,
+    FlippedBytes,
+    LostFile,
+    DamagedIndex,
+}
+
+impl FaultKind {
+    /// Faults of one family would undo each other, so they never overlap.
+    fn family(self) -> Self {
+        use FaultKind::*;
+        match self {
+            KillLeader | KillAll | TerminateLeader | RollingRestart | PauseLeader => KillLeader,
+            EmptyCache | OldCache | FullCache => EmptyCache,
+            ClockHours | ClockWeeks => ClockHours,
+            StoreErrors | StoreLostReplies | StoreHangs | StoreOutage => StoreErrors,
+            RivalCompactors | BigSwap => BigSwap,
+            FlippedBytes | LostFile | DamagedIndex => LostFile,
+            other => other,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+pub enum Scenario {
+    /// Every kind of fault in turn, alone and overlapping.
+    Mixed,
+    /// Kills and terminations of the leader and rolling restarts, one at a time, held to their time limits.
+    Failover,
+    /// Fivefold overload for `--duration`, held to its rate.
+    Overload,
+    /// One store outage of `--duration`.
+    Outage,
+    /// No faults for `--duration`; reports the leader's memory.
+    Soak,
+}
+
+/// Faults that overlap, each with the seed of its own choices.
+pub type Episode = Vec<(FaultKind, u64)>;
+
+/// Deals `faults` faults from shuffled decks of `kinds`, so that every kind comes equally often.
+pub fn deal(seed: u64, kinds: &[FaultKind], faults: usize, overlap: bool) -> Vec<Episode> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut cards = Vec::new();
+    while cards.len() < faults && !kinds.is_empty() {
+        let mut deck = kinds.to_vec();
+        deck.shuffle(rng);
+        cards.extend(deck);
+    }
+    cards.truncate(faults);
+
+    let mut episodes = Vec::new();
+    while !cards.is_empty() {
+        let size = if overlap { *[1, 1, 2, 3, 4].choose(rng).expect("not empty") } else { 1 };
+        let mut episode = Episode::new();
+        cards.retain(|card| {
+            let fits = episode.len() < size && episode.iter().all(|(kind, _)| kind.family() != card.family());
+            if fits {
+                episode.push((*card, rng.random()));
+            }
+            !fits
+        });
+        episodes.push(episode);
+    }
+    episodes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seed_deals_every_kind_equally_and_always_alike() {
+        let kinds = FaultKind::value_variants();
+        let deal = |seed| deal(seed, kinds, kinds.len() * 3, true);
+        let episodes = deal(7);
+        assert_eq!(episodes, deal(7));
+        assert_ne!(episodes, deal(8));
+        assert!(kinds.iter().all(|kind| episodes.iter().flatten().filter(|(dealt, _)| dealt == kind).count() == 3));
+        assert!(episodes.iter().any(|episode| episode.len() == 1) && episodes.iter().any(|episode| episode.len() > 2));
+    }
+}

@@ -1,0 +1,47 @@
+//! Everything that Stratum's documents promise and that a client or an operator can observe.
+
+use serde::Serialize;
+
+macro_rules! promises {
+    ($($name:ident: $text:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+        pub enum Promise { $(#[doc = $text] $name,)* }
+
+        impl Promise {
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+
+            pub fn text(self) -> &'static str {
+                match self { $(Self::$name => $text,)* }
+            }
+        }
+    };
+}
+
+promises! {
+    Durable: "An acked record is in every later snapshot, until it expires.",
+    Once: "A request is stored once, whichever nodes get it, however often and however much later.",
+    Whole: "A request, acked or not, is wholly there or wholly absent.",
+    Distinct: "Equal records are all kept, and so are repeats under another key, or with neither time nor key.",
+    Intact: "Records come back as they were sent, and none that was not sent.",
+    Fresh: "A query sees all that was acked before it began.",
+    StaleBound: "An answer marked stale misses only what was acked within the stale limit.",
+    OneSnapshot: "Every kind of answer agrees with every other on what a snapshot holds.",
+    Repeatable: "A snapshot read twice, on any nodes, gives the same answer.",
+    SnapshotLifetime: "A snapshot can be read again for its lifetime.",
+    ExactCounts: "Counts are exact, whether they come from scans, rollups or caches.",
+    ExactLookups: "Lookups by token or trace, and the newest lines, skip nothing that matches.",
+    WholeTraces: "A trace comes whole, and a search returns the newest traces that match.",
+    PartialOnRequest: "An answer is partial only if that was allowed, and even then holds nothing false.",
+    RetryableRefusal: "A good write is acked or refused retryably, never with a status that drops it.",
+    Rejections: "Exactly the records that can never be stored are rejected, whatever a node's clock says.",
+    QueryStatus: "A query fails only with a documented status, and only for a cause.",
+    FilesOutliveReaders: "No file is deleted while a readable snapshot lists it.",
+    DamageNamed: "A damaged or lost data file gives an error that names it.",
+    Expiry: "Records past the retention expire.",
+    Recovers: "No node dies of itself, and after a fault every node acks and answers again unaided.",
+    MemoryBound: "A node stays under --memory.",
+    NoOrphans: "After the collection delay the bucket holds just what the catalog knows.",
+    Failover: "When the leader dies, acks resume within 6 s and queries are answered meanwhile.",
+    Handover: "After SIGTERM a node drains, and a leader hands over within 3 s.",
+    OverloadRate: "Under fivefold overload the acked rate stays above 80% of its peak.",
+}

@@ -1,0 +1,150 @@
+//! A cluster wired for faults: every link goes through a proxy, and every node has its own clock and disk.
+
+mod bucket;
+mod disk;
+mod faults;
+mod member;
+mod network;
+mod shim;
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::future::{join_all, try_join_all};
+
+use super::args::Args;
+use super::history::{Event, Inventory, Sample};
+use super::load::{Load, Target, sleep};
+use crate::cluster::{Cluster, NodeSpec, Store};
+use bucket::Bucket;
+use disk::{CACHE_MIB, Disk};
+use member::Member;
+use network::{BUCKET, Network};
+use shim::Shim;
+
+/// The first nodes ingest, query and may lead. The last of them has no cache, so damage cannot hide from it.
+const SERVERS: usize = 3;
+const UNCACHED: usize = SERVERS - 1;
+/// Apart from the rest, so that they can be paused alone.
+const COMPACTORS: [usize; 2] = [3, 4];
+const NODES: usize = SERVERS + COMPACTORS.len();
+
+pub struct Rig {
+    members: Vec<Member>,
+    /// Of the servers that have a cache.
+    disks: Vec<Disk>,
+    network: Network,
+    bucket: Bucket,
+    shim: Shim,
+    args: Args,
+    /// Owns the folder that the disks are mounted in, so it is dropped after them.
+    _cluster: Cluster,
+}
+
+impl Rig {
+    pub async fn start(args: &Args, logs: &Path) -> anyhow::Result<Self> {
+        let (shim, mut network) = (Shim::build()?, Network::default());
+        let bucket = Bucket::open(args.s3_endpoint.as_deref(), &args.bucket).await?;
+        let s3_endpoint = Some(format!("http://{}", network.front(BUCKET, bucket.address)?));
+        let mut cluster = Cluster::new(args.server()?, Store { url: bucket.url(), s3_endpoint })?.keep_logs_in(logs)?;
+        let mut disks = Vec::new();
+        for index in 0..NODES {
+            let mut spec = NodeSpec::new(if index < SERVERS { "ingest,query,catalog" } else { "compact" })
+                .flag("cache-size", if index < UNCACHED { format!("{CACHE_MIB}MiB") } else { "0".into() })
+                .flag("memory", format!("{}MiB", args.memory.as_u64() >> 20))
+                .flag("flush-interval", "100ms")
+                .flag("retention", args.retention)
+                .flag("snapshot-lifetime", args.snapshot_lifetime)
+                .flag("query-timeout-max", args.query_timeout_max)
+                .flag("stale-limit", args.stale_limit());
+            spec.env.extend(bucket.credentials.clone());
+            let node = cluster.add(shim.preload(spec, index)?)?;
+            node.spec.advertise = Some(network.front(index, node.peer())?);
+            if index < UNCACHED {
+                disks.push(Disk::mount(node.cache_dir())?);
+            }
+        }
+        cluster.start_stopped().await?;
+        let members = cluster.nodes.drain(..).enumerate().map(Member::new).collect();
+        Ok(Self { members, disks, network, bucket, shim, args: args.clone(), _cluster: cluster })
+    }
+
+    pub fn targets(&self) -> anyhow::Result<Vec<Target>> {
+        self.members[..SERVERS].iter().map(|member| member.target(*self.args.query_timeout_max)).collect()
+    }
+
+    pub fn can_fill_disks(&self) -> bool {
+        self.disks.iter().all(|disk| disk.is_fillable)
+    }
+
+    pub fn remember_caches(&self) {
+        self.disks.iter().for_each(Disk::remember);
+    }
+
+    pub async fn unready(&self) -> Vec<usize> {
+        let ready = join_all(self.members.iter().map(Member::is_ready)).await;
+        (0..NODES).filter(|node| !ready[*node]).collect()
+    }
+
+    /// Restarts nodes that die, and samples their memory and the bucket, until dropped.
+    pub async fn watch(&self, load: &Arc<Load>) -> anyhow::Result<()> {
+        let files_deleted = parking_lot::Mutex::new(0);
+        let count_deletions = async {
+            let mut before = HashSet::new();
+            loop {
+                // A long outage outlasts the listing's retries.
+                if let Ok(files) = self.bucket.list(&["data"]).await {
+                    let now: HashSet<_> = files.into_iter().map(|file| file.location).collect();
+                    *files_deleted.lock() +=
+                        before.difference(&now).filter(|gone| !self.bucket.was_harmed(gone)).count();
+                    before = now;
+                }
+                sleep(5.0).await;
+            }
+        };
+        let sample = async {
+            loop {
+                try_join_all(self.members.iter().map(|member| member.supervise(&load.recorder))).await?;
+                let status = load.status().await;
+                load.recorder.record(Event::Sampled(Sample {
+                    at: load.recorder.now(),
+                    leader: status.as_ref().and_then(|status| self.index_of(status.leader.as_ref()?)),
+                    status,
+                    files_deleted: Some(*files_deleted.lock() as u64),
+                    resident_bytes: self.members.iter().map(Member::resident_bytes).collect(),
+                }));
+                sleep(1.0).await;
+            }
+        };
+        tokio::select! { failure = sample => failure, never = count_deletions => never }
+    }
+
+    /// Nothing, unless the catalog stood still while the bucket was listed.
+    pub async fn inventory(&self, load: &Load) -> anyhow::Result<Option<Inventory>> {
+        let before = load.status().await;
+        let (data, derived) = (self.bucket.list(&["data"]).await?, self.bucket.list(&["index", "rollup"]).await?);
+        let Some((before, status)) = before.zip(load.status().await) else { return Ok(None) };
+        let objects = data.iter().chain(&derived);
+        let restored = objects.clone().filter(|object| self.bucket.was_harmed(&object.location));
+        Ok(((before.files, before.bytes) == (status.files, status.bytes)).then(|| Inventory {
+            status,
+            data_files: data.len() as u64,
+            bytes: objects.map(|object| object.size).sum(),
+            restored: restored.map(|object| object.size).collect(),
+        }))
+    }
+
+    /// Every object with its size and age, for whoever must explain a surplus.
+    pub async fn listing(&self) -> anyhow::Result<String> {
+        let objects = self.bucket.list(&["data", "index", "rollup"]).await?;
+        Ok(objects
+            .iter()
+            .map(|object| format!("{} {} {}\n", object.last_modified, object.size, object.location))
+            .collect())
+    }
+
+    fn index_of(&self, advertised: &str) -> Option<usize> {
+        self.members.iter().position(|member| member.advertised == advertised)
+    }
+}
