@@ -1,1 +1,45 @@
-//! catalog
+//! Which files exist: commits, snapshots, leadership and who is in the cluster.
+//!
+//! One node leads. It holds a lease in the bucket, writes operations in groups to a ledger (SlateDB, in the bucket too)
+//! and feeds the changes to the others. [`Catalog`] hides which node that is.
+//!
+//! Invariants:
+//! 1. An operation has one outcome, which is durable before anyone hears it and is the same however often it is asked.
+//! 2. A request id is stored once, for as long as any row that came with it.
+//! 3. A snapshot that is not marked stale holds every commit that was answered before it was asked for.
+//! 4. An object is deleted only when no readable snapshot lists it and no operation can still add it.
+//! 5. No node's wall clock decides anything. The first two rest on fencing alone; the others assume that monotonic
+//!    clocks run at about the same rate.
+//!
+//! The modules, each using only those above it:
+//!
+//! | | |
+//! |---|---|
+//! | `state` | the catalog at one version, as plain data |
+//! | `protocol` | what nodes say to the leader |
+//! | `world` | all that the catalog needs from outside, as traits |
+//! | `leader` | decides, writes, feeds and collects |
+//! | `election` | who may lead |
+//! | `node` | finds the leader, follows it, and stands in when it is gone |
+//! | `system` | the real world: SlateDB, the store, HTTP |
+//! | `catalog` | the public handle |
+
+mod catalog;
+mod config;
+mod election;
+mod error;
+mod leader;
+mod node;
+mod protocol;
+mod settings;
+mod state;
+mod system;
+mod watched;
+mod world;
+
+pub use catalog::{Catalog, Claim, Clock, CommitOutcome, Committed, Status, SwapOutcome};
+pub use config::{Backlog, Config};
+pub use error::{CatalogError, Result};
+pub use protocol::Node;
+pub use settings::Settings;
+pub use state::{Snapshot, Totals};

@@ -1,0 +1,127 @@
+//! Starting and stopping a node's catalog, and what it can tell without writing.
+
+use std::{fmt, sync::Arc};
+
+use stratum_model::{Nanos, Version};
+use stratum_store::Store;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    config::Config,
+    error::{CatalogError, Result},
+    leader::Surroundings,
+    node::{self, Contact, Heard, Link},
+    settings::Settings,
+    state::Snapshot,
+    system::{self, Charter, Process, StoreBucket},
+    world::nanos,
+};
+
+/// One node's catalog. It hides whether the leader is this process or a peer.
+#[derive(Clone)]
+pub struct Catalog {
+    pub(crate) link: Arc<Link>,
+    secret: Arc<str>,
+    pub(super) stop: CancellationToken,
+    stopped: CancellationToken,
+}
+
+/// The bucket's time, carried on by the monotonic clock. On S3 it may be a second behind.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    pub now: Nanos,
+    /// Older records are beyond the retention.
+    pub oldest_accepted: Nanos,
+}
+
+impl Catalog {
+    /// Joins the store's cluster, creating it if need be, and returns before a leader is found. `cancel` does what
+    /// [`Catalog::shutdown`] does, so writers must have drained by then.
+    pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
+        let bucket = Arc::new(StoreBucket(store));
+        let Charter { secret, settings, .. } = Charter::load(&*bucket, config.new_store).await?;
+        let host = Arc::new(Process::new(&secret)?);
+        let around = Surroundings { host, bucket, replica: Arc::default(), config: Arc::new(config), settings };
+        Ok(Self::start_in(around, &secret, &cancel))
+    }
+
+    /// A lone leader with the default settings, ready for use. It runs until its runtime ends.
+    pub async fn for_tests(store: Store) -> Self {
+        let catalog = Self::start(store, Config::default(), CancellationToken::new()).await;
+        let catalog = catalog.expect("a test's store can be used");
+        catalog.ready().await;
+        catalog
+    }
+
+    pub(crate) fn start_in(around: Surroundings, secret: &str, cancel: &CancellationToken) -> Self {
+        let (host, link) = (around.host.clone(), Arc::new(Link::new(around)));
+        let catalog =
+            Self { link, secret: secret.into(), stop: cancel.child_token(), stopped: CancellationToken::new() };
+        let Self { link, stop, .. } = catalog.clone();
+        host.spawn(Box::pin(async move { stop.run_until_cancelled(node::follow(&link)).await.unwrap_or_default() }));
+        let Self { link, stop, stopped, .. } = catalog.clone();
+        host.spawn(Box::pin(async move {
+            let _on_exit = stopped.drop_guard();
+            node::stand_by(link, stop).await;
+        }));
+        catalog
+    }
+
+    /// Leaves the cluster. A leader hands over first, which takes under two seconds whatever the bucket does.
+    pub async fn shutdown(&self) {
+        self.stop.cancel();
+        self.stopped.cancelled().await;
+    }
+
+    /// To be served at the advertised address. Only nodes that can read the bucket are answered.
+    pub fn peer_routes(&self) -> axum::Router {
+        system::routes(self.link.clone(), &self.secret)
+    }
+
+    /// Whether the node has found a leader and, if it holds the files, has loaded them. Once true, it stays so.
+    pub fn is_ready(&self) -> bool {
+        self.link.contact.read(|contact| self.suffices(contact))
+    }
+
+    pub async fn ready(&self) {
+        self.link.contact.wait_until(|contact| self.suffices(contact)).await;
+    }
+
+    fn suffices(&self, contact: &Contact) -> bool {
+        if self.link.holds_files() { contact.confirmed.is_some() } else { contact.latest.is_some() }
+    }
+
+    /// The store's own, whatever this node was started with.
+    pub fn settings(&self) -> Settings {
+        let created = self.link.around.settings;
+        Settings { retention: self.latest().map_or(created.retention, |heard| heard.pulse.retention), ..created }
+    }
+
+    pub fn clock(&self) -> Result<Clock> {
+        let Heard { pulse, answered, .. } = self.latest()?;
+        let now = pulse.now.saturating_add(nanos(self.link.around.host.since(answered)));
+        Ok(Clock { now, oldest_accepted: now.saturating_sub(nanos(pulse.retention)).max(pulse.expired_before) })
+    }
+
+    /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current one is the last
+    /// that it confirmed, marked as stale; past the stale limit there is none.
+    pub async fn snapshot(&self, at: Option<Version>) -> Result<Snapshot> {
+        node::snapshot(&self.link, at).await
+    }
+
+    /// Changes whenever this node learns of a newer version's files.
+    pub fn changes(&self) -> watch::Receiver<Version> {
+        self.link.around.replica.subscribe()
+    }
+
+    pub(super) fn latest(&self) -> Result<Heard> {
+        self.link.contact.read(|contact| contact.latest).ok_or_else(|| CatalogError::unavailable("no leader found yet"))
+    }
+}
+
+impl fmt::Debug for Catalog {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Catalog({})", self.link.around.config.advertise)
+    }
+}

@@ -1,0 +1,13 @@
+//! The public handle: starting and stopping, reading, writing and claiming.
+
+mod claiming;
+mod handle;
+mod status;
+#[cfg(test)]
+mod tests;
+mod writing;
+
+pub use claiming::Claim;
+pub use handle::{Catalog, Clock};
+pub use status::Status;
+pub use writing::{CommitOutcome, Committed, SwapOutcome};

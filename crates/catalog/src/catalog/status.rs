@@ -1,0 +1,47 @@
+//! The cluster at a glance, from any node.
+
+use std::time::Duration;
+
+use stratum_model::Version;
+use tokio::time::timeout;
+
+use super::handle::Catalog;
+use crate::{
+    protocol::{Node, Reply, Request},
+    state::Totals,
+};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// If the leader cannot be asked, it and the other nodes are left out, and the numbers are the last that were heard.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// Its advertised address.
+    pub leader: Option<String>,
+    pub nodes: Vec<Node>,
+    pub version: Version,
+    pub totals: Totals,
+    /// See [`Config::backlog`](crate::Config::backlog).
+    pub backlog: usize,
+}
+
+impl Catalog {
+    pub async fn status(&self) -> Status {
+        let (link, around) = (&self.link, &self.link.around);
+        let mut status = Status { nodes: vec![link.node()], ..Status::default() };
+        let asked = around.host.now();
+        let reply = link.call(&Request::Status { with_backlog: !link.holds_files() }, PATIENCE).await;
+        if let Ok(Reply::Status { pulse, leader, nodes, backlog }) = reply {
+            link.hear(pulse, asked);
+            (status.leader, status.nodes, status.backlog) = (Some(leader), nodes, backlog.unwrap_or(0));
+        }
+        let (Ok(heard), Ok(clock)) = (self.latest(), self.clock()) else { return status };
+        (status.version, status.totals) = (heard.pulse.version, heard.pulse.totals);
+        if link.holds_files() {
+            let caught_up = timeout(PATIENCE, around.replica.reached(status.version)).await;
+            let state = caught_up.ok().or_else(|| around.replica.get());
+            status.backlog = state.map_or(0, |state| (around.config.backlog)(&state.snapshot(), clock.now));
+        }
+        status
+    }
+}

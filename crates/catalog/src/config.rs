@@ -1,0 +1,38 @@
+//! How one node takes part in the catalog.
+
+use std::sync::Arc;
+
+use stratum_model::Nanos;
+
+use crate::{settings::Settings, state::Snapshot};
+
+/// Takes the time by the bucket's clock.
+pub type Backlog = Arc<dyn Fn(&Snapshot, Nanos) -> usize + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Config {
+    /// The `host:port` at which other nodes reach this one's peer routes.
+    pub advertise: String,
+    /// Shown in the list of nodes; the catalog does not read them.
+    pub roles: Vec<String>,
+    pub may_lead: bool,
+    /// Whether to keep the list of files in memory, which snapshots need. A node that may lead always does.
+    pub holds_files: bool,
+    /// Used only if the store has no catalog yet.
+    pub new_store: Settings,
+    /// Counts the files that await compaction, for the status. The leader runs it for nodes that hold no files.
+    pub backlog: Backlog,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            advertise: "127.0.0.1:0".into(),
+            roles: Vec::new(),
+            may_lead: true,
+            holds_files: true,
+            new_store: Settings::default(),
+            backlog: Arc::new(|_, _| 0),
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! Who may lead: the holder of a lease in a bucket, or of a lock in a folder.
+
+mod complaint;
+mod lease;
+mod lock;
+mod seat;
+
+use std::sync::Arc;
+
+pub use complaint::{complain, hear_complaint};
+pub use seat::{Found, Seat};
+
+use crate::world::{Bucket, Host};
+
+pub fn seat(host: Arc<dyn Host>, bucket: Arc<dyn Bucket>, address: String) -> Box<dyn Seat> {
+    match bucket.folder() {
+        Some(folder) => Box::new(lock::Lock::new(host, folder, address)),
+        None => Box::new(lease::Lease::new(host, bucket, address)),
+    }
+}

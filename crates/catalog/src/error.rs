@@ -1,0 +1,36 @@
+//! Why the catalog could not answer.
+
+use stratum_model::Version;
+
+pub type Result<T, E = CatalogError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CatalogError {
+    /// Worth retrying. A commit or swap that ends so may or may not have been applied.
+    #[error("the catalog is unavailable: {0}")]
+    Unavailable(String),
+    #[error("snapshot {0} has expired: leave `snapshot` out to read the current one")]
+    Expired(Version),
+    #[error("there is no snapshot {0} yet: pass one that an earlier answer gave")]
+    UnknownVersion(Version),
+    /// The caller's bug.
+    #[error("the catalog was misused: {0}")]
+    Invalid(String),
+    /// Needs an operator.
+    #[error("this store cannot be used: {0}")]
+    Unusable(String),
+}
+
+impl CatalogError {
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unavailable(_))
+    }
+
+    pub(crate) fn unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+
+    pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {
+        Self::Unusable(format!("{what} is damaged ({cause}): restore it from a backup"))
+    }
+}

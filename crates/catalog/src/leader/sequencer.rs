@@ -1,0 +1,80 @@
+//! The only writer of the ledger. Whatever arrives during one write goes into the next, as one version.
+//!
+//! Invariant: a version is durable before it is published, and published before any of its outcomes is told.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use super::{clocks::Clocks, intake::Prepared, tenure::Tenure, transaction::Transaction};
+use crate::{
+    error::Result,
+    settings::Settings,
+    state::{Replica, State},
+    world::{Horizon, Ledger, within},
+};
+
+const GROUP_OPERATIONS_MAX: usize = 1024;
+/// The ledger retries for a long time. Past this, another node may have better luck.
+const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+const LAPSE_PAUSE: Duration = Duration::from_millis(50);
+
+pub struct Sequencer {
+    pub state: State,
+    pub ledger: Arc<dyn Ledger>,
+    pub replica: Arc<Replica>,
+    pub clocks: Arc<Clocks>,
+    pub tenure: Arc<Tenure>,
+    pub settings: Settings,
+    pub has_more_to_expire: bool,
+}
+
+impl Sequencer {
+    /// Ends with the first write that fails, for nobody knows what the ledger holds then.
+    pub async fn run(mut self, mut queue: mpsc::Receiver<Prepared>) -> Result<()> {
+        loop {
+            let mut group = Vec::new();
+            timeout(self.idle_time(), queue.recv_many(&mut group, GROUP_OPERATIONS_MAX)).await.ok();
+            self.step(group).await?;
+        }
+    }
+
+    fn idle_time(&self) -> Duration {
+        let head = self.state.head();
+        let period = Settings { retention: head.retention, ..self.settings }.tick_period();
+        let next_tick = head.timeline.last_tick().unwrap_or_default() + period;
+        let idle =
+            if self.has_more_to_expire { Duration::ZERO } else { next_tick.saturating_sub(self.clocks.uptime()) };
+        idle + Duration::from_millis(1)
+    }
+
+    pub async fn step(&mut self, group: Vec<Prepared>) -> Result<()> {
+        // A node that was paused on its way to leading may have opened the ledger after its successor did. Fencing does
+        // not stop that node's writes; this does.
+        while !self.tenure.is_valid() {
+            sleep(LAPSE_PAUSE).await;
+        }
+        let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
+        let outcomes: Vec<_> = group.iter().map(|it| transaction.decide(&it.operation, &it.stored)).collect();
+        transaction.tick_if_due(self.clocks.bucket_now(), &self.settings);
+        self.has_more_to_expire = transaction.expire(self.has_more_to_expire);
+
+        if let Some((state, batch)) = transaction.finish() {
+            within(WRITE_PATIENCE, "writing the catalog", self.ledger.write(batch)).await?;
+            self.state = state;
+            metrics::counter!("stratum_catalog_writes_total").increment(1);
+            metrics::counter!("stratum_catalog_operations_total").increment(group.len() as u64);
+            metrics::gauge!("stratum_catalog_uncompacted_files").set(self.state.shelves().uncompacted as f64);
+        }
+        let head = self.state.head();
+        self.ledger.forget(Horizon { expired_before: head.expired_before(), commit_floor: head.timeline.commit_floor });
+        self.replica.advance(self.state.clone());
+        for (prepared, outcome) in group.into_iter().zip(outcomes) {
+            prepared.outcome.send(outcome).ok();
+        }
+        Ok(())
+    }
+}

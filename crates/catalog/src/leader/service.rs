@@ -1,0 +1,118 @@
+//! Answers the requests of nodes, its own among them.
+//!
+//! Invariant: a reply leaves only if the tenure is valid *after* the reply was made. Nobody else has led up to then, so
+//! no other leader has answered a commit that this reply misses, and any later one will find what this one wrote.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::{claims::Claims, clocks::Clocks, intake::Intake, roster::Roster, tenure::Tenure, transaction};
+use crate::{
+    config::Config,
+    protocol::{FOLLOW_HOLD, Pulse, Reply, Request},
+    settings::Settings,
+    state::{Cursor, Page, Replica, State},
+    world::{Bucket, Host},
+};
+
+/// Some three megabytes, and a few milliseconds of the leader's time. Tests page through small catalogs too.
+const PAGE_RECORDS_MAX: usize = if cfg!(test) { 16 } else { 20_000 };
+
+/// What a node has whether or not it leads.
+#[derive(Clone)]
+pub struct Surroundings {
+    pub host: Arc<dyn Host>,
+    pub bucket: Arc<dyn Bucket>,
+    pub replica: Arc<Replica>,
+    pub config: Arc<Config>,
+    /// As the store was created. The current retention is in the head.
+    pub settings: Settings,
+}
+
+pub struct Leader {
+    around: Surroundings,
+    tenure: Arc<Tenure>,
+    clocks: Arc<Clocks>,
+    intake: Intake,
+    claims: Mutex<Claims>,
+    roster: Mutex<Roster>,
+}
+
+impl Leader {
+    pub(super) fn new(around: Surroundings, tenure: Arc<Tenure>, clocks: Arc<Clocks>, intake: Intake) -> Self {
+        let roster = Mutex::new(Roster::new(around.config.advertise.clone(), around.host.now()));
+        Self { around, tenure, clocks, intake, claims: Mutex::default(), roster }
+    }
+
+    pub async fn answer(&self, request: Request) -> Reply {
+        if !self.tenure.is_valid() {
+            return Reply::NotLeader;
+        }
+        let reply = self.tenure.ended.run_until_cancelled(self.make_reply(request)).await;
+        reply.filter(|_| self.tenure.is_valid()).unwrap_or(Reply::NotLeader)
+    }
+
+    /// How long since any other node was in touch.
+    pub fn time_alone(&self) -> Duration {
+        self.around.host.since(self.roster.lock().last_company)
+    }
+
+    async fn make_reply(&self, request: Request) -> Reply {
+        let now = self.around.host.now();
+        match request {
+            Request::Apply(operation) => self.intake.apply(operation).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "could not read the catalog; giving up the lead");
+                self.tenure.ended.cancel();
+                Reply::NotLeader
+            }),
+            Request::Pulse => Reply::Pulse(self.pulse(&self.state()), None),
+            Request::Follow { node, cursor, in_touch } => {
+                self.roster.lock().hear(node, in_touch, now);
+                if in_touch {
+                    timeout(FOLLOW_HOLD, self.news_for(cursor)).await.ok();
+                }
+                let state = self.state();
+                Reply::Pulse(self.pulse(&state), cursor.map(|cursor| Page::of(&state, cursor, PAGE_RECORDS_MAX)))
+            }
+            Request::Status { with_backlog } => {
+                let (state, config) = (self.state(), &self.around.config);
+                let pulse = self.pulse(&state);
+                let backlog = with_backlog.then(|| (config.backlog)(&state.snapshot(), pulse.now));
+                Reply::Status { pulse, leader: config.advertise.clone(), nodes: self.roster.lock().nodes(now), backlog }
+            }
+            Request::Claim { id, entries } => {
+                let state = self.state();
+                let are_live = entries.iter().all(|entry| state.shelves().find(entry).is_some());
+                let objects = entries.iter().map(|entry| entry.object.clone()).collect();
+                Reply::Done(are_live && self.claims.lock().take(id, objects, now))
+            }
+            Request::Release { id } => Reply::Done(self.claims.lock().release(id)),
+            Request::Claimed => Reply::Claimed(self.claims.lock().claimed(now)),
+        }
+    }
+
+    async fn news_for(&self, cursor: Option<Cursor>) {
+        match cursor {
+            Some(cursor) => drop(self.around.replica.reached(cursor.next.version).await),
+            None => std::future::pending().await,
+        }
+    }
+
+    fn state(&self) -> State {
+        self.around.replica.get().expect("a leader publishes its state before it answers")
+    }
+
+    fn pulse(&self, state: &State) -> Pulse {
+        Pulse {
+            version: state.version(),
+            uptime: self.clocks.uptime(),
+            now: self.clocks.bucket_now(),
+            retention: state.head().retention,
+            expired_before: state.head().expired_before(),
+            totals: state.shelves().totals,
+            is_backlogged: transaction::is_backlogged(state),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! A leader's life: it opens the ledger, recovers, and then writes, collects and keeps time until its tenure ends.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+
+use super::{
+    clocks::Clocks,
+    collector,
+    intake::Intake,
+    recovery::recover,
+    sequencer::Sequencer,
+    service::{Leader, Surroundings},
+    tenure::Tenure,
+};
+use crate::{error::Result, world::within};
+
+const OPEN_PATIENCE: Duration = Duration::from_secs(30);
+/// Enough to read ten million entries from scratch.
+const RECOVERY_PATIENCE: Duration = Duration::from_mins(3);
+/// Monotonic clocks drift by well under a second in this time.
+const CLOCK_READING_PERIOD: Duration = Duration::from_mins(1);
+
+/// Leads until the tenure ends or the ledger fails, which ends it. Calls `announce` once it can answer.
+pub async fn lead(around: Surroundings, tenure: Arc<Tenure>, announce: impl FnOnce(Arc<Leader>)) -> Result<()> {
+    let _end_on_exit = tenure.ended.clone().drop_guard();
+    let open = within(OPEN_PATIENCE, "opening the catalog", async {
+        let reading = (around.bucket.now().await?, around.host.now());
+        Ok((around.bucket.open_ledger(reading.0).await?, reading))
+    });
+    let Some((ledger, reading)) = tenure.ended.run_until_cancelled(open).await.transpose()? else { return Ok(()) };
+
+    let serve = async {
+        let recovery = recover(&*around.bucket, &*ledger, around.replica.get(), &around.settings);
+        let state = within(RECOVERY_PATIENCE, "reading the catalog", recovery).await?;
+        let clocks = Arc::new(Clocks::new(around.host.clone(), state.head().uptime, reading));
+        let mut sequencer = Sequencer {
+            state,
+            ledger: ledger.clone(),
+            replica: around.replica.clone(),
+            clocks: clocks.clone(),
+            tenure: tenure.clone(),
+            settings: around.settings,
+            has_more_to_expire: false,
+        };
+        // Publishes the state, with whatever expired while nobody led already gone.
+        sequencer.step(Vec::new()).await?;
+
+        let (intake, queue) = Intake::new(ledger.clone());
+        announce(Arc::new(Leader::new(around.clone(), tenure.clone(), clocks.clone(), intake)));
+        let (ended, chores) = (tenure.ended.clone(), do_chores(around.clone(), clocks));
+        around.host.spawn(Box::pin(async move { ended.run_until_cancelled(chores).await.unwrap_or_default() }));
+        sequencer.run(queue).await
+    };
+    let result = tenure.ended.run_until_cancelled(serve).await.unwrap_or(Ok(()));
+    tenure.ended.cancel();
+    ledger.close().await;
+    result
+}
+
+async fn do_chores(around: Surroundings, clocks: Arc<Clocks>) {
+    let keep_time = async {
+        loop {
+            sleep(CLOCK_READING_PERIOD).await;
+            match around.bucket.now().await {
+                Ok(reading) => clocks.adjust(reading),
+                Err(error) => tracing::warn!(%error, "could not read the bucket's clock"),
+            }
+        }
+    };
+    let collect = async {
+        // The first sweep comes soon, or leaders that each last less than a period would never collect.
+        sleep(around.settings.sweep_period() / 8).await;
+        while let Some(state) = around.replica.get() {
+            if let Err(error) = collector::sweep(&*around.bucket, state).await {
+                tracing::warn!(%error, "could not delete unused objects; the next sweep will");
+            }
+            sleep(around.settings.sweep_period()).await;
+        }
+    };
+    futures::future::join(keep_time, collect).await;
+}

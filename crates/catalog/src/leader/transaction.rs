@@ -1,0 +1,159 @@
+//! Makes the next version: decides each operation of a group, and says what to write. No I/O, no clocks.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use stratum_model::{Entry, Nanos, RequestId, TimeRange, Version};
+
+use super::rows;
+use crate::{
+    protocol::{Change, Operation, Outcome},
+    settings::Settings,
+    state::{Head, Position, Record, State},
+    world::{Batch, nanos},
+};
+
+/// Beyond this, commits are refused until compaction catches up. It is a hundred megabytes on each node, and ten times
+/// what 500 ingesters flush in ten minutes at 30 s intervals.
+const UNCOMPACTED_FILES_MAX: u64 = 200_000;
+/// Keeps a shortened retention from holding up the commits of one group for long.
+const EXPIRIES_PER_VERSION_MAX: usize = 4096;
+
+pub fn is_backlogged(state: &State) -> bool {
+    state.shelves().uncompacted >= UNCOMPACTED_FILES_MAX
+}
+
+/// A request id that the ledger holds.
+pub struct StoredRequest {
+    pub id: RequestId,
+    pub newest_row: Nanos,
+}
+
+pub struct Transaction {
+    state: State,
+    head: Head,
+    batch: Batch,
+    /// Whether there is anything to write that is not in the batch.
+    ticked: bool,
+}
+
+impl Transaction {
+    pub fn begin(state: State, uptime: Duration) -> Self {
+        let head = Head { version: Version(state.version().0 + 1), uptime, ..Head::clone(state.head()) };
+        Self { state, head, batch: Batch::new(), ticked: false }
+    }
+
+    /// The caller has found no earlier outcome, has found `stored` among the operation's request ids, and has kept all
+    /// others from writing either since.
+    ///
+    /// Refusals are kept like successes. Otherwise a delayed copy of a refused operation could succeed after its sender
+    /// had moved on.
+    pub fn decide(&mut self, operation: &Operation, stored: &[StoredRequest]) -> Outcome {
+        if operation.id.began < self.head.timeline.commit_floor {
+            return Outcome::Forgotten;
+        }
+        let applied = match &operation.change {
+            Change::Commit { entry, requests } => self.commit(entry, requests, stored),
+            Change::Swap { remove, add } => self.swap(remove, add),
+            Change::SetRetention(retention) => {
+                self.head.retention = *retention;
+                Ok(())
+            }
+        };
+        let outcome = applied.err().unwrap_or(Outcome::Applied(self.head.version));
+        self.batch.insert(rows::outcome_key(operation.id), Some(rows::encode(&outcome)));
+        outcome
+    }
+
+    fn commit(&mut self, entry: &Arc<Entry>, requests: &[RequestId], stored: &[StoredRequest]) -> Result<(), Outcome> {
+        // The ledger drops obsolete ids at a time of its choosing, which must make no difference.
+        let expired_before = self.head.expired_before();
+        let stored: Vec<_> = stored.iter().filter(|it| it.newest_row >= expired_before).map(|it| it.id).collect();
+        if !stored.is_empty() {
+            return Err(Outcome::AlreadyStored(stored));
+        }
+        if is_backlogged(&self.state) {
+            return Err(Outcome::Backlogged);
+        }
+        let newest_row = rows::encode(&entry.times.hull().max);
+        for request in requests {
+            self.batch.insert(rows::request_key(&entry.object.tenant, request), Some(newest_row.clone()));
+        }
+        self.add(entry);
+        Ok(())
+    }
+
+    fn swap(&mut self, remove: &[Arc<Entry>], add: &[Arc<Entry>]) -> Result<(), Outcome> {
+        let live: Option<Vec<_>> = remove.iter().map(|entry| self.state.shelves().find(entry)).collect();
+        let live = live.ok_or(Outcome::InputsGone)?;
+        // An object that is live is safe from the collector, however old its name.
+        let removed: BTreeSet<_> = remove.iter().map(|entry| &entry.object).collect();
+        let floor = self.head.timeline.commit_floor;
+        if add.iter().any(|entry| entry.object.began < floor && !removed.contains(&entry.object)) {
+            return Err(Outcome::BelowFloor);
+        }
+        for (added, entry) in live.into_iter().zip(remove) {
+            self.remove(added, entry.clone());
+        }
+        for entry in add {
+            self.add(entry);
+        }
+        Ok(())
+    }
+
+    /// Advances the floors and the expiry, if a period has passed or the expiry lags: the retention was shortened, or
+    /// nobody led for a while. `now` is the bucket's time.
+    pub fn tick_if_due(&mut self, now: Nanos, settings: &Settings) {
+        let Head { version, uptime, retention, .. } = self.head;
+        let settings = Settings { retention, ..*settings };
+        let period = settings.tick_period();
+        let expire_before = now.saturating_sub(nanos(retention));
+        let lags = expire_before.saturating_sub(self.head.expired_before()) > nanos(period).saturating_mul(2);
+        if lags || self.head.timeline.last_tick().is_none_or(|last| uptime >= last + period) {
+            self.head.timeline.tick(version, uptime, expire_before, &settings);
+            self.ticked = true;
+        }
+    }
+
+    /// Removes entries whose rows have all expired, after a tick or if some were `left_over`. Returns whether some are.
+    pub fn expire(&mut self, left_over: bool) -> bool {
+        if !self.ticked && !left_over {
+            return false;
+        }
+        let expired = TimeRange::until(self.head.expired_before().saturating_sub(1));
+        let touched = self.state.shelves().all().flat_map(|shelf| shelf.overlapping(expired));
+        let gone = touched.filter(|(_, entry)| expired.covers(entry.times.hull())).take(EXPIRIES_PER_VERSION_MAX);
+        let gone: Vec<_> = gone.map(|(added, entry)| (added, entry.clone())).collect();
+        let is_full = gone.len() == EXPIRIES_PER_VERSION_MAX;
+        for (added, entry) in gone {
+            self.remove(added, entry);
+        }
+        is_full
+    }
+
+    /// The next state and the write that makes it durable, unless nothing changed.
+    pub fn finish(mut self) -> Option<(State, Batch)> {
+        if self.batch.is_empty() && !self.ticked {
+            return None;
+        }
+        self.batch.insert(rows::HEAD_KEY, Some(rows::encode(&self.head)));
+        let forgotten = self.state.seal(Arc::new(self.head));
+        self.batch.extend(forgotten.into_iter().map(|position| (rows::record_key(position), None)));
+        Some((self.state, self.batch))
+    }
+
+    fn add(&mut self, entry: &Arc<Entry>) {
+        let id = self.head.next_entry;
+        self.head.next_entry += 1;
+        self.write(Record { id, added: self.head.version, removed: None, entry: entry.clone() });
+    }
+
+    fn remove(&mut self, added: Position, entry: Arc<Entry>) {
+        self.batch.insert(rows::record_key(added), None);
+        self.write(Record { id: added.id, added: added.version, removed: Some(self.head.version), entry });
+    }
+
+    fn write(&mut self, record: Record) {
+        self.batch.insert(rows::record_key(record.position()), Some(rows::encode(&record)));
+        self.state.apply(record);
+    }
+}

@@ -1,0 +1,41 @@
+//! Keeps one call to the leader open at all times. It is this node's heartbeat and its change feed, and when the leader
+//! dies its breaking is the first sign.
+
+use std::time::Duration;
+
+use super::link::Link;
+use crate::{
+    protocol::{Reply, Request},
+    state::CatchUp,
+};
+
+/// Long enough for a full page on a slow network. A silent leader is noticed sooner, by the link.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub async fn follow(link: &Link) {
+    let replica = &link.around.replica;
+    let mut under_way = None;
+    let mut in_touch = false;
+    loop {
+        // A leader fills its replica itself.
+        let wants_feed = link.holds_files() && !link.leads();
+        let catch_up = under_way.take().filter(|_| wants_feed);
+        let was_under_way = catch_up.is_some();
+        let mut catch_up = catch_up.or_else(|| wants_feed.then(|| CatchUp::from(replica.get())));
+
+        let request = Request::Follow { node: link.node(), cursor: catch_up.as_ref().map(CatchUp::cursor), in_touch };
+        let asked = link.around.host.now();
+        let reply = link.call(&request, PATIENCE).await;
+        in_touch = reply.is_ok();
+        let Ok(Reply::Pulse(pulse, page)) = reply else {
+            under_way = catch_up.filter(|_| was_under_way);
+            link.pause().await;
+            continue;
+        };
+        match catch_up.as_mut().zip(page).and_then(|(catch_up, page)| catch_up.read(page)) {
+            Some(state) => replica.advance(state),
+            None => under_way = catch_up,
+        }
+        link.hear(pulse, asked);
+    }
+}

@@ -1,0 +1,174 @@
+//! This node's way to the leader, wherever that is, and what it last heard from there.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    error::{CatalogError, Result},
+    leader::{Leader, Surroundings},
+    protocol::{FOLLOW_HOLD, Node, Pulse, Reply, Request},
+    watched::Watched,
+};
+
+/// A leader that says nothing for this long may be paused or cut off.
+const SILENCE_MAX: Duration = FOLLOW_HOLD.saturating_add(Duration::from_millis(300));
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How long a node that is about to lead keeps a peer's request waiting. That is quicker and cheaper than its retries.
+const OPENING_HOLD: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Default)]
+pub enum Target {
+    #[default]
+    Unknown,
+    Peer(String),
+    /// This node has the seat, and is not yet ready to answer.
+    Opening,
+    Local(Arc<Leader>),
+}
+
+#[derive(Clone, Copy)]
+pub struct Heard {
+    pub pulse: Pulse,
+    pub asked: Instant,
+    pub answered: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Contact {
+    pub latest: Option<Heard>,
+    /// The latest pulse whose version the replica had reached.
+    pub confirmed: Option<Heard>,
+    /// Whether a call has failed since the last pulse.
+    pub has_failed: bool,
+}
+
+pub struct Link {
+    pub around: Surroundings,
+    /// With the number of times that it has changed.
+    target: Watched<(Target, u64)>,
+    pub contact: Watched<Contact>,
+}
+
+impl Link {
+    pub fn new(around: Surroundings) -> Self {
+        Self { around, target: Watched::default(), contact: Watched::default() }
+    }
+
+    pub fn node(&self) -> Node {
+        Node { address: self.around.config.advertise.clone(), roles: self.around.config.roles.clone() }
+    }
+
+    pub fn holds_files(&self) -> bool {
+        self.around.config.holds_files || self.around.config.may_lead
+    }
+
+    pub fn leads(&self) -> bool {
+        self.target.read(|(target, _)| matches!(target, Target::Opening | Target::Local(_)))
+    }
+
+    pub(super) fn point_at(&self, new: Target) {
+        self.target.update(|(target, changes)| {
+            if !matches!((&*target, &new), (Target::Peer(old), Target::Peer(new)) if old == new) {
+                (*target, *changes) = (new, *changes + 1);
+            }
+        });
+    }
+
+    pub(super) async fn local_leader(&self) -> Option<Arc<Leader>> {
+        let settled = |(target, _): &mut (Target, u64)| match target {
+            Target::Opening => None,
+            Target::Local(leader) => Some(Some(leader.clone())),
+            Target::Unknown | Target::Peer(_) => Some(None),
+        };
+        self.target.wait(settled).await
+    }
+
+    /// Answers a request from a peer.
+    pub async fn answer(&self, request: Request) -> Reply {
+        match timeout(OPENING_HOLD, self.local_leader()).await {
+            Ok(Some(leader)) => leader.answer(request).await,
+            Ok(None) | Err(_) => Reply::NotLeader,
+        }
+    }
+
+    /// One attempt, given up as soon as another node is known to lead.
+    pub async fn call(&self, request: &Request, patience: Duration) -> Result<Reply> {
+        let (target, changes) = self.target.read(Clone::clone);
+        let send = async {
+            match target {
+                Target::Unknown => Err(CatalogError::unavailable("no leader is known")),
+                Target::Opening => Ok(Reply::NotLeader),
+                Target::Peer(address) => self.around.host.call(&address, request).await,
+                Target::Local(leader) => Ok(leader.answer(request.clone()).await),
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            reply = send => reply,
+            () = self.target.wait_until(|target| target.1 != changes) => Ok(Reply::NotLeader),
+            () = sleep(patience) => Err(CatalogError::unavailable("the leader does not answer")),
+        };
+        let error = match result {
+            Ok(Reply::Overloaded) => return Err(CatalogError::unavailable("the leader is overloaded")),
+            Ok(Reply::NotLeader) => CatalogError::unavailable("the leader is changing, or cannot reach the bucket"),
+            Ok(reply) => return Ok(reply),
+            Err(error) => error,
+        };
+        self.contact.update(|contact| contact.has_failed = true);
+        Err(error)
+    }
+
+    /// Waits before another attempt, but not once the leader has changed.
+    pub async fn pause(&self) {
+        let changes = self.target.read(|target| target.1);
+        let pause = self.around.host.about(RETRY_PAUSE);
+        timeout(pause, self.target.wait_until(|target| target.1 != changes)).await.ok();
+    }
+
+    pub async fn pulse(&self, patience: Duration) -> Result<Heard> {
+        let asked = self.around.host.now();
+        match self.call(&Request::Pulse, patience).await? {
+            Reply::Pulse(pulse, _) => Ok(self.hear(pulse, asked)),
+            _ => Err(Self::misunderstood()),
+        }
+    }
+
+    pub fn hear(&self, pulse: Pulse, asked: Instant) -> Heard {
+        let heard = Heard { pulse, asked, answered: self.around.host.now() };
+        self.contact.update(|contact| {
+            contact.has_failed = false;
+            if contact.latest.is_none_or(|latest| latest.pulse.version <= pulse.version) {
+                contact.latest = Some(heard);
+            }
+        });
+        self.confirm(heard);
+        heard
+    }
+
+    /// Notes that the replica was current when `heard` was asked for, if it has caught up with that.
+    pub(super) fn confirm(&self, heard: Heard) {
+        if self.around.replica.version() >= Some(heard.pulse.version) {
+            self.contact.update(|contact| {
+                contact.confirmed = contact.confirmed.filter(|known| known.asked > heard.asked).or(Some(heard));
+            });
+        }
+    }
+
+    pub(super) fn is_out_of_touch(&self) -> bool {
+        let Contact { latest, has_failed, .. } = self.contact.read(|contact| *contact);
+        has_failed || latest.is_none_or(|latest| self.around.host.since(latest.answered) >= SILENCE_MAX)
+    }
+
+    pub(super) async fn until_out_of_touch(&self) {
+        while !self.is_out_of_touch() {
+            let silence = self.contact.read(|contact| contact.latest.map(|it| self.around.host.since(it.answered)));
+            let left = SILENCE_MAX.saturating_sub(silence.unwrap_or_default()) + Duration::from_millis(1);
+            timeout(left, self.contact.wait_until(|contact| contact.has_failed)).await.ok();
+        }
+    }
+
+    pub fn misunderstood() -> CatalogError {
+        CatalogError::unavailable("the leader's reply does not fit the request: does it run another release?")
+    }
+}

@@ -1,0 +1,11 @@
+//! What every node does: it follows the leader through a `link`, and looks for another once that goes quiet.
+
+mod candidate;
+mod follower;
+mod link;
+mod reading;
+
+pub use candidate::stand_by;
+pub use follower::follow;
+pub use link::{Contact, Heard, Link};
+pub use reading::snapshot;

@@ -1,0 +1,56 @@
+//! What an operator chooses for a store, and the periods that follow from it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Kept in the store, so that all nodes agree on them. Only the retention can change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub retention: Duration,
+    /// How long a snapshot can be read again after a query was given it.
+    pub snapshot_lifetime: Duration,
+    pub query_timeout_max: Duration,
+    /// How long a node that has lost the leader goes on answering.
+    pub stale_limit: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            retention: Duration::from_hours(30 * 24),
+            snapshot_lifetime: Duration::from_mins(10),
+            query_timeout_max: Duration::from_mins(5),
+            stale_limit: Duration::from_secs(45),
+        }
+    }
+}
+
+impl Settings {
+    /// How long after a version is superseded a query may still start on it.
+    pub(crate) fn read_window(&self) -> Duration {
+        self.stale_limit.saturating_add(self.snapshot_lifetime)
+    }
+
+    /// How long after a version is superseded a query may still be running on it.
+    pub(crate) fn collection_delay(&self) -> Duration {
+        self.read_window().saturating_add(self.query_timeout_max)
+    }
+
+    /// How long a writer has from naming an object to committing it. However short the lifetimes, an upload must fit.
+    pub(crate) fn commit_window(&self) -> Duration {
+        self.collection_delay().max(Duration::from_secs(10))
+    }
+
+    /// How often the floors and the expiry advance. Each tick is a write, even in an idle cluster, and leaves a mark
+    /// that is kept for the commit window: 256 at most.
+    pub(crate) fn tick_period(&self) -> Duration {
+        let fine_enough = self.collection_delay().min(self.retention) / 16;
+        fine_enough.clamp(Duration::from_millis(200), Duration::from_mins(1)).max(self.commit_window() / 256)
+    }
+
+    /// The pause between two listings of the bucket by the collector.
+    pub(crate) fn sweep_period(&self) -> Duration {
+        (self.collection_delay() / 4).clamp(Duration::from_millis(500), Duration::from_hours(1))
+    }
+}

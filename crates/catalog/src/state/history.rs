@@ -1,0 +1,100 @@
+//! Every retained entry, in the order in which it last changed.
+//!
+//! That one order does the work of a change log too. Reading it from the start loads the catalog, reading it from a
+//! version catches up from that version, and undoing it back to a version gives that version's snapshot.
+
+use std::{sync::Arc, time::Duration};
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use stratum_model::{Nanos, Version};
+
+use super::{
+    record::{Position, Record},
+    shelves::Shelves,
+    snapshot::Snapshot,
+    timeline::Timeline,
+};
+
+/// The catalog at one version. Clones share their memory.
+#[derive(Clone, Default)]
+pub struct State {
+    head: Arc<Head>,
+    shelves: Shelves,
+    records: OrdMap<Position, Record>,
+}
+
+/// All but the entries. Small enough to be written and sent with every version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub version: Version,
+    /// The id that the next entry gets.
+    pub next_entry: u64,
+    pub uptime: Duration,
+    pub retention: Duration,
+    pub timeline: Timeline,
+}
+
+impl Head {
+    pub fn expired_before(&self) -> Nanos {
+        self.timeline.expired_before(self.version)
+    }
+}
+
+impl State {
+    pub fn head(&self) -> &Arc<Head> {
+        &self.head
+    }
+
+    pub fn version(&self) -> Version {
+        self.head.version
+    }
+
+    pub fn shelves(&self) -> &Shelves {
+        &self.shelves
+    }
+
+    pub fn records_from(&self, first: Position) -> impl Iterator<Item = &Record> {
+        self.records.range(first..).map(|(_, record)| record)
+    }
+
+    /// Adds a record, or replaces a live one with its removal.
+    pub fn apply(&mut self, record: Record) {
+        if record.removed.is_none() {
+            self.shelves.insert(record.position_while_live(), &record.entry);
+        } else if self.records.remove(&record.position_while_live()).is_some() {
+            self.shelves.remove(record.position_while_live(), &record.entry);
+        }
+        self.records.insert(record.position(), record);
+    }
+
+    /// Completes a version whose records were applied. Forgets the removed records that no query can read any more,
+    /// and returns where they were.
+    pub fn seal(&mut self, head: Arc<Head>) -> Vec<Position> {
+        let passed = self.records_from(Position::after(self.head.timeline.read_floor));
+        let passed = passed.take_while(|record| record.position().version <= head.timeline.read_floor);
+        let forgotten: Vec<_> = passed.filter(|record| record.removed.is_some()).map(Record::position).collect();
+        for position in &forgotten {
+            self.records.remove(position);
+        }
+        self.head = head;
+        forgotten
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        self.snapshot_at(self.version())
+    }
+
+    /// `version` must lie between the read floor and this state's own.
+    pub fn snapshot_at(&self, version: Version) -> Snapshot {
+        let mut shelves = self.shelves.clone();
+        for record in self.records_from(Position::after(version)) {
+            match record.removed {
+                None => shelves.remove(record.position_while_live(), &record.entry),
+                Some(_) if record.added <= version => shelves.insert(record.position_while_live(), &record.entry),
+                Some(_) => {}
+            }
+        }
+        Snapshot { version, expired_before: self.head.timeline.expired_before(version), shelves, is_stale: false }
+    }
+}

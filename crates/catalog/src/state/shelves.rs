@@ -1,0 +1,143 @@
+//! The live entries, arranged to be found by time. Clones share their memory, so a snapshot costs nothing to take.
+
+use std::{collections::BTreeMap, ops::Add, sync::Arc};
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use stratum_model::{Entry, Kind, Nanos, Signal, Tenant, TimeRange};
+
+use super::record::Position;
+
+/// Files and bytes count objects of every kind; rows count data alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub files: u64,
+    pub bytes: u64,
+    pub rows: u64,
+}
+
+impl Totals {
+    fn count(&mut self, entry: &Entry, sign: i64) {
+        let rows = if entry.object.kind == Kind::Data { entry.rows } else { 0 };
+        self.files = self.files.wrapping_add_signed(sign);
+        self.bytes = self.bytes.wrapping_add_signed(sign * entry.bytes as i64);
+        self.rows = self.rows.wrapping_add_signed(sign * rows as i64);
+    }
+}
+
+impl Add for Totals {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { files: self.files + other.files, bytes: self.bytes + other.bytes, rows: self.rows + other.rows }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Shelves {
+    by_tenant: OrdMap<Tenant, BTreeMap<(Signal, Kind), Shelf>>,
+    pub totals: Totals,
+    /// Data files that are as an ingester flushed them.
+    pub uncompacted: u64,
+}
+
+/// The entries of one tenant, signal and kind.
+#[derive(Clone, Default)]
+pub struct Shelf {
+    slots: OrdMap<Slot, Arc<Entry>>,
+    /// A bit for each class of width that has been used.
+    width_classes: u64,
+    pub totals: Totals,
+}
+
+/// Entries of about one width lie together in order of their start. Those that overlap a range then start within one
+/// width before it, so a search is one short scan for each class.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Slot {
+    /// The entry is less than `2 << width_class` nanoseconds wide.
+    width_class: u8,
+    start: Nanos,
+    /// Part of the object's name, to find one entry among many that start together.
+    unique: u32,
+    added: Position,
+}
+
+impl Slot {
+    /// About a second. Finer classes would only be more scans.
+    const WIDTH_CLASS_MIN: u32 = 29;
+
+    fn of(entry: &Entry, added: Position) -> Self {
+        let hull = entry.times.hull();
+        let width_class = (hull.max.abs_diff(hull.min) | 1 << Self::WIDTH_CLASS_MIN).ilog2() as u8;
+        Self { width_class, start: hull.min, unique: entry.object.unique as u32, added }
+    }
+}
+
+impl Shelves {
+    pub fn tenants(&self) -> impl Iterator<Item = &Tenant> {
+        self.by_tenant.keys()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Shelf> {
+        self.by_tenant.values().flat_map(BTreeMap::values)
+    }
+
+    pub fn of_tenant<'a>(&'a self, tenant: &Tenant) -> impl Iterator<Item = &'a Shelf> + use<'a> {
+        self.by_tenant.get(tenant).into_iter().flat_map(BTreeMap::values)
+    }
+
+    pub fn get(&self, tenant: &Tenant, signal: Signal, kind: Kind) -> Option<&Shelf> {
+        self.by_tenant.get(tenant)?.get(&(signal, kind))
+    }
+
+    /// Where the live entry that equals `entry` was added.
+    pub fn find(&self, entry: &Entry) -> Option<Position> {
+        let shelf = self.get(&entry.object.tenant, entry.signal, entry.object.kind)?;
+        let mut alike = shelf.slots.range(Slot::of(entry, Position::FIRST)..=Slot::of(entry, Position::LAST));
+        alike.find(|(_, live)| ***live == *entry).map(|(slot, _)| slot.added)
+    }
+
+    pub fn insert(&mut self, added: Position, entry: &Arc<Entry>) {
+        let shelves = self.by_tenant.entry(entry.object.tenant.clone()).or_default();
+        let shelf = shelves.entry((entry.signal, entry.object.kind)).or_default();
+        let slot = Slot::of(entry, added);
+        shelf.slots.insert(slot, entry.clone());
+        shelf.width_classes |= 1 << slot.width_class;
+        shelf.totals.count(entry, 1);
+        self.count(entry, 1);
+    }
+
+    /// Does nothing if the entry is not here.
+    pub fn remove(&mut self, added: Position, entry: &Entry) {
+        let Some(shelves) = self.by_tenant.get_mut(&entry.object.tenant) else { return };
+        let Some(shelf) = shelves.get_mut(&(entry.signal, entry.object.kind)) else { return };
+        if shelf.slots.remove(&Slot::of(entry, added)).is_none() {
+            return;
+        }
+        shelf.totals.count(entry, -1);
+        if shelves.values().all(|shelf| shelf.slots.is_empty()) {
+            self.by_tenant.remove(&entry.object.tenant);
+        }
+        self.count(entry, -1);
+    }
+
+    fn count(&mut self, entry: &Entry, sign: i64) {
+        self.totals.count(entry, sign);
+        if entry.object.kind == Kind::Data && entry.merges == 0 {
+            self.uncompacted = self.uncompacted.wrapping_add_signed(sign);
+        }
+    }
+}
+
+impl Shelf {
+    pub fn overlapping(&self, times: TimeRange) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
+        let classes = (0..64).filter(move |class| self.width_classes >> class & 1 == 1 && !times.is_empty());
+        let candidates = classes.flat_map(move |width_class: u8| {
+            let start = times.min.saturating_sub_unsigned(u64::MAX >> (63 - width_class));
+            let first = Slot { width_class, start, unique: 0, added: Position::FIRST };
+            let last = Slot { width_class, start: times.max, unique: u32::MAX, added: Position::LAST };
+            self.slots.range(first..=last)
+        });
+        candidates.filter(move |(_, entry)| entry.times.overlaps(times)).map(|(slot, entry)| (slot.added, entry))
+    }
+}

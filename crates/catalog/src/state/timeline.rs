@@ -1,0 +1,110 @@
+//! How old each version is, and the floors that follow from that.
+//!
+//! Ages are in *uptime*: the time for which leaders have run, by their monotonic clocks. It is stored with every write
+//! and stands still between leaders, so it never runs ahead of real time, whatever wall clocks do.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_model::{Nanos, Version};
+
+use crate::settings::Settings;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    /// One for each tick, oldest first, back to the floors.
+    marks: Vec<Mark>,
+    /// No query can still be reading an older version.
+    pub read_floor: Version,
+    /// An object or an operation that began before this version is refused.
+    pub commit_floor: Version,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Mark {
+    version: Version,
+    /// When its write began. The version before it was public by then.
+    uptime: Duration,
+    expired_before: Nanos,
+}
+
+impl Timeline {
+    pub fn last_tick(&self) -> Option<Duration> {
+        self.marks.last().map(|mark| mark.uptime)
+    }
+
+    /// In `version`, rows before this time count as gone. It only grows.
+    pub fn expired_before(&self, version: Version) -> Nanos {
+        let mark = self.marks.iter().rfind(|mark| mark.version <= version);
+        mark.map_or(Nanos::MIN, |mark| mark.expired_before)
+    }
+
+    /// The oldest version on which a query may start at `uptime`.
+    pub fn oldest_readable(&self, uptime: Duration, settings: &Settings) -> Version {
+        self.floor(self.marks_older(uptime, settings.read_window())).max(self.read_floor)
+    }
+
+    pub fn tick(&mut self, version: Version, uptime: Duration, expire_before: Nanos, settings: &Settings) {
+        let expired_before = self.expired_before(version).max(expire_before);
+        self.marks.push(Mark { version, uptime, expired_before });
+        // Nodes learn of a mark only when its write ends, which may be as late as the next mark. So go by that one's age.
+        let known_for = |age| self.floor(self.marks_older(uptime, age).saturating_sub(1));
+        let (read_floor, commit_floor) = (known_for(settings.collection_delay()), known_for(settings.commit_window()));
+        self.read_floor = self.read_floor.max(read_floor);
+        self.commit_floor = self.commit_floor.max(commit_floor);
+        let in_force = self.marks.iter().rposition(|mark| mark.version <= self.commit_floor);
+        self.marks.drain(..in_force.unwrap_or(0));
+    }
+
+    fn marks_older(&self, uptime: Duration, age: Duration) -> usize {
+        self.marks.partition_point(|mark| mark.uptime.saturating_add(age) <= uptime)
+    }
+
+    /// Every version before this one was superseded by the time of the last of the first `marks` marks.
+    fn floor(&self, marks: usize) -> Version {
+        self.marks[..marks].last().map_or(Version(0), |mark| Version(mark.version.0 - 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A tick a minute, ten versions apart, with the default lifetimes.
+    fn after(minutes: u64) -> Timeline {
+        let mut timeline = Timeline::default();
+        for minute in 0..=minutes {
+            let version = Version(10 * minute + 1);
+            timeline.tick(version, Duration::from_mins(minute), minute as Nanos, &Settings::default());
+        }
+        timeline
+    }
+
+    #[test]
+    fn floors_trail_by_the_lifetimes() {
+        let check = |minutes, readable, floor| {
+            let timeline = after(minutes);
+            assert_eq!(timeline.oldest_readable(Duration::from_mins(minutes), &Settings::default()).0, readable);
+            assert_eq!((timeline.read_floor.0, timeline.commit_floor.0), (floor, floor));
+        };
+        check(10, 0, 0);
+        check(12, 10, 0);
+        check(17, 60, 0);
+        check(18, 70, 10);
+        check(100, 890, 830);
+    }
+
+    #[test]
+    fn keeps_only_the_marks_that_readable_versions_need() {
+        let timeline = after(1000);
+        assert_eq!(timeline.marks.len(), 19);
+        assert_eq!(timeline.expired_before(timeline.read_floor), 982);
+    }
+
+    #[test]
+    fn a_longer_retention_brings_nothing_back() {
+        let mut timeline = after(5);
+        timeline.tick(Version(60), Duration::from_mins(6), -100, &Settings::default());
+        assert_eq!(timeline.expired_before(Version(60)), 5);
+    }
+}

@@ -1,0 +1,68 @@
+//! The store, as the catalog's bucket.
+
+use std::{path::Path, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
+use stratum_model::{Kind, Nanos, ObjectName};
+use stratum_store::Store;
+
+use super::slate::Slate;
+use crate::{
+    error::{CatalogError, Result},
+    world::{Bucket, Condition, Ledger, Tag},
+};
+
+pub struct StoreBucket(pub Store);
+
+#[async_trait]
+impl Bucket for StoreBucket {
+    async fn now(&self) -> Result<Nanos> {
+        self.0.now().await.map_err(CatalogError::unavailable)
+    }
+
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
+        let found = match self.0.raw().get(&path.into()).await {
+            Err(Error::NotFound { .. }) => return Ok(None),
+            found => found.map_err(CatalogError::unavailable)?,
+        };
+        let tag = Tag(found.meta.e_tag.clone().unwrap_or_default());
+        Ok(Some((found.bytes().await.map_err(CatalogError::unavailable)?, tag)))
+    }
+
+    async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {
+        let mode = match condition {
+            Condition::Always => PutMode::Overwrite,
+            Condition::Absent => PutMode::Create,
+            Condition::Unchanged(Tag(tag)) => PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None }),
+        };
+        match self.0.raw().put_opts(&path.into(), bytes.into(), mode.into()).await {
+            Ok(put) => Ok(Some(Tag(put.e_tag.unwrap_or_default()))),
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(None),
+            Err(error) => Err(CatalogError::unavailable(error)),
+        }
+    }
+
+    fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
+        stream::select_all(Kind::ALL.map(|kind| self.0.list(kind))).map_err(CatalogError::unavailable).boxed()
+    }
+
+    async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
+        self.0.delete(objects).await.map_err(CatalogError::unavailable)
+    }
+
+    async fn open_ledger(&self, now: Nanos) -> Result<Arc<dyn Ledger>> {
+        // A half-built database would leak its tasks, so the opening runs to its end even if the caller gives up.
+        let opening = tokio::spawn(Slate::open(self.0.clone(), now));
+        Ok(Arc::new(opening.await.map_err(CatalogError::unavailable)??))
+    }
+
+    fn folder(&self) -> Option<&Path> {
+        self.0.folder()
+    }
+}

@@ -1,0 +1,43 @@
+//! This process, as a node's host.
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use tokio::{runtime::Handle, time::Instant};
+
+use super::peers::Peers;
+use crate::{
+    error::Result,
+    protocol::{Reply, Request},
+    world::Host,
+};
+
+pub struct Process {
+    runtime: Handle,
+    peers: Peers,
+}
+
+impl Process {
+    /// Tasks run on the runtime that this is called on.
+    pub fn new(secret: &str) -> Result<Self> {
+        Ok(Self { runtime: Handle::current(), peers: Peers::new(secret)? })
+    }
+}
+
+#[async_trait]
+impl Host for Process {
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    async fn call(&self, address: &str, request: &Request) -> Result<Reply> {
+        self.peers.call(address, request).await
+    }
+}

@@ -1,0 +1,13 @@
+//! The real world: the store, SlateDB, HTTP, and this process's clock and tasks.
+#![expect(clippy::disallowed_methods, reason = "this is where real time, randomness and tasks come from")]
+
+mod bucket;
+mod charter;
+mod host;
+mod peers;
+mod slate;
+
+pub use bucket::StoreBucket;
+pub use charter::Charter;
+pub use host::Process;
+pub use peers::routes;

@@ -1,0 +1,94 @@
+//! All that the catalog needs from outside. `system` provides the real things, and `simulation` ones that misbehave.
+//!
+//! Sleeps and timeouts go straight to Tokio, whose clock a simulation can drive.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{future::BoxFuture, stream::BoxStream};
+use stratum_model::{Nanos, ObjectName, Version};
+use tokio::time::Instant;
+
+use crate::{
+    error::{CatalogError, Result},
+    protocol::{Reply, Request},
+};
+
+/// The process that a node runs in.
+#[async_trait]
+pub trait Host: Send + Sync {
+    /// A monotonic clock.
+    fn now(&self) -> Instant;
+    fn random(&self) -> u64;
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// May never return.
+    async fn call(&self, address: &str, request: &Request) -> Result<Reply>;
+
+    fn since(&self, earlier: Instant) -> Duration {
+        self.now().saturating_duration_since(earlier)
+    }
+
+    /// Within a quarter of `period`, so that nodes fall out of step.
+    fn about(&self, period: Duration) -> Duration {
+        period * (750 + (self.random() % 500) as u32) / 1000
+    }
+}
+
+#[async_trait]
+pub trait Bucket: Send + Sync {
+    /// The bucket's clock, or a little less.
+    async fn now(&self) -> Result<Nanos>;
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>>;
+    /// `None` if the condition did not hold, which this write's own hidden first attempt may have caused.
+    async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>>;
+    /// Every data file, index and rollup.
+    fn objects(&self) -> BoxStream<'_, Result<ObjectName>>;
+    async fn delete(&self, objects: &[ObjectName]) -> Result<()>;
+    /// Fences every ledger that was opened before: what they wrote is visible in this one, or never will be anywhere.
+    async fn open_ledger(&self, now: Nanos) -> Result<Arc<dyn Ledger>>;
+    fn folder(&self) -> Option<&Path>;
+}
+
+/// Changes whenever an object's content does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tag(pub String);
+
+#[derive(Clone, Debug)]
+pub enum Condition {
+    Always,
+    Absent,
+    Unchanged(Tag),
+}
+
+/// A durable, ordered map with one writer. Reads see only what is durable.
+#[async_trait]
+pub trait Ledger: Send + Sync {
+    async fn get(&self, key: &Bytes) -> Result<Option<Bytes>>;
+    /// The values from `first` on, of the keys that share its first byte.
+    async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>>;
+    /// Atomic, and durable once it succeeds. After an error the ledger is of no more use.
+    async fn write(&self, batch: Batch) -> Result<()>;
+    /// Lets the ledger drop, whenever it likes, the rows that are obsolete at this horizon.
+    fn forget(&self, horizon: Horizon);
+    /// Optional: it only makes the next opening quicker.
+    async fn close(&self);
+}
+
+/// `None` deletes its key.
+pub type Batch = BTreeMap<Bytes, Option<Bytes>>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Horizon {
+    pub expired_before: Nanos,
+    pub commit_floor: Version,
+}
+
+pub async fn within<T>(patience: Duration, what: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let timed_out = |_| CatalogError::Unavailable(format!("{what} took over {patience:?}"));
+    tokio::time::timeout(patience, work).await.map_err(timed_out)?
+}
+
+pub fn nanos(duration: Duration) -> Nanos {
+    duration.as_nanos().try_into().unwrap_or(Nanos::MAX)
+}
