@@ -59,12 +59,15 @@ async fn run_and_judge(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
         fs::remove_dir_all(&dir)?;
     }
     fs::create_dir_all(&dir)?;
-    run::run(args, seed, &dir).await?;
-    let history = dir.join(run::HISTORY);
+    let (ran, history) = (run::run(args, seed, &dir).await, dir.join(run::HISTORY));
+    if !history.exists() {
+        return Err(ran.err().context("the run left no history")?);
+    }
+    // Even a run that broke off may have seen why.
     let verdict = tokio::task::spawn_blocking(move || judge::judge(&history::read(&history)?)).await??;
     fs::write(dir.join("verdict.txt"), verdict.to_string())?;
     println!("{verdict}");
-    Ok(verdict)
+    ran.map(|()| verdict)
 }
 
 fn summarize(out: &Path, verdicts: &[Verdict], errors: &[String]) -> anyhow::Result<()> {

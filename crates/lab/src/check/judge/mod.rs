@@ -15,6 +15,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use super::history::{Event, Moment, Reading, Reply};
+use super::plan::Scenario;
 use super::question::Call;
 use facts::Facts;
 use findings::Findings;
@@ -44,9 +45,11 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         partial_answers: facts.answers().filter(|(_, answer)| answer.partial).count(),
         failed_queries: facts.readings.len() - facts.answers().count(),
     };
+    let fell_short = measures.overloads.iter().any(|overload| overload.offered < 4.75 * overload.peak);
     let vacuous = [
         (totals.acked_records == 0, "nothing was acked"),
         (totals.answers == 0, "nothing was answered"),
+        (facts.settings.scenario == Scenario::Overload && fell_short, "the overload was not fivefold"),
         (measures.swaps_seen == 0, "no files were seen swapped"),
         (measures.files_deleted == Some(0), "no files were seen deleted"),
         (!events.iter().any(|event| matches!(event, Event::Quiet { .. })), "the run ended before its last audit"),

@@ -11,6 +11,7 @@ use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::ensure;
 use futures::future::{join_all, try_join_all};
 
 use super::args::Args;
@@ -66,6 +67,8 @@ impl Rig {
             }
         }
         cluster.start_stopped().await?;
+        let is_wired = (0..NODES).all(|node| network.has_heard_from(node));
+        ensure!(is_wired, "the shim did not take, so no partition or clock would: is the server linked statically?");
         let members = cluster.nodes.drain(..).enumerate().map(Member::new).collect();
         Ok(Self { members, disks, network, bucket, shim, args: args.clone(), _cluster: cluster })
     }

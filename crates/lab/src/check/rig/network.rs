@@ -1,9 +1,12 @@
 //! TCP proxies in front of every node and the bucket, which hold or break what goes from one party to another.
 
+use std::collections::HashSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -42,6 +45,7 @@ pub fn source_address(node: Party) -> Ipv4Addr {
 #[derive(Default)]
 pub struct Network {
     rules: watch::Sender<Vec<Rule>>,
+    callers: Arc<Mutex<HashSet<Party>>>,
     proxies: JoinSet<()>,
 }
 
@@ -49,7 +53,7 @@ impl Network {
     /// Returns the address that leads to `callee` through a new proxy.
     pub fn front(&mut self, callee: Party, upstream: SocketAddr) -> anyhow::Result<SocketAddr> {
         let (port, socket) = (Port::reserve()?, tokio::net::TcpSocket::new_v4()?);
-        let (address, rules) = (port.address(), self.rules.subscribe());
+        let (address, rules, callers) = (port.address(), self.rules.subscribe(), self.callers.clone());
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let listener = socket.listen(4096)?;
@@ -58,12 +62,17 @@ impl Network {
             loop {
                 let Ok((stream, source)) = listener.accept().await else { continue };
                 let caller = (0..BUCKET).find(|node| IpAddr::V4(source_address(*node)) == source.ip());
+                callers.lock().extend(caller);
                 let link = Link { from: caller.unwrap_or(Party::MAX), to: callee, rules: rules.clone() };
                 connections.spawn(relay(stream, upstream, link));
                 while connections.try_join_next().is_some() {}
             }
         });
         Ok(address)
+    }
+
+    pub fn has_heard_from(&self, node: Party) -> bool {
+        self.callers.lock().contains(&node)
     }
 
     pub fn impose(&self, more: &[Rule]) {
