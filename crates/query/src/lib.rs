@@ -1,1 +1,21 @@
-//! query
+//! Answers SQL and trace look-ups from one snapshot.
+//!
+//! DataFusion plans and runs SQL, down to the tables. There `sql` hands filters, projections and "newest first" to our
+//! own `scan`, which decides what not to read, and has everything else in flight at once.
+
+mod directories;
+mod engine;
+mod error;
+mod execution;
+mod scan;
+mod sql;
+mod table;
+#[cfg(test)]
+mod tests;
+mod traces;
+
+pub use engine::{Answer, Config, Engine, SqlRequest};
+pub use error::QueryError;
+pub use execution::Stats;
+pub use sql::Table;
+pub use traces::{Trace, TraceSearch};

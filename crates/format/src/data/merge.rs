@@ -82,22 +82,23 @@ pub fn merge_files(inputs: &[(Arc<Entry>, Bytes)], options: &MergeOptions) -> Re
 
 /// A data file that is wholly in memory.
 struct WholeFile<'a> {
-    directory: Directory,
+    directory: Arc<Directory>,
     bytes: &'a Bytes,
 }
 
 impl<'a> WholeFile<'a> {
     fn open(entry: &Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
         let directory = verified(bytes, entry.directory).map_err(|damage| damage.of(&entry.object))?;
-        Ok(Self { directory: Directory::decode(entry, &directory)?, bytes })
+        Ok(Self { directory: Directory::decode(entry, &directory)?.into(), bytes })
     }
 
     fn rows(&self, group: usize) -> Result<Rows, FormatError> {
         let extents = self.directory.extents(group, &Directory::all_columns(self.directory.signal()));
         let fetched: Result<Vec<_>, Damage> =
             extents.into_iter().map(|extent| Ok((extent, verified(self.bytes, extent)?))).collect();
-        let fetched = fetched.map_err(|damage| damage.of(self.directory.object()))?;
-        GroupReader::new(&self.directory, group, &fetched).read_rows()
+        let mut reader = GroupReader::new(self.directory.clone(), group);
+        reader.supply(fetched.map_err(|damage| damage.of(self.directory.object()))?);
+        reader.read_rows()
     }
 }
 

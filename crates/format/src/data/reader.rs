@@ -23,23 +23,45 @@ use crate::{
     rows::{Cell, Pair, Pairs, Table, Values, id_to_number},
 };
 
-pub struct GroupReader<'a> {
-    directory: &'a Directory,
-    group: &'a Group,
-    fetched: &'a [(Extent, Bytes)],
+pub struct GroupReader {
+    directory: Arc<Directory>,
+    group: usize,
+    /// In the order of the file.
+    fetched: Vec<(Extent, Bytes)>,
     /// `None` for all rows.
     selection: Option<RowSelection>,
 }
 
-impl<'a> GroupReader<'a> {
-    /// `fetched` must hold, verified and in order, the [`Directory::extents`] of every column that will be read.
-    pub fn new(directory: &'a Directory, group: usize, fetched: &'a [(Extent, Bytes)]) -> Self {
-        Self { directory, group: &directory.groups()[group], fetched, selection: None }
+impl GroupReader {
+    pub fn new(directory: Arc<Directory>, group: usize) -> Self {
+        Self { directory, group, fetched: Vec::new(), selection: None }
+    }
+
+    pub fn group(&self) -> &Group {
+        &self.directory.groups()[self.group]
+    }
+
+    /// What is still to be supplied before `columns` can be read.
+    pub fn missing<'a>(&self, columns: impl IntoIterator<Item = &'a Column>) -> Vec<Extent> {
+        let mut extents = self.directory.extents(self.group, columns);
+        extents.retain(|&extent| self.bytes(extent).is_none());
+        extents
+    }
+
+    /// The bytes must have been verified against their extents.
+    pub fn supply(&mut self, fetched: impl IntoIterator<Item = (Extent, Bytes)>) {
+        self.fetched.extend(fetched);
+        self.fetched.sort_by_key(|(extent, _)| *extent);
+    }
+
+    fn bytes(&self, extent: Extent) -> Option<&Bytes> {
+        let position = self.fetched.binary_search_by_key(&extent, |(extent, _)| *extent).ok()?;
+        Some(&self.fetched[position].1)
     }
 
     /// The number of rows that reads return.
     pub fn rows(&self) -> usize {
-        self.selection.as_ref().map_or(self.group.rows as usize, RowSelection::row_count)
+        self.selection.as_ref().map_or(self.group().rows as usize, RowSelection::row_count)
     }
 
     /// Narrows later reads to those of the current rows that are set in `keep`. At least one must be.
@@ -75,7 +97,7 @@ impl<'a> GroupReader<'a> {
         table.map(Rows::from).map_err(|damage| damage.of(self.directory.object()))
     }
 
-    fn layout(&self) -> &'a Layout {
+    fn layout(&self) -> &Layout {
         &self.directory.contents.layout
     }
 
@@ -88,7 +110,7 @@ impl<'a> GroupReader<'a> {
     }
 
     fn leaf(&self, leaf: usize, storage: Storage, nullable: bool) -> Result<ArrayRef, Damage> {
-        match self.group.chunks[leaf] {
+        match self.group().chunks[leaf] {
             Some(chunk) => self.decode(Decoder::for_column(storage, nullable, chunk.has_dictionary), &[chunk]),
             None if nullable => Ok(new_null_array(&Decoder::for_column(storage, true, true).output, self.rows())),
             None => Err(Damage::new("a required column is missing")),
@@ -97,19 +119,16 @@ impl<'a> GroupReader<'a> {
 
     /// The keys that have no column, unless no row has any.
     fn others(&self, bag: Bag) -> Result<Option<MapArray>, Damage> {
-        let [Some(keys), Some(values)] = self.group.chunks[self.layout().map_leaves(bag)] else {
+        let [Some(keys), Some(values)] = self.group().chunks[self.layout().map_leaves(bag)] else {
             return Ok(None);
         };
         Ok(Some(self.decode(Decoder::for_map(), &[keys, values])?.as_map().clone()))
     }
 
     fn decode(&self, decoder: &Decoder, chunks: &[Chunk]) -> Result<ArrayRef, Damage> {
-        let bytes = |chunk: &Chunk| {
-            let position = self.fetched.binary_search_by_key(&chunk.extent, |(extent, _)| *extent);
-            self.fetched[position.expect("the caller fetched every column that it reads")].1.clone()
-        };
+        let bytes = |chunk: &Chunk| self.bytes(chunk.extent).expect("the caller supplied what it reads").clone();
         let chunks: Vec<_> = chunks.iter().map(bytes).collect();
-        decoder.decode(&chunks, self.group.rows as usize, self.selection.as_ref())
+        decoder.decode(&chunks, self.group().rows as usize, self.selection.as_ref())
     }
 
     fn unpromoted(&self, bag: Bag, key: &str) -> Result<ArrayRef, Damage> {
@@ -164,7 +183,7 @@ impl<'a> GroupReader<'a> {
         let mut keys = Vec::new();
         let mut columns = Vec::new();
         for (slot, key) in self.layout().promoted(bag).iter().enumerate() {
-            if self.group.chunks[self.layout().bag_leaves(bag).start + slot].is_some() {
+            if self.group().chunks[self.layout().bag_leaves(bag).start + slot].is_some() {
                 keys.push(table.store(key));
                 columns.push(store_texts(table, &self.promoted(bag, slot)?));
             }

@@ -66,12 +66,14 @@ fn stored(file: &EncodedFile) -> (Arc<Entry>, Bytes) {
 
 fn each_group((entry, bytes): &(Arc<Entry>, Bytes), mut visit: impl FnMut(GroupReader)) {
     let slice = |extent: Extent| bytes.slice(extent.range().start as usize..extent.range().end as usize);
-    let directory = Directory::decode(entry, &slice(entry.directory)).unwrap();
+    let directory = Arc::new(Directory::decode(entry, &slice(entry.directory)).unwrap());
     for group in 0..directory.groups().len() {
         let extents = directory.extents(group, &Directory::all_columns(entry.signal));
         let fetched: Vec<_> = extents.into_iter().map(|extent| (extent, slice(extent))).collect();
         assert!(fetched.iter().all(|(extent, bytes)| extent.matches(bytes)));
-        visit(GroupReader::new(&directory, group, &fetched));
+        let mut reader = GroupReader::new(directory.clone(), group);
+        reader.supply(fetched);
+        visit(reader);
     }
 }
 

@@ -1,0 +1,180 @@
+//! The way in: every query is admitted, given one snapshot and a deadline, and accounted for here.
+
+use std::{num::NonZero, panic::AssertUnwindSafe, path::PathBuf, sync::Arc, time::Duration};
+
+use chrono::{DateTime, Utc};
+use datafusion::execution::{memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder};
+use futures::FutureExt;
+use stratum_catalog::Catalog;
+use stratum_model::{SpanKind, Tenant, TraceId, Version};
+use stratum_store::Store;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
+
+use crate::{
+    directories::Directories,
+    error::{QueryError, Result},
+    execution::{Execution, Resources, Stats},
+    sql::{Planner, Table},
+    traces::{self, Trace, TraceSearch},
+};
+
+/// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
+const QUERIES_MAX: usize = 4096;
+/// Each running query may hold one fetch that the memory pool could not grant, so their number follows the memory.
+const BYTES_PER_RUNNING_QUERY: usize = 8 << 20;
+/// For Jaeger's API, which has no way to ask for another.
+const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub memory_bytes: usize,
+    pub spill_dir: PathBuf,
+}
+
+#[derive(Clone, Debug)]
+pub struct SqlRequest {
+    pub sql: String,
+    pub timeout: Duration,
+    pub allow_partial: bool,
+    pub snapshot: Option<Version>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Answer<T> {
+    pub value: T,
+    pub snapshot: Version,
+    pub partial: bool,
+    pub stale: bool,
+    pub stats: Stats,
+}
+
+#[derive(Clone)]
+pub struct Engine(Arc<Inner>);
+
+struct Inner {
+    catalog: Catalog,
+    resources: Arc<Resources>,
+    planner: Planner,
+    admitted: Semaphore,
+    running: Semaphore,
+}
+
+struct Terms {
+    kind: &'static str,
+    timeout: Duration,
+    allow_partial: bool,
+    snapshot: Option<Version>,
+}
+
+impl Terms {
+    fn of(kind: &'static str) -> Self {
+        Self { kind, timeout: TIMEOUT_DEFAULT, allow_partial: false, snapshot: None }
+    }
+}
+
+impl Engine {
+    pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
+        // The rest is slack for what the pool cannot see: batches in passing, and answers being written.
+        let (pool_bytes, directory_bytes) = (config.memory_bytes / 2, config.memory_bytes / 8);
+        let runtime = RuntimeEnvBuilder::new()
+            .with_memory_pool(Arc::new(GreedyMemoryPool::new(pool_bytes)))
+            .with_temp_file_path(config.spill_dir)
+            .build_arc()
+            .or_else(|error| {
+                tracing::warn!(%error, "queries will spill to the system's temporary folder instead");
+                RuntimeEnvBuilder::new().with_memory_pool(Arc::new(GreedyMemoryPool::new(pool_bytes))).build_arc()
+            })
+            .expect("the system's temporary folder is not touched before the first spill");
+        let resources = Resources {
+            directories: Directories::new(store.clone(), directory_bytes),
+            store,
+            memory: runtime.memory_pool.clone(),
+            cores: std::thread::available_parallelism().map_or(1, NonZero::get),
+        };
+        Self(Arc::new(Inner {
+            catalog,
+            resources: Arc::new(resources),
+            planner: Planner::new(runtime),
+            admitted: Semaphore::new(QUERIES_MAX),
+            running: Semaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
+        }))
+    }
+
+    /// Dropping the future stops the work.
+    pub async fn sql(&self, tenant: &Tenant, request: SqlRequest) -> Result<Answer<Table>> {
+        let SqlRequest { sql, timeout, allow_partial, snapshot } = request;
+        let terms = Terms { kind: "sql", timeout, allow_partial, snapshot };
+        self.answer(tenant, terms, |query| async move { self.0.planner.sql(&query, &sql, self.now()).await }).await
+    }
+
+    pub async fn trace(&self, tenant: &Tenant, id: TraceId) -> Result<Answer<Option<Trace>>> {
+        let work = |query| async move { Ok(traces::fetch(&query, &[id]).await?.pop()) };
+        self.answer(tenant, Terms::of("trace"), work).await
+    }
+
+    /// Newest first.
+    pub async fn search_traces(&self, tenant: &Tenant, search: TraceSearch) -> Result<Answer<Vec<Trace>>> {
+        let work = |query| async move { traces::search(&self.0.planner, &query, &search).await };
+        self.answer(tenant, Terms::of("trace_search"), work).await
+    }
+
+    /// Those that have spans.
+    pub async fn services(&self, tenant: &Tenant) -> Result<Answer<Vec<String>>> {
+        let work = |query| async move { traces::services(&self.0.planner, &query).await };
+        self.answer(tenant, Terms::of("services"), work).await
+    }
+
+    pub async fn operations(&self, tenant: &Tenant, service: &str) -> Result<Answer<Vec<(String, SpanKind)>>> {
+        let work = |query| async move { traces::operations(&self.0.planner, &query, service).await };
+        self.answer(tenant, Terms::of("operations"), work).await
+    }
+
+    async fn answer<T, F: Future<Output = Result<T>>>(
+        &self,
+        tenant: &Tenant,
+        terms: Terms,
+        work: impl FnOnce(Arc<Execution>) -> F,
+    ) -> Result<Answer<T>> {
+        let Inner { catalog, resources, admitted, running, .. } = &*self.0;
+        let started = Instant::now();
+        // No longer, or the snapshot's files could be deleted under the query.
+        let timeout = terms.timeout.min(catalog.settings().query_timeout_max);
+        let overloaded = |_| QueryError::Overloaded("too many queries are waiting on this node: try again".to_owned());
+        let _admitted = admitted.try_acquire().map_err(overloaded)?;
+        let run = async {
+            let _running = running.acquire().await;
+            let snapshot = catalog.snapshot(terms.snapshot).await?;
+            let partial_at = terms.allow_partial.then(|| started + timeout.mul_f32(0.8));
+            let query = Arc::new(Execution::new(resources.clone(), tenant.clone(), snapshot, partial_at));
+            let value = AssertUnwindSafe(work(query.clone())).catch_unwind().await;
+            Ok(Answer {
+                value: value.unwrap_or_else(|_| Err(QueryError::Internal("see this node's log".to_owned())))?,
+                snapshot: query.snapshot.version(),
+                partial: query.is_partial(),
+                stale: query.snapshot.is_stale(),
+                stats: query.stats(started.elapsed()),
+            })
+        };
+        let answer = match timeout_at(started + timeout, run).await {
+            // A node that was paused may wake to find a file rightly deleted, before it notices the time.
+            Ok(Err(QueryError::Damaged(_))) if started.elapsed() >= timeout => Err(QueryError::Deadline),
+            Ok(answer) => answer,
+            Err(_) => Err(QueryError::Deadline),
+        };
+        let outcome = if answer.is_ok() { "answered" } else { "failed" };
+        metrics::histogram!("stratum_query_seconds", "kind" => terms.kind, "outcome" => outcome)
+            .record(started.elapsed());
+        answer
+    }
+
+    /// SQL's `now()`. The bucket's clock is the one to trust, but it lags by up to a second, which would hide the
+    /// newest rows from `time <= now()`. So this node's clock is used for as long as the two agree.
+    fn now(&self) -> DateTime<Utc> {
+        let own = Utc::now();
+        let bucket = self.0.catalog.clock().map(|clock| DateTime::from_timestamp_nanos(clock.now));
+        bucket.ok().filter(|&bucket| (own - bucket).num_seconds().abs() > 5).unwrap_or(own)
+    }
+}

@@ -1,0 +1,80 @@
+//! Replaces the tables of an optimised plan, with all that a scan can do above them, by scans of one snapshot.
+
+use std::sync::Arc;
+
+use datafusion::{
+    common::{
+        Result,
+        tree_node::{Transformed, TreeNodeRecursion},
+    },
+    datasource::provider_as_source,
+    logical_expr::{
+        FetchType, Limit, LogicalPlan, SkipType, Sort, TableScan, TableScanBuilder, execution_props::ExecutionProps,
+    },
+};
+use stratum_format::{Column, Fixed};
+
+use super::{leaf::Leaf, pipeline::Pipeline};
+use crate::{
+    execution::Execution,
+    scan::{Filter, Projection, Scan, Top},
+    table::column_of,
+};
+
+/// Also returns the most rows that the scans can hand on.
+pub(super) fn lower(plan: LogicalPlan, query: &Arc<Execution>, props: &ExecutionProps) -> Result<(LogicalPlan, u64)> {
+    let mut lowering = Lowering { query, props, rows_max: 0 };
+    let lowered = plan.transform_down_with_subqueries(|node| {
+        Ok(match lowering.node(&node)? {
+            Some(lowered) => Transformed::new(lowered, true, TreeNodeRecursion::Continue),
+            None => Transformed::no(node),
+        })
+    })?;
+    Ok((lowered.data, lowering.rows_max))
+}
+
+struct Lowering<'a> {
+    query: &'a Arc<Execution>,
+    props: &'a ExecutionProps,
+    rows_max: u64,
+}
+
+impl Lowering<'_> {
+    fn node(&mut self, node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+        if let Some(pipeline) = Pipeline::of(node) {
+            return self.scan(node, &pipeline, None).map(Some);
+        }
+        let [input] = node.inputs()[..] else { return Ok(None) };
+        let Some(pipeline) = Pipeline::of(input) else { return Ok(None) };
+        let lowered = match node {
+            // The node stays: the scan only leaves out rows that cannot be among the first.
+            LogicalPlan::Sort(sort) if let (Some(rows), Some(key)) = (sort.fetch, sort.expr.first()) => {
+                let by = pipeline.inline(&key.expr, input.schema()).and_then(|key| column_of(pipeline.signal, &key));
+                let top = (by == Some(Column::Fixed(Fixed::Time))).then_some(Top { rows, newest: !key.asc });
+                let input = Arc::new(self.scan(input, &pipeline, top)?);
+                LogicalPlan::Sort(Sort { input, ..sort.clone() })
+            }
+            // Any rows would do, and the newest are the likeliest to be wanted and cached.
+            LogicalPlan::Limit(limit)
+                if let (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
+                    (limit.get_skip_type()?, limit.get_fetch_type()?) =>
+            {
+                let top = Top { rows: skip.saturating_add(fetch), newest: true };
+                let input = Arc::new(self.scan(input, &pipeline, Some(top))?);
+                LogicalPlan::Limit(Limit { input, ..limit.clone() })
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(lowered))
+    }
+
+    /// A table whose fields are named exactly as those of `replaced`, so that nothing above it changes.
+    fn scan(&mut self, replaced: &LogicalPlan, pipeline: &Pipeline, top: Option<Top>) -> Result<LogicalPlan> {
+        let Pipeline { signal, filters, outputs } = pipeline;
+        let projection = Projection::new(*signal, outputs, replaced.schema().inner().clone(), self.props)?;
+        let scan = Scan::new(self.query.clone(), Filter::new(*signal, filters, self.props)?, top, projection);
+        self.rows_max += scan.rows_max();
+        let table = TableScanBuilder::new(signal.name(), provider_as_source(Arc::new(Leaf::new(scan)))).build()?;
+        Ok(LogicalPlan::TableScan(TableScan { projected_schema: replaced.schema().clone(), ..table }))
+    }
+}

@@ -1,0 +1,116 @@
+//! SQL, by DataFusion: parse, optimise, put our scans in place of the tables, run, and collect.
+
+mod has_token;
+mod leaf;
+mod lower;
+mod pipeline;
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, RecordBatch},
+    datatypes::SchemaRef,
+};
+use chrono::{DateTime, Utc};
+use datafusion::{
+    datasource::provider_as_source,
+    execution::{
+        SessionState, SessionStateBuilder,
+        context::{SQLOptions, SessionConfig, SessionContext},
+        runtime_env::RuntimeEnv,
+    },
+    logical_expr::{LogicalPlan, LogicalPlanBuilder, ScalarUDF},
+    physical_plan::execute_stream,
+};
+use futures::TryStreamExt;
+use stratum_model::Signal;
+
+pub(crate) use self::has_token::HasToken;
+use self::pipeline::SignalTable;
+use crate::{
+    error::{QueryError, Result},
+    execution::Execution,
+    table::compacted,
+};
+
+/// Planning cannot be interrupted, and takes time and stack in proportion to the text.
+const SQL_BYTES_MAX: usize = 256 << 10;
+/// An answer is held whole, so that a failure can still be reported as one.
+const RESULT_BYTES_MAX: usize = 256 << 20;
+/// Fewer rows are done sooner on one thread than they can be dealt out to several.
+const ROWS_PER_PARTITION: u64 = 4_000_000;
+
+#[derive(Clone, Debug)]
+pub struct Table {
+    pub schema: SchemaRef,
+    pub batches: Vec<RecordBatch>,
+}
+
+pub(crate) struct Planner {
+    /// Cloned for each query. Its tables are only schemas, so it holds nothing of any tenant.
+    state: SessionState,
+}
+
+impl Planner {
+    pub fn new(runtime: Arc<RuntimeEnv>) -> Self {
+        let mut config = SessionConfig::new().with_information_schema(true);
+        config.options_mut().execution.time_zone = Some("UTC".into());
+        let state = SessionStateBuilder::new_with_default_features().with_config(config).with_runtime_env(runtime);
+        let context = SessionContext::new_with_state(state.build());
+        context.register_udf(ScalarUDF::from(HasToken::default()));
+        for signal in Signal::ALL {
+            context.register_table(signal.name(), Arc::new(SignalTable::new(signal))).expect("the name is free");
+        }
+        Self { state: context.state() }
+    }
+
+    /// The start of a plan that is built in code.
+    pub fn table(signal: Signal) -> Result<LogicalPlanBuilder> {
+        Ok(LogicalPlanBuilder::scan(signal.name(), provider_as_source(Arc::new(SignalTable::new(signal))), None)?)
+    }
+
+    pub async fn sql(&self, query: &Arc<Execution>, sql: &str, now: DateTime<Utc>) -> Result<Table> {
+        if sql.len() > SQL_BYTES_MAX {
+            return Err(QueryError::Invalid(format!("the SQL is longer than {SQL_BYTES_MAX} bytes")));
+        }
+        let mut state = self.state.clone();
+        state.mark_start_execution();
+        state.execution_props_mut().query_execution_start_time = Some(now);
+        let plan = state.create_logical_plan(sql).await?;
+        let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+        read_only.verify_plan(&plan).map_err(|_| QueryError::Invalid("SQL can only read: use SELECT".to_owned()))?;
+        execute(state, query, &plan).await
+    }
+
+    pub async fn run(&self, query: &Arc<Execution>, plan: LogicalPlan) -> Result<Table> {
+        execute(self.state.clone(), query, &plan).await
+    }
+}
+
+async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &LogicalPlan) -> Result<Table> {
+    let optimized = state.optimize(plan).or_else(|_| {
+        // This young rule fails on some valid plans. Without it they only read more.
+        state.config_mut().options_mut().optimizer.enable_leaf_expression_pushdown = false;
+        state.optimize(plan)
+    })?;
+    let (lowered, rows_max) = lower::lower(optimized, query, state.execution_props())?;
+    let partitions = (rows_max / ROWS_PER_PARTITION).clamp(1, query.resources.cores.min(8) as u64);
+    state.config_mut().options_mut().execution.target_partitions = partitions as usize;
+    let physical = state.query_planner().create_physical_plan(&lowered, &state).await?;
+
+    let mut table = Table { schema: physical.schema(), batches: Vec::new() };
+    let memory = query.reserve("answer");
+    let mut batches = execute_stream(physical, state.task_ctx())?;
+    while let Some(batch) = batches.try_next().await? {
+        let batch = compacted(&batch)?;
+        let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+        let bytes = sizes.sum::<Result<usize, _>>()?;
+        if memory.size() + bytes > RESULT_BYTES_MAX {
+            let message = format!("the result is too large, at over {} MiB: add a LIMIT", RESULT_BYTES_MAX >> 20);
+            return Err(QueryError::TooLarge(message));
+        }
+        memory.try_grow(bytes)?;
+        table.batches.push(batch);
+    }
+    Ok(table)
+}

@@ -1,0 +1,172 @@
+//! An engine over a store in memory, and the plain engine that it must agree with.
+
+use std::{sync::Arc, time::Duration};
+
+use arrow::{
+    array::*,
+    compute::cast,
+    datatypes::DataType,
+    util::display::{ArrayFormatter, FormatOptions},
+};
+use datafusion::{
+    datasource::MemTable,
+    logical_expr::ScalarUDF,
+    prelude::{SessionConfig, SessionContext},
+};
+use rand::{SeedableRng, rngs::SmallRng};
+use stratum_catalog::{Catalog, CommitOutcome};
+use stratum_format::{RowsBuilder, encode_file};
+use stratum_model::*;
+use stratum_store::Store;
+
+use super::records::{Record, record};
+use crate::{Answer, Config, Engine, QueryError, SqlRequest, Table, sql::HasToken};
+
+pub struct Fixture {
+    pub engine: Engine,
+    pub catalog: Catalog,
+    pub store: Store,
+    pub random: SmallRng,
+    /// The start of yesterday.
+    pub start: Nanos,
+    pub records: Vec<Record>,
+}
+
+impl Fixture {
+    pub async fn new(seed: u64) -> Self {
+        let store = Store::in_memory();
+        let catalog = Catalog::for_tests(store.clone()).await;
+        let config = Config { memory_bytes: 4 << 30, spill_dir: std::env::temp_dir() };
+        Self {
+            engine: Engine::new(catalog.clone(), store.clone(), config),
+            start: TimeRange::window(catalog.clock().unwrap().now, DAY).min - DAY,
+            random: SmallRng::seed_from_u64(seed),
+            records: Vec::new(),
+            catalog,
+            store,
+        }
+    }
+
+    /// Commits one file of random records from the given minutes after `start`.
+    pub async fn flush(&mut self, signal: Signal, rows: usize, minutes: std::ops::Range<i64>, ids: u64) -> Entry {
+        let times = TimeRange { min: self.start + minutes.start * MINUTE, max: self.start + minutes.end * MINUTE - 1 };
+        let records = (0..rows).map(|_| record(&mut self.random, signal, times, ids)).collect();
+        self.commit(signal, records).await
+    }
+
+    pub async fn commit(&mut self, signal: Signal, records: Vec<Record>) -> Entry {
+        let mut builder = RowsBuilder::new(signal);
+        for record in &records {
+            let (Record::Log(origin, _) | Record::Span(origin, _)) = record;
+            builder.set_origin(origin);
+            match record {
+                Record::Log(_, log) => builder.push_log(log),
+                Record::Span(_, span) => builder.push_span(span),
+            }
+        }
+        self.records.extend(records);
+        let file = encode_file(&[builder.finish()]).unwrap();
+        let entry = file.entry(self.catalog.new_object(&Tenant::default(), Kind::Data).unwrap());
+        self.store.put(&entry.object, file.bytes).await.unwrap();
+        let outcome = self.catalog.commit(entry.clone(), Vec::new()).await.unwrap();
+        assert!(matches!(outcome, CommitOutcome::Committed(_)));
+        entry
+    }
+
+    pub fn request(sql: &str) -> SqlRequest {
+        SqlRequest { sql: sql.to_owned(), timeout: Duration::from_secs(300), allow_partial: false, snapshot: None }
+    }
+
+    pub async fn sql(&self, sql: &str) -> Result<Answer<Table>, QueryError> {
+        self.engine.sql(&Tenant::default(), Self::request(sql)).await
+    }
+
+    pub async fn lines(&self, sql: &str) -> Vec<String> {
+        lines(&self.sql(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}")).value.batches)
+    }
+
+    /// An SQL literal for a time after `start`.
+    pub fn time(&self, offset: Nanos) -> String {
+        format!("'{:?}'", chrono::DateTime::from_timestamp_nanos(self.start + offset))
+    }
+
+    /// Shares none of the engine's code but `has_token`.
+    pub fn plain(&self) -> SessionContext {
+        let context = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
+        context.register_udf(ScalarUDF::from(HasToken::default()));
+        let (mut logs, mut spans) = (Vec::new(), Vec::new());
+        for record in &self.records {
+            match record {
+                Record::Log(origin, log) => logs.push((origin, log)),
+                Record::Span(origin, span) => spans.push((origin, span)),
+            }
+        }
+        let mut log_columns = common(logs.iter().map(|(origin, log)| (*origin, log.time, &log.attributes)).collect());
+        log_columns.extend([
+            ("level", texts(&logs, |(_, log)| Level::of(log.severity_number, "").map(Level::name))),
+            ("body", texts(&logs, |(_, log)| (log.body != Value::Empty).then(|| log.body.to_text()))),
+            ("trace_id", texts(&logs, |(_, log)| log.trace_id)),
+            ("span_id", texts(&logs, |(_, log)| log.span_id)),
+        ]);
+        let mut span_columns =
+            common(spans.iter().map(|(origin, span)| (*origin, span.start, &span.attributes)).collect());
+        span_columns.extend([
+            ("name", texts(&spans, |(_, span)| Some(span.name.clone()))),
+            ("kind", texts(&spans, |(_, span)| Some(span.kind.name()))),
+            ("status", texts(&spans, |(_, span)| Some(span.status.name()))),
+            ("duration_ns", Arc::new(Int64Array::from_iter_values(spans.iter().map(|(_, span)| span.duration_ns)))),
+            ("trace_id", texts(&spans, |(_, span)| Some(span.trace_id))),
+            ("span_id", texts(&spans, |(_, span)| Some(span.span_id))),
+        ]);
+        for (name, columns) in [("logs", log_columns), ("spans", span_columns)] {
+            let batch = RecordBatch::try_from_iter(columns).unwrap();
+            let table = MemTable::try_new(batch.schema(), vec![vec![batch]]).unwrap();
+            context.register_table(name, Arc::new(table)).unwrap();
+        }
+        context
+    }
+}
+
+fn common(rows: Vec<(&Origin<'static>, Nanos, &Attributes<'static>)>) -> Vec<(&'static str, ArrayRef)> {
+    let of_resource = |key| texts(&rows, |(origin, ..)| attribute(&origin.resource, key).map(Value::to_text));
+    let times = TimestampNanosecondArray::from_iter_values(rows.iter().map(|row| row.1));
+    vec![
+        ("time", Arc::new(times.with_timezone("UTC"))),
+        ("service", of_resource("service.name")),
+        ("host", of_resource("host.name")),
+        ("resource", map(rows.iter().map(|row| &row.0.resource))),
+        ("attributes", map(rows.iter().map(|row| row.2))),
+    ]
+}
+
+fn texts<R, T: ToString>(rows: &[R], text: impl Fn(&R) -> Option<T>) -> ArrayRef {
+    let texts: StringArray = rows.iter().map(|row| text(row).map(|text| text.to_string())).collect();
+    cast(&texts, &DataType::Utf8View).unwrap()
+}
+
+fn map<'a>(bags: impl Iterator<Item = &'a Attributes<'static>>) -> ArrayRef {
+    let mut map = MapBuilder::new(None, StringBuilder::new(), StringBuilder::new());
+    for bag in bags {
+        let mut pairs: Vec<_> = bag.iter().map(|(key, value)| (key, value.to_text())).collect();
+        pairs.sort();
+        for (key, value) in pairs {
+            map.keys().append_value(key);
+            map.values().append_value(value);
+        }
+        map.append(true).unwrap();
+    }
+    Arc::new(map.finish())
+}
+
+/// Each row as text, in the order of the answer.
+pub fn lines(batches: &[RecordBatch]) -> Vec<String> {
+    let options = FormatOptions::new().with_null("NULL");
+    let mut lines = Vec::new();
+    for batch in batches {
+        let columns: Vec<_> =
+            batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap()).collect();
+        let line = |row| columns.iter().map(|column| column.value(row).to_string()).collect::<Vec<_>>().join(" | ");
+        lines.extend((0..batch.num_rows()).map(line));
+    }
+    lines
+}

@@ -1,0 +1,8 @@
+//! The engine against a slow, plain one: DataFusion over the same records in memory, with nothing pruned.
+
+mod costs;
+mod failures;
+mod fixture;
+mod random;
+mod records;
+mod traces;

@@ -1,0 +1,165 @@
+use rand::{Rng, seq::IndexedRandom};
+use stratum_model::{HOUR, MINUTE, SECOND, Signal};
+
+use super::{
+    fixture::{Fixture, lines},
+    records::{SERVICES, WORDS, id_text, trace_id},
+};
+
+const IDS: u64 = 20_000;
+
+fn pick(fixture: &mut Fixture, options: &[&str]) -> String {
+    (*options.choose(&mut fixture.random).unwrap()).to_owned()
+}
+
+fn time(fixture: &mut Fixture) -> String {
+    let unit = *[1, SECOND, MINUTE, HOUR].choose(&mut fixture.random).unwrap();
+    let offset = fixture.random.random_range(-HOUR..4 * HOUR) / unit * unit;
+    fixture.time(offset)
+}
+
+fn test(fixture: &mut Fixture, signal: Signal) -> String {
+    let (service, other) = (pick(fixture, &SERVICES), pick(fixture, &["cart", "b", "zz"]));
+    let comparison = pick(fixture, &["<", "<=", ">", ">=", "=", "<>"]);
+    let (time, until) = (time(fixture), time(fixture));
+    let number = fixture.random.random_range(0..IDS + IDS / 10);
+    let (trace, id) = (trace_id(number), id_text(number));
+    let mut tests = vec![
+        format!("time {comparison} {time}"),
+        format!("{time} {comparison} time"),
+        format!("time BETWEEN {time} AND {until}"),
+        format!("arrow_cast(time, 'Timestamp(s)') {comparison} arrow_cast({time}, 'Timestamp(s)')"),
+        format!("service = '{service}'"),
+        format!("service {comparison} '{other}'"),
+        format!("service IN ('{service}', '{other}', 'x', 'y')"),
+        format!("service LIKE '{}%'", &service[..2]),
+        format!("host = '{service}-1'"),
+        format!("resource['host.name'] = '{service}-2'"),
+        "host IS NULL".to_owned(),
+        "coalesce(resource['version'], '1.1') = '1.1'".to_owned(),
+        format!("trace_id = '{trace}'"),
+        format!(
+            "trace_id IN ('{trace}', '{}', 'nonsense', '{}')",
+            trace_id(number / 2),
+            trace.to_string().to_uppercase()
+        ),
+        format!("attributes['ref'] = '{id}'"),
+        format!("has_token(attributes['ref'], '{id}')"),
+        format!("attributes['code'] {comparison} '404'"),
+        format!("TRY_CAST(attributes['code'] AS INT) {comparison} 404"),
+        format!("attributes['rare.{}'] IS NOT NULL", number % 400),
+        format!("attributes['rare.{}'] = 'true'", number % 400),
+    ];
+    let word = pick(fixture, &WORDS);
+    tests.extend(match signal {
+        Signal::Logs => vec![
+            format!("level {comparison} 'ERROR'"),
+            "level = 'ERROR'".to_owned(),
+            "level IN ('ERROR', 'FATAL')".to_owned(),
+            "level IS NULL".to_owned(),
+            format!("has_token(body, '{word}')"),
+            format!("has_token(body, '{id}')"),
+            format!("has_token(body, '{}')", id.to_lowercase()),
+            format!("has_token(body, '{}')", &id[id.find(['_', '-', '.']).unwrap()..]),
+            format!("has_token(body, '{word} id={id}')"),
+            format!("body LIKE '%{}%'", &id[2..8]),
+            format!("body LIKE '% id={id}%'"),
+            format!("body ILIKE '%{word}%'"),
+        ],
+        Signal::Spans => vec![
+            format!("status {comparison} 'ERROR'"),
+            "status = 'ERROR'".to_owned(),
+            format!("duration_ns {comparison} {}", 1u64 << (number % 36)),
+            "name = 'charge' AND kind = 'CLIENT'".to_owned(),
+        ],
+    });
+    tests.choose(&mut fixture.random).unwrap().clone()
+}
+
+fn predicate(fixture: &mut Fixture, signal: Signal, depth: u32) -> String {
+    let part = |fixture: &mut Fixture| predicate(fixture, signal, depth - 1);
+    match if depth == 0 { 0 } else { fixture.random.random_range(0..10) } {
+        0..4 => test(fixture, signal),
+        4..7 => format!("({} AND {})", part(fixture), part(fixture)),
+        7..9 => format!("({} OR {})", part(fixture), part(fixture)),
+        _ => format!("NOT ({})", part(fixture)),
+    }
+}
+
+/// Each has one right answer, in one order.
+fn query(fixture: &mut Fixture) -> String {
+    let signal = *[Signal::Logs, Signal::Logs, Signal::Spans].choose(&mut fixture.random).unwrap();
+    let mut filter = predicate(fixture, signal, 2);
+    if fixture.random.random_bool(0.5) {
+        filter = format!("time >= {} AND time < {} AND {filter}", fixture.time(7 * MINUTE + 123), time(fixture));
+    }
+    let rows = format!("{} WHERE {filter}", signal.name());
+    let outcome = if signal == Signal::Logs { "level" } else { "status" };
+    let bin = pick(fixture, &["1 second", "7 seconds", "1 minute", "5 minutes", "1 hour", "1 day"]);
+    let bin = format!("date_bin(INTERVAL '{bin}', time)");
+    let key = pick(fixture, &["service", outcome, "host", "resource['version']", "attributes['code']", &bin]);
+    let (order, limit) = (pick(fixture, &["DESC", "DESC", "ASC"]), pick(fixture, &["1", "20", "20 OFFSET 5", "3000"]));
+    let queries = [
+        format!("SELECT count(*) FROM {rows}"),
+        format!("SELECT {key}, count(*) FROM {rows} GROUP BY 1 ORDER BY 1"),
+        format!("SELECT {bin}, {outcome}, count(*), count(host) FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2"),
+        format!(
+            "SELECT service, count(*) FILTER (WHERE {outcome} = 'ERROR'), sum(CASE WHEN {outcome} = 'ERROR' THEN 2 END), \
+             count({outcome}) FROM {rows} GROUP BY 1 ORDER BY 1"
+        ),
+        format!("SELECT DISTINCT {key} FROM {rows} ORDER BY 1"),
+        format!("SELECT count(DISTINCT {key}) FROM {rows}"),
+        format!("SELECT {key}, min(time), max(span_id), count(DISTINCT host) FROM {rows} GROUP BY 1 ORDER BY 1"),
+        format!(
+            "SELECT count(service), count({outcome}), sum(n), max(n) FROM \
+             (SELECT service, {outcome}, count(*) AS n FROM {rows} GROUP BY ROLLUP (service, {outcome}))"
+        ),
+        format!("SELECT time, span_id, {key} AS k, trace_id FROM {rows} ORDER BY time {order}, span_id LIMIT {limit}"),
+        format!("SELECT span_id, attributes, resource FROM {rows} ORDER BY time {order}, span_id LIMIT {limit}"),
+        format!("SELECT count(*) FROM (SELECT span_id FROM {rows} LIMIT {limit})"),
+        format!(
+            "SELECT attributes['code'], count(*) FROM (SELECT *, row_number() OVER (PARTITION BY service ORDER BY \
+             span_id) AS n FROM {rows}) WHERE n < 9 GROUP BY 1 ORDER BY 1"
+        ),
+        format!(
+            "SELECT s.attributes['code'], r.resource['version'], count(*) FROM (SELECT * FROM {rows}) r \
+             JOIN spans s ON r.trace_id = s.trace_id WHERE s.status = 'ERROR' GROUP BY 1, 2 ORDER BY 1, 2"
+        ),
+        format!("SELECT count(*) FROM logs WHERE time >= (SELECT max(time) FROM {rows}) AND level = 'INFO'"),
+        format!("SELECT count(*) FROM spans WHERE trace_id IN (SELECT trace_id FROM {rows})"),
+    ];
+    queries.choose(&mut fixture.random).unwrap().clone()
+}
+
+async fn check(seed: u64) {
+    let mut fixture = Fixture::new(seed).await;
+    for signal in Signal::ALL {
+        fixture.flush(signal, 50_000, 0..120, IDS).await;
+        for _ in 0..12 {
+            let start = fixture.random.random_range(-30..200);
+            let minutes = start..start + fixture.random.random_range(1..40);
+            let rows = *[1, 40, 3000].choose(&mut fixture.random).unwrap();
+            fixture.flush(signal, rows, minutes, IDS).await;
+        }
+    }
+    let plain = fixture.plain();
+    let mut with_rows = 0;
+    for _ in 0..300 {
+        let sql = query(&mut fixture);
+        let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+        let found = fixture.lines(&sql).await;
+        let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
+        assert!(found == expected, "seed {seed}: {sql}\n{} rows for {}: {difference:?}", found.len(), expected.len());
+        with_rows += usize::from(!expected.is_empty() && expected != ["0"]);
+    }
+    assert!(with_rows > 120, "only {with_rows} queries matched anything");
+}
+
+/// `STRATUM_QUERY_SEEDS` sets how many data sets are tried.
+#[tokio::test(flavor = "multi_thread")]
+async fn pruned_answers_equal_full_scans() {
+    let seeds = std::env::var("STRATUM_QUERY_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
+    for round in (0..seeds).collect::<Vec<u64>>().chunks(8) {
+        round.iter().copied().map(check).collect::<tokio::task::JoinSet<_>>().join_all().await;
+    }
+}
