@@ -11,7 +11,8 @@ mod sealed;
 
 pub use column::{Bag, Column, Fixed, Storage};
 pub use data::{
-    Directory, EncodedFile, Group, GroupReader, MergeOptions, TraceFilter, encode_file, merge_files, string_map_type,
+    Directory, EncodedFile, Group, GroupReader, MergeOptions, TraceFilter, encode_file, merge_files, sample_times,
+    string_map_type,
 };
 pub use error::FormatError;
 pub use rows::{Rows, RowsBuilder};

@@ -43,6 +43,11 @@ impl ServiceRange {
             && (*service <= *self.max || self.max.len() + 3 >= Self::BYTES_MAX && service.starts_with(&*self.max))
     }
 
+    /// For comparing ranges with each other. To test a name, use [`Self::may_contain`].
+    pub fn bounds(&self) -> [&str; 2] {
+        [&self.min, &self.max]
+    }
+
     fn cut(name: &str) -> &str {
         &name[..name.floor_char_boundary(Self::BYTES_MAX)]
     }

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
 use bytes::Bytes;
 use stratum_model::{Entry, Extent, Nanos, TimeRange};
 
@@ -15,7 +16,7 @@ use super::{
     writer::FileWriter,
 };
 use crate::{
-    Bag, FormatError, Rows,
+    Bag, Column, Fixed, FormatError, Rows,
     error::Damage,
     rows::{Place, SortKey, sorted},
 };
@@ -80,6 +81,22 @@ pub fn merge_files(inputs: &[(Arc<Entry>, Bytes)], options: &MergeOptions) -> Re
     outputs.finish()
 }
 
+/// The times of about `count` rows, spread evenly over whole files.
+pub fn sample_times(inputs: &[(Arc<Entry>, Bytes)], count: u64) -> Result<Vec<Nanos>, FormatError> {
+    let stride = inputs.iter().map(|(entry, _)| entry.rows).sum::<u64>().div_ceil(count).max(1) as usize;
+    let (time, mut sample) = (Column::Fixed(Fixed::Time), Vec::new());
+    for (entry, bytes) in inputs {
+        let file = WholeFile::open(entry, bytes)?;
+        for group in 0..file.directory.groups().len() {
+            let times = file.reader(group, std::slice::from_ref(&time))?.read(&time)?;
+            // From the middle of the stride: a group tends to start with a late row.
+            let times = times.as_primitive::<TimestampNanosecondType>().values();
+            sample.extend(times.iter().skip(stride.min(times.len()) / 2).step_by(stride));
+        }
+    }
+    Ok(sample)
+}
+
 /// A data file that is wholly in memory.
 struct WholeFile<'a> {
     directory: Arc<Directory>,
@@ -93,12 +110,16 @@ impl<'a> WholeFile<'a> {
     }
 
     fn rows(&self, group: usize) -> Result<Rows, FormatError> {
-        let extents = self.directory.extents(group, &Directory::all_columns(self.directory.signal()));
+        self.reader(group, &Directory::all_columns(self.directory.signal()))?.read_rows()
+    }
+
+    fn reader(&self, group: usize, columns: &[Column]) -> Result<GroupReader, FormatError> {
+        let extents = self.directory.extents(group, columns);
         let fetched: Result<Vec<_>, Damage> =
             extents.into_iter().map(|extent| Ok((extent, verified(self.bytes, extent)?))).collect();
         let mut reader = GroupReader::new(self.directory.clone(), group);
         reader.supply(fetched.map_err(|damage| damage.of(self.directory.object()))?);
-        reader.read_rows()
+        Ok(reader)
     }
 }
 

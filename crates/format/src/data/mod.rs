@@ -15,6 +15,6 @@ mod writer;
 
 pub use directory::{Directory, Group, TraceFilter};
 pub use layout::string_map_type;
-pub use merge::{MergeOptions, encode_file, merge_files};
+pub use merge::{MergeOptions, encode_file, merge_files, sample_times};
 pub use reader::GroupReader;
 pub use writer::EncodedFile;

@@ -1,0 +1,119 @@
+//! The loop: plan, start what there is room for, and deal with what fails.
+
+use std::{collections::HashMap, time::Duration};
+
+use stratum_catalog::{Catalog, CatalogError};
+use stratum_store::Store;
+use tokio::{
+    task::{self, JoinError, JoinSet},
+    time::Instant,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Config,
+    merge::{MergeError, Merger},
+    policy::{self, Job, Limits},
+    slots::{self, Slot},
+    streams,
+    watchlist::Watchlist,
+};
+
+/// Between plans while there is work. Each asks the leader two questions.
+const PAUSE: Duration = Duration::from_millis(200);
+/// While there is none, and nothing changes. The end of a day makes work by itself, as does a claim that lapses.
+const IDLE_PAUSE: Duration = Duration::from_secs(5);
+const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
+/// An unreadable file is tried again after this, in case it has been restored.
+const SET_ASIDE: Duration = Duration::from_secs(300);
+
+pub struct Compactor {
+    merger: Merger,
+    config: Config,
+    watchlist: Watchlist,
+    tasks: JoinSet<Result<(), MergeError>>,
+    running: HashMap<task::Id, (Job, Slot)>,
+}
+
+impl Compactor {
+    pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
+        let merger = Merger { catalog, store, limits: Limits::within(config.memory_bytes) };
+        Self { merger, config, watchlist: Watchlist::default(), tasks: JoinSet::new(), running: HashMap::new() }
+    }
+
+    /// Merges until cancelled. Merges that are under way then are abandoned, which loses only their work.
+    pub async fn run(mut self, cancel: CancellationToken) {
+        cancel.run_until_cancelled(self.work()).await;
+        self.tasks.shutdown().await;
+    }
+
+    async fn work(&mut self) {
+        let mut changes = self.merger.catalog.changes();
+        loop {
+            changes.mark_unchanged();
+            let mut pause = PAUSE;
+            while let Some(ended) = self.tasks.try_join_next_with_id() {
+                pause = pause.max(self.conclude(ended));
+            }
+            match self.start_merges().await {
+                // With very many files, planning must not take a core of its own.
+                Ok(planning) => pause = pause.max(planning * 4),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot plan merges");
+                    pause = OUTAGE_PAUSE;
+                }
+            }
+            metrics::gauge!("stratum_compact_merges_running").set(self.running.len() as f64);
+            metrics::gauge!("stratum_compact_files_set_aside").set(self.watchlist.files_set_aside() as f64);
+            tokio::time::sleep(pause).await;
+            if self.running.is_empty() && !self.watchlist.is_waiting() {
+                let _ = tokio::time::timeout(IDLE_PAUSE, changes.changed()).await;
+            }
+        }
+    }
+
+    /// Returns how long the policy took.
+    async fn start_merges(&mut self) -> Result<Duration, CatalogError> {
+        let catalog = &self.merger.catalog;
+        // In this order, another compactor's inputs are either claimed or gone.
+        let mut claimed = catalog.claimed().await;
+        let snapshot = catalog.snapshot(None).await?;
+        let (now, keep_since, limits) = (catalog.clock()?.now, snapshot.expired_before(), self.merger.limits);
+        claimed.extend(self.running.values().flat_map(|(job, _)| &job.inputs).map(|input| input.object.clone()));
+
+        let started = Instant::now();
+        let mut watchlist = std::mem::take(&mut self.watchlist);
+        let planning = task::spawn_blocking(move || {
+            let mut observer = watchlist.observe(claimed);
+            let jobs = streams(&snapshot).flat_map(|files| policy::plan(&files, now, limits, &mut observer)).collect();
+            drop(observer);
+            (watchlist, jobs)
+        });
+        let jobs;
+        (self.watchlist, jobs) = planning.await.unwrap_or_default();
+
+        for (job, slot) in slots::admit(jobs, self.running.values().map(|(_, slot)| *slot).collect(), self.config) {
+            let (merger, owned_job) = (self.merger.clone(), job.clone());
+            let task = self.tasks.spawn(async move { merger.merge(&owned_job, keep_since).await });
+            self.running.insert(task.id(), (job, slot));
+        }
+        Ok(started.elapsed())
+    }
+
+    /// Returns how long to pause.
+    fn conclude(&mut self, ended: Result<(task::Id, Result<(), MergeError>), JoinError>) -> Duration {
+        let (id, outcome) = ended.unwrap_or_else(|panic| (panic.id(), Err(MergeError::Bug(panic.to_string()))));
+        let (Some((job, _)), Err(error)) = (self.running.remove(&id), outcome) else { return PAUSE };
+        metrics::counter!("stratum_compact_merges_total", "step" => job.step.name(), "outcome" => "failed")
+            .increment(1);
+        if error.is_passing() {
+            tracing::warn!(%error, "a merge failed, and will be tried again");
+            return OUTAGE_PAUSE;
+        }
+        tracing::error!(%error, "merging goes on without the files concerned, which stay in the catalog");
+        for input in job.inputs.iter().filter(|input| error.culprit().is_none_or(|culprit| *culprit == input.object)) {
+            self.watchlist.set_aside(input.object.clone(), SET_ASIDE);
+        }
+        PAUSE
+    }
+}

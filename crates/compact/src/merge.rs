@@ -1,0 +1,159 @@
+//! One merge: claim, get, rewrite, put, swap.
+//!
+//! It may stop at any point. Until the swap its outputs are orphans, which the catalog's collector deletes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
+use stratum_format::{EncodedFile, FormatError, MergeOptions, merge_files, sample_times};
+use stratum_model::{Entry, Kind, Nanos, ObjectName};
+use stratum_store::{Store, StoreError};
+
+use crate::policy::{Cuts, Job, Limits, Step};
+
+/// Enough to fetch a first merge in a round trip or two, and few enough to leave the network to queries.
+const TRANSFERS_IN_FLIGHT_MAX: usize = 64;
+const TRANSFER_BYTES_IN_FLIGHT_MAX: u64 = 64 << 20;
+const TIMES_SAMPLED: u64 = 1_000;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum MergeError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error("{0}, which is a bug in Stratum")]
+    Bug(String),
+    #[error("could not start a thread: {0}")]
+    Thread(#[from] std::io::Error),
+}
+
+impl MergeError {
+    /// The input that cannot be read, if that is the trouble.
+    pub fn culprit(&self) -> Option<&ObjectName> {
+        match self {
+            Self::Store(StoreError::Missing(object) | StoreError::Damaged(object))
+            | Self::Format(FormatError::Damaged { object, .. } | FormatError::TooNew { object, .. }) => Some(object),
+            _ => None,
+        }
+    }
+
+    /// Whether it comes from an outage, and not from these inputs.
+    pub fn is_passing(&self) -> bool {
+        matches!(self, Self::Store(_) | Self::Catalog(_) | Self::Thread(_)) && self.culprit().is_none()
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Merger {
+    pub catalog: Catalog,
+    pub store: Store,
+    pub limits: Limits,
+}
+
+impl Merger {
+    /// Losing the job to another compactor is no error.
+    pub async fn merge(&self, job: &Job, keep_since: Nanos) -> Result<(), MergeError> {
+        let Some(_claim) = self.catalog.claim(job.inputs.clone()).await else {
+            return Ok(());
+        };
+        let inputs = self.get(job).await?;
+        let (limits, owned_job) = (self.limits, job.clone());
+        let outputs = in_background(job.step, move || rewrite(&owned_job, &inputs, keep_since, limits)).await??;
+        let outputs = self.put(job, outputs).await?;
+        check_rows(&job.inputs, &outputs, keep_since)?;
+
+        let (files, bytes) = (outputs.len(), outputs.iter().map(|output| output.bytes).sum());
+        let outcome = match self.catalog.swap(job.inputs.clone(), outputs).await? {
+            SwapOutcome::Swapped => "swapped",
+            SwapOutcome::InputsGone | SwapOutcome::BelowFloor => "overtaken",
+        };
+        let step = job.step.name();
+        tracing::debug!(step, outcome, inputs = job.inputs.len(), outputs = files, bytes, "merged");
+        metrics::counter!("stratum_compact_merges_total", "step" => step, "outcome" => outcome).increment(1);
+        metrics::counter!("stratum_compact_rows_total", "step" => step).increment(rows(&job.inputs));
+        metrics::counter!("stratum_compact_written_bytes_total", "step" => step).increment(bytes);
+        Ok(())
+    }
+
+    async fn get(&self, job: &Job) -> Result<Vec<(Arc<Entry>, Bytes)>, StoreError> {
+        let get = |input: Arc<Entry>| async move {
+            let bytes = self.store.get(&input.object, input.bytes).await?;
+            Ok((input, bytes))
+        };
+        let in_flight = transfers_in_flight(job.bytes() / job.inputs.len() as u64);
+        stream::iter(job.inputs.clone()).map(get).buffer_unordered(in_flight).try_collect().await
+    }
+
+    async fn put(&self, job: &Job, outputs: Vec<EncodedFile>) -> Result<Vec<Entry>, MergeError> {
+        let tenant = &job.inputs[0].object.tenant;
+        let merges = job.inputs.iter().map(|input| input.merges).max().unwrap_or(0).saturating_add(1);
+        // The policy knows the outputs of one merge by their common `began`.
+        let began = self.catalog.new_object(tenant, Kind::Data)?.began;
+        let put = |output: EncodedFile| async move {
+            let object = ObjectName { began, ..self.catalog.new_object(tenant, Kind::Data)? };
+            self.store.put(&object, output.bytes.clone()).await?;
+            Ok(Entry { merges, ..output.entry(object) })
+        };
+        let in_flight = transfers_in_flight(job.bytes() / outputs.len().max(1) as u64);
+        stream::iter(outputs).map(put).buffer_unordered(in_flight).try_collect().await
+    }
+}
+
+fn transfers_in_flight(bytes_each: u64) -> usize {
+    ((TRANSFER_BYTES_IN_FLIGHT_MAX / bytes_each.max(1)) as usize).clamp(2, TRANSFERS_IN_FLIGHT_MAX)
+}
+
+fn rewrite(
+    job: &Job,
+    inputs: &[(Arc<Entry>, Bytes)],
+    keep_since: Nanos,
+    limits: Limits,
+) -> Result<Vec<EncodedFile>, FormatError> {
+    let cuts = Cuts::new(job, sample_times(inputs, TIMES_SAMPLED)?, limits);
+    let window_of = &|time| cuts.window_of(time);
+    merge_files(inputs, &MergeOptions { keep_since, window_of, file_bytes_max: cuts.file_bytes_max })
+}
+
+/// The last defence against a merge that loses or repeats rows.
+fn check_rows(inputs: &[Arc<Entry>], outputs: &[Entry], keep_since: Nanos) -> Result<(), MergeError> {
+    let unexpired = inputs.iter().filter(|input| input.times.hull().min >= keep_since).map(|input| input.rows).sum();
+    let written = outputs.iter().map(|output| output.rows).sum();
+    if (unexpired..=rows(inputs)).contains(&written) {
+        return Ok(());
+    }
+    Err(MergeError::Bug(format!("a merge of {} rows wrote {written}", rows(inputs))))
+}
+
+fn rows(files: &[Arc<Entry>]) -> u64 {
+    files.iter().map(|file| file.rows).sum()
+}
+
+/// Runs `work` on a new thread that gives way to queries and writes.
+///
+/// Not on Tokio's blocking pool: a thread cannot get its priority back, and shutdown would wait for a long merge.
+async fn in_background<T: Send + 'static>(
+    step: Step,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, MergeError> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().name("merge".into()).spawn(move || {
+        // Starving the early merges would slow the very queries that starve them, so those give way only a little.
+        give_way(if step == Step::Settle { 8 } else { 2 });
+        let _ = sender.send(work());
+    })?;
+    receiver.await.map_err(|_| MergeError::Bug("a merge panicked".into()))
+}
+
+/// Only Linux keeps a niceness for each thread.
+#[expect(unsafe_code, reason = "nix has no wrapper for nice")]
+fn give_way(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        // SAFETY: it takes an integer and touches no memory.
+        unsafe { nix::libc::nice(niceness) };
+    }
+}

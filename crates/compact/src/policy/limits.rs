@@ -1,0 +1,55 @@
+//! How large a merge may be.
+
+use std::sync::Arc;
+
+use stratum_model::Entry;
+
+/// About 7M rows, which one core merges in 15 s. Larger files would keep a burst of writes from settling in half a minute.
+const FILE_BYTES_MAX: u64 = 256 << 20;
+/// Each input is a GET, and a key in the swap that the catalog commits at once.
+const INPUTS_MAX: usize = 256;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    /// The most that one merge reads, and so about the size of the largest file.
+    pub file_bytes: u64,
+    job_memory_bytes: u64,
+}
+
+impl Limits {
+    /// For a compactor with this much memory. The largest merge leaves room for small ones beside it.
+    pub fn within(memory_bytes: u64) -> Self {
+        let job_memory_bytes = memory_bytes / 8 * 5;
+        Self { file_bytes: (job_memory_bytes / 4).clamp(1 << 20, FILE_BYTES_MAX), job_memory_bytes }
+    }
+
+    /// Queries read the flushed files for as long as their merge takes, so it is kept short.
+    pub fn first_merge_bytes(self) -> u64 {
+        self.file_bytes / 4
+    }
+
+    /// Whether a file is large enough to be left alone, in a pool that cannot become one file anyway.
+    pub fn is_full(self, file: &Entry) -> bool {
+        file.bytes >= self.file_bytes / 8 * 3
+    }
+
+    /// Cuts `files`, in their order, into groups that one merge can take. A file that is too large stands alone.
+    pub fn pack<'a, 'e>(self, mut files: &'a [&'e Arc<Entry>], bytes_max: u64) -> Vec<&'a [&'e Arc<Entry>]> {
+        let mut groups = Vec::new();
+        while !files.is_empty() {
+            let (mut bytes, mut memory) = (0, 0);
+            let fitting = files.iter().take(INPUTS_MAX).take_while(|file| {
+                bytes += file.bytes;
+                memory += memory_to_merge(file);
+                bytes <= bytes_max && memory <= self.job_memory_bytes
+            });
+            groups.extend(files.split_off(..fitting.count().max(1)));
+        }
+        groups
+    }
+}
+
+/// What one input adds to a merge's memory: its bytes, as many of output, and one decoded row group.
+pub(crate) fn memory_to_merge(file: &Entry) -> u64 {
+    2 * file.bytes + file.rows.min(16 << 10) * 1024
+}

@@ -1,0 +1,158 @@
+//! Which files to merge, and when. Pure functions over catalog entries.
+//!
+//! A query pays for every file that may hold its service in its time range, and a merge pays for every row. So:
+//!
+//! 1. Flushed files are merged within seconds, in order of arrival. That first merge splits its rows by day, and
+//!    strays from the bulk ([`Cuts`]).
+//! 2. Merged files fall into *pools*: a day where data is thin, down to five minutes where it is dense (`pools`).
+//! 3. While files keep coming to a pool, they merge only when that makes them several times larger. Fast data reaches
+//!    full size in fewer such steps, so it is rewritten less often (`tiers`).
+//! 4. When they stop coming, the pool *settles* into as few files as is worth it.
+//!
+//! Invariant: merging ends. A first merge leaves fewer flushed files, and every other merge leaves fewer files.
+
+mod cuts;
+mod limits;
+mod pools;
+#[cfg(test)]
+mod simulation;
+mod slices;
+mod tiers;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+pub(crate) use cuts::Cuts;
+pub(crate) use limits::{Limits, memory_to_merge};
+use stratum_model::{DAY, Entry, Nanos, SECOND};
+
+type Files<'a> = Vec<&'a Arc<Entry>>;
+
+/// How long a flushed file waits for company. Shorter leaves as many first-merge files as it saves flushed ones.
+const FLUSHED_WAIT: Nanos = 2 * SECOND;
+/// How long a pool must get next to nothing before it settles. While writes go on, a pause may be chance.
+const QUIET_WAIT: Waits = Waits { writing: 15 * SECOND, idle: 2 * SECOND };
+/// The same, if the merge would mostly rewrite one file, which is a waste if more is still to come.
+const LOPSIDED_WAIT: Waits = Waits { writing: 60 * SECOND, idle: 5 * SECOND };
+/// Next to nothing is this fraction of what the largest file would take in. One slow clock must not hold a pool open.
+const QUIET_DIVISOR: u64 = 100;
+
+struct Waits {
+    writing: Nanos,
+    idle: Nanos,
+}
+
+/// Why files are merged, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Step {
+    /// Of files that ingesters flushed. Every row passes through exactly one.
+    First,
+    /// In a pool that is still growing. A later merge will read the outputs.
+    Grow,
+    /// Into files that should never be rewritten.
+    Settle,
+}
+
+impl Step {
+    pub fn name(self) -> &'static str {
+        match self {
+            Step::First => "first",
+            Step::Grow => "grow",
+            Step::Settle => "settle",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Job {
+    pub step: Step,
+    /// Of one tenant and signal, and either all flushed or all merged.
+    pub inputs: Vec<Arc<Entry>>,
+}
+
+impl Job {
+    fn new(step: Step, inputs: &[&Arc<Entry>]) -> Self {
+        Self { step, inputs: inputs.iter().copied().cloned().collect() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        bytes(&self.inputs)
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.inputs.iter().map(|input| memory_to_merge(input)).sum()
+    }
+}
+
+/// What a compactor knows of a file, beyond its entry.
+pub(crate) trait Observer {
+    /// Whether somebody is merging it, or it cannot be read.
+    fn is_taken(&self, file: &Entry) -> bool;
+    /// How long it has been waiting.
+    fn age(&mut self, file: &Entry) -> Nanos;
+}
+
+/// The merges to start now among the data files of one tenant and signal. No file is in two of them.
+pub(crate) fn plan(files: &[Arc<Entry>], now: Nanos, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
+    let mut flushed = Vec::new();
+    let mut days = BTreeMap::<_, Vec<_>>::new();
+    for file in files {
+        if file.merges > 0 {
+            days.entry(file.times.hull().min.div_euclid(DAY)).or_default().push(file);
+        } else if !observer.is_taken(file) {
+            flushed.push(file);
+        }
+    }
+    let is_writing = files.iter().any(|file| file.merges == 0);
+    let mut jobs = first_merges(flushed, limits, observer);
+    for (day, files) in days {
+        for pool in pools::of_day(files, limits) {
+            let free = pool.iter().copied().filter(|file| !observer.is_taken(file)).collect();
+            let to_settle = tiers::to_settle(&free, day < now.div_euclid(DAY));
+            if to_settle.is_empty() {
+                continue;
+            }
+            let (step, files) = if is_quiet(&pool, &to_settle, is_writing, observer) {
+                (Step::Settle, to_settle)
+            } else {
+                tiers::to_merge_while_growing(free, limits)
+            };
+            jobs.extend(slices::by_service(files, limits).iter().map(|inputs| Job::new(step, inputs)));
+        }
+    }
+    jobs
+}
+
+/// How many of these files are yet to be merged if nothing more is written.
+pub(crate) fn backlog(files: &[Arc<Entry>], now: Nanos, limits: Limits) -> usize {
+    struct LongAfter;
+    impl Observer for LongAfter {
+        fn is_taken(&self, _: &Entry) -> bool {
+            false
+        }
+        fn age(&mut self, _: &Entry) -> Nanos {
+            Nanos::MAX
+        }
+    }
+    plan(files, now, limits, &mut LongAfter).iter().map(|job| job.inputs.len()).sum()
+}
+
+fn first_merges(mut flushed: Files, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
+    // Files that arrived together are close in time, whether they are live or history.
+    flushed.sort_unstable_by_key(|file| (file.object.began, file.object.unique));
+    let mut batches = limits.pack(&flushed, limits.first_merge_bytes());
+    // Only the last batch has room for more.
+    batches.pop_if(|last| last.iter().map(|file| observer.age(file)).max() < Some(FLUSHED_WAIT));
+    batches.into_iter().map(|batch| Job::new(Step::First, batch)).collect()
+}
+
+fn is_quiet(pool: &Files, to_settle: &Files, is_writing: bool, observer: &mut impl Observer) -> bool {
+    let total = bytes(to_settle.iter().copied());
+    let largest = to_settle.iter().map(|file| file.bytes).max().unwrap_or(0);
+    let waits = if largest * 2 > total { LOPSIDED_WAIT } else { QUIET_WAIT };
+    let wait = if is_writing { waits.writing } else { waits.idle };
+    bytes(pool.iter().copied().filter(|file| observer.age(file) < wait)) <= (total - largest) / QUIET_DIVISOR
+}
+
+fn bytes<'a>(files: impl IntoIterator<Item = &'a Arc<Entry>>) -> u64 {
+    files.into_iter().map(|file| file.bytes).sum()
+}

@@ -1,0 +1,80 @@
+//! Sorts a day's merged files into pools, whose files may merge without the result overlapping many more queries.
+//!
+//! A day is divided into ever shorter windows until one holds no more than a file's worth. A file goes to the window
+//! that holds its middle, so it need not be cut at the edges. Late rows make files that are too wide for any window, or
+//! too small to be worth rewriting one for. Those are sorted again among themselves, and being thin get long windows.
+
+use std::collections::BTreeMap;
+
+use stratum_model::{DAY, HOUR, MINUTE, Nanos};
+
+use super::{Files, bytes, limits::Limits};
+
+/// Dense data is divided no further in time, but by service.
+pub(super) const WINDOW_MIN: Nanos = 5 * MINUTE;
+/// Each divides the one before.
+const WINDOWS: [Nanos; 8] = [DAY, 12 * HOUR, 6 * HOUR, 3 * HOUR, HOUR, 30 * MINUTE, 15 * MINUTE, WINDOW_MIN];
+/// A window's smallest file is a stray if it is this many times smaller than the next.
+const STRAY_RATIO: u64 = 16;
+
+/// Every pool with something to merge. Files that are full are left out.
+pub(super) fn of_day(files: Files, limits: Limits) -> Vec<Files> {
+    let mut sorter = Sorter { limits, pools: Vec::new(), strays: Some(Vec::new()) };
+    sorter.divide(files, &WINDOWS);
+    let strays = sorter.strays.take().unwrap_or_default();
+    sorter.divide(strays, &WINDOWS);
+    sorter.pools
+}
+
+struct Sorter<'a> {
+    limits: Limits,
+    pools: Vec<Files<'a>>,
+    /// `None` while the strays themselves are being sorted.
+    strays: Option<Files<'a>>,
+}
+
+impl<'a> Sorter<'a> {
+    /// Sorts the files of one window, whose length is the first of `windows`.
+    fn divide(&mut self, files: Files<'a>, windows: &[Nanos]) {
+        if files.len() < 2 || self.fit_in_one(&files) || windows.len() == 1 {
+            return self.add_pool(files, windows[0] < DAY);
+        }
+        let length = windows[1];
+        let (mut wide, mut parts) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for file in files {
+            let hull = file.times.hull();
+            let span = hull.max.saturating_sub(hull.min);
+            if span > length + length / 2 {
+                wide.push(file);
+            } else {
+                parts.entry((hull.min + span / 2).div_euclid(length)).or_default().push(file);
+            }
+        }
+        let are_few = self.fit_in_one(&wide);
+        match &mut self.strays {
+            Some(strays) if are_few => strays.extend(wide),
+            _ => self.add_pool(wide, false),
+        }
+        for part in parts.into_values() {
+            self.divide(part, &windows[1..]);
+        }
+    }
+
+    fn add_pool(&mut self, mut files: Files<'a>, may_shed: bool) {
+        let fit_in_one = self.fit_in_one(&files);
+        files.sort_unstable_by_key(|file| std::cmp::Reverse(file.bytes));
+        if let (Some(strays), [.., next, smallest], true) = (&mut self.strays, &files[..], may_shed)
+            && smallest.bytes * STRAY_RATIO < next.bytes
+        {
+            strays.extend(files.pop());
+        }
+        files.retain(|file| fit_in_one || !self.limits.is_full(file));
+        if files.len() > 1 {
+            self.pools.push(files);
+        }
+    }
+
+    fn fit_in_one(&self, files: &Files) -> bool {
+        bytes(files.iter().copied()) <= self.limits.file_bytes
+    }
+}

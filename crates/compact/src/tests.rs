@@ -1,0 +1,122 @@
+//! Compactors at work on a real catalog and real files.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use object_store::ObjectStoreExt;
+use stratum_catalog::{Catalog, CommitOutcome};
+use stratum_format::{RowsBuilder, encode_file, sample_times};
+use stratum_model::{DAY, HOUR, Log, ObjectName, Origin, Tenant};
+use stratum_store::Store;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::*;
+
+const CONFIG: Config = Config { memory_bytes: 1 << 30, jobs_max: 2 };
+
+struct Cluster {
+    store: Store,
+    catalog: Catalog,
+    /// Noon, three days ago.
+    noon: Nanos,
+}
+
+impl Cluster {
+    async fn start() -> Self {
+        let store = Store::in_memory();
+        let catalog = Catalog::for_tests(store.clone()).await;
+        let noon = TimeRange::window(catalog.clock().unwrap().now - 3 * DAY, DAY).min + 12 * HOUR;
+        Self { store, catalog, noon }
+    }
+
+    fn start_compactor(&self) -> DropGuard {
+        let cancel = CancellationToken::new();
+        tokio::spawn(Compactor::new(self.catalog.clone(), self.store.clone(), CONFIG).run(cancel.clone()));
+        cancel.drop_guard()
+    }
+
+    /// Commits a file with one row at each of these times after noon.
+    async fn flush(&self, times: &[Nanos]) -> ObjectName {
+        let mut rows = RowsBuilder::new(Signal::Logs);
+        rows.set_origin(&Origin::default());
+        times.iter().for_each(|time| rows.push_log(&Log { time: self.noon + time, ..Log::default() }));
+        let file = encode_file(&[rows.finish()]).unwrap();
+        let object = self.catalog.new_object(&Tenant::default(), Kind::Data).unwrap();
+        self.store.put(&object, file.bytes.clone()).await.unwrap();
+        let outcome = self.catalog.commit(file.entry(object.clone()), Vec::new()).await.unwrap();
+        assert!(matches!(outcome, CommitOutcome::Committed(_)));
+        object
+    }
+
+    /// The first snapshot that meets a condition.
+    async fn until(&self, holds: impl Fn(&Snapshot) -> bool) -> Snapshot {
+        for _ in 0..2_000 {
+            let snapshot = self.catalog.snapshot(None).await.unwrap();
+            if holds(&snapshot) {
+                return snapshot;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        panic!("merging does not end");
+    }
+
+    fn backlog(&self, snapshot: &Snapshot) -> usize {
+        CONFIG.backlog(snapshot, self.catalog.clock().unwrap().now)
+    }
+
+    /// The times in each merged file, after noon.
+    async fn merged(&self, snapshot: &Snapshot) -> BTreeSet<Vec<Nanos>> {
+        let mut files = BTreeSet::new();
+        for entry in streams(snapshot).flatten().filter(|entry| entry.merges > 0) {
+            let bytes = self.store.get(&entry.object, entry.bytes).await.unwrap();
+            let times = sample_times(&[(entry, bytes)], u64::MAX).unwrap();
+            assert!(files.insert(times.iter().map(|time| time - self.noon).collect()));
+        }
+        files
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_compactors_leave_a_file_a_day_with_every_row_once() {
+    let cluster = Cluster::start().await;
+    let _compactors = [(); 3].map(|()| cluster.start_compactor());
+    for flush in 0..60 {
+        cluster.flush(&[flush, flush - DAY]).await;
+        let snapshot = cluster.catalog.snapshot(None).await.unwrap();
+        assert_eq!(snapshot.totals_of_all().rows, 2 * (flush as u64 + 1));
+        tokio::time::sleep(Duration::from_millis(80)).await;
+    }
+    let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 0).await;
+    assert_eq!(cluster.merged(&settled).await, [(0..60).collect(), (-DAY..60 - DAY).collect()].into());
+    assert_eq!(settled.totals_of_all().files, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_file_is_rewritten_without_its_expired_rows() {
+    let cluster = Cluster::start().await;
+    cluster.flush(&[-10 * DAY, 1]).await;
+    cluster.catalog.set_retention(Duration::from_secs(5 * 24 * 3600)).await.unwrap();
+    let before = cluster.until(|snapshot| snapshot.expired_before() > cluster.noon - 10 * DAY).await;
+    assert_eq!(cluster.backlog(&before), 1);
+    let _compactor = cluster.start_compactor();
+    let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 0).await;
+    assert_eq!(cluster.merged(&settled).await, [vec![1]].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreadable_files_stay_and_hold_up_no_others() {
+    let cluster = Cluster::start().await;
+    let mut objects = Vec::new();
+    for time in 0..5 {
+        objects.push(cluster.flush(&[time]).await);
+    }
+    let [missing, damaged] = [1, 3].map(|index| objects[index].to_string().into());
+    let raw = cluster.store.raw();
+    raw.delete(&missing).await.unwrap();
+    let length = raw.head(&damaged).await.unwrap().size as usize;
+    raw.put(&damaged, vec![0; length].into()).await.unwrap();
+
+    let _compactor = cluster.start_compactor();
+    let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 2).await;
+    assert_eq!(cluster.merged(&settled).await, [vec![0, 2, 4]].into());
+    assert_eq!((settled.totals_of_all().files, settled.totals_of_all().rows), (3, 5));
+}
