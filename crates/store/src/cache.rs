@@ -5,14 +5,15 @@
 
 use std::{
     io::{Read, Write},
-    path::{Path, PathBuf},
+    path::PathBuf,
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use foyer::{
-    BlockEngineConfig, Code, DeviceBuilder, FileDeviceBuilder, HybridCache, HybridCacheBuilder, HybridCachePolicy,
-    RecoverMode, S3FifoConfig,
+    BlockEngineConfig, Code, Device, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCacheBuilder,
+    HybridCachePolicy, RecoverMode, S3FifoConfig,
 };
 use stratum_model::{Extent, ObjectName};
 
@@ -22,6 +23,8 @@ use crate::error::{Result, StoreError};
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// The unit in which the disk is written and reclaimed.
 const BLOCK_BYTES: u64 = 8 << 20;
+/// Each block is an open file, so a large disk gets larger blocks.
+const BLOCKS_MAX: usize = 256;
 /// Entries on their way to the disk: a queue and two buffers of a block each.
 const WRITE_BUFFERS_BYTES: u64 = 3 * BLOCK_BYTES;
 /// With fewer blocks, most of the disk would be waiting to be reclaimed.
@@ -31,7 +34,7 @@ const DISK_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct CacheConfig {
-    /// Where the cache's file goes. It is unlinked at once, so that it ends with the process however that ends.
+    /// Where the cache's files go. They are unlinked at once, so that they end with the process however that ends.
     pub dir: PathBuf,
     /// Memory and disk together; 0 turns the cache off.
     pub bytes: u64,
@@ -73,8 +76,9 @@ impl Cache {
         if disk_bytes >= DISK_BYTES_MIN {
             let with_disk = async {
                 std::fs::create_dir_all(&config.dir)?;
-                let file = tempfile::Builder::new().prefix("stratum-cache-").tempfile_in(&config.dir)?;
-                Self::build(memory_bytes, Some((file.path(), disk_bytes))).await.map_err(std::io::Error::other)
+                let dir = tempfile::Builder::new().prefix("stratum-cache-").tempdir_in(&config.dir)?;
+                let disk = FsDeviceBuilder::new(dir.path()).with_capacity(disk_bytes as usize).build()?;
+                Ok::<_, Box<dyn std::error::Error + Send + Sync>>(Self::build(memory_bytes, Some(disk)).await?)
             };
             match with_disk.await {
                 Ok(cache) => return Ok(Some(cache)),
@@ -85,7 +89,7 @@ impl Cache {
         cache.map(Some).map_err(|error| StoreError::Config(format!("cannot start the cache: {error}")))
     }
 
-    async fn build(memory_bytes: u64, disk: Option<(&Path, u64)>) -> foyer::Result<Self> {
+    async fn build(memory_bytes: u64, disk: Option<Arc<dyn Device>>) -> foyer::Result<Self> {
         let shards = (memory_bytes / BLOCK_BYTES).clamp(1, 32);
         let mut builder = HybridCacheBuilder::new()
             .with_policy(HybridCachePolicy::WriteOnEviction)
@@ -97,10 +101,10 @@ impl Cache {
             .with_weighter(|_: &Key, cached: &Cached| cached.0.len() + ENTRY_OVERHEAD_BYTES)
             .storage()
             .with_recover_mode(RecoverMode::None);
-        if let Some((file, bytes)) = disk {
-            let device = FileDeviceBuilder::new(file).with_capacity(bytes as usize).build()?;
-            let engine = BlockEngineConfig::new(device)
-                .with_block_size(BLOCK_BYTES as usize)
+        if let Some(disk) = disk {
+            let block_bytes = (disk.capacity() / BLOCKS_MAX).next_multiple_of(BLOCK_BYTES as usize);
+            let engine = BlockEngineConfig::new(disk)
+                .with_block_size(block_bytes)
                 .with_buffer_pool_size(BLOCK_BYTES as usize)
                 .with_submit_queue_size_threshold(BLOCK_BYTES as usize);
             builder = builder.with_engine_config(engine);
@@ -184,7 +188,7 @@ impl Code for Key {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
+    use std::{os::unix::fs::FileExt, path::Path};
 
     use super::*;
 
@@ -197,7 +201,8 @@ mod tests {
 
     /// Forty extents, of which memory holds ten.
     async fn overflowing(file: &Path) -> Cache {
-        let cache = Cache::build(1 << 20, Some((file, DISK_BYTES_MIN))).await.unwrap();
+        let disk = foyer::FileDeviceBuilder::new(file).with_capacity(DISK_BYTES_MIN as usize).build().unwrap();
+        let cache = Cache::build(1 << 20, Some(disk)).await.unwrap();
         for (key, bytes) in (0..40).map(extent) {
             cache.insert(key, bytes);
         }
