@@ -1,0 +1,87 @@
+//! Gathers requests into batches, one open for each tenant and signal. Any number may be flushing.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use stratum_model::{Signal, Tenant};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, error::SendError, unbounded_channel};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    flush::{Flusher, Member},
+    memory::Budget,
+};
+
+/// Keeps a commit's list of ids, and the catalog's look-ups for it, short.
+const REQUESTS_MAX: usize = 4096;
+
+pub(crate) struct Batcher {
+    pub flusher: Flusher,
+    pub budget: Arc<Budget>,
+    pub flush_interval: Duration,
+    /// Of rows in memory. The request that reaches it is the batch's last.
+    pub bytes_max: usize,
+    pub draining: CancellationToken,
+    pub tasks: TaskTracker,
+    pub open: Mutex<HashMap<(Tenant, Signal), OpenBatch>>,
+}
+
+/// The way into a batch, whose task flushes it at once when this is dropped.
+pub(crate) struct OpenBatch {
+    members: UnboundedSender<Member>,
+    requests: usize,
+    bytes: usize,
+}
+
+impl Batcher {
+    pub fn add(self: &Arc<Self>, tenant: Tenant, member: Member) {
+        let bytes = member.request.rows.memory_bytes();
+        let key = (tenant, member.request.rows.signal());
+        let mut open = self.open.lock();
+        let joined = match open.remove(&key) {
+            // This fails once the batch's time is up.
+            Some(batch) => batch.members.send(member).map(|()| batch).map_err(|SendError(member)| Box::new(member)),
+            None => Err(Box::new(member)),
+        };
+        let mut batch = joined.unwrap_or_else(|member| self.begin(key.0.clone(), *member));
+        batch.requests += 1;
+        batch.bytes += bytes;
+        if batch.requests < REQUESTS_MAX && batch.bytes < self.bytes_max {
+            open.insert(key, batch);
+        }
+    }
+
+    fn begin(self: &Arc<Self>, tenant: Tenant, first: Member) -> OpenBatch {
+        let (members, arrivals) = unbounded_channel();
+        let batcher = self.clone();
+        self.tasks.spawn(async move {
+            let members = batcher.gather(first, arrivals).await;
+
+            batcher.flusher.flush(&tenant, members).await;
+        });
+        OpenBatch { members, requests: 0, bytes: 0 }
+    }
+
+    async fn gather(&self, first: Member, mut arrivals: UnboundedReceiver<Member>) -> Vec<Member> {
+        let mut members = vec![first];
+        tokio::select! {
+            () = receive_all(&mut arrivals, &mut members) => {}
+            () = tokio::time::sleep(self.flush_interval) => {}
+            () = self.draining.cancelled() => {}
+            () = self.crowded_out() => {}
+        }
+        arrivals.close();
+        receive_all(&mut arrivals, &mut members).await;
+        members
+    }
+
+    /// When memory is short a long interval gives way, though not so fast that overload makes tiny files.
+    async fn crowded_out(&self) {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        self.budget.scarcity().await;
+    }
+}
+
+async fn receive_all(arrivals: &mut UnboundedReceiver<Member>, members: &mut Vec<Member>) {
+    while arrivals.recv_many(members, REQUESTS_MAX).await > 0 {}
+}

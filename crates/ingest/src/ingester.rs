@@ -1,0 +1,139 @@
+//! The way of one write, from admission to its answer.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stratum_catalog::Catalog;
+use stratum_model::{Signal, Tenant};
+use stratum_store::Store;
+
+use crate::{
+    Ack, Intake, Reservation, WriteError,
+    batch::Batcher,
+    flush::{Flusher, Member},
+    identity::Identity,
+    intake::Request,
+    lane::Lane,
+    ledger::{Ledger, Reply},
+    memory::Budget,
+};
+
+/// About 100,000 records, which take a tenth of a second to encode. More would lengthen the wait for an ack.
+const BATCH_BYTES_MAX: usize = 32 << 20;
+const DECODING_IS_BEHIND: WriteError = WriteError::Overloaded("requests are waiting to be decoded");
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub flush_interval: Duration,
+    pub memory_bytes: usize,
+    /// What writes may reach for the sake of one request that is large for `memory_bytes`.
+    pub peak_memory_bytes: usize,
+    pub cores: usize,
+}
+
+/// What a write says of itself besides its bytes.
+pub struct Envelope {
+    pub tenant: Tenant,
+    pub signal: Signal,
+    pub idempotency_key: Option<Bytes>,
+}
+
+#[derive(Clone)]
+pub struct Ingester {
+    decoding: Arc<Lane>,
+    ledger: Arc<Ledger>,
+    batcher: Arc<Batcher>,
+}
+
+impl Ingester {
+    pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
+        let batcher = Batcher {
+            flusher: Flusher { catalog, store, encoding: Lane::new(config.cores) },
+            budget: Budget::new(config.memory_bytes, config.peak_memory_bytes),
+            flush_interval: config.flush_interval,
+            // Small enough that several batches flush while the next one fills.
+            bytes_max: BATCH_BYTES_MAX.min(config.memory_bytes / 16),
+            draining: Default::default(),
+            tasks: Default::default(),
+            open: Default::default(),
+        };
+        // Two at least, since one may be waiting for the memory of those behind it.
+        let decoding = Arc::new(Lane::new(config.cores.max(2)));
+        Self { decoding, ledger: Arc::default(), batcher: Arc::new(batcher) }
+    }
+
+    /// Comes before the first byte of a body is read. The caller charges the body to the reservation as it arrives.
+    pub fn admit(&self) -> Result<Reservation, WriteError> {
+        self.check_room()?;
+        self.batcher.flusher.check_room()?;
+        self.batcher.flusher.catalog.clock().map_err(WriteError::unavailable)?;
+        self.batcher.budget.admit()
+    }
+
+    /// Stores all the records that `decode` finds, or none. Dropping the future changes nothing but who hears of it.
+    pub async fn write(
+        &self,
+        memory: Reservation,
+        envelope: Envelope,
+        decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
+    ) -> Result<Ack, WriteError> {
+        let ingester = self.clone();
+        let write = self.batcher.tasks.spawn(async move {
+            // Again, since many requests may have been admitted together, or this one's body may have been slow.
+            ingester.check_room()?;
+            let request = ingester.decode(memory, &envelope, decode).await?;
+            match Ack::for_nothing_to_store(&request) {
+                Some(ack) => Ok(ack),
+                None => ingester.submit(envelope.tenant, request).wait().await,
+            }
+        });
+        write.await.map_err(WriteError::unavailable)?
+    }
+
+    /// Refuses new writes, flushes at once, and ends when every write under way has its answer.
+    pub async fn drain(&self) {
+        self.batcher.draining.cancel();
+        self.batcher.tasks.close();
+        self.batcher.tasks.wait().await;
+    }
+
+    fn check_room(&self) -> Result<(), WriteError> {
+        if self.batcher.draining.is_cancelled() {
+            Err(WriteError::unavailable("this node is shutting down"))
+        } else if self.decoding.is_behind() {
+            Err(DECODING_IS_BEHIND)
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn decode(
+        &self,
+        memory: Reservation,
+        envelope: &Envelope,
+        decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
+    ) -> Result<Request, WriteError> {
+        let clock = self.batcher.flusher.catalog.clock().map_err(WriteError::unavailable)?;
+        let identity = Identity::new(&envelope.tenant, envelope.signal, envelope.idempotency_key.as_deref());
+        let signal = envelope.signal;
+        let job = move || {
+            let mut intake = Intake::new(signal, clock, identity, memory);
+            decode(&mut intake)?;
+            intake.finish()
+        };
+        let request = self.decoding.run(job).await??;
+        for (reason, count) in request.rejections.counts() {
+            metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason).increment(count.into());
+        }
+        Ok(request)
+    }
+
+    fn submit(&self, tenant: Tenant, request: Request) -> Reply {
+        let (reply, promise) = self.ledger.enter(request.id);
+        match promise {
+            Some(promise) => self.batcher.add(tenant, Member { request, promise }),
+            None => metrics::counter!("stratum_ingest_copies_total").increment(1),
+        }
+        reply
+    }
+}

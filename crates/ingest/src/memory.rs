@@ -1,0 +1,175 @@
+//! The memory that writes may hold, from the first byte of a body to the commit.
+//!
+//! A request's size is known only bit by bit, as it is read, decompressed and decoded. New requests are therefore
+//! refused early, which leaves room for those that have already cost some work to finish. When even that room runs out,
+//! one request may wait while the others drain: were all to wait they would deadlock, and were none to, a large request
+//! would never get through a stream of small ones.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use tokio::sync::{Mutex, Notify};
+
+use crate::WriteError;
+
+/// Long enough for the flushes in flight to end and give their memory back.
+const WAIT_MAX: Duration = Duration::from_secs(4);
+/// Stands for a request's connection buffers and bookkeeping, and so bounds the number of requests.
+const REQUEST_BYTES_MIN: usize = 16 << 10;
+const FULL: WriteError = WriteError::Overloaded("the memory for writes is full");
+
+pub(crate) struct Budget {
+    bytes_max: usize,
+    /// Takes the place of `bytes_max` for a request that needs over half of that.
+    peak_bytes_max: usize,
+    used: AtomicUsize,
+    /// Held by the one request that waits.
+    first_in_line: Mutex<()>,
+    released: Notify,
+    scarce: Notify,
+}
+
+impl Budget {
+    pub fn new(bytes_max: usize, peak_bytes_max: usize) -> Arc<Self> {
+        Arc::new(Self {
+            bytes_max,
+            peak_bytes_max: peak_bytes_max.max(bytes_max),
+            used: AtomicUsize::new(0),
+            first_in_line: Mutex::new(()),
+            released: Notify::new(),
+            scarce: Notify::new(),
+        })
+    }
+
+    pub fn admit(self: &Arc<Self>) -> Result<Reservation, WriteError> {
+        let used = self.used.load(SeqCst);
+        metrics::gauge!("stratum_ingest_memory_bytes").set(used as f64);
+        let mut reservation = Reservation { budget: self.clone(), bytes: 0 };
+        if used <= self.bytes_max / 4 * 3 && self.first_in_line.try_lock().is_ok() && reservation.try_resize(0) {
+            return Ok(reservation);
+        }
+        self.scarce.notify_waiters();
+        Err(FULL)
+    }
+
+    /// Ends when a request next finds too little room, so that batches can stop waiting for company.
+    pub async fn scarcity(&self) {
+        if self.first_in_line.try_lock().is_ok() {
+            self.scarce.notified().await;
+        }
+    }
+}
+
+/// One request's share of the memory for writes, given back when dropped.
+pub struct Reservation {
+    budget: Arc<Budget>,
+    bytes: usize,
+}
+
+impl Reservation {
+    /// Makes the share `bytes` in all.
+    pub async fn resize(&mut self, bytes: usize) -> Result<(), WriteError> {
+        if self.try_resize(bytes) {
+            return Ok(());
+        }
+        let budget = self.budget.clone();
+        if bytes > self.bytes_max() {
+            let share = budget.peak_bytes_max >> 20;
+            return Err(WriteError::TooLarge(format!("it needs over the {share} MiB that --memory leaves for writes")));
+        }
+        let _first = budget.first_in_line.try_lock().map_err(|_| FULL)?;
+        let room = async {
+            loop {
+                let released = budget.released.notified();
+                if self.try_resize(bytes) {
+                    return;
+                }
+                budget.scarce.notify_waiters();
+                released.await;
+            }
+        };
+        tokio::time::timeout(WAIT_MAX, room).await.map_err(|_| FULL)
+    }
+
+    /// The most that one request can ever be given.
+    pub(crate) fn bytes_max(&self) -> usize {
+        self.budget.peak_bytes_max.saturating_sub(REQUEST_BYTES_MIN)
+    }
+
+    pub(crate) fn try_resize(&mut self, bytes: usize) -> bool {
+        let (budget, bytes) = (&self.budget, bytes.saturating_add(REQUEST_BYTES_MIN));
+        let limit = if bytes > budget.bytes_max / 2 { budget.peak_bytes_max } else { budget.bytes_max };
+        let fits = |used: &usize| bytes <= self.bytes || *used <= limit;
+        let resize = |used: usize| (used - self.bytes).checked_add(bytes).filter(fits);
+        let resized = budget.used.fetch_update(SeqCst, SeqCst, resize).is_ok();
+        if resized && std::mem::replace(&mut self.bytes, bytes) > bytes {
+            budget.released.notify_waiters();
+        }
+        resized
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.budget.used.fetch_sub(self.bytes, SeqCst);
+        self.budget.released.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    async fn holding(budget: &Arc<Budget>, bytes: usize) -> Reservation {
+        let mut reservation = budget.admit().unwrap();
+        reservation.resize(bytes).await.unwrap();
+        reservation
+    }
+
+    #[tokio::test]
+    async fn new_requests_are_refused_before_admitted_ones() {
+        let budget = Budget::new(100 * MIB, 0);
+        let mut held = holding(&budget, 80 * MIB).await;
+        assert_eq!(budget.admit().err(), Some(FULL));
+        assert_eq!(held.resize(99 * MIB).await, Ok(()));
+        assert!(matches!(held.resize(101 * MIB).await, Err(WriteError::TooLarge(_))));
+        drop(held);
+        assert_eq!(budget.used.load(SeqCst), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_request_gets_through_while_small_ones_give_way() {
+        let budget = Budget::new(100 * MIB, 0);
+        let mut small = holding(&budget, 20 * MIB).await;
+        let mut large = holding(&budget, 10 * MIB).await;
+        let mut growing = std::pin::pin!(large.resize(90 * MIB));
+        assert!(futures::poll!(&mut growing).is_pending());
+        assert_eq!(budget.admit().err(), Some(FULL));
+        assert_eq!(small.resize(95 * MIB).await, Err(FULL));
+        drop(small);
+        assert_eq!(growing.await, Ok(()));
+    }
+
+    #[tokio::test]
+    async fn only_a_large_request_may_overdraw() {
+        let budget = Budget::new(100 * MIB, 200 * MIB);
+        let mut small = holding(&budget, 20 * MIB).await;
+        let _large = holding(&budget, 150 * MIB).await;
+        assert!(!small.try_resize(21 * MIB));
+        assert!(small.try_resize(19 * MIB));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_wait_ends_in_a_refusal() {
+        let budget = Budget::new(100 * MIB, 0);
+        let _held = holding(&budget, 50 * MIB).await;
+        assert_eq!(budget.admit().unwrap().resize(60 * MIB).await, Err(FULL));
+    }
+}

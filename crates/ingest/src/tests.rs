@@ -1,0 +1,130 @@
+//! Ingesters against a real catalog in memory.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use stratum_catalog::Catalog;
+use stratum_model::{DAY, Log, Nanos, Signal, Tenant};
+use stratum_store::{
+    Store,
+    faulty::{Fault, FaultyStore},
+};
+
+use crate::*;
+
+const NEVER: Duration = Duration::from_hours(24);
+
+struct Cluster {
+    catalog: Catalog,
+    /// Of data files alone, so that its faults spare the catalog.
+    bucket: Arc<FaultyStore>,
+    now: Nanos,
+}
+
+impl Cluster {
+    async fn new() -> Self {
+        let catalog = Catalog::for_tests(Store::in_memory()).await;
+        Self { now: catalog.clock().unwrap().now, catalog, bucket: Arc::default() }
+    }
+
+    fn ingester(&self, flush_interval: Duration) -> Ingester {
+        let config = Config { flush_interval, memory_bytes: 16 << 20, peak_memory_bytes: 0, cores: 2 };
+        Ingester::new(self.catalog.clone(), Store::from_object_store(self.bucket.clone()), config)
+    }
+
+    /// Files and rows.
+    async fn stored(&self) -> (u64, u64) {
+        let totals = self.catalog.snapshot(None).await.unwrap().totals(&Tenant::default());
+        (totals.files, totals.rows)
+    }
+}
+
+/// A request whose bytes are `body`, with a log at each of `times`.
+async fn write(ingester: &Ingester, body: &str, times: &[Nanos]) -> Result<Ack, WriteError> {
+    let (body, times) = (body.to_owned(), times.to_vec());
+    let decode = move |intake: &mut Intake| {
+        intake.identify(body.as_bytes());
+        times.iter().try_for_each(|&time| intake.push_log(&mut Log { time, body: (&*body).into(), ..Log::default() }))
+    };
+    ingester.write(ingester.admit()?, envelope(), decode).await
+}
+
+fn envelope() -> Envelope {
+    Envelope { tenant: Tenant::default(), signal: Signal::Logs, idempotency_key: None }
+}
+
+async fn write_all(ingester: &Ingester, bodies: &[&str], time: Nanos) {
+    let times = [time];
+    for answer in join_all(bodies.iter().map(|body| write(ingester, body, &times))).await {
+        answer.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn copies_are_stored_once_on_any_node() {
+    let cluster = Cluster::new().await;
+    let [first, second, third] = [(); 3].map(|()| cluster.ingester(Duration::from_millis(20)));
+    write_all(&first, &["a", "b", "a"], cluster.now).await;
+    write_all(&first, &["b"], cluster.now).await;
+    assert_eq!(cluster.stored().await.1, 2);
+    tokio::join!(write_all(&second, &["a", "c", "d"], cluster.now), write_all(&third, &["d", "b", "e"], cluster.now));
+    assert_eq!(cluster.stored().await.1, 5);
+}
+
+#[tokio::test]
+async fn only_a_request_without_any_time_is_never_a_retry() {
+    let cluster = Cluster::new().await;
+    for _ in 0..2 {
+        let ingester = cluster.ingester(Duration::ZERO);
+        write(&ingester, "unstamped", &[0]).await.unwrap();
+        let mixed = write(&ingester, "mixed", &[0, cluster.now - 31 * DAY, cluster.now + 2 * DAY]).await.unwrap();
+        let reasons = "records not stored: 1 older than the retention, 1 over a day in the future";
+        assert_eq!(mixed.rejections().to_string(), reasons);
+    }
+    assert_eq!(cluster.stored().await, (3, 3));
+}
+
+#[tokio::test]
+async fn a_request_that_fails_halfway_stores_nothing() {
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(Duration::ZERO);
+    let decode = |intake: &mut Intake| intake.push_log(&mut Log::default()).and(Err(WriteError::Malformed("".into())));
+    assert!(ingester.write(ingester.admit().unwrap(), envelope(), decode).await.is_err());
+    let endless = |intake: &mut Intake| loop {
+        intake.push_log(&mut Log::default())?;
+    };
+    let answer = ingester.write(ingester.admit().unwrap(), envelope(), endless).await;
+    assert!(matches!(answer, Err(WriteError::TooLarge(_))), "{answer:?}");
+    write_all(&ingester, &["a"], cluster.now).await;
+    assert_eq!(cluster.stored().await, (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_is_a_refusal_that_a_retry_cures() {
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(Duration::ZERO);
+    cluster.bucket.inject([Fault::Error; 1000]);
+    assert!(matches!(write(&ingester, "a", &[cluster.now]).await, Err(WriteError::Unavailable(_))));
+    assert_eq!(cluster.stored().await, (0, 0));
+    cluster.bucket.inject([]);
+    write_all(&ingester, &["a"], cluster.now).await;
+    assert_eq!(cluster.stored().await, (1, 1));
+}
+
+#[tokio::test]
+async fn a_large_batch_does_not_wait() {
+    let cluster = Cluster::new().await;
+    write(&cluster.ingester(NEVER), &"x".repeat(1000), &[cluster.now; 2000]).await.unwrap();
+    assert_eq!(cluster.stored().await, (1, 2000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_flushes_in_one_file_even_what_clients_have_left() {
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(NEVER);
+    let abandoned = tokio::time::timeout(Duration::from_secs(1), write_all(&ingester, &["a", "b"], cluster.now)).await;
+    assert!(abandoned.is_err());
+    ingester.drain().await;
+    assert_eq!(cluster.stored().await, (1, 2));
+    assert!(matches!(write(&ingester, "c", &[cluster.now]).await, Err(WriteError::Unavailable(_))));
+}
