@@ -1,1 +1,24 @@
-//! api
+//! Stratum's outside: OTLP in; SQL, Jaeger's API and the node's status out.
+//!
+//! Wire formats end here. Each failure becomes a status in one place, `failure`, and each request gets its tenant in
+//! one place, `access`.
+
+mod access;
+mod admin;
+mod body;
+mod distinct;
+mod failure;
+mod jaeger;
+mod lazy;
+mod listen;
+mod node;
+mod otlp;
+mod routes;
+mod sql;
+
+pub use listen::serve;
+pub use node::{Node, Parts, Queries};
+pub use routes::{grpc_routes, http_routes};
+
+#[cfg(test)]
+mod tests;

@@ -1,1 +1,50 @@
-fn main() {}
+//! The `stratum` command: flags, and the wiring of a node.
+
+mod flags;
+mod machine;
+mod retention;
+mod serve;
+mod shares;
+
+use std::{io::IsTerminal, process::ExitCode};
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A store for logs and traces that lives in an object-storage bucket.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Runs a node. Nodes given the same --store are one cluster.
+    Serve(Box<flags::Flags>),
+    /// Changes how long an existing store keeps records. What has expired does not come back.
+    Retention(retention::Args),
+}
+
+fn main() -> ExitCode {
+    let done = match Command::parse() {
+        Command::Serve(flags) => {
+            start_logging("warn,stratum=info");
+            serve::run(*flags)
+        }
+        Command::Retention(args) => {
+            start_logging("error");
+            retention::run(args)
+        }
+    };
+    done.map_or_else(report, |()| ExitCode::SUCCESS)
+}
+
+fn start_logging(default_filter: &str) {
+    let filter = EnvFilter::try_from_env("STRATUM_LOG").unwrap_or_else(|_| default_filter.into());
+    let is_terminal = std::io::stderr().is_terminal();
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(is_terminal).init();
+}
+
+fn report(error: anyhow::Error) -> ExitCode {
+    eprintln!("stratum: {error:#}");
+    ExitCode::FAILURE
+}

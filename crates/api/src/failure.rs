@@ -1,0 +1,91 @@
+//! Every way in which a request can fail, as an HTTP status.
+//!
+//! Invariant: what a retry could cure is a 429, a 503 or a 504, because OTLP clients drop their data on anything else.
+
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
+use serde_json::json;
+use stratum_catalog::CatalogError;
+use stratum_ingest::WriteError;
+use stratum_query::QueryError;
+
+/// The shortest that `Retry-After` can say. An SDK drops its batch if told to wait past its own deadline.
+pub const RETRY_AFTER_SECONDS: u16 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    pub status: StatusCode,
+    pub message: String,
+    pub retryable: bool,
+}
+
+impl Failure {
+    pub fn new(status: StatusCode, message: impl ToString) -> Self {
+        Self { status, message: message.to_string(), retryable: matches!(status.as_u16(), 429 | 503 | 504) }
+    }
+
+    pub fn invalid(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    pub fn unavailable(message: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
+
+    pub fn to_json(&self) -> serde_json::Value {
+        json!({ "error": self.message, "retryable": self.retryable })
+    }
+
+    /// The status and headers, around a body in whichever form the client expects.
+    pub fn respond_with(&self, body: impl IntoResponse) -> Response {
+        let mut response = (self.status, body).into_response();
+        if self.retryable {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(RETRY_AFTER_SECONDS));
+        }
+        response
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        self.respond_with(Json(self.to_json()))
+    }
+}
+
+impl From<WriteError> for Failure {
+    fn from(error: WriteError) -> Self {
+        let status = match error {
+            WriteError::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
+            WriteError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            WriteError::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
+            WriteError::Malformed(_) => StatusCode::BAD_REQUEST,
+        };
+        Self::new(status, error)
+    }
+}
+
+impl From<QueryError> for Failure {
+    fn from(error: QueryError) -> Self {
+        let status = match error {
+            QueryError::Invalid(_) | QueryError::TooLarge(_) => StatusCode::BAD_REQUEST,
+            QueryError::SnapshotGone(_) => StatusCode::GONE,
+            QueryError::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
+            QueryError::Unavailable(_) | QueryError::Damaged(_) => StatusCode::SERVICE_UNAVAILABLE,
+            QueryError::Deadline => StatusCode::GATEWAY_TIMEOUT,
+            QueryError::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        Self { retryable: error.is_retryable(), ..Self::new(status, error) }
+    }
+}
+
+impl From<CatalogError> for Failure {
+    fn from(error: CatalogError) -> Self {
+        match error {
+            CatalogError::Invalid(_) => Self::invalid(error),
+            _ => Self::unavailable(error),
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! The query string of a Jaeger search.
+
+use std::{collections::BTreeMap, fmt::Display, str::FromStr};
+
+use stratum_model::{DAY, Nanos, TimeRange, TraceId};
+use stratum_query::TraceSearch;
+
+use crate::failure::Failure;
+
+// Both are Jaeger's.
+const LIMIT_DEFAULT: usize = 100;
+const LOOKBACK_DEFAULT: Nanos = 2 * DAY;
+/// Each is a look-up of its own. Jaeger's page asks for two, to compare them.
+const TRACE_IDS_MAX: usize = 32;
+
+pub struct Parameters(Vec<(String, String)>);
+
+impl Parameters {
+    pub fn parse(query: Option<&str>) -> Self {
+        let pairs = url::form_urlencoded::parse(query.unwrap_or_default().as_bytes()).into_owned();
+        Self(pairs.filter(|(_, value)| !value.is_empty()).collect())
+    }
+
+    pub fn get(&self, name: &'static str) -> Option<&str> {
+        self.all(name).next()
+    }
+
+    pub fn trace_ids(&self) -> Result<Vec<TraceId>, Failure> {
+        if self.all("traceID").count() > TRACE_IDS_MAX {
+            return Err(Failure::invalid(format!("ask for at most {TRACE_IDS_MAX} traces by id at once")));
+        }
+        self.all("traceID").map(parse_trace_id).collect()
+    }
+
+    /// `now` is asked only if neither end of the range is given.
+    pub fn search(&self, now: impl FnOnce() -> Result<Nanos, Failure>) -> Result<TraceSearch, Failure> {
+        let (duration_min_ns, duration_max_ns) = (self.duration("minDuration")?, self.duration("maxDuration")?);
+        // As in Jaeger, a bound or a limit of zero is none.
+        let duration_max_ns = duration_max_ns.filter(|&max| max > 0);
+        if duration_max_ns.is_some_and(|max| duration_min_ns > Some(max)) {
+            return Err(Failure::invalid("'maxDuration' should be greater than 'minDuration'"));
+        }
+        Ok(TraceSearch {
+            service: self.get("service").map(str::to_owned),
+            operation: self.get("operation").map(str::to_owned),
+            tags: self.tags()?,
+            start: self.range(now)?,
+            duration_min_ns: duration_min_ns.filter(|&min| min > 0),
+            duration_max_ns,
+            limit: self.parsed("limit")?.filter(|&limit| limit > 0).unwrap_or(LIMIT_DEFAULT),
+        })
+    }
+
+    /// `start` and `end` are microseconds, both included.
+    fn range(&self, now: impl FnOnce() -> Result<Nanos, Failure>) -> Result<TimeRange, Failure> {
+        let nanos = |name| Ok::<_, Failure>(self.parsed::<i64>(name)?.map(|micros| micros.saturating_mul(1000)));
+        let (start, end) = (nanos("start")?, nanos("end")?);
+        let min = match start {
+            Some(start) => start,
+            None => end.map_or_else(now, Ok)?.saturating_sub(self.duration("lookback")?.unwrap_or(LOOKBACK_DEFAULT)),
+        };
+        Ok(TimeRange { min, max: end.map_or(Nanos::MAX, |end| end.saturating_add(999)) })
+    }
+
+    /// From any number of `tag=key:value` and `tags={"key":"value"}`.
+    fn tags(&self) -> Result<Vec<(String, String)>, Failure> {
+        let mut tags = Vec::new();
+        for tag in self.all("tag") {
+            let (key, value) = tag.split_once(':').ok_or_else(|| malformed("tag", "expecting key:value"))?;
+            tags.push((key.to_owned(), value.to_owned()));
+        }
+        for json in self.all("tags") {
+            let object: BTreeMap<String, serde_json::Value> =
+                serde_json::from_str(json).map_err(|error| malformed("tags", error))?;
+            let text = |value: serde_json::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+            tags.extend(object.into_iter().map(|(key, value)| (key, text(value))));
+        }
+        Ok(tags)
+    }
+
+    fn duration(&self, name: &'static str) -> Result<Option<Nanos>, Failure> {
+        let duration = self.parsed::<humantime::Duration>(name)?;
+        Ok(duration.map(|duration| duration.as_nanos().try_into().unwrap_or(Nanos::MAX)))
+    }
+
+    fn parsed<T: FromStr<Err: Display>>(&self, name: &'static str) -> Result<Option<T>, Failure> {
+        self.get(name).map(|text| text.parse().map_err(|error| malformed(name, error))).transpose()
+    }
+
+    fn all(&self, name: &'static str) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(move |(key, _)| key == name).map(|(_, value)| value.as_str())
+    }
+}
+
+/// Jaeger leaves out leading zeros.
+pub fn parse_trace_id(text: &str) -> Result<TraceId, Failure> {
+    let mut bytes = [0; 16];
+    hex::decode_to_slice(format!("{text:0>32}"), &mut bytes)
+        .map_err(|_| Failure::invalid("a trace id is at most 32 hex digits"))?;
+    Ok(TraceId(bytes))
+}
+
+fn malformed(name: &str, error: impl Display) -> Failure {
+    Failure::invalid(format!("malformed '{name}' parameter: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::HOUR;
+
+    use super::*;
+
+    fn search(query: &str) -> Result<TraceSearch, Failure> {
+        Parameters::parse(Some(query)).search(|| Ok(10 * DAY))
+    }
+
+    #[test]
+    fn ranges() {
+        let check = |query, min, max| assert_eq!(search(query).unwrap().start, TimeRange { min, max });
+        check("", 8 * DAY, Nanos::MAX);
+        check("lookback=1h", 10 * DAY - HOUR, Nanos::MAX);
+        check("start=1&end=2&lookback=custom", 1000, 2999);
+        check("end=3600000000&lookback=1h", 0, HOUR + 999);
+    }
+
+    #[test]
+    fn durations_read_as_in_go() {
+        let check = |text, nanos| assert_eq!(search(&format!("minDuration={text}")).unwrap().duration_min_ns, nanos);
+        check("", None);
+        check("0", None);
+        check("1.5s", Some(1_500_000_000));
+        check("1m2s", Some(62_000_000_000));
+        check("100us", Some(100_000));
+        check("100%C2%B5s", Some(100_000));
+    }
+
+    #[test]
+    fn tags_come_in_two_forms() {
+        let tags = search(r#"tag=url:http://a&tags={"error":"true","n":5}"#).unwrap().tags;
+        assert_eq!(tags, [("url", "http://a"), ("error", "true"), ("n", "5")].map(|(k, v)| (k.into(), v.into())));
+    }
+
+    #[test]
+    fn nonsense_is_refused() {
+        for query in ["tag=x", "tags=[", "limit=-1", "start=today", "minDuration=2s&maxDuration=1s"] {
+            assert_eq!(search(query).err().map(|failure| failure.status.as_u16()), Some(400), "{query}");
+        }
+        assert!(parse_trace_id(&"1".repeat(33)).is_err() && parse_trace_id("+1").is_err());
+        assert_eq!(parse_trace_id("aB").unwrap().to_string(), format!("{:032x}", 0xab));
+    }
+}

@@ -1,0 +1,104 @@
+//! What the handlers share. A node listens before it can reach the bucket, so its parts arrive later.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use http::StatusCode;
+use stratum_catalog::Catalog;
+use stratum_ingest::Ingester;
+use stratum_query::Engine;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{body::ReplyBudget, failure::Failure};
+
+#[derive(Clone)]
+pub struct Node(Arc<Shared>);
+
+struct Shared {
+    parts: OnceLock<Parts>,
+    leaving: AtomicBool,
+    render_metrics: Box<dyn Fn() -> String + Send + Sync>,
+}
+
+/// A part is absent if the node lacks its role.
+pub struct Parts {
+    pub catalog: Catalog,
+    pub ingester: Option<Ingester>,
+    pub queries: Option<Queries>,
+}
+
+#[derive(Clone)]
+pub struct Queries {
+    pub(crate) engine: Engine,
+    pub(crate) replies: ReplyBudget,
+    runtime: Handle,
+}
+
+impl Queries {
+    /// Queries run on `runtime`, where they cannot delay an ack or a lease. Their replies, until they are sent, hold no
+    /// more than `reply_bytes` together.
+    pub fn new(engine: Engine, runtime: Handle, reply_bytes: usize) -> Self {
+        Self { engine, replies: ReplyBudget::new(reply_bytes), runtime }
+    }
+}
+
+impl Node {
+    pub fn new(render_metrics: impl Fn() -> String + Send + Sync + 'static) -> Self {
+        let render_metrics = Box::new(render_metrics);
+        Self(Arc::new(Shared { parts: OnceLock::new(), leaving: AtomicBool::new(false), render_metrics }))
+    }
+
+    /// Only the first call counts.
+    pub fn open(&self, parts: Parts) {
+        self.0.parts.get_or_init(|| parts);
+    }
+
+    /// From now on `/ready` tells load balancers to go elsewhere.
+    pub fn announce_leaving(&self) {
+        self.0.leaving.store(true, Relaxed);
+    }
+
+    pub(crate) fn check_ready(&self) -> Result<(), Failure> {
+        if self.0.leaving.load(Relaxed) {
+            Err(Failure::unavailable("this node is shutting down"))
+        } else if !self.catalog()?.is_ready() {
+            Err(Failure::unavailable("this node cannot reach a catalog leader; some node needs the catalog role"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn metrics(&self) -> String {
+        (self.0.render_metrics)()
+    }
+
+    pub(crate) fn catalog(&self) -> Result<&Catalog, Failure> {
+        Ok(&self.parts()?.catalog)
+    }
+
+    pub(crate) fn ingester(&self) -> Result<&Ingester, Failure> {
+        self.parts()?.ingester.as_ref().ok_or_else(|| lacks_role("ingest"))
+    }
+
+    /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future stops it.
+    pub(crate) async fn query<T: Send + 'static, F>(&self, query: impl FnOnce(Queries) -> F) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let queries = self.parts()?.queries.as_ref().ok_or_else(|| lacks_role("query"))?;
+        let task = AbortOnDropHandle::new(queries.runtime.spawn(query(queries.clone())));
+        task.await.map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?
+    }
+
+    fn parts(&self) -> Result<&Parts, Failure> {
+        self.0.parts.get().ok_or_else(|| Failure::unavailable("this node is starting, or cannot reach its store"))
+    }
+}
+
+/// Retryable: behind a load balancer the next attempt may reach the right node, and a final status would lose data.
+fn lacks_role(role: &str) -> Failure {
+    Failure::unavailable(format!("this node does not have the {role} role; /api/v1/status lists the nodes that do"))
+}

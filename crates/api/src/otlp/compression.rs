@@ -1,0 +1,106 @@
+//! Undoes gzip and zstd, asking for memory before using it, and stopping at the limit however small the input.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use stratum_ingest::WriteError;
+
+/// The most that a request may hold after decompression.
+pub const REQUEST_BYTES_MAX: usize = 64 << 20;
+
+pub fn over_the_limit() -> WriteError {
+    WriteError::TooLarge("it is over 64 MiB".into())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compression {
+    None,
+    Gzip,
+    Zstd,
+}
+
+impl Compression {
+    /// From `Content-Encoding` or `grpc-encoding`.
+    pub fn from_name(name: &str) -> Option<Self> {
+        match name.trim().to_ascii_lowercase().as_str() {
+            "" | "identity" | "none" => Some(Self::None),
+            "gzip" | "x-gzip" => Some(Self::Gzip),
+            "zstd" => Some(Self::Zstd),
+            _ => None,
+        }
+    }
+
+    /// Calls `hold` with the size that the output is about to reach.
+    pub fn undo(self, input: Bytes, hold: impl FnMut(usize) -> Result<(), WriteError>) -> Result<Bytes, WriteError> {
+        match self {
+            Self::None if input.len() > REQUEST_BYTES_MAX => Err(over_the_limit()),
+            Self::None => Ok(input),
+            Self::Gzip => read_all(flate2::bufread::MultiGzDecoder::new(&*input), input.len(), hold),
+            Self::Zstd => read_all(zstd::Decoder::with_buffer(&*input).map_err(corrupt)?, input.len(), hold),
+        }
+    }
+}
+
+fn read_all(
+    mut reader: impl Read,
+    input_bytes: usize,
+    mut hold: impl FnMut(usize) -> Result<(), WriteError>,
+) -> Result<Bytes, WriteError> {
+    let mut output = Vec::new();
+    // Telemetry usually shrinks less than this, so one step is the rule.
+    let mut step = (input_bytes * 10).max(4096);
+    loop {
+        step = step.min(REQUEST_BYTES_MAX + 1 - output.len());
+        hold(output.len() + step)?;
+        output.reserve_exact(step);
+        let read = (&mut reader).take(step as u64).read_to_end(&mut output).map_err(corrupt)?;
+        if output.len() > REQUEST_BYTES_MAX {
+            return Err(over_the_limit());
+        }
+        if read < step {
+            return Ok(output.into());
+        }
+        step = output.len();
+    }
+}
+
+fn corrupt(error: std::io::Error) -> WriteError {
+    WriteError::Malformed(format!("it cannot be decompressed: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compress(compression: Compression, bytes: &[u8]) -> Bytes {
+        let mut out = Vec::new();
+        match compression {
+            Compression::None => out.extend(bytes),
+            Compression::Zstd => out = zstd::encode_all(bytes, 1).unwrap(),
+            Compression::Gzip => {
+                flate2::read::GzEncoder::new(bytes, flate2::Compression::fast()).read_to_end(&mut out).unwrap();
+            }
+        }
+        out.into()
+    }
+
+    #[test]
+    fn the_limit_is_exact_and_bounds_the_memory() {
+        let zeros = vec![0; REQUEST_BYTES_MAX + 1];
+        for compression in [Compression::None, Compression::Gzip, Compression::Zstd] {
+            let hold = |bytes| if bytes <= zeros.len() { Ok(()) } else { panic!("asked for {bytes} bytes") };
+            let undo = |bytes| compression.undo(compress(compression, bytes), hold).map(|output| output.len());
+            assert_eq!(undo(&zeros[1..]), Ok(REQUEST_BYTES_MAX));
+            assert_eq!(undo(&zeros), Err(over_the_limit()));
+        }
+    }
+
+    #[test]
+    fn a_stream_cut_short_is_malformed() {
+        for compression in [Compression::Gzip, Compression::Zstd] {
+            let whole = compress(compression, b"some log lines");
+            let cut = compression.undo(whole.slice(..whole.len() - 1), |_| Ok(()));
+            assert!(matches!(cut, Err(WriteError::Malformed(_))), "{cut:?}");
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! What an export is over either transport: admit, read, decode, store, and tell of the records left out.
+
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream, HttpBody};
+use bytes::Bytes;
+use futures::StreamExt;
+use http::{HeaderMap, StatusCode};
+use opentelemetry_proto::tonic::collector::logs::v1::{ExportLogsPartialSuccess, ExportLogsServiceResponse};
+use prost::Message;
+use stratum_ingest::{Ack, Envelope, Intake, Reservation, WriteError};
+use stratum_model::{Signal, Tenant};
+use tokio::time::timeout;
+
+use super::{
+    compression::{Compression, REQUEST_BYTES_MAX, over_the_limit},
+    json,
+    protobuf::{self, Decoded},
+};
+use crate::{Node, failure::Failure};
+
+/// Compression makes random bytes a little longer, and gRPC adds a prefix.
+const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
+/// No OTLP client waits longer for a whole attempt. A stalled one must not hold memory for ever.
+const BODY_TIME_MAX: Duration = Duration::from_secs(60);
+const DISCARD_TIME_MAX: Duration = Duration::from_secs(10);
+/// `Content-Length` is only a claim, so no more than this is set aside on its word.
+const PREALLOCATION_BYTES_MAX: u64 = 4 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    Protobuf,
+    Json,
+}
+
+/// How a body holds its request.
+pub struct Packing {
+    pub encoding: Encoding,
+    pub compression: Compression,
+    /// Takes the transport's framing off, which may say that this message is not compressed after all.
+    pub unframe: fn(Bytes, Compression) -> Result<(Bytes, Compression), WriteError>,
+}
+
+pub fn envelope(tenant: Tenant, signal: Signal, headers: &HeaderMap) -> Envelope {
+    let key = headers.get("idempotency-key").filter(|key| !key.is_empty());
+    Envelope { tenant, signal, idempotency_key: key.map(|key| Bytes::copy_from_slice(key.as_bytes())) }
+}
+
+/// The text of a header; empty if it is absent.
+pub fn header<'h>(headers: &'h HeaderMap, name: &str) -> &'h str {
+    headers.get(name).map_or("", |value| value.to_str().unwrap_or("?"))
+}
+
+pub fn compression(headers: &HeaderMap, header_name: &str) -> Result<Compression, Failure> {
+    let name = header(headers, header_name);
+    let unknown = || Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("use gzip or zstd, not {name}"));
+    Compression::from_name(name).ok_or_else(unknown)
+}
+
+pub async fn export(
+    node: &Node,
+    envelope: Envelope,
+    packing: Result<Packing, Failure>,
+    body: Body,
+) -> Result<Ack, Failure> {
+    let claimed_bytes = body.size_hint().lower();
+    let mut body = body.into_data_stream();
+    let received = async {
+        let (packing, ingester) = (packing?, node.ingester()?);
+        if claimed_bytes > BODY_BYTES_MAX as u64 {
+            return Err(over_the_limit().into());
+        }
+        let mut memory = ingester.admit()?;
+        let reading = timeout(BODY_TIME_MAX, read(&mut body, claimed_bytes, &mut memory));
+        let bytes = reading.await.map_err(|_| WriteError::unavailable("the body did not arrive in time"))??;
+        Ok::<_, Failure>((packing, ingester, memory, bytes))
+    };
+    let (packing, ingester, memory, bytes) = match received.await {
+        Ok(received) => received,
+        Err(failure) => {
+            // Closing a connection with bytes unread resets it, and the client would see that instead of the status.
+            let _ = timeout(DISCARD_TIME_MAX, async { while let Some(Ok(_)) = body.next().await {} }).await;
+            return Err(failure);
+        }
+    };
+    let signal = envelope.signal;
+    Ok(ingester.write(memory, envelope, move |intake| decode(signal, packing, bytes, intake)).await?)
+}
+
+async fn read(body: &mut BodyDataStream, claimed_bytes: u64, memory: &mut Reservation) -> Result<Bytes, WriteError> {
+    let mut bytes = Vec::with_capacity(claimed_bytes.min(PREALLOCATION_BYTES_MAX) as usize);
+    while let Some(chunk) = body.next().await {
+        let chunk = chunk.map_err(|error| WriteError::unavailable(format!("the body was cut short: {error}")))?;
+        if bytes.len() + chunk.len() > BODY_BYTES_MAX {
+            return Err(over_the_limit());
+        }
+        memory.resize(bytes.len() + chunk.len()).await?;
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes.into())
+}
+
+fn decode(signal: Signal, packing: Packing, body: Bytes, intake: &mut Intake) -> Result<(), WriteError> {
+    let body_bytes = body.len();
+    let (message, compression) = (packing.unframe)(body, packing.compression)?;
+    let mut request = compression.undo(message, |bytes| intake.hold_buffers(body_bytes + bytes))?;
+    intake.identify(&request);
+    if packing.encoding == Encoding::Json {
+        intake.hold_buffers(request.len() + json::protobuf_bytes_max(request.len()))?;
+        request = json::to_protobuf(signal, &request)?.into();
+    }
+    intake.hold_buffers(request.len())?;
+    protobuf::decode(signal, &request, |decoded| match decoded {
+        Decoded::Origin(origin) => intake.set_origin(origin),
+        Decoded::Log(log) => intake.push_log(log),
+        Decoded::Span(span) => intake.push_span(span),
+        Decoded::Rejected(rejection) => {
+            intake.reject(rejection);
+            Ok(())
+        }
+    })
+}
+
+/// The responses for logs and for spans are the same on the wire.
+pub fn protobuf_response(ack: Ack) -> Vec<u8> {
+    let rejections = ack.rejections();
+    let partial_success = (rejections.total() > 0).then(|| ExportLogsPartialSuccess {
+        rejected_log_records: rejections.total().into(),
+        error_message: rejections.to_string(),
+    });
+    ExportLogsServiceResponse { partial_success }.encode_to_vec()
+}
+
+/// The gRPC code, which OTLP/HTTP also puts into the body of a failure.
+pub fn code(failure: &Failure) -> tonic::Code {
+    match failure.status {
+        // The one code that every client retries.
+        _ if failure.retryable => tonic::Code::Unavailable,
+        // Without `RetryInfo`, which tells a client not to try again.
+        StatusCode::PAYLOAD_TOO_LARGE => tonic::Code::ResourceExhausted,
+        StatusCode::NOT_FOUND | StatusCode::UNSUPPORTED_MEDIA_TYPE => tonic::Code::Unimplemented,
+        _ => tonic::Code::InvalidArgument,
+    }
+}

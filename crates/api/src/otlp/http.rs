@@ -1,0 +1,76 @@
+//! OTLP/HTTP. Replies and failures are in the encoding of the request.
+
+use axum::{
+    Json,
+    extract::{Request, State},
+    response::{IntoResponse, Response},
+};
+use http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
+use prost::Message;
+use serde_json::json;
+use stratum_ingest::Ack;
+use stratum_model::{Signal, Tenant};
+
+use super::export::{self, Encoding, Packing};
+use crate::{Node, access::Caller, failure::Failure};
+
+const PROTOBUF: &str = "application/x-protobuf";
+
+pub async fn logs(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
+    handle(node, tenant, Signal::Logs, request).await
+}
+
+pub async fn spans(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
+    handle(node, tenant, Signal::Spans, request).await
+}
+
+async fn handle(node: Node, tenant: Tenant, signal: Signal, request: Request) -> Response {
+    let (head, body) = request.into_parts();
+    let encoding = encoding(&head.headers);
+    let packing = encoding.clone().and_then(|encoding| {
+        let compression = export::compression(&head.headers, "content-encoding")?;
+        Ok(Packing { encoding, compression, unframe: |body, compression| Ok((body, compression)) })
+    });
+    let answer = export::export(&node, export::envelope(tenant, signal, &head.headers), packing, body).await;
+    match (answer, encoding.unwrap_or(Encoding::Json)) {
+        (Ok(ack), Encoding::Protobuf) => ([(CONTENT_TYPE, PROTOBUF)], export::protobuf_response(ack)).into_response(),
+        (Ok(ack), Encoding::Json) => Json(json_response(signal, ack)).into_response(),
+        (Err(failure), encoding) => refuse(failure, encoding),
+    }
+}
+
+fn encoding(headers: &HeaderMap) -> Result<Encoding, Failure> {
+    let media_type = export::header(headers, "content-type").split(';').next().unwrap_or_default();
+    match media_type.trim().to_ascii_lowercase().as_str() {
+        PROTOBUF | "application/protobuf" => Ok(Encoding::Protobuf),
+        "application/json" => Ok(Encoding::Json),
+        _ => {
+            let message = format!("Content-Type must be {PROTOBUF} or application/json");
+            Err(Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message))
+        }
+    }
+}
+
+fn json_response(signal: Signal, ack: Ack) -> serde_json::Value {
+    let rejections = ack.rejections();
+    let counted = match signal {
+        Signal::Logs => "rejectedLogRecords",
+        Signal::Spans => "rejectedSpans",
+    };
+    match rejections.total() {
+        0 => json!({}),
+        total => json!({ "partialSuccess": { counted: total.to_string(), "errorMessage": rejections.to_string() } }),
+    }
+}
+
+/// The body is a `google.rpc.Status`.
+fn refuse(failure: Failure, encoding: Encoding) -> Response {
+    let (code, message) = (export::code(&failure) as i32, failure.message.clone());
+    match encoding {
+        Encoding::Json => failure.respond_with(Json(json!({ "code": code, "message": message }))),
+        Encoding::Protobuf => {
+            let status = tonic_types::Status { code, message, details: Vec::new() };
+            failure.respond_with(([(CONTENT_TYPE, PROTOBUF)], status.encode_to_vec()))
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! OTLP. A request passes through `http` or `grpc`, then `export`, `compression`, perhaps `json`, and `protobuf`.
+
+mod compression;
+mod export;
+pub mod grpc;
+pub mod http;
+mod json;
+mod protobuf;
+mod schema;
+pub mod trace_json;
+mod wire;
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,61 @@
+//! Every path that a node answers.
+
+use std::time::Instant;
+
+use axum::{
+    Router,
+    extract::{MatchedPath, Request},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use http::StatusCode;
+use tower_http::catch_panic::CatchPanicLayer;
+
+use crate::{Node, admin, failure::Failure, jaeger, otlp, sql};
+
+pub fn http_routes(node: Node) -> Router {
+    Router::new()
+        .route("/v1/logs", post(otlp::http::logs))
+        .route("/v1/traces", post(otlp::http::spans))
+        .route("/api/v1/sql", post(sql::run))
+        .route("/api/services", get(jaeger::services))
+        .route("/api/services/{service}/operations", get(jaeger::operation_names))
+        .route("/api/operations", get(jaeger::operations))
+        .route("/api/traces", get(jaeger::search))
+        .route("/api/traces/{id}", get(jaeger::trace))
+        .route("/api/v3/traces/{id}", get(jaeger::trace_as_otlp))
+        .route("/api/v1/status", get(admin::status))
+        .route("/api/v1/retention", get(admin::retention).put(admin::set_retention))
+        .route("/ready", get(admin::ready))
+        .route("/metrics", get(admin::metrics))
+        .route_layer(middleware::from_fn(measure))
+        .fallback(async || Failure::new(StatusCode::NOT_FOUND, "no such path"))
+        .layer(CatchPanicLayer::custom(|_| panicked().into_response()))
+        .with_state(node)
+}
+
+pub fn grpc_routes(node: Node) -> Router {
+    Router::new()
+        .route("/opentelemetry.proto.collector.logs.v1.LogsService/Export", post(otlp::grpc::logs))
+        .route("/opentelemetry.proto.collector.trace.v1.TraceService/Export", post(otlp::grpc::spans))
+        .route_layer(middleware::from_fn(measure))
+        .fallback(async || otlp::grpc::refuse(Failure::new(StatusCode::NOT_FOUND, "Stratum takes logs and traces")))
+        .layer(CatchPanicLayer::custom(|_| otlp::grpc::refuse(panicked())))
+        .with_state(node)
+}
+
+/// Not a 500: the data may be good, and the client should keep it.
+fn panicked() -> Failure {
+    Failure::unavailable("this request met a bug in Stratum; the node's log has the details")
+}
+
+async fn measure(path: MatchedPath, request: Request, next: Next) -> Response {
+    let started = Instant::now();
+    let response = next.run(request).await;
+    // A gRPC failure travels in a 200, so it leaves its HTTP equivalent here.
+    let status = response.extensions().get().copied().unwrap_or(response.status());
+    let labels = [("route", path.as_str().to_owned()), ("status", status.as_str().to_owned())];
+    metrics::histogram!("stratum_request_seconds", &labels).record(started.elapsed());
+    response
+}

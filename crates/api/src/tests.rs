@@ -1,0 +1,167 @@
+//! Requests through the routes of a whole node in memory.
+
+use std::time::Duration;
+
+use axum::{Router, body::Body};
+use bytes::Bytes;
+use http::{HeaderMap, Request};
+use http_body_util::BodyExt;
+use opentelemetry_proto::tonic::{
+    collector::trace::v1::ExportTraceServiceResponse,
+    trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData},
+};
+use prost::Message;
+use serde_json::{Value as Json, json};
+use stratum_catalog::Catalog;
+use stratum_ingest::Ingester;
+use stratum_query::Engine;
+use stratum_store::Store;
+use tonic_types::StatusExt;
+use tower::ServiceExt;
+
+use crate::*;
+
+const GRPC_SPANS: &str = "POST /opentelemetry.proto.collector.trace.v1.TraceService/Export";
+const PROTOBUF: (&str, &str) = ("content-type", "application/x-protobuf");
+const JSON: (&str, &str) = ("content-type", "application/json; charset=utf-8");
+
+async fn ready_node() -> Node {
+    let (node, store, memory_bytes) = (Node::new(String::new), Store::in_memory(), 256 << 20);
+    let catalog = Catalog::for_tests(store.clone()).await;
+    let ingest =
+        stratum_ingest::Config { flush_interval: Duration::ZERO, memory_bytes, peak_memory_bytes: 0, cores: 2 };
+    let query = stratum_query::Config { memory_bytes, spill_dir: std::env::temp_dir() };
+    let engine = Engine::new(catalog.clone(), store.clone(), query);
+    node.open(Parts {
+        ingester: Some(Ingester::new(catalog.clone(), store, ingest)),
+        queries: Some(Queries::new(engine, tokio::runtime::Handle::current(), memory_bytes)),
+        catalog,
+    });
+    node
+}
+
+struct Reply {
+    status: u16,
+    /// With the trailers.
+    headers: HeaderMap,
+    body: Bytes,
+}
+
+impl Reply {
+    fn json(&self) -> Json {
+        serde_json::from_slice(&self.body).unwrap()
+    }
+}
+
+async fn send(node: &Node, line: &str, headers: &[(&str, &str)], body: impl Into<Body>) -> Reply {
+    let routes: fn(Node) -> Router = if line == GRPC_SPANS { grpc_routes } else { http_routes };
+    let (method, path) = line.split_once(' ').unwrap();
+    let request = Request::builder().method(method).uri(path);
+    let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+    let (mut head, body) = routes(node.clone()).oneshot(request.body(body.into()).unwrap()).await.unwrap().into_parts();
+    let body = body.collect().await.unwrap();
+    head.headers.extend(body.trailers().cloned().unwrap_or_default());
+    Reply { status: head.status.as_u16(), headers: head.headers, body: body.to_bytes() }
+}
+
+async fn rows(node: &Node, sql: &str) -> Json {
+    send(node, "POST /api/v1/sql", &[], json!({ "sql": sql }).to_string()).await.json()["rows"].take()
+}
+
+/// One valid span, of the trace `1`, and one without ids.
+fn two_spans(node: &Node) -> Vec<u8> {
+    let start_time_unix_nano = node.catalog().unwrap().clock().unwrap().now as u64;
+    let valid =
+        Span { trace_id: 1u128.to_be_bytes().into(), span_id: vec![2; 8], start_time_unix_nano, ..Span::default() };
+    let scope_spans = vec![ScopeSpans { spans: vec![valid, Span::default()], ..ScopeSpans::default() }];
+    TracesData { resource_spans: vec![ResourceSpans { scope_spans, ..ResourceSpans::default() }] }.encode_to_vec()
+}
+
+fn framed(compressed: bool, message: &[u8]) -> Vec<u8> {
+    [&[compressed.into()][..], &(message.len() as u32).to_be_bytes(), message].concat()
+}
+
+#[tokio::test]
+async fn a_request_is_the_same_over_any_transport_but_not_under_another_key() {
+    let node = ready_node().await;
+    let request = two_spans(&node);
+    let over_http = send(&node, "POST /v1/traces", &[PROTOBUF], request.clone()).await;
+    let partial = ExportTraceServiceResponse::decode(&*over_http.body).unwrap().partial_success.unwrap();
+    assert_eq!(partial.rejected_spans, 1);
+
+    let compressed = framed(true, &zstd::encode_all(&*request, 1).unwrap());
+    let over_grpc = send(&node, GRPC_SPANS, &[("grpc-encoding", "zstd")], compressed).await;
+    assert_eq!(over_grpc.headers["grpc-status"], "0");
+    assert_eq!(over_grpc.body, framed(false, &over_http.body));
+    assert_eq!(rows(&node, "SELECT count(*) FROM spans").await, json!([[1]]));
+
+    send(&node, "POST /v1/traces", &[PROTOBUF, ("idempotency-key", "again")], request).await;
+    assert_eq!(rows(&node, "SELECT count(*) FROM spans").await, json!([[2]]));
+}
+
+#[tokio::test]
+async fn json_is_answered_in_json() {
+    let node = ready_node().await;
+    let records = json!([{ "body": { "stringValue": "hello" } }, { "timeUnixNano": "1" }]);
+    let request = json!({ "resourceLogs": [{ "scopeLogs": [{ "logRecords": records }] }] });
+    let reply = send(&node, "POST /v1/logs", &[JSON], request.to_string()).await;
+    assert_eq!(reply.json()["partialSuccess"]["rejectedLogRecords"], "1");
+    assert_eq!(rows(&node, "SELECT service, body FROM logs").await, json!([["unknown_service", "hello"]]));
+    assert_eq!(send(&node, "POST /v1/logs", &[JSON], "{}").await.json(), json!({}));
+    assert_eq!(send(&node, "POST /v1/logs", &[JSON], "{").await.json()["code"], 3);
+}
+
+#[tokio::test]
+async fn bad_requests_get_their_status_and_store_nothing() {
+    let node = ready_node().await;
+    let check = async |line, headers: &[_], body: &[u8], status| {
+        assert_eq!(send(&node, line, headers, body.to_vec()).await.status, status, "{line} {headers:?}");
+    };
+    let (good, bomb) = (two_spans(&node), zstd::encode_all(&vec![0; 65 << 20][..], 1).unwrap());
+    check("POST /v1/traces", &[PROTOBUF], &[&good[..], b"\xff"].concat(), 400).await;
+    check("POST /v1/traces", &[PROTOBUF, ("content-encoding", "gzip")], &good, 400).await;
+    check("POST /v1/traces", &[PROTOBUF, ("content-encoding", "zstd")], &bomb, 413).await;
+    check("POST /v1/traces", &[PROTOBUF, ("content-encoding", "br")], &good, 415).await;
+    check("POST /v1/traces", &[], &good, 415).await;
+    check("POST /api/v1/sql", &[], b"SELECT 1", 400).await;
+    check("POST /api/v1/sql", &[], br#"{"sql": "SELECT nothing FROM logs"}"#, 400).await;
+    check("PUT /api/v1/retention", &[], br#"{"retention": "0s"}"#, 400).await;
+    check("GET /api/traces/xyz", &[], b"", 400).await;
+    let two_messages = framed(false, &good).repeat(2);
+    assert_eq!(send(&node, GRPC_SPANS, &[], two_messages).await.headers["grpc-status"], "3");
+    assert_eq!(rows(&node, "SELECT count(*) FROM spans").await, json!([[0]]));
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_serve_asks_for_a_retry() {
+    let roleless = Node::new(String::new);
+    roleless.open(Parts { catalog: Catalog::for_tests(Store::in_memory()).await, ingester: None, queries: None });
+    for (node, ready) in [(Node::new(String::new), 503), (roleless, 200)] {
+        assert_eq!(send(&node, "GET /ready", &[], "").await.status, ready);
+        for line in ["POST /v1/logs", "POST /api/v1/sql", "GET /api/services"] {
+            let reply = send(&node, line, &[JSON], r#"{"sql": "SELECT 1"}"#).await;
+            assert_eq!((reply.status, &reply.headers["retry-after"]), (503, &1.into()), "{line}");
+        }
+        let status = tonic::Status::from_header_map(&send(&node, GRPC_SPANS, &[], "").await.headers).unwrap();
+        assert_eq!(status.code(), tonic::Code::Unavailable);
+        assert!(status.get_details_retry_info().is_some());
+    }
+}
+
+#[tokio::test]
+async fn a_trace_is_found_by_every_route() {
+    let node = ready_node().await;
+    send(&node, "POST /v1/traces", &[PROTOBUF], two_spans(&node)).await;
+    let check = async |line, pointer, expected: &str| {
+        let reply = send(&node, line, &[], "").await;
+        assert_eq!(reply.json().pointer(pointer), Some(&json!(expected)), "{line}");
+        assert!(reply.headers.contains_key("stratum-snapshot"));
+    };
+    let id = "0000000000000001";
+    check("GET /api/traces/1", "/data/0/traceID", id).await;
+    check("GET /api/traces?traceID=9&traceID=1", "/data/0/traceID", id).await;
+    check("GET /api/traces?service=unknown_service", "/data/0/traceID", id).await;
+    check("GET /api/v3/traces/1", "/result/resourceSpans/0/scopeSpans/0/spans/0/spanId", "0202020202020202").await;
+    check("GET /api/services", "/data/0", "unknown_service").await;
+    check("GET /api/traces/9", "/errors/0/msg", "trace not found").await;
+}

@@ -1,0 +1,136 @@
+//! The flags of `stratum serve`.
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use clap::{ValueEnum, builder::BoolishValueParser};
+use humantime::parse_duration;
+
+pub const STORE_DEFAULT: &str = "./stratum-data";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Role {
+    /// Takes writes
+    Ingest,
+    /// Answers queries
+    Query,
+    /// Merges files
+    Compact,
+    /// May lead the catalog
+    Catalog,
+    All,
+}
+
+impl Role {
+    pub const EACH: [Self; 4] = [Self::Ingest, Self::Query, Self::Compact, Self::Catalog];
+
+    pub fn is_among(self, roles: &[Self]) -> bool {
+        roles.contains(&self) || roles.contains(&Self::All)
+    }
+}
+
+#[derive(Debug, clap::Parser)]
+pub struct Flags {
+    /// A folder, or s3://bucket/prefix with the usual AWS_* variables
+    #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
+    pub store: String,
+    /// What this node does, as a comma list
+    #[arg(long = "role", env = "STRATUM_ROLE", value_delimiter = ',', default_value = "all")]
+    pub roles: Vec<Role>,
+    /// For OTLP/HTTP and every HTTP API
+    #[arg(long, env = "STRATUM_HTTP", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4318")]
+    pub http: SocketAddr,
+    /// For OTLP/gRPC
+    #[arg(long, env = "STRATUM_GRPC", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4317")]
+    pub grpc: SocketAddr,
+    /// Where this node listens for other nodes
+    #[arg(long, env = "STRATUM_PEER", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4319")]
+    pub peer: SocketAddr,
+    /// How other nodes reach this one [default: --peer]
+    #[arg(long, env = "STRATUM_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// For the cache and for queries that spill. Safe to lose [default: the temporary folder]
+    #[arg(long, env = "STRATUM_CACHE_DIR", value_name = "FOLDER")]
+    pub cache_dir: Option<PathBuf>,
+    /// The cache, in memory and on disk together; 0 turns it off
+    #[arg(long, env = "STRATUM_CACHE_SIZE", value_name = "SIZE", default_value = "10GiB")]
+    pub cache_size: ByteSize,
+    /// The process stays under this, by queueing, spilling or refusing [default: half the machine or container]
+    #[arg(long, env = "STRATUM_MEMORY", value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
+    /// The longest that a record waits for others to share its file
+    #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "500ms")]
+    pub flush_interval: Duration,
+    /// For a new store: older records are refused and expire. Later, use `stratum retention`
+    #[arg(long, env = "STRATUM_RETENTION", value_parser = parse_duration, default_value = "30d")]
+    pub retention: Duration,
+    /// For a new store: how long an answer's snapshot can be read again
+    #[arg(long, env = "STRATUM_SNAPSHOT_LIFETIME", value_parser = parse_duration, default_value = "10m")]
+    pub snapshot_lifetime: Duration,
+    /// For a new store: the longest that a query may run
+    #[arg(long, env = "STRATUM_QUERY_TIMEOUT_MAX", value_parser = parse_duration, default_value = "5m")]
+    pub query_timeout_max: Duration,
+    /// For a new store: how long a node that cannot reach the catalog still answers
+    #[arg(long, env = "STRATUM_STALE_LIMIT", value_parser = parse_duration, default_value = "45s")]
+    pub stale_limit: Duration,
+    /// Lets anyone who can reach this node read and write, from beyond this machine too
+    #[arg(long, env = "STRATUM_NO_AUTH", value_parser = BoolishValueParser::new())]
+    pub no_auth: bool,
+}
+
+impl Flags {
+    pub fn has(&self, role: Role) -> bool {
+        role.is_among(&self.roles)
+    }
+
+    pub fn check_exposure(&self) -> anyhow::Result<()> {
+        for (flag, address) in [("--http", self.http), ("--grpc", self.grpc), ("--peer", self.peer)] {
+            ensure!(
+                self.no_auth || address.ip().to_canonical().is_loopback(),
+                "{flag} {address} can be reached from other machines, and this node has no keys: listen on a loopback \
+                 address such as 127.0.0.1, or pass --no-auth to let anyone in"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn address(text: &str) -> Result<SocketAddr, String> {
+    let resolved = text.to_socket_addrs().map_err(|error| format!("{error}; write it like 127.0.0.1:4318"))?;
+    // `localhost` is both, and IPv4 is the one that every client tries.
+    resolved.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| "the name has no address".to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{CommandFactory, Parser};
+
+    use super::*;
+
+    #[test]
+    fn every_flag_has_its_variable() {
+        for flag in Flags::command().get_arguments() {
+            let variable = format!("STRATUM_{}", flag.get_long().unwrap().to_uppercase().replace('-', "_"));
+            assert_eq!(flag.get_env(), Some(variable.as_ref()));
+        }
+    }
+
+    #[test]
+    fn without_keys_a_node_stays_on_loopback() {
+        let check = |flags: &str, allowed| {
+            let parsed = Flags::parse_from(["serve"].into_iter().chain(flags.split_whitespace()));
+            assert_eq!(parsed.check_exposure().is_ok(), allowed, "{flags}");
+        };
+        check("", true);
+        check("--http localhost:0 --grpc [::1]:0", true);
+        check("--http 0.0.0.0:1", false);
+        check("--grpc [::]:1", false);
+        check("--peer 10.0.0.1:1", false);
+        check("--http 0.0.0.0:1 --no-auth", true);
+    }
+}

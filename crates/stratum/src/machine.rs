@@ -1,0 +1,53 @@
+//! What this process may use of its machine.
+
+use std::{fs, path::Path};
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+/// Honours CPU affinity and a container's quota.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// The machine's memory, or the tightest limit of the control groups that hold this process. `None` off Linux.
+pub fn memory_bytes() -> Option<u64> {
+    let meminfo = fs::read_to_string("/proc/meminfo").ok()?;
+    let total = meminfo.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"))?;
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    // A group without a limit says "max", which does not parse.
+    let limits = limit_files(&groups).filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok());
+    Some(limits.fold(total.trim().parse::<u64>().ok()? << 10, u64::min))
+}
+
+/// Every file that may limit the memory of a process in `groups`, in either version of control groups.
+fn limit_files(groups: &str) -> impl Iterator<Item = String> {
+    let places = groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(':')? {
+        ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
+        ("memory", group) => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
+        _ => None,
+    });
+    places.flat_map(|(root, group, file)| {
+        Path::new(group).ancestors().map(move |group| format!("{root}{}", group.join(file).display()))
+    })
+}
+
+/// The usual limit of 1,024 is less than the reads that one query keeps in flight.
+pub fn allow_many_connections() {
+    let raised = getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(soft, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard.min(1 << 20).max(soft), hard));
+    if let Err(error) = raised {
+        tracing::warn!(%error, "cannot raise the limit on open files; use `ulimit -n` if connections fail");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_may_stand_on_any_group_above() {
+        let files: Vec<_> = limit_files("4:memory:/\n3:cpu:/x\n0::/pod\n").collect();
+        let expected = ["memory/memory.limit_in_bytes", "pod/memory.max", "memory.max"];
+        assert_eq!(files, expected.map(|file| format!("/sys/fs/cgroup/{file}")));
+    }
+}

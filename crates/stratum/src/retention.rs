@@ -1,0 +1,61 @@
+//! `stratum retention`.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use serde_json::json;
+use stratum_catalog::{Catalog, Config};
+use stratum_store::{Store, StoreError};
+use tokio_util::sync::CancellationToken;
+
+use crate::flags::STORE_DEFAULT;
+
+/// Long enough to wait out the lease of a leader that has died.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Such as 30d or 12h
+    duration: humantime::Duration,
+    /// The store, whether or not any node is running on it
+    #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
+    store: String,
+    /// Asks a running node instead, such as http://127.0.0.1:4318
+    #[arg(long, env = "STRATUM_URL")]
+    url: Option<String>,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let change = async {
+        match &args.url {
+            Some(url) => through_node(url, args.duration).await,
+            None => through_store(&args.store, *args.duration).await,
+        }
+    };
+    tokio::time::timeout(PATIENCE, change).await.context("no answer; the retention may or may not have changed")??;
+    println!("The retention is now {}.", args.duration);
+    Ok(())
+}
+
+async fn through_node(url: &str, retention: humantime::Duration) -> anyhow::Result<()> {
+    let request = reqwest::Client::new().put(format!("{}/api/v1/retention", url.trim_end_matches('/')));
+    let response = request.json(&json!({ "retention": retention.to_string() })).send().await;
+    let response = response.with_context(|| format!("cannot reach a node at {url}"))?;
+    if !response.status().is_success() {
+        bail!("{url} answered {}: {}", response.status(), response.text().await?);
+    }
+    Ok(())
+}
+
+/// Asks the leader if there is one, and otherwise leads for a moment.
+async fn through_store(url: &str, retention: Duration) -> anyhow::Result<()> {
+    let store = Store::open(url)?;
+    let contents = store.raw().list_with_delimiter(None).await.map_err(StoreError::from)?;
+    ensure!(!contents.common_prefixes.is_empty(), "there is no store at {url}: pass the --store that the nodes have");
+    let catalog = Catalog::start(store, Config::default(), CancellationToken::new()).await?;
+    catalog.ready().await;
+    let changed = catalog.set_retention(retention).await;
+    catalog.shutdown().await;
+    Ok(changed?)
+}

@@ -1,0 +1,231 @@
+//! The life of a node: listen, reach the bucket, take up its roles, and leave without losing a request.
+
+use std::{fmt::Display, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
+use stratum_api::{Node, Parts, Queries};
+use stratum_catalog::{Catalog, CatalogError, Settings};
+use stratum_ingest::Ingester;
+use stratum_query::Engine;
+use stratum_store::{CacheConfig, Store, StoreError};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    runtime::{Builder, Handle, Runtime},
+    signal::unix::{SignalKind, signal},
+    time::{sleep, timeout},
+};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    flags::{Flags, Role},
+    machine,
+    shares::{MEMORY_BYTES_MIN, Shares},
+};
+
+// Together these stay under the 30 s that Kubernetes allows by default.
+const FLUSH_TIME_MAX: Duration = Duration::from_secs(15);
+const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
+const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
+/// For a machine that does not tell its size.
+const MEMORY_BYTES_FALLBACK: u64 = 4 << 30;
+/// Planning recurses once for each level of a query's nesting.
+const QUERY_STACK_BYTES: usize = 16 << 20;
+const SECONDS_BUCKETS: &[f64] = &[0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 5.0, 10.0, 30.0, 300.0];
+
+pub fn run(flags: Flags) -> anyhow::Result<()> {
+    flags.check_exposure()?;
+    let half_the_machine = || machine::memory_bytes().map_or(MEMORY_BYTES_FALLBACK, |bytes| bytes / 2);
+    let memory_bytes = flags.memory.map_or_else(half_the_machine, |size| size.as_u64());
+    ensure!(memory_bytes >= MEMORY_BYTES_MIN, "--memory must be at least {}", ByteSize(MEMORY_BYTES_MIN));
+    machine::allow_many_connections();
+
+    let cores = machine::cores();
+    // Two at least, so that one long poll cannot hold up a lease.
+    let io = runtime(Builder::new_multi_thread().thread_name("io").worker_threads(cores.max(2)))?;
+    let query_threads = if flags.has(Role::Query) { cores } else { 1 };
+    let mut queries = Builder::new_multi_thread();
+    let queries =
+        runtime(queries.thread_name("query").worker_threads(query_threads).thread_stack_size(QUERY_STACK_BYTES))?;
+
+    let server = Server { flags, memory_bytes, cores, query_runtime: queries.handle().clone() };
+    let done = io.block_on(server.live());
+    // Whatever still runs has been given up on, and must not keep the process alive.
+    queries.shutdown_background();
+    io.shutdown_background();
+    done
+}
+
+fn runtime(builder: &mut Builder) -> anyhow::Result<Runtime> {
+    builder.enable_all().build().context("cannot start threads")
+}
+
+struct Server {
+    flags: Flags,
+    memory_bytes: u64,
+    cores: usize,
+    query_runtime: Handle,
+}
+
+/// What has to be stopped in order.
+struct Running {
+    catalog: Catalog,
+    ingester: Option<Ingester>,
+    compaction: CancellationToken,
+}
+
+impl Server {
+    async fn live(&self) -> anyhow::Result<()> {
+        let flags = &self.flags;
+        let leaving = on_signal()?;
+        let (http, grpc) = (listen("--http", flags.http)?, listen("--grpc", flags.grpc)?);
+        let peer = listen("--peer", flags.peer)?;
+        let memory = ByteSize(self.memory_bytes);
+        tracing::info!(http = %http.local_addr()?, grpc = %grpc.local_addr()?, store = flags.store, %memory, "listening");
+
+        let node = Node::new(install_metrics()?);
+        let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
+        listeners.spawn(stratum_api::serve(http, stratum_api::http_routes(node.clone()), closing.clone()));
+        listeners.spawn(stratum_api::serve(grpc, stratum_api::grpc_routes(node.clone()), closing.clone()));
+        listeners.close();
+
+        let Some(running) = leaving.run_until_cancelled(self.take_up_roles(&node, peer)).await.transpose()? else {
+            return Ok(());
+        };
+        if leaving.run_until_cancelled(running.catalog.ready()).await.is_some() {
+            tracing::info!("ready");
+        }
+        leaving.cancelled().await;
+
+        tracing::info!("draining");
+        node.announce_leaving();
+        running.compaction.cancel();
+        if let Some(ingester) = &running.ingester {
+            within(FLUSH_TIME_MAX, "the last flushes", ingester.drain()).await;
+        }
+        closing.cancel();
+        tokio::join!(
+            within(HANDOVER_TIME_MAX, "the catalog's handover", running.catalog.shutdown()),
+            within(LAST_ANSWERS_TIME_MAX, "the last answers", listeners.wait()),
+        );
+        Ok(())
+    }
+
+    async fn take_up_roles(&self, node: &Node, peer: TcpListener) -> anyhow::Result<Running> {
+        let flags = &self.flags;
+        let shares = Shares::of(self.memory_bytes, &flags.roles);
+        let store = Store::open(&flags.store)?;
+        outlast_outage(|| store.check(), StoreError::is_retryable).await?;
+
+        let advertise = flags.advertise.clone().unwrap_or(peer.local_addr()?.to_string());
+        let join = || Catalog::start(store.clone(), self.catalog_config(advertise.clone()), CancellationToken::new());
+        let catalog = outlast_outage(join, CatalogError::is_retryable).await?;
+        // Until the process ends, since a leader that is leaving still has peers to answer.
+        tokio::spawn(stratum_api::serve(peer, catalog.peer_routes(), CancellationToken::new()));
+
+        let ingest = stratum_ingest::Config {
+            flush_interval: flags.flush_interval,
+            memory_bytes: shares.ingest as usize,
+            peak_memory_bytes: shares.ingest_peak as usize,
+            cores: self.cores,
+        };
+        let ingester = flags.has(Role::Ingest).then(|| Ingester::new(catalog.clone(), store.clone(), ingest));
+        let queries = if flags.has(Role::Query) { Some(self.queries(&catalog, &store, shares).await?) } else { None };
+        let compaction = CancellationToken::new();
+        node.open(Parts { catalog: catalog.clone(), ingester: ingester.clone(), queries });
+        Ok(Running { catalog, ingester, compaction })
+    }
+
+    fn catalog_config(&self, advertise: String) -> stratum_catalog::Config {
+        let flags = &self.flags;
+        let roles = Role::EACH.into_iter().filter(|role| flags.has(*role));
+        stratum_catalog::Config {
+            advertise,
+            roles: roles.map(|role| format!("{role:?}").to_lowercase()).collect(),
+            may_lead: flags.has(Role::Catalog),
+            holds_files: flags.roles.iter().any(|role| *role != Role::Ingest),
+            new_store: Settings {
+                retention: flags.retention,
+                snapshot_lifetime: flags.snapshot_lifetime,
+                query_timeout_max: flags.query_timeout_max,
+                stale_limit: flags.stale_limit,
+            },
+            backlog: Arc::new(|_, _| 0),
+        }
+    }
+
+    async fn queries(&self, catalog: &Catalog, store: &Store, shares: Shares) -> anyhow::Result<Queries> {
+        let dir: PathBuf = self.flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
+        let cache =
+            CacheConfig { dir: dir.clone(), bytes: self.flags.cache_size.as_u64(), memory_bytes_max: shares.cache };
+        let store = store.clone().with_cache(cache).await?;
+        let config = stratum_query::Config { memory_bytes: shares.query as usize, spill_dir: dir };
+        let engine = Engine::new(catalog.clone(), store, config);
+        Ok(Queries::new(engine, self.query_runtime.clone(), shares.replies as usize))
+    }
+}
+
+/// An outage passes, so it is waited out; a wrong setting does not.
+async fn outlast_outage<T, E: Display, F>(attempt: impl Fn() -> F, is_outage: fn(&E) -> bool) -> Result<T, E>
+where
+    F: Future<Output = Result<T, E>>,
+{
+    loop {
+        match attempt().await {
+            Err(error) if is_outage(&error) => tracing::warn!(%error, "not ready; check --store and AWS_ENDPOINT_URL"),
+            done => return done,
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+fn listen(flag: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(4096)
+    };
+    bind()
+        .map_err(|error| anyhow::anyhow!("cannot listen on {address}: {error}. Free it, or choose another with {flag}"))
+}
+
+/// The first SIGTERM or Ctrl-C cancels the token; the second ends the process, which is always safe.
+fn on_signal() -> anyhow::Result<CancellationToken> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let token = CancellationToken::new();
+    let leaving = token.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            if leaving.is_cancelled() {
+                std::process::exit(1);
+            }
+            leaving.cancel();
+        }
+    });
+    Ok(token)
+}
+
+/// Returns what renders `/metrics`.
+fn install_metrics() -> anyhow::Result<impl Fn() -> String + use<>> {
+    let builder =
+        PrometheusBuilder::new().set_buckets_for_metric(Matcher::Suffix("_seconds".into()), SECONDS_BUCKETS)?;
+    let metrics = builder.install_recorder()?;
+    let upkeep = metrics.clone();
+    // Samples pile up until they are folded into their buckets, even if nobody scrapes.
+    tokio::spawn(async move {
+        loop {
+            sleep(Duration::from_secs(5)).await;
+            upkeep.run_upkeep();
+        }
+    });
+    Ok(move || metrics.render())
+}
+
+async fn within(limit: Duration, what: &str, step: impl Future) {
+    if timeout(limit, step).await.is_err() {
+        tracing::warn!("leaving without {what}, after {limit:?}");
+    }
+}

@@ -1,0 +1,49 @@
+//! How `--memory` is divided among a node's roles.
+
+use crate::flags::Role;
+
+/// The program's code, its threads' stacks and an idle catalog.
+const BASE_BYTES: u64 = 64 << 20;
+pub const MEMORY_BYTES_MIN: u64 = 2 * BASE_BYTES;
+/// The rest is for what no budget counts: the catalog, connections, and pages that the allocator has yet to return.
+const BUDGETED_PERCENT: u64 = 65;
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shares {
+    pub ingest: u64,
+    /// For the sake of one large request, which borrows from the other roles.
+    pub ingest_peak: u64,
+    pub query: u64,
+    pub replies: u64,
+    pub cache: u64,
+    pub compact: u64,
+}
+
+impl Shares {
+    pub fn of(memory_bytes: u64, roles: &[Role]) -> Self {
+        let weights = [(Role::Ingest, 6), (Role::Query, 6), (Role::Query, 1), (Role::Query, 3), (Role::Compact, 6)];
+        let weights = weights.map(|(role, weight)| if role.is_among(roles) { weight } else { 0 });
+        let budgeted = memory_bytes.saturating_sub(BASE_BYTES) / 100 * BUDGETED_PERCENT;
+        let unit = budgeted / weights.iter().sum::<u64>().max(1);
+        let [ingest, query, replies, cache, compact] = weights.map(|weight| weight * unit);
+        Self { ingest, ingest_peak: budgeted, query, replies, cache, compact }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn roles_divide_what_is_budgeted() {
+        let check = |roles: &[Role], mebibytes| {
+            let Shares { ingest, query, replies, cache, compact, .. } = Shares::of(8 << 30, roles);
+            assert_eq!([ingest, query, replies, cache, compact].map(|bytes| bytes >> 20), mebibytes);
+        };
+        check(&[Role::All], [1440, 1440, 240, 720, 1440]);
+        check(&[Role::Ingest, Role::Catalog], [5283, 0, 0, 0, 0]);
+        check(&[Role::Query], [0, 3169, 528, 1584, 0]);
+        check(&[Role::Catalog], [0; 5]);
+    }
+}
