@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use stratum_api::{Node, Parts, Queries};
 use stratum_catalog::{Catalog, CatalogError, Settings};
+use stratum_compact::Compactor;
 use stratum_ingest::Ingester;
 use stratum_query::Engine;
 use stratum_store::{CacheConfig, Store, StoreError};
@@ -133,12 +134,15 @@ impl Server {
         let ingester = flags.has(Role::Ingest).then(|| Ingester::new(catalog.clone(), store.clone(), ingest));
         let queries = if flags.has(Role::Query) { Some(self.queries(&catalog, &store, shares).await?) } else { None };
         let compaction = CancellationToken::new();
+        if flags.has(Role::Compact) {
+            tokio::spawn(Compactor::new(catalog.clone(), store, self.compact_config()).run(compaction.clone()));
+        }
         node.open(Parts { catalog: catalog.clone(), ingester: ingester.clone(), queries });
         Ok(Running { catalog, ingester, compaction })
     }
 
     fn catalog_config(&self, advertise: String) -> stratum_catalog::Config {
-        let flags = &self.flags;
+        let (flags, compact) = (&self.flags, self.compact_config());
         let roles = Role::EACH.into_iter().filter(|role| flags.has(*role));
         stratum_catalog::Config {
             advertise,
@@ -151,7 +155,16 @@ impl Server {
                 query_timeout_max: flags.query_timeout_max,
                 stale_limit: flags.stale_limit,
             },
-            backlog: Arc::new(|_, _| 0),
+            backlog: Arc::new(move |snapshot, now| compact.backlog(snapshot, now)),
+        }
+    }
+
+    /// A node without the role still counts the backlog, as if it had it.
+    fn compact_config(&self) -> stratum_compact::Config {
+        let roles = [&self.flags.roles[..], &[Role::Compact]].concat();
+        stratum_compact::Config {
+            memory_bytes: Shares::of(self.memory_bytes, &roles).compact,
+            jobs_max: self.cores.max(2),
         }
     }
 
