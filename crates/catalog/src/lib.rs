@@ -23,6 +23,7 @@
 //! | `node` | finds the leader, follows it, and stands in when it is gone |
 //! | `system` | the real world: SlateDB, the store, HTTP |
 //! | `catalog` | the public handle |
+//! | `simulation` | a world of faults drawn from a seed, which checks the invariants |
 
 mod catalog;
 mod config;
@@ -32,6 +33,8 @@ mod leader;
 mod node;
 mod protocol;
 mod settings;
+#[cfg(test)]
+mod simulation;
 mod state;
 mod system;
 mod watched;

@@ -8,33 +8,52 @@ use tokio::time::Instant;
 
 use crate::world::{Host, nanos};
 
+/// Monotonic clocks drift by well under a second in this time.
+pub const READING_PERIOD: Duration = Duration::from_mins(1);
+/// A reading of the bucket's clock is rounded down to a second, and has travelled.
+const READING_LAG_MAX: Nanos = 2 * SECOND;
+
+/// What the bucket's clock said, and when that arrived.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub time: Nanos,
+    pub arrived: Instant,
+}
+
 pub struct Clocks {
     host: Arc<dyn Host>,
-    uptime: (Duration, Instant),
-    bucket: Mutex<(Nanos, Instant)>,
+    uptime_at_start: Duration,
+    started: Instant,
+    latest: Mutex<Reading>,
+    /// The reading that lagged least, so that the time does not jump back with each new one.
+    best: Mutex<Reading>,
 }
 
 impl Clocks {
-    /// A reading of the bucket's clock is rounded down to a second, and has travelled.
-    const READING_LAG_MAX: Nanos = 2 * SECOND;
-
-    pub fn new(host: Arc<dyn Host>, uptime: Duration, bucket: (Nanos, Instant)) -> Self {
-        Self { uptime: (uptime, host.now()), bucket: Mutex::new(bucket), host }
+    pub fn new(host: Arc<dyn Host>, uptime_at_start: Duration, reading: Reading) -> Self {
+        Self { uptime_at_start, started: host.now(), latest: reading.into(), best: reading.into(), host }
     }
 
     pub fn uptime(&self) -> Duration {
-        self.uptime.0 + self.host.since(self.uptime.1)
+        self.uptime_at_start + self.host.since(self.started)
     }
 
     pub fn bucket_now(&self) -> Nanos {
-        let (reading, read_at) = *self.bucket.lock();
-        reading.saturating_add(nanos(self.host.since(read_at)))
+        let best = *self.best.lock();
+        best.time.saturating_add(nanos(self.host.since(best.arrived)))
     }
 
-    /// Sets the clock by a new reading, unless that is only a worse one of the same time.
-    pub fn adjust(&self, reading: Nanos) {
-        if !(0..Self::READING_LAG_MAX).contains(&self.bucket_now().saturating_sub(reading)) {
-            *self.bucket.lock() = (reading, self.host.now());
+    /// Stands still when readings stop, so that this node's clock cannot run on and expire rows early.
+    pub fn time_for_expiry(&self) -> Nanos {
+        let latest = *self.latest.lock();
+        latest.time.saturating_add(nanos(self.host.since(latest.arrived).min(READING_PERIOD)))
+    }
+
+    pub fn adjust(&self, time: Nanos) {
+        let reading = Reading { time, arrived: self.host.now() };
+        *self.latest.lock() = reading;
+        if !(0..READING_LAG_MAX).contains(&self.bucket_now().saturating_sub(time)) {
+            *self.best.lock() = reading;
         }
     }
 }

@@ -59,7 +59,7 @@ impl Sequencer {
         }
         let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
         let outcomes: Vec<_> = group.iter().map(|it| transaction.decide(&it.operation, &it.stored)).collect();
-        transaction.tick_if_due(self.clocks.bucket_now(), &self.settings);
+        transaction.tick_if_due(self.clocks.time_for_expiry(), &self.settings);
         self.has_more_to_expire = transaction.expire(self.has_more_to_expire);
 
         if let Some((state, batch)) = transaction.finish() {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 use super::{
-    clocks::Clocks,
+    clocks::{Clocks, READING_PERIOD, Reading},
     collector,
     intake::Intake,
     recovery::recover,
@@ -18,15 +18,13 @@ use crate::{error::Result, world::within};
 const OPEN_PATIENCE: Duration = Duration::from_secs(30);
 /// Enough to read ten million entries from scratch.
 const RECOVERY_PATIENCE: Duration = Duration::from_mins(3);
-/// Monotonic clocks drift by well under a second in this time.
-const CLOCK_READING_PERIOD: Duration = Duration::from_mins(1);
 
 /// Leads until the tenure ends or the ledger fails, which ends it. Calls `announce` once it can answer.
 pub async fn lead(around: Surroundings, tenure: Arc<Tenure>, announce: impl FnOnce(Arc<Leader>)) -> Result<()> {
     let _end_on_exit = tenure.ended.clone().drop_guard();
     let open = within(OPEN_PATIENCE, "opening the catalog", async {
-        let reading = (around.bucket.now().await?, around.host.now());
-        Ok((around.bucket.open_ledger(reading.0).await?, reading))
+        let reading = Reading { time: around.bucket.now().await?, arrived: around.host.now() };
+        Ok((around.bucket.open_ledger(reading.time).await?, reading))
     });
     let Some((ledger, reading)) = tenure.ended.run_until_cancelled(open).await.transpose()? else { return Ok(()) };
 
@@ -61,7 +59,7 @@ pub async fn lead(around: Surroundings, tenure: Arc<Tenure>, announce: impl FnOn
 async fn do_chores(around: Surroundings, clocks: Arc<Clocks>) {
     let keep_time = async {
         loop {
-            sleep(CLOCK_READING_PERIOD).await;
+            sleep(READING_PERIOD).await;
             match around.bucket.now().await {
                 Ok(reading) => clocks.adjust(reading),
                 Err(error) => tracing::warn!(%error, "could not read the bucket's clock"),

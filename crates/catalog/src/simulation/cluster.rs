@@ -1,0 +1,145 @@
+//! Starts, finds and stops simulated nodes.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    bucket::SimulatedBucket,
+    process::{Listeners, Process},
+    universe::{Place, Universe},
+    workload::{Clients, Worker},
+};
+use crate::{Catalog, Config, Settings, leader::Surroundings, world::Host};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    All,
+    Query,
+    Ingest,
+}
+
+#[derive(Clone)]
+pub struct Member {
+    pub role: Role,
+    pub process: Arc<Process>,
+    pub worker: Worker,
+}
+
+#[derive(Clone)]
+pub struct Cluster {
+    pub universe: Arc<Universe>,
+    pub settings: Settings,
+    members: Arc<Mutex<BTreeMap<usize, Member>>>,
+    listeners: Listeners,
+    clients: Arc<Mutex<Clients>>,
+}
+
+impl Cluster {
+    pub fn new(universe: Arc<Universe>, settings: Settings) -> Self {
+        Self { universe, settings, members: Arc::default(), listeners: Arc::default(), clients: Arc::default() }
+    }
+
+    /// Kills the node's earlier process, if it has one.
+    pub fn start(&self, node: usize, role: Role) -> Member {
+        if let Some(earlier) = self.members.lock().remove(&node) {
+            earlier.process.kill();
+        }
+        let process = Arc::new(Process::new(self.universe.clone(), self.listeners.clone(), node));
+        let bucket = Arc::new(SimulatedBucket::new(self.universe.clone(), node));
+        let (may_lead, holds_files) = (role == Role::All, role != Role::Ingest);
+        let around = Surroundings {
+            host: process.clone(),
+            bucket: bucket.clone(),
+            replica: Arc::default(),
+            config: Arc::new(Config { advertise: node.to_string(), may_lead, holds_files, ..Config::default() }),
+            settings: self.settings,
+        };
+        let catalog = Catalog::start_in(around, "", &CancellationToken::new());
+        self.listeners.lock().insert(node, Arc::downgrade(&catalog.link));
+        let worker = Worker { universe: self.universe.clone(), clients: self.clients.clone(), catalog, bucket };
+        let member = Member { role, process, worker };
+        self.members.lock().insert(node, member.clone());
+        member
+    }
+
+    pub fn nodes(&self) -> Vec<usize> {
+        self.members.lock().keys().copied().collect()
+    }
+
+    pub fn member(&self, node: usize) -> Member {
+        self.members.lock()[&node].clone()
+    }
+
+    /// Those that think so, dead and paused ones included.
+    pub fn leaders(&self) -> Vec<usize> {
+        self.nodes().into_iter().filter(|&node| self.member(node).worker.catalog.link.leads()).collect()
+    }
+
+    /// Both directions between `place` and each other node.
+    pub fn routes_to_nodes(&self, place: Place) -> Vec<(Place, Place)> {
+        let others = self.nodes().into_iter().map(Place::Node).filter(|&other| other != place);
+        others.flat_map(|other| [(place, other), (other, place)]).collect()
+    }
+
+    pub async fn cut_for(&self, routes: Vec<(Place, Place)>, length: Duration) {
+        self.universe.network.lock().cuts.extend(&routes);
+        sleep(length).await;
+        let cuts = &mut self.universe.network.lock().cuts;
+        for route in routes {
+            cuts.iter().position(|&cut| cut == route).map(|at| cuts.swap_remove(at));
+        }
+    }
+
+    /// Panics unless `node` gets a write acknowledged, and a fresh snapshot if it holds files, within `patience`.
+    pub async fn expect_service(&self, node: usize, patience: Duration) {
+        let Member { role, worker, .. } = self.member(node);
+        let serve = async {
+            while worker.ingest().await.is_err() || (role != Role::Ingest && worker.query().await != Ok(false)) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(patience, serve).await.unwrap_or_else(|_| panic!("node {node} gave no service in {patience:?}"));
+    }
+}
+
+impl Member {
+    /// Runs `work` in this node's process until `quiet`, with a random pause before each round.
+    pub fn keep_doing<F: Future<Output = crate::Result<()>> + Send>(
+        &self,
+        pause_millis_max: u64,
+        quiet: &CancellationToken,
+        work: impl Fn(Worker) -> F + Send + 'static,
+    ) {
+        let (worker, quiet) = (self.worker.clone(), quiet.clone());
+        self.process.spawn(Box::pin(async move {
+            while quiet.run_until_cancelled(sleep(worker.universe.millis(1..pause_millis_max))).await.is_some() {
+                let result = work(worker.clone()).await;
+                assert!(result.as_ref().err().is_none_or(|error| error.is_retryable()), "{result:?}");
+            }
+        }));
+    }
+}
+
+/// What a run leaves behind.
+pub struct Run {
+    pub digest: u64,
+    pub seen: Vec<&'static str>,
+    pub failure: Option<String>,
+}
+
+/// Plays `story` in a universe of its own, on a clock that jumps ahead whenever every task is waiting.
+pub fn simulate<F: Future<Output = ()> + Send + 'static>(seed: u64, story: impl FnOnce(Arc<Universe>) -> F) -> Run {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    runtime.expect("a runtime needs only memory").block_on(async {
+        let universe = Universe::new(seed);
+        let story = universe.spawn(story(universe.clone()));
+        while !story.is_finished() && universe.panic.lock().is_none() {
+            sleep(Duration::from_secs(1)).await;
+        }
+        let (seen, failure) = (universe.seen.lock().iter().copied().collect(), universe.panic.lock().take());
+        Run { digest: universe.digest(), seen, failure }
+    })
+}

@@ -1,0 +1,76 @@
+//! What the catalog assumes of a bucket and its ledger, checked against the simulated ones and the real ones alike.
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use stratum_model::DAY;
+use stratum_store::Store;
+
+use super::{bucket::SimulatedBucket, universe::Universe};
+use crate::{
+    leader::rows,
+    system::StoreBucket,
+    world::{Batch, Bucket, Condition, Ledger},
+};
+
+fn batch(rows: &[(&'static str, Option<&'static str>)]) -> Batch {
+    rows.iter().map(|&(key, value)| (key.into(), value.map(Bytes::from))).collect()
+}
+
+async fn scan(ledger: &dyn Ledger, first: &'static str) -> Vec<Bytes> {
+    ledger.scan(first.into()).await.unwrap().try_collect().await.unwrap()
+}
+
+async fn check_ledger(bucket: &dyn Bucket) {
+    let now = bucket.now().await.unwrap();
+    let first = bucket.open_ledger(now + 7 * DAY).await.unwrap();
+    first.write(batch(&[("a2", Some("two")), ("a1", Some("one")), ("b1", Some("other"))])).await.unwrap();
+    first.write(batch(&[("a1", None), ("a3", Some("three")), ("a0", Some("zero"))])).await.unwrap();
+    let head = rows::encode(&crate::state::Head { version: stratum_model::Version(1), ..Default::default() });
+    first.write([(rows::HEAD_KEY, Some(head))].into()).await.unwrap();
+    assert_eq!(first.get(&"a1".into()).await, Ok(None));
+    assert_eq!(scan(&*first, "a1").await, ["two", "three"]);
+
+    // Nothing was closed, and the clock has gone back a week.
+    let second = bucket.open_ledger(now).await.unwrap();
+    assert_eq!(scan(&*second, "a").await, ["zero", "two", "three"]);
+    second.write(batch(&[("a2", Some("second"))])).await.unwrap();
+    assert!(first.write(batch(&[("a2", Some("fenced")), ("a9", Some("fenced"))])).await.is_err());
+    assert_ne!(first.get(&"a9".into()).await, Ok(Some("fenced".into())), "read what is not durable");
+    first.close().await;
+    second.close().await;
+
+    let third = bucket.open_ledger(now).await.unwrap();
+    assert_eq!(scan(&*third, "a").await, ["zero", "second", "three"]);
+    third.write(batch(&[("a0", None)])).await.unwrap();
+    third.close().await;
+}
+
+async fn check_conditions(bucket: &dyn Bucket) {
+    let write = async |text: &'static str, condition| bucket.write("cluster/x", text.into(), condition).await.unwrap();
+    assert_eq!(bucket.read("cluster/x").await, Ok(None));
+    let first = write("1", Condition::Absent).await.unwrap();
+    assert_eq!(write("2", Condition::Absent).await, None);
+    let second = write("3", Condition::Unchanged(first.clone())).await.unwrap();
+    assert_eq!(write("4", Condition::Unchanged(first)).await, None);
+    assert_eq!(bucket.read("cluster/x").await, Ok(Some(("3".into(), second))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_simulated_bucket_keeps_it() {
+    let bucket = SimulatedBucket::new(Universe::new(0), 0);
+    check_ledger(&bucket).await;
+    check_conditions(&bucket).await;
+}
+
+#[tokio::test]
+async fn a_real_bucket_keeps_it() {
+    let bucket = StoreBucket(Store::in_memory());
+    check_ledger(&bucket).await;
+    check_conditions(&bucket).await;
+}
+
+#[tokio::test]
+async fn a_folder_keeps_it() {
+    let folder = tempfile::tempdir().unwrap();
+    check_ledger(&StoreBucket(Store::open(folder.path().to_str().unwrap()).unwrap())).await;
+}

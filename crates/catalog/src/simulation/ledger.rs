@@ -1,0 +1,99 @@
+//! Stands in for SlateDB, and is as unhelpful as its contract allows: once fenced it goes on serving its own old view,
+//! and it drops obsolete rows at random times.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use imbl::OrdMap;
+use parking_lot::Mutex;
+
+use super::universe::{Place, Universe};
+use crate::{
+    error::{CatalogError, Result},
+    leader::rows,
+    world::{Batch, Horizon, Ledger},
+};
+
+pub struct SimulatedLedger {
+    universe: Arc<Universe>,
+    route: (Place, Place),
+    epoch: u64,
+    view: Mutex<OrdMap<Bytes, Bytes>>,
+}
+
+impl SimulatedLedger {
+    pub async fn open(universe: Arc<Universe>, route: (Place, Place)) -> Result<Self> {
+        let opened = universe.clone();
+        let fence = async move {
+            let stored = &mut *opened.stored.lock();
+            stored.ledger_epoch += 1;
+            let (epoch, view) = (stored.ledger_epoch, Mutex::new(stored.ledger.clone()));
+            Ok(Self { universe: opened.clone(), route, epoch, view })
+        };
+        universe.exchange(route, 200..700, fence).await
+    }
+
+    async fn fetch(&self) -> Result<()> {
+        self.universe.exchange(self.route, 5..60, async { Ok(()) }).await
+    }
+}
+
+#[async_trait]
+impl Ledger for SimulatedLedger {
+    async fn get(&self, key: &Bytes) -> Result<Option<Bytes>> {
+        let value = self.view.lock().get(key).cloned();
+        if self.universe.chance(0.1) {
+            self.fetch().await?;
+        }
+        Ok(value)
+    }
+
+    async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>> {
+        self.fetch().await?;
+        let (view, family) = (self.view.lock(), first[0]);
+        let rows = view.range(first..).take_while(|(key, _)| key[0] == family);
+        Ok(stream::iter(rows.map(|(_, value)| Ok(value.clone())).collect::<Vec<_>>()).boxed())
+    }
+
+    async fn write(&self, batch: Batch) -> Result<()> {
+        let (universe, epoch) = (self.universe.clone(), self.epoch);
+        let apply = async move {
+            let stored = &mut *universe.stored.lock();
+            if stored.ledger_epoch != epoch {
+                universe.note("fenced write");
+                return Err(CatalogError::unavailable("fenced"));
+            }
+            universe.oracle.lock().became_durable(&batch, universe.bucket_time());
+            for (key, value) in batch {
+                match value {
+                    Some(value) => stored.ledger.insert(key, value),
+                    None => stored.ledger.remove(&key),
+                };
+            }
+            Ok(stored.ledger.clone())
+        };
+        let durable = self.universe.exchange(self.route, 10..90, apply).await?;
+        *self.view.lock() = durable;
+        Ok(())
+    }
+
+    fn forget(&self, horizon: Horizon) {
+        if !self.universe.chance(0.05) {
+            return;
+        }
+        let (mut view, mut stored) = (self.view.lock(), self.universe.stored.lock());
+        for (key, _) in view.clone().iter().filter(|(key, value)| rows::is_obsolete(key, value, horizon)) {
+            view.remove(key);
+            if stored.ledger_epoch == self.epoch {
+                stored.ledger.remove(key);
+            }
+        }
+    }
+
+    async fn close(&self) {}
+}

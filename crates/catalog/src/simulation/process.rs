@@ -1,0 +1,113 @@
+//! One life of one node: its tasks, which pause and die together, and its own monotonic clock.
+
+use std::{
+    collections::BTreeMap,
+    future::poll_fn,
+    sync::{Arc, Weak},
+    task::{Poll, Waker},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, task::AbortHandle, time::Instant};
+
+use super::universe::{Place, Universe};
+use crate::{
+    error::{CatalogError, Result},
+    leader::rows::{decode, encode},
+    node::Link,
+    protocol::{Reply, Request},
+    world::Host,
+};
+
+/// Who listens at each address, which is a node's number.
+pub type Listeners = Arc<Mutex<BTreeMap<usize, Weak<Link>>>>;
+
+pub struct Process {
+    universe: Arc<Universe>,
+    listeners: Listeners,
+    node: usize,
+    started: Instant,
+    /// Its clock began at any time at all, and runs up to 3% fast or slow.
+    clock: (Instant, f64),
+    life: Arc<Mutex<Life>>,
+}
+
+#[derive(Default)]
+struct Life {
+    tasks: Vec<AbortHandle>,
+    is_dead: bool,
+    /// Since when, and the tasks that wait to go on.
+    pause: Option<(Instant, Vec<Waker>)>,
+    time_unnoticed: Duration,
+}
+
+impl Process {
+    pub fn new(universe: Arc<Universe>, listeners: Listeners, node: usize) -> Self {
+        let started = Instant::now();
+        let clock = (started + universe.millis(0..3_000_000_000), universe.roll(970..1031) as f64 / 1000.0);
+        Self { universe, listeners, node, started, clock, life: Arc::default() }
+    }
+
+    pub fn kill(&self) {
+        self.listeners.lock().remove(&self.node);
+        let mut life = self.life.lock();
+        life.is_dead = true;
+        life.tasks.drain(..).for_each(|task| task.abort());
+    }
+
+    pub fn pause(&self) {
+        self.life.lock().pause.get_or_insert_with(|| (Instant::now(), Vec::new()));
+    }
+
+    /// The clock of a stopped process keeps running; that of a suspended machine may not.
+    pub fn resume(&self, clock_stood_still: bool) {
+        let mut life = self.life.lock();
+        let Some((since, waiting)) = life.pause.take() else { return };
+        if clock_stood_still {
+            life.time_unnoticed += since.elapsed();
+        }
+        waiting.into_iter().for_each(Waker::wake);
+    }
+}
+
+#[async_trait]
+impl Host for Process {
+    fn now(&self) -> Instant {
+        self.clock.0 + (self.started.elapsed() - self.life.lock().time_unnoticed).mul_f64(self.clock.1)
+    }
+
+    fn random(&self) -> u64 {
+        self.universe.roll(0..u64::MAX)
+    }
+
+    fn spawn(&self, mut task: BoxFuture<'static, ()>) {
+        let life = self.life.clone();
+        let unless_paused = poll_fn(move |context| {
+            if let Some((_, waiting)) = &mut life.lock().pause {
+                waiting.push(context.waker().clone());
+                return Poll::Pending;
+            }
+            task.as_mut().poll(context)
+        });
+        let mut life = self.life.lock();
+        if !life.is_dead {
+            life.tasks.push(self.universe.spawn(unless_paused));
+        }
+    }
+
+    async fn call(&self, address: &str, request: &Request) -> Result<Reply> {
+        let peer: usize = address.parse().expect("an address is a node's number");
+        let (listeners, request) = (self.listeners.clone(), decode(&encode(request))?);
+        let serve = async move {
+            let link = listeners.lock().get(&peer).and_then(Weak::upgrade);
+            let link = link.ok_or_else(|| CatalogError::unavailable("connection refused"))?;
+            let (reply, replied) = oneshot::channel();
+            link.around.host.clone().spawn(Box::pin(async move { drop(reply.send(link.answer(request).await)) }));
+            decode(&encode(&replied.await.map_err(CatalogError::unavailable)?))
+        };
+        self.universe.exchange((Place::Node(self.node), Place::Node(peer)), 0..3, serve).await
+    }
+}

@@ -1,0 +1,109 @@
+//! How soon service returns after one fault. The times are simulated ones, so they repeat exactly on any machine.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    cluster::{Cluster, Role, simulate},
+    universe::Place,
+};
+use crate::Settings;
+
+const LEADER: usize = 0;
+const STANDBY: usize = 1;
+const QUERY: usize = 2;
+const INGEST: usize = 3;
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn check<F: Future<Output = ()> + Send + 'static>(seeds: u64, scenario: fn(Cluster) -> F) {
+    for seed in 0..seeds {
+        let run = simulate(seed, async move |universe| {
+            let cluster = Cluster::new(universe, Settings::default());
+            for (node, role) in [Role::All, Role::All, Role::Query, Role::Ingest].into_iter().enumerate() {
+                cluster.start(node, role);
+                cluster.expect_service(node, seconds(5)).await;
+            }
+            sleep(cluster.universe.millis(2000..4000)).await;
+            scenario(cluster).await;
+        });
+        assert_eq!(run.failure, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn writes_resume_soon_after_the_leader_is_killed() {
+    check(50, |cluster| async move {
+        cluster.member(LEADER).process.kill();
+        cluster.expect_service(INGEST, seconds(6)).await;
+    });
+}
+
+#[test]
+fn a_stopping_leader_hands_over() {
+    check(50, |cluster| async move {
+        let catalog = cluster.member(LEADER).worker.catalog;
+        cluster.universe.spawn(async move { catalog.shutdown().await });
+        sleep(Duration::from_millis(1)).await;
+        cluster.expect_service(INGEST, seconds(3)).await;
+    });
+}
+
+#[test]
+fn queries_do_not_wait_for_a_paused_leader() {
+    check(50, |cluster| async move {
+        cluster.member(LEADER).process.pause();
+        let worker = cluster.member(QUERY).worker;
+        for patience in [850, 150, 150] {
+            let asked = Instant::now();
+            assert_eq!(worker.query().await, Ok(true));
+            assert!(asked.elapsed() < Duration::from_millis(patience));
+        }
+        cluster.expect_service(QUERY, seconds(6)).await;
+    });
+}
+
+#[test]
+fn a_leader_that_no_peer_reaches_resigns() {
+    check(20, |cluster| async move {
+        cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));
+        cluster.expect_service(INGEST, seconds(25)).await;
+        // It now complains in turn, but the new leader has company.
+        sleep(seconds(60)).await;
+        assert_eq!((cluster.leaders(), cluster.universe.stored.lock().ledger_epoch), (vec![STANDBY], 2));
+    });
+}
+
+#[test]
+fn reads_stop_at_the_stale_limit_and_all_resumes_after_a_long_outage() {
+    check(5, |cluster| async move {
+        let worker = cluster.member(QUERY).worker;
+        let reads = async {
+            sleep(seconds(40)).await;
+            assert_eq!(worker.query().await, Ok(true));
+            sleep(seconds(10)).await;
+            assert!(worker.query().await.is_err_and(|error| error.is_retryable()));
+        };
+        futures::join!(reads, cluster.cut_for(cluster.routes_to_nodes(Place::Bucket), Duration::from_mins(10)));
+        join_all(cluster.nodes().into_iter().map(|node| cluster.expect_service(node, seconds(15)))).await;
+    });
+}
+
+#[test]
+fn five_hundred_idle_ingesters_ask_the_bucket_nothing() {
+    check(1, |cluster| async move {
+        for node in 4..504 {
+            cluster.start(node, Role::Ingest);
+        }
+        sleep(seconds(3)).await;
+        cluster.universe.network.lock().bucket_requests = 0;
+        sleep(seconds(30)).await;
+        assert_eq!(cluster.member(INGEST).worker.catalog.status().await.nodes.len(), 504);
+        // The leader's renewals, and nothing else.
+        assert!(cluster.universe.network.lock().bucket_requests < 60);
+    });
+}

@@ -1,0 +1,153 @@
+//! What all simulated nodes share: the dice, the true time, the bucket's contents and the state of the network.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{DefaultHasher, Hash, Hasher},
+    ops::Range,
+    panic::AssertUnwindSafe,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use imbl::OrdMap;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use stratum_model::{DAY, Nanos};
+use tokio::{
+    sync::oneshot,
+    task::AbortHandle,
+    time::{Instant, sleep},
+};
+
+use super::oracle::Oracle;
+use crate::{
+    error::{CatalogError, Result},
+    world::nanos,
+};
+
+/// Either end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    Bucket,
+    Node(usize),
+}
+
+#[derive(Default)]
+pub struct Network {
+    /// Directions in which nothing gets through. One may be cut by several faults at once.
+    pub cuts: Vec<(Place, Place)>,
+    /// The chance that any one message is lost, and again that it is delayed by seconds.
+    pub flakiness: f64,
+    pub bucket_requests: u64,
+}
+
+/// The bucket's control objects. Its data files are with the oracle, which has to know of each.
+#[derive(Default)]
+pub struct Stored {
+    pub control: BTreeMap<String, Bytes>,
+    pub ledger: OrdMap<Bytes, Bytes>,
+    pub ledger_epoch: u64,
+}
+
+pub struct Universe {
+    began: Instant,
+    dice: Mutex<(SmallRng, DefaultHasher)>,
+    pub network: Mutex<Network>,
+    pub stored: Mutex<Stored>,
+    pub oracle: Mutex<Oracle>,
+    /// What happened at least once, to show that the runs reach the cases that matter.
+    pub seen: Mutex<BTreeSet<&'static str>>,
+    pub panic: Mutex<Option<String>>,
+}
+
+impl Universe {
+    pub fn new(seed: u64) -> Arc<Self> {
+        Arc::new(Self {
+            began: Instant::now(),
+            dice: Mutex::new((SmallRng::seed_from_u64(seed), DefaultHasher::new())),
+            network: Mutex::default(),
+            stored: Mutex::default(),
+            oracle: Mutex::default(),
+            seen: Mutex::default(),
+            panic: Mutex::default(),
+        })
+    }
+
+    pub fn roll(&self, range: Range<u64>) -> u64 {
+        let (dice, digest) = &mut *self.dice.lock();
+        let roll = dice.random_range(range);
+        (roll, self.began.elapsed()).hash(digest);
+        roll
+    }
+
+    /// Covers every roll and its time, so two runs with one digest were the same run.
+    pub fn digest(&self) -> u64 {
+        self.dice.lock().1.finish()
+    }
+
+    pub fn chance(&self, probability: f64) -> bool {
+        (self.roll(0..1_000_000) as f64) < probability * 1e6
+    }
+
+    pub fn millis(&self, range: Range<u64>) -> Duration {
+        Duration::from_millis(self.roll(range))
+    }
+
+    pub fn pick<T: Clone>(&self, items: &[T]) -> Option<T> {
+        (!items.is_empty()).then(|| items[self.roll(0..items.len() as u64) as usize].clone())
+    }
+
+    pub fn note(&self, event: &'static str) {
+        self.seen.lock().insert(event);
+    }
+
+    pub fn bucket_time(&self) -> Nanos {
+        20_000 * DAY + nanos(self.began.elapsed())
+    }
+
+    /// A panic in the task, the oracle's or the catalog's own, fails the run.
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+        let universe = self.clone();
+        let watched = AssertUnwindSafe(task).catch_unwind().map(move |result| {
+            let Err(panic) = result else { return };
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            universe.panic.lock().get_or_insert(format!("at {:?}: {}", universe.began.elapsed(), text.unwrap_or("")));
+        });
+        tokio::spawn(watched).abort_handle()
+    }
+
+    /// One request and its reply. Once sent, the request takes its course whatever becomes of the sender.
+    pub async fn exchange<T: Send + 'static>(
+        self: &Arc<Self>,
+        (from, to): (Place, Place),
+        one_way_millis: Range<u64>,
+        serve: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.network.lock().bucket_requests += u64::from(to == Place::Bucket);
+        let (universe, (reply, replied)) = (self.clone(), oneshot::channel());
+        self.spawn(async move {
+            let round_trip = async {
+                universe.travel(from, to, one_way_millis.clone()).await?;
+                let result = serve.await;
+                universe.travel(to, from, one_way_millis).await.inspect_err(|_| universe.note("lost reply"))?;
+                result
+            };
+            reply.send(round_trip.await).ok();
+        });
+        replied.await.unwrap_or_else(|_| Err(CatalogError::unavailable("the run has failed")))
+    }
+
+    async fn travel(&self, from: Place, to: Place, millis: Range<u64>) -> Result<()> {
+        let (is_cut, flakiness) = {
+            let network = self.network.lock();
+            (network.cuts.contains(&(from, to)), network.flakiness)
+        };
+        let is_lost = is_cut || self.chance(flakiness);
+        // A loss is sometimes a reset, and sometimes silence until the connection times out.
+        let is_slow = self.chance(if is_lost { 0.5 } else { flakiness });
+        sleep(self.millis(if is_slow { 500..8000 } else { millis })).await;
+        if is_lost { Err(CatalogError::unavailable("lost")) } else { Ok(()) }
+    }
+}
