@@ -1,0 +1,45 @@
+# The query engine
+
+**The problem.** Queries are SQL with joins and windows, which nobody should write twice. But their wait is round trips to the
+bucket, and a general engine's scan is built for disks.
+
+## What the prototype measured
+
+Its code is in commit 8ffcbfd, under `spikes/engine`. GET latency was 30 ms at p50 and 150 ms at p99.
+
+| | result |
+|---|---|
+| DataFusion's own Parquet scan | one read in flight for each partition, and 3 to 26 round trips a file: 20,000 ranges took 53.6 s |
+| the same reads, 1,024 in flight | 1.7 s |
+| planning | 1-3.5 ms, but 20-48 ms with 20,000 files in the plan |
+| `ORDER BY time DESC LIMIT 100` with a rare filter | opened all 500 files |
+| `attributes['k']` from a map, and from its own column | 10.3 MB and 206 kB |
+| rewriting that to the column by an adapter | silently NULL above a window function |
+| hedging at p95 | three dependent rounds of 20 GETs: p99 from 583 to 423 ms; a CPU-bound bulk read: from 1.9 to 2.9 s |
+| datafusion-distributed | 3.8 times as fast on 4 workers; 9 ms extra for a group-by, and 36 ms on 32 |
+| Ballista | 68 ms against 19 ms, and no answer a minute after an executor died |
+
+datafusion-distributed as shipped returned 6M of 8M rows when a worker panicked, and 8M rows in place of 8,000 when the stock
+leaf's row selection was sent to a worker. Both need a leaf of our own.
+
+## What was chosen
+
+**DataFusion down to the tables, and our own scan below.** After DataFusion has optimised a plan, each table and the filters and
+projections above it are folded into one step over the stored columns. Files never enter the plan.
+
+- **`attributes['k']` is rewritten only inside that step**, where the column is known to be the table's own. Anywhere else the scan
+  returns the whole map, with the promoted keys merged back. That is slower and cannot be wrong.
+- **Filters are DataFusion's own expressions**, evaluated one at a time on what the last one left, and once for each distinct value
+  where the column has a dictionary. Our own code only decides what cannot match. A second evaluator would be faster for a few
+  shapes, and a second place to get NULL wrong.
+- **Chunks are decoded by field, not by Parquet's push decoder**, which wants the footer that we avoid reading (see
+  [file-layout.md](file-layout.md)).
+- **The scan is one partition** that spreads its own work over the cores. Partitions that shared a queue would return no rows if an
+  operator ran its input twice.
+
+## How it is checked
+
+`pruned_answers_equal_full_scans` builds the same random records into our files and into a plain DataFusion table in memory, and
+compares 2,400 random queries. Its first failure was on the plain side: DataFusion 55 sorts wrongly after
+`WHERE status = 'ERROR' GROUP BY ROLLUP (service, status)`, taking `status` for a constant though the rollup adds NULLs. Our scan
+declares no constants, so it is spared.
