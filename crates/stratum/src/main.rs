@@ -3,6 +3,7 @@
 mod flags;
 mod machine;
 mod retention;
+mod scratch;
 mod serve;
 mod shares;
 

@@ -12,6 +12,8 @@ use crate::flags::STORE_DEFAULT;
 
 /// Long enough to wait out the lease of a leader that has died.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Nodes hear of the change with their next heartbeat. Whoever goes on to load old records should find them accepted.
+const SPREAD_TIME: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +36,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     tokio::time::timeout(PATIENCE, change).await.context("no answer; the retention may or may not have changed")??;
+    tokio::time::sleep(SPREAD_TIME).await;
     println!("The retention is now {}.", args.duration);
     Ok(())
 }

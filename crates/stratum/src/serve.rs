@@ -22,6 +22,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     flags::{Flags, Role},
     machine,
+    scratch::Scratch,
     shares::{MEMORY_BYTES_MIN, Shares},
 };
 
@@ -50,7 +51,12 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let queries =
         runtime(queries.thread_name("query").worker_threads(query_threads).thread_stack_size(QUERY_STACK_BYTES))?;
 
-    let server = Server { flags, memory_bytes, cores, query_runtime: queries.handle().clone() };
+    let cache_dir = flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
+    let scratch = Scratch::create_in(&cache_dir)
+        .inspect_err(|error| tracing::warn!(%error, "cannot write to {}; check --cache-dir", cache_dir.display()));
+    let scratch_dir = scratch.as_ref().map_or(cache_dir, |scratch| scratch.path().to_owned());
+
+    let server = Server { flags, memory_bytes, cores, scratch_dir, query_runtime: queries.handle().clone() };
     let done = io.block_on(server.live());
     // Whatever still runs has been given up on, and must not keep the process alive.
     queries.shutdown_background();
@@ -66,6 +72,7 @@ struct Server {
     flags: Flags,
     memory_bytes: u64,
     cores: usize,
+    scratch_dir: PathBuf,
     query_runtime: Handle,
 }
 
@@ -169,7 +176,7 @@ impl Server {
     }
 
     async fn queries(&self, catalog: &Catalog, store: &Store, shares: Shares) -> anyhow::Result<Queries> {
-        let dir: PathBuf = self.flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
+        let dir = self.scratch_dir.clone();
         let cache =
             CacheConfig { dir: dir.clone(), bytes: self.flags.cache_size.as_u64(), memory_bytes_max: shares.cache };
         let store = store.clone().with_cache(cache).await?;
