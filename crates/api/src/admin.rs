@@ -16,7 +16,12 @@ pub async fn metrics(State(node): State<Node>) -> impl IntoResponse {
 }
 
 pub async fn status(State(node): State<Node>, _: Caller) -> Result<Json<Value>, Failure> {
-    let status = node.catalog()?.status().await;
+    let catalog = node.catalog()?;
+    if !catalog.is_ready() {
+        // Zeros would read as an empty store.
+        return Err(Failure::unavailable("this node has not found the catalog's leader yet"));
+    }
+    let status = catalog.status().await;
     let nodes: Vec<_> =
         status.nodes.iter().map(|node| json!({ "address": node.address, "roles": node.roles })).collect();
     Ok(Json(json!({

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 /// Longer than clients keep an idle connection (Go: 90 s), so that they close it first and never write to a closed one.
 const IDLE_MAX: Duration = Duration::from_secs(120);
 /// Bytes that a connection buffers before any handler has asked for them, outside every budget.
-const HTTP1_BUFFER_BYTES: usize = 128 << 10;
+const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 const HTTP2_WINDOW_BYTES: u32 = 2 << 20;
 /// A gateway needs hundreds of requests in flight on its one connection, since each waits for a flush.
 const HTTP2_STREAMS_MAX: u32 = 2048;

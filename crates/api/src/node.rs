@@ -65,7 +65,7 @@ impl Node {
         if self.0.leaving.load(Relaxed) {
             Err(Failure::unavailable("this node is shutting down"))
         } else if !self.catalog()?.is_ready() {
-            Err(Failure::unavailable("this node cannot reach a catalog leader; some node needs the catalog role"))
+            Err(Failure::unavailable("no catalog leader found yet; some node needs the catalog role"))
         } else {
             Ok(())
         }

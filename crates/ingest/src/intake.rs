@@ -80,6 +80,7 @@ impl Intake {
         let rows = rows.finish();
         // A request that fits at all is let through, if need be with the whole budget to itself.
         let bytes = (rows.memory_bytes() * FLUSH_FACTOR).min(memory.bytes_max());
+        memory.expect(0);
         resize_blocking(&mut memory, bytes)?;
         Ok(Request { id: identity.finish(), rows, rejections, _memory: memory })
     }

@@ -49,7 +49,7 @@ impl Budget {
     pub fn admit(self: &Arc<Self>) -> Result<Reservation, WriteError> {
         let used = self.used.load(SeqCst);
         metrics::gauge!("stratum_ingest_memory_bytes").set(used as f64);
-        let mut reservation = Reservation { budget: self.clone(), bytes: 0 };
+        let mut reservation = Reservation { budget: self.clone(), bytes: 0, expected_bytes: 0 };
         if used <= self.bytes_max / 4 * 3 && self.first_in_line.try_lock().is_ok() && reservation.try_resize(0) {
             return Ok(reservation);
         }
@@ -69,9 +69,16 @@ impl Budget {
 pub struct Reservation {
     budget: Arc<Budget>,
     bytes: usize,
+    expected_bytes: usize,
 }
 
 impl Reservation {
+    /// Later sizes count as no less than this guess at the request's final need, so that one which would not fit is
+    /// refused before it is decoded. A wild guess is cut down, and never makes a request too large.
+    pub fn expect(&mut self, bytes: usize) {
+        self.expected_bytes = bytes.min(self.budget.bytes_max / 8);
+    }
+
     /// Makes the share `bytes` in all.
     pub async fn resize(&mut self, bytes: usize) -> Result<(), WriteError> {
         if self.try_resize(bytes) {
@@ -102,7 +109,7 @@ impl Reservation {
     }
 
     pub(crate) fn try_resize(&mut self, bytes: usize) -> bool {
-        let (budget, bytes) = (&self.budget, bytes.saturating_add(REQUEST_BYTES_MIN));
+        let (budget, bytes) = (&self.budget, bytes.max(self.expected_bytes).saturating_add(REQUEST_BYTES_MIN));
         let limit = if bytes > budget.bytes_max / 2 { budget.peak_bytes_max } else { budget.bytes_max };
         let fits = |used: &usize| bytes <= self.bytes || *used <= limit;
         let resize = |used: usize| (used - self.bytes).checked_add(bytes).filter(fits);
@@ -155,6 +162,17 @@ mod tests {
         assert_eq!(small.resize(95 * MIB).await, Err(FULL));
         drop(small);
         assert_eq!(growing.await, Ok(()));
+    }
+
+    #[tokio::test]
+    async fn a_guess_is_charged_within_reason() {
+        let budget = Budget::new(80 * MIB, 0);
+        let mut reservation = budget.admit().unwrap();
+        for (expected, charged) in [(4, 4), (1000, 10), (0, 1)] {
+            reservation.expect(expected * MIB);
+            reservation.resize(MIB).await.unwrap();
+            assert_eq!(budget.used.load(SeqCst), charged * MIB + REQUEST_BYTES_MIN);
+        }
     }
 
     #[tokio::test]

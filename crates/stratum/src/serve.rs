@@ -23,7 +23,7 @@ use crate::{
     flags::{Flags, Role},
     machine,
     scratch::Scratch,
-    shares::{MEMORY_BYTES_MIN, Shares},
+    shares::{MEMORY_BYTES_MIN, Shares, affordable_cores},
 };
 
 // Together these stay under the 30 s that Kubernetes allows by default.
@@ -43,7 +43,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     ensure!(memory_bytes >= MEMORY_BYTES_MIN, "--memory must be at least {}", ByteSize(MEMORY_BYTES_MIN));
     machine::allow_many_connections();
 
-    let cores = machine::cores();
+    let cores = affordable_cores(machine::cores(), memory_bytes);
     // Two at least, so that one long poll cannot hold up a lease.
     let io = runtime(Builder::new_multi_thread().thread_name("io").worker_threads(cores.max(2)))?;
     let query_threads = if flags.has(Role::Query) { cores } else { 1 };

@@ -8,6 +8,14 @@ pub const MEMORY_BYTES_MIN: u64 = 2 * BASE_BYTES;
 /// The rest is for what no budget counts: the catalog, connections, and pages that the allocator has yet to return.
 const BUDGETED_PERCENT: u64 = 65;
 
+/// The allocator keeps pages for each thread that has been busy, so many threads would outgrow a small `--memory`.
+const BYTES_PER_CORE: u64 = 256 << 20;
+
+/// How many of `cores` a node can keep busy. Two always fit.
+pub fn affordable_cores(cores: usize, memory_bytes: u64) -> usize {
+    cores.min((memory_bytes / BYTES_PER_CORE).max(2) as usize)
+}
+
 /// In bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shares {

@@ -41,6 +41,13 @@ pub struct Packing {
     pub unframe: fn(Bytes, Compression) -> Result<(Bytes, Compression), WriteError>,
 }
 
+impl Packing {
+    /// About how many times its body's size a request holds once it is decoded.
+    fn growth(&self) -> usize {
+        if self.compression == Compression::None { 4 } else { 20 }
+    }
+}
+
 pub fn envelope(tenant: Tenant, signal: Signal, headers: &HeaderMap) -> Envelope {
     let key = headers.get("idempotency-key").filter(|key| !key.is_empty());
     Envelope { tenant, signal, idempotency_key: key.map(|key| Bytes::copy_from_slice(key.as_bytes())) }
@@ -71,7 +78,7 @@ pub async fn export(
             return Err(over_the_limit().into());
         }
         let mut memory = ingester.admit()?;
-        let reading = timeout(BODY_TIME_MAX, read(&mut body, claimed_bytes, &mut memory));
+        let reading = timeout(BODY_TIME_MAX, read(&mut body, claimed_bytes, packing.growth(), &mut memory));
         let bytes = reading.await.map_err(|_| WriteError::unavailable("the body did not arrive in time"))??;
         Ok::<_, Failure>((packing, ingester, memory, bytes))
     };
@@ -87,14 +94,21 @@ pub async fn export(
     Ok(ingester.write(memory, envelope, move |intake| decode(signal, packing, bytes, intake)).await?)
 }
 
-async fn read(body: &mut BodyDataStream, claimed_bytes: u64, memory: &mut Reservation) -> Result<Bytes, WriteError> {
+async fn read(
+    body: &mut BodyDataStream,
+    claimed_bytes: u64,
+    growth: usize,
+    memory: &mut Reservation,
+) -> Result<Bytes, WriteError> {
     let mut bytes = Vec::with_capacity(claimed_bytes.min(PREALLOCATION_BYTES_MAX) as usize);
     while let Some(chunk) = body.next().await {
         let chunk = chunk.map_err(|error| WriteError::unavailable(format!("the body was cut short: {error}")))?;
-        if bytes.len() + chunk.len() > BODY_BYTES_MAX {
+        let length = bytes.len() + chunk.len();
+        if length > BODY_BYTES_MAX {
             return Err(over_the_limit());
         }
-        memory.resize(bytes.len() + chunk.len()).await?;
+        memory.expect(length * growth);
+        memory.resize(length).await?;
         bytes.extend_from_slice(&chunk);
     }
     Ok(bytes.into())
