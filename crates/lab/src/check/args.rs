@@ -21,6 +21,9 @@ pub struct Args {
     /// Clusters to check side by side.
     #[arg(long, default_value_t = 1)]
     pub(super) runs: u64,
+    /// Makes this process one of the runs.
+    #[arg(long, hide = true)]
+    pub(super) only_seed: Option<u64>,
     /// In each run [default: one of each kind].
     #[arg(long)]
     faults: Option<usize>,
@@ -77,6 +80,14 @@ pub struct Args {
 const SERVER_FLAGS: &str = "The servers' flags (with --nodes, say what they were started with)";
 
 impl Args {
+    pub(super) fn seeds(&self) -> std::ops::Range<u64> {
+        self.seed..self.seed + self.runs
+    }
+
+    pub(super) fn run_dir(&self, seed: u64) -> PathBuf {
+        self.out.join(format!("{:?}-{seed}", self.scenario).to_lowercase())
+    }
+
     pub(super) fn server(&self) -> std::io::Result<PathBuf> {
         self.server.clone().map_or_else(|| Ok(std::env::current_exe()?.with_file_name("stratum")), Ok)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::findings::{Finding, Findings};
 use super::operations::Measures;
@@ -22,7 +22,7 @@ pub struct Verdict {
     pub notes: Vec<String>,
 }
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
     pub faults: BTreeMap<FaultKind, usize>,
     pub acked_records: u64,

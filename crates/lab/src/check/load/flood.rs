@@ -34,20 +34,14 @@ struct Flood {
 
 impl Load {
     pub async fn overload(self: &Arc<Self>, seconds: f64) {
-        let (flood, mut writers) = (Flood::new(self, (seconds / 2.0).min(20.0)), JoinSet::new());
-        for _ in 0..PEAK_WRITERS {
-            let flood = flood.clone();
-            writers.spawn(async move {
-                while !flood.is_over() {
-                    if !flood.clone().offer().await {
-                        sleep(0.2).await;
-                    }
-                }
-            });
+        // A first look can fall in another fault, or in a stall of the machine, and make the overload a mild one.
+        let mut peak = 0.0_f64;
+        for _ in 0..3 {
+            peak = peak.max(self.measure_peak((seconds / 2.0).min(20.0)).await);
+            if peak > PEAK_MIN {
+                break;
+            }
         }
-        writers.join_all().await;
-        let peak = flood.finish();
-
         let (flood, mut offers, mut offered) = (Flood::new(self, seconds), JoinSet::new(), 0.0);
         let mut ticks = tokio::time::interval(Duration::from_secs_f64(f64::from(RECORDS) / (5.0 * peak.max(PEAK_MIN))));
         while !flood.is_over() {
@@ -60,6 +54,22 @@ impl Load {
         }
         offers.join_all().await;
         self.recorder.record(Event::Overloaded(Overload { peak, offered, acked: flood.finish() }));
+    }
+
+    async fn measure_peak(self: &Arc<Self>, seconds: f64) -> f64 {
+        let (flood, mut writers) = (Flood::new(self, seconds), JoinSet::new());
+        for _ in 0..PEAK_WRITERS {
+            let flood = flood.clone();
+            writers.spawn(async move {
+                while !flood.is_over() {
+                    if !flood.clone().offer().await {
+                        sleep(0.2).await;
+                    }
+                }
+            });
+        }
+        writers.join_all().await;
+        flood.finish()
     }
 }
 

@@ -103,9 +103,11 @@ impl Load {
         Duration::from_secs_f64(ledger.retention_s)
     }
 
-    /// From the first node to answer.
+    /// From the first node to answer that knows of a leader: one that is starting reports zeros.
     pub async fn status(&self) -> Option<Status> {
-        let statuses = futures::future::select_ok(self.targets.iter().map(|target| Box::pin(target.client.status())));
+        let statuses = futures::future::select_ok(self.targets.iter().map(|target| {
+            Box::pin(async { target.client.status().await.ok().filter(|status| status.leader.is_some()).ok_or(()) })
+        }));
         let status = tokio::time::timeout(Duration::from_secs(2), statuses).await.ok()?.ok()?.0;
         let crate::client::Status { snapshot, files, bytes, rows, compaction_backlog, leader, .. } = status;
         Some(Status { snapshot, files, bytes, rows, compaction_backlog, leader })
