@@ -89,6 +89,18 @@ async fn a_swap_needs_every_input_live_and_equal() {
     assert!(catalog.claim(before).await.is_none());
 }
 
+#[tokio::test]
+async fn refuses_commits_until_compaction_catches_up() {
+    let catalog = Catalog::for_tests(Store::in_memory()).await;
+    catalog.swap(Vec::new(), (1..200_000).map(|_| entry(&catalog, 0)).collect()).await.unwrap();
+    assert!(matches!(commit(&catalog, &entry(&catalog, 0), &[1]).await, CommitOutcome::Committed(_)));
+    assert_eq!(commit(&catalog, &entry(&catalog, 0), &[2]).await, CommitOutcome::Backlogged);
+    let inputs = live(&catalog).await[..2].to_vec();
+    assert!(catalog.is_backlogged());
+    catalog.swap(inputs, vec![Entry { merges: 1, ..entry(&catalog, 0) }]).await.unwrap();
+    assert!(matches!(commit(&catalog, &entry(&catalog, 0), &[2]).await, CommitOutcome::Committed(_)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_claim_lasts_while_it_is_held() {
     let catalog = Catalog::for_tests(Store::in_memory()).await;

@@ -37,13 +37,20 @@ pub async fn snapshot(link: &Link, at: Option<Version>) -> Result<Snapshot> {
         (Some(version), doubt) if version > state.version() => {
             Err(doubt.unwrap_or(CatalogError::UnknownVersion(version)))
         }
-        (Some(version), _) => {
-            let uptime = heard.pulse.uptime + link.around.host.since(heard.asked);
-            if version < state.head().timeline.oldest_readable(uptime, &link.around.settings) {
-                return Err(CatalogError::Expired(version));
-            }
-            Ok(state.snapshot_at(version))
-        }
+        (Some(version), _) => reread(link, &state, heard, version),
+    }
+}
+
+fn reread(link: &Link, state: &State, heard: Heard, version: Version) -> Result<Snapshot> {
+    // The pulse was taken at some moment between the two, so this node knows the leader's uptime only that well.
+    let [may_have_expired, has_expired] = [heard.asked, heard.answered].map(|taken| {
+        let uptime = heard.pulse.uptime + link.around.host.since(taken);
+        version < state.head().timeline.oldest_readable(uptime, &link.around.settings)
+    });
+    match (has_expired, may_have_expired) {
+        (true, _) => Err(CatalogError::Expired(version)),
+        (false, true) => Err(CatalogError::Unavailable(format!("snapshot {version} is about to expire"))),
+        (false, false) => Ok(state.snapshot_at(version)),
     }
 }
 

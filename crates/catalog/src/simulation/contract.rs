@@ -1,15 +1,19 @@
 //! What the catalog assumes of a bucket and its ledger, checked against the simulated ones and the real ones alike.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::TryStreamExt;
-use stratum_model::DAY;
+use stratum_model::{DAY, Nanos, RequestId, Tenant, Version};
 use stratum_store::Store;
 
 use super::{bucket::SimulatedBucket, universe::Universe};
 use crate::{
     leader::rows,
+    protocol::OperationId,
+    state::Head,
     system::StoreBucket,
-    world::{Batch, Bucket, Condition, Ledger},
+    world::{Batch, Bucket, Condition, Horizon, Ledger},
 };
 
 fn batch(rows: &[(&'static str, Option<&'static str>)]) -> Batch {
@@ -25,7 +29,7 @@ async fn check_ledger(bucket: &dyn Bucket) {
     let first = bucket.open_ledger(now + 7 * DAY).await.unwrap();
     first.write(batch(&[("a2", Some("two")), ("a1", Some("one")), ("b1", Some("other"))])).await.unwrap();
     first.write(batch(&[("a1", None), ("a3", Some("three")), ("a0", Some("zero"))])).await.unwrap();
-    let head = rows::encode(&crate::state::Head { version: stratum_model::Version(1), ..Default::default() });
+    let head = rows::encode(&Head { version: Version(1), ..Default::default() });
     first.write([(rows::HEAD_KEY, Some(head))].into()).await.unwrap();
     assert_eq!(first.get(&"a1".into()).await, Ok(None));
     assert_eq!(scan(&*first, "a1").await, ["two", "three"]);
@@ -67,6 +71,26 @@ async fn a_real_bucket_keeps_it() {
     let bucket = StoreBucket(Store::in_memory());
     check_ledger(&bucket).await;
     check_conditions(&bucket).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
+    let bucket = StoreBucket(Store::in_memory());
+    let ledger = bucket.open_ledger(bucket.now().await.unwrap()).await.unwrap();
+    ledger.forget(Horizon { expired_before: 100, commit_floor: Version(5) });
+    let id = |hash| rows::request_key(&Tenant::default(), &RequestId { newest: None, hash: [hash; 16] });
+    let outcome = |began| rows::outcome_key(OperationId { began: Version(began), unique: 0 });
+    let stored = [(id(0), 99), (id(1), 100), (outcome(4), 0), (outcome(5), 0)];
+    let row = |(key, time): (Bytes, Nanos)| (key, Some(rows::encode(&time)));
+    ledger.write(stored.clone().map(row).into()).await.unwrap();
+    // Enough further tables to bring on a compaction.
+    for _ in 0..1000 {
+        ledger.write([(id(2), 100), (outcome(6), 0)].map(row).into()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    for ((key, _), is_kept) in stored.iter().zip([false, true, false, true]) {
+        assert_eq!(ledger.get(key).await.unwrap().is_some(), is_kept, "{key:?}");
+    }
 }
 
 #[tokio::test]

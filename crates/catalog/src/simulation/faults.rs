@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{join_all, select},
+};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -10,7 +13,11 @@ use super::{
     cluster::{Cluster, Member, Role},
     universe::{Place, Universe},
 };
-use crate::{Settings, world::Host};
+use crate::{
+    Settings,
+    protocol::{Reply, Request},
+    world::Host,
+};
 
 const FAULTS_BEGIN_WITHIN_MILLIS: u64 = 40_000;
 const FAULT_MILLIS_MAX: u64 = 16_000;
@@ -34,7 +41,8 @@ pub async fn story(universe: Arc<Universe>) {
         put_to_work(cluster.start(node, role), &quiet);
     }
 
-    join_all((0..universe.roll(3..12)).map(|_| strike(&cluster, &quiet))).await;
+    let faults = join_all((0..universe.roll(3..12)).map(|_| strike(&cluster, &quiet)));
+    select(faults, Box::pin(watch_the_lease(&cluster))).await;
     universe.network.lock().flakiness = 0.0;
     join_all(cluster.nodes().into_iter().map(|node| cluster.expect_service(node, RECOVERY))).await;
 
@@ -62,11 +70,35 @@ fn put_to_work(member: Member, quiet: &CancellationToken) {
     }
 }
 
+/// Two nodes that both answer show as a stale read only with luck, so this looks for the cause.
+async fn watch_the_lease(cluster: &Cluster) {
+    loop {
+        sleep(Duration::from_millis(100)).await;
+        let lease = cluster.universe.stored.lock().control.get("cluster/lease.json").cloned();
+        let Some(lease) = lease.filter(|_| !cluster.universe.oracle.lock().clocks_may_stop) else { continue };
+        let holder = serde_json::from_slice::<serde_json::Value>(&lease).unwrap()["address"].take();
+        for node in cluster.leaders().into_iter().filter(|node| holder.as_str() != Some(&node.to_string())) {
+            let reply = cluster.member(node).worker.catalog.link.answer(Request::Pulse).now_or_never();
+            assert!(!matches!(reply, Some(Reply::Pulse(..))), "node {node} answers, but {holder} has the lease");
+        }
+    }
+}
+
 /// One fault, from its start to its repair. It prefers a leader.
 async fn strike(cluster: &Cluster, quiet: &CancellationToken) {
     let universe = &cluster.universe;
     sleep(universe.millis(0..FAULTS_BEGIN_WITHIN_MILLIS)).await;
-    let leader = universe.pick(&cluster.leaders()).filter(|_| universe.chance(0.7));
+    // Some lie in wait for a takeover, and strike in the middle of it.
+    let (before, patience) = (cluster.leaders(), if universe.chance(0.3) { 200 } else { 0 });
+    let mut newcomer = None;
+    for _ in 0..patience {
+        sleep(Duration::from_millis(40)).await;
+        newcomer = cluster.leaders().into_iter().find(|node| !before.contains(node));
+        if newcomer.is_some() {
+            break;
+        }
+    }
+    let leader = newcomer.or_else(|| universe.pick(&cluster.leaders()).filter(|_| universe.chance(0.7)));
     let node = leader.or_else(|| universe.pick(&cluster.nodes())).expect("there are nodes");
     let (victim, place) = (cluster.member(node), Place::Node(node));
     let length = universe.millis(1..if universe.chance(0.5) { 4000 } else { FAULT_MILLIS_MAX });

@@ -6,6 +6,8 @@ mod record;
 mod replica;
 mod shelves;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
 pub use feed::{CatchUp, Cursor, Page};

@@ -1,0 +1,104 @@
+//! Loads a running cluster's catalog with made-up entries, to measure it without the cost of real files.
+//!
+//!     stress STORE fill ENTRIES        adds entries spread over 29 days
+//!     stress STORE commit RATE SECONDS commits ten request ids at a time, and prints waits and any pause in them
+//!     stress STORE read                loads the list of files, and times snapshots and look-ups
+//!
+//! The entries name objects that do not exist, so use a store that you will throw away.
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
+use std::{
+    error::Error,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use stratum_catalog::{Catalog, CommitOutcome, Config, Result};
+use stratum_model::{DAY, Entry, Kind, MINUTE, Nanos, RequestId, ServiceRange, Signal, Tenant, TimeRange};
+use stratum_store::Store;
+use tokio_util::sync::CancellationToken;
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let arguments: Vec<_> = arguments.iter().map(String::as_str).collect();
+    let (store, command) = arguments.split_first().ok_or("see the top of stress.rs")?;
+    let (began, config) =
+        (Instant::now(), Config { may_lead: false, holds_files: command == ["read"], ..Config::default() });
+    let catalog = Catalog::start(Store::open(store)?, config, CancellationToken::new()).await?;
+    catalog.ready().await;
+    println!("ready in {:.2?}", began.elapsed());
+    match command {
+        ["fill", entries] => fill(&catalog, entries.parse()?).await?,
+        ["commit", rate, seconds] => commit(&catalog, rate.parse()?, seconds.parse()?).await?,
+        ["read"] => read(&catalog).await?,
+        _ => return Err("see the top of stress.rs".into()),
+    }
+    Ok(())
+}
+
+fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
+    let service = || format!("payments-service-{}", rand::random_range(0..3000));
+    Ok(Entry {
+        object: catalog.new_object(&Tenant::default(), Kind::Data)?,
+        signal: Signal::Logs,
+        bytes: 512 << 20,
+        rows: 16 << 20,
+        times: TimeRange::window(catalog.clock()?.now - age, 5 * MINUTE).into(),
+        services: ServiceRange::new(&service(), &service()),
+        merges: u8::MAX,
+        directory: Default::default(),
+    })
+}
+
+async fn fill(catalog: &Catalog, entries: usize) -> Result<()> {
+    let add = async |_| {
+        let entries = (0..5000).map(|_| entry(catalog, rand::random_range(0..29 * DAY))).collect::<Result<_>>()?;
+        catalog.swap(Vec::new(), entries).await.map(drop)
+    };
+    stream::iter(0..entries / 5000).map(add).buffer_unordered(2).try_collect().await
+}
+
+async fn commit(catalog: &Catalog, rate: u32, seconds: u32) -> Result<()> {
+    let began = Instant::now();
+    let commit_one = async |number: u32| {
+        let due = began + Duration::from_secs(number.into()) / rate;
+        tokio::time::sleep_until(due.into()).await;
+        let now = catalog.clock()?.now;
+        let age = || if rand::random_bool(0.1) { rand::random_range(0..10 * MINUTE) } else { 0 };
+        let requests = (0..10).map(|_| RequestId { newest: Some(now - age()), hash: rand::random() }).collect();
+        let sent = Instant::now();
+        let outcome = catalog.commit(entry(catalog, 0)?, requests).await?;
+        assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
+        Ok((began.elapsed(), sent.elapsed()))
+    };
+    // Like 500 ingesters, each with a commit for logs and one for spans.
+    let done: Vec<_> = stream::iter(0..rate * seconds).map(commit_one).buffer_unordered(1000).try_collect().await?;
+    for pair in done.windows(2).filter(|pair| pair[1].0 - pair[0].0 > Duration::from_secs(1)) {
+        println!("no commit for {:.2?} from {:.1?}", pair[1].0 - pair[0].0, pair[0].0);
+    }
+    println!("{:.0} commits/s", done.len() as f64 / began.elapsed().as_secs_f64());
+    report("commit", done.into_iter().map(|(_, wait)| wait).collect());
+    Ok(())
+}
+
+async fn read(catalog: &Catalog) -> Result<()> {
+    let (mut snapshots, mut lookups, mut found) = (Vec::new(), Vec::new(), 0);
+    for _ in 0..1000 {
+        let began = Instant::now();
+        let snapshot = catalog.snapshot(None).await?;
+        snapshots.push(began.elapsed());
+        let times = TimeRange::window(catalog.clock()?.now - rand::random_range(0..29 * DAY), 15 * MINUTE);
+        let began = Instant::now();
+        found += snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, times).count();
+        lookups.push(began.elapsed());
+    }
+    report("snapshot", snapshots);
+    report(&format!("finding {} entries of {}", found / 1000, catalog.status().await.totals.files), lookups);
+    Ok(())
+}
+
+fn report(what: &str, mut waits: Vec<Duration>) {
+    waits.sort();
+    println!("{what}: p50 {:.2?}, p99 {:.2?}", waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
+}
