@@ -1,0 +1,160 @@
+//! Each bad input gets its stated error, and stores nothing.
+
+use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use opentelemetry_proto::tonic::trace::v1::Span;
+use serde_json::json;
+use stratum_lab::client::{Export, Failure, Query, Signal};
+use stratum_lab::s3::Family;
+
+use crate::bed::{Bed, status_of};
+use crate::records::{DAY, HOUR, attributes, log, logs_of, now, resource_logs, span, spans_of};
+
+#[tokio::test]
+async fn a_malformed_or_huge_request_stores_nothing() {
+    let bed = Bed::single().await;
+    let logs = logs_of("shop", [log(now(), "good")]);
+    let spans = spans_of("shop", [span(1, 1, "good", now())]);
+    // Each of these starts with good records, which a server that stores as it decodes would keep.
+    let cut = |export: &Export| {
+        let twice = export.body.repeat(2);
+        Export::protobuf(export.signal, twice[..twice.len() - 3].to_vec())
+    };
+    let json_after_good = |bad| {
+        let records = json!([{"timeUnixNano": now().to_string()}, bad]);
+        Export::json(Signal::Logs, json!({"resourceLogs": [{"scopeLogs": [{"logRecords": records}]}]}).to_string())
+    };
+    let gzipped = logs.clone().gzip();
+    let huge = logs_of("shop", vec![log(now(), &"x".repeat(1 << 19)); 129]);
+
+    for (what, export, status) in [
+        ("noise", Export::protobuf(Signal::Logs, vec![0xff; 100]), 400),
+        ("cut logs", cut(&logs), 400),
+        ("cut spans", cut(&spans), 400),
+        ("cut JSON", Export::json(Signal::Traces, r#"{"resourceSpans": [{"#), 400),
+        ("a word for a time", json_after_good(json!({"timeUnixNano": "noon"})), 400),
+        ("a number for a list", json_after_good(json!({"attributes": 7})), 400),
+        ("not gzip", Export { content_encoding: Some("gzip"), ..logs.clone() }, 400),
+        ("not zstd", Export { content_encoding: Some("zstd"), ..logs.clone() }, 400),
+        ("cut gzip", Export { body: gzipped.body.slice(..gzipped.body.len() - 12), ..gzipped }, 400),
+        ("over 64 MiB", huge.clone(), 413),
+        ("over 64 MiB once gunzipped", huge.clone().gzip(), 413),
+        ("over 64 MiB once unpacked from zstd", huge.zstd(), 413),
+    ] {
+        assert_eq!(status_of(bed.client(0).send(&export).await), status, "{what}");
+    }
+
+    // Whatever had been let in would be flushed no later than these.
+    bed.store(&logs).await;
+    bed.store(&spans).await;
+    assert_eq!((bed.count("logs").await, bed.count("spans").await), (1, 1));
+}
+
+#[tokio::test]
+async fn records_that_can_never_be_stored_are_counted_and_the_rest_kept() {
+    let bed = Bed::single().await;
+    let mebibyte = "x".repeat((1 << 20) + 1);
+    let good_log = log(now() - 29 * DAY, "good");
+    let good_span = span(1, 1, "good", now() + 23 * HOUR);
+    let logs_with = |bad| logs_of("shop", [bad, good_log.clone()]);
+    let spans_with = |bad| spans_of("shop", [bad, good_span.clone()]);
+    let bad_span = span(2, 2, "bad", now());
+
+    for (what, export) in [
+        ("an old log", logs_with(log(now() - 31 * DAY, "bad"))),
+        ("a future log", logs_with(log(now() + 25 * HOUR, "bad"))),
+        ("a log at the end of time", logs_with(log(u64::MAX, "bad"))),
+        ("a large log", logs_with(log(now(), &mebibyte))),
+        ("an old span", spans_with(span(2, 2, "bad", now() - 31 * DAY))),
+        ("a future span", spans_with(span(2, 2, "bad", now() + 25 * HOUR))),
+        ("a large span", spans_with(Span { attributes: attributes(&[("k", &mebibyte)]), ..bad_span.clone() })),
+        ("a trace id of zeros", spans_with(span(0, 2, "bad", now()))),
+        ("a span id of zeros", spans_with(span(2, 0, "bad", now()))),
+        ("a short trace id", spans_with(Span { trace_id: vec![1; 8], ..bad_span.clone() })),
+        ("no span id", spans_with(Span { span_id: Vec::new(), ..bad_span.clone() })),
+    ] {
+        let ack = bed.cluster.fleet("ingest").send(&export).await.unwrap();
+        assert!(ack.rejected == 1 && !ack.reason.is_empty(), "{what}: {ack:?}");
+    }
+    assert_eq!(bed.rows("SELECT body, count(*) FROM logs GROUP BY 1").await, json!([["good", 4]]));
+    assert_eq!(bed.rows("SELECT name, count(*) FROM spans GROUP BY 1").await, json!([["good", 7]]));
+}
+
+#[tokio::test]
+async fn a_request_with_nothing_to_store_writes_no_file() {
+    let bed = Bed::single().await;
+    bed.store(&Export::protobuf(Signal::Logs, "")).await;
+    bed.store(&Export::json(Signal::Traces, "{}")).await;
+    let old = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "1"}]}]}]});
+    let ack = bed.cluster.fleet("ingest").send(&Export::json(Signal::Logs, old.to_string())).await.unwrap();
+    assert_eq!(ack.rejected, 1);
+    assert_eq!(bed.objects(&[Family::Data]).await, []);
+}
+
+#[tokio::test]
+async fn what_a_log_leaves_out_is_filled_in() {
+    let bed = Bed::single().await;
+    let observed = now() - HOUR;
+    let zero_ids = LogRecord { trace_id: vec![0; 16], span_id: vec![0; 8], ..log(0, "observed") };
+    let logs = vec![LogRecord { observed_time_unix_nano: observed, ..zero_ids }, log(0, "timeless")];
+    bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs: vec![resource_logs(&[], logs)] })).await;
+
+    let rows = bed.rows("SELECT service, level, trace_id, span_id FROM logs").await;
+    assert_eq!(rows, json!(vec![json!(["unknown_service", null, null, null]); 2]));
+    let times = bed.rows("SELECT CAST(time AS BIGINT) FROM logs ORDER BY body").await;
+    assert_eq!(times[0][0], observed);
+    assert!(times[1][0].as_u64().unwrap().abs_diff(now()) < HOUR / 2, "{times}");
+}
+
+#[tokio::test]
+async fn a_bad_query_is_a_400_that_changes_nothing() {
+    let bed = Bed::single().await;
+    bed.store(&logs_of("shop", [log(now(), "good")])).await;
+    let dir = tempfile::tempdir().unwrap();
+    let stolen = dir.path().join("stolen.csv");
+    for sql in [
+        "",
+        "SELEKT 1",
+        "SELECT nothing FROM logs",
+        "SELECT * FROM nowhere",
+        "SELECT CAST(body AS INT) FROM logs",
+        "SELECT 1 / 0",
+        "SELECT * FROM logs WHERE has_token(body, '--')",
+        "SELECT * FROM logs WHERE regexp_like(body, '(')",
+        "INSERT INTO logs SELECT * FROM logs",
+        "DELETE FROM logs",
+        "DROP TABLE logs",
+        "CREATE TABLE mine AS SELECT 1",
+        "SET datafusion.execution.batch_size = 1",
+        "SELECT * FROM '/etc/passwd'",
+        "CREATE EXTERNAL TABLE users STORED AS CSV LOCATION '/etc/passwd'",
+        &format!("COPY logs TO '{}'", stolen.display()),
+    ] {
+        let outcome = bed.client(0).sql(sql).await;
+        assert!(
+            matches!(outcome, Err(Failure::Refused { status: 400, retryable: Some(false), .. })),
+            "{sql}: {outcome:?}"
+        );
+    }
+    for body in ["{", "{}", r#"{"sql": 1}"#] {
+        let request = bed.client(0).post("/api/v1/sql").header("content-type", "application/json").body(body);
+        assert_eq!(request.send().await.unwrap().status(), 400, "{body}");
+    }
+    assert!(!stolen.exists());
+    assert_eq!(bed.count("logs").await, 1);
+}
+
+#[tokio::test]
+async fn a_query_too_slow_or_too_large_fails_and_the_node_lives() {
+    let bed = Bed::single().await;
+    bed.store(&logs_of("shop", vec![log(now(), &"x".repeat(100)); 10_000])).await;
+    let endless = "SELECT max(a.body || b.body || c.body) FROM logs a, logs b, logs c";
+    assert_eq!(status_of(bed.client(0).query(&Query { timeout_ms: Some(200), ..Query::new(endless) }).await), 504);
+
+    let huge = Query { timeout_ms: Some(100_000), ..Query::new("SELECT a.body, b.time FROM logs a, logs b") };
+    match bed.client(0).query(&huge).await.map(|answer| answer.rows.len()) {
+        Err(Failure::Refused { status: 400, message, .. }) => assert!(message.contains("large"), "{message}"),
+        other => panic!("{other:?}"),
+    }
+    assert_eq!(bed.count("logs").await, 10_000);
+}

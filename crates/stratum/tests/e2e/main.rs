@@ -1,0 +1,18 @@
+//! Stratum from outside: real processes, the lab's S3, and nothing but the documented interface.
+//!
+//! Tests wait by polling, with deadlines that only a broken server meets, and assert no timings.
+
+mod bad_input;
+mod bed;
+mod compaction;
+mod demo;
+mod deployment;
+mod durability;
+mod fidelity;
+mod jaeger;
+mod overload;
+mod python;
+mod records;
+mod retention;
+mod sql;
+mod trainticket;

@@ -1,0 +1,85 @@
+//! Clients that we did not write: the OpenTelemetry SDK writes to Stratum, and DuckDB reads its files.
+
+use std::path::Path;
+use std::process::Command;
+
+use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use serde_json::{Value, json};
+use stratum_lab::client::Export;
+use stratum_lab::s3::Family;
+
+use crate::bed::{Bed, node};
+use crate::records::{attributes, log, now, resource_logs, span, spans_of, trace_id};
+
+/// Runs a script of this folder, and returns what it printed.
+fn python(script: &str, arguments: &[&str]) -> String {
+    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut command = Command::new(package.join("../../.venv/bin/python"));
+    command.arg(package.join("tests/e2e/python").join(script)).args(arguments).env("no_proxy", "127.0.0.1");
+    let output = command.output().expect("no Python environment: run `make .venv/installed`");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+#[tokio::test]
+async fn the_sdk_exports_over_grpc_and_http() {
+    let bed = Bed::single().await;
+    for (protocol, address) in [("grpc", bed.cluster.nodes[0].grpc()), ("http", bed.cluster.nodes[0].http())] {
+        let id = python("export.py", &[protocol, &format!("http://{address}")]);
+        let service = format!("python-{protocol}");
+        let spans = "SELECT service, name, kind, status, attributes['cents'] FROM spans";
+        assert_eq!(
+            bed.rows(&format!("{spans} WHERE trace_id = '{id}' ORDER BY name")).await,
+            json!([[service, "charge", "CLIENT", "ERROR", "1250"], [service, "checkout", "SERVER", "UNSET", null]])
+        );
+        let logs = "SELECT name, level, body, logs.attributes['tried'] FROM logs JOIN spans USING (span_id)";
+        assert_eq!(
+            bed.rows(&format!("{logs} WHERE logs.trace_id = '{id}'")).await,
+            json!([["charge", "ERROR", "card declined", r#"["visa","amex"]"#]])
+        );
+    }
+}
+
+/// Stores `export` as the only file of a new store, and puts each query to DuckDB.
+async fn ask_duckdb<const N: usize>(export: Export, queries: [&str; N]) -> [Value; N] {
+    let bed = Bed::start([node("ingest,catalog")]).await;
+    bed.store(&export).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bed.bucket.read(&bed.objects(&[Family::Data]).await[0].path).await.unwrap()).unwrap();
+    queries.map(|sql| serde_json::from_str(&python("read_file.py", &[file.path().to_str().unwrap(), sql])).unwrap())
+}
+
+#[tokio::test]
+async fn duckdb_reads_a_file_of_logs_as_it_is() {
+    let start = now();
+    let logs_from = |service| {
+        let line = |n: u64| LogRecord {
+            severity_number: 17,
+            trace_id: u128::from(n + 1).to_be_bytes().into(),
+            attributes: attributes(&[("route", "/pay")]),
+            ..log(start + n, &format!("line {n}"))
+        };
+        resource_logs(&[("service.name", service), ("host.name", "web-1")], (0..20_000).rev().map(line).collect())
+    };
+    let export = Export::logs(&ExportLogsServiceRequest { resource_logs: vec![logs_from("shop"), logs_from("bank")] });
+    let [all, first, filtered] = ask_duckdb(
+        export,
+        [
+            "SELECT count(*) FROM (SELECT DISTINCT * FROM data)",
+            "SELECT epoch_ns(time), service, host, level, body, lower(hex(trace_id)) FROM data LIMIT 1",
+            &format!("SELECT body FROM data WHERE service = 'shop' AND trace_id = unhex('{}')", trace_id(12_346)),
+        ],
+    )
+    .await;
+    assert_eq!(all, json!([[40_000]]));
+    assert_eq!(first, json!([[start, "bank", "web-1", "ERROR", "line 0", trace_id(1)]]), "sorted by service and time");
+    assert_eq!(filtered, json!([["line 12345"]]));
+}
+
+#[tokio::test]
+async fn duckdb_reads_a_file_of_spans_as_it_is() {
+    let sql = "SELECT service, name, duration_ns, lower(hex(span_id)), parent_span_id FROM data";
+    let [rows] = ask_duckdb(spans_of("shop", [span(1, 2, "pay", now())]), [sql]).await;
+    assert_eq!(rows, json!([["shop", "pay", 1_000_000, "0000000000000002", null]]));
+}

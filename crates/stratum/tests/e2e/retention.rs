@@ -1,0 +1,47 @@
+//! Old records are refused, expire and are deleted, by a setting that lives in the store.
+
+use serde_json::json;
+use stratum_lab::s3::Family;
+
+use crate::bed::{Bed, eventually, forgetful_node, node, status_of};
+use crate::records::{DAY, log, logs_of, now, span, spans_of, trace_id};
+
+#[tokio::test]
+async fn shortening_the_retention_expires_and_deletes_old_records() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    let old = now() - 10 * DAY;
+    bed.store(&spans_of("shop", [span(1, 1, "old", old)])).await;
+    let old_files = bed.objects(&[Family::Data]).await;
+    bed.store(&logs_of("shop", [log(old, "old"), log(now(), "new")])).await;
+    assert_eq!((bed.count("logs").await, bed.count("spans").await), (2, 1));
+
+    let mut command = bed.cluster.nodes[0].command("retention");
+    let output = command.arg("5d").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+
+    eventually("the old log expires", async || bed.count("logs").await, |count| *count == 1).await;
+    assert_eq!(bed.rows("SELECT body FROM logs").await, json!([["new"]]));
+    assert_eq!(bed.count("spans").await, 0);
+    assert_eq!(status_of(bed.client(0).trace(&trace_id(1)).await), 404);
+    assert_eq!(rejected(&bed, old).await, 1);
+    let gone = |files: &Vec<_>| !files.contains(&old_files[0]);
+    eventually("the old file is deleted", async || bed.objects(&[Family::Data]).await, gone).await;
+    assert_eq!(bed.rows("SELECT body FROM logs").await, json!([["new"]]));
+}
+
+#[tokio::test]
+async fn a_flag_sets_the_retention_of_a_new_store_only() {
+    let mut bed = Bed::start([node("all").flag("retention", "90d")]).await;
+    assert_eq!(rejected(&bed, now() - 60 * DAY).await, 0);
+
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.cluster.nodes[0].spec = node("all").flag("retention", "1d");
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(rejected(&bed, now() - 60 * DAY).await, 0);
+    assert_eq!(rejected(&bed, now() - 91 * DAY).await, 1);
+    assert_eq!(bed.count("logs").await, 2);
+}
+
+async fn rejected(bed: &Bed, time: u64) -> u64 {
+    bed.cluster.fleet("ingest").send(&logs_of("shop", [log(time, "probe")])).await.unwrap().rejected
+}

@@ -1,0 +1,149 @@
+//! Real logs and traces come back exactly, repeated rows included.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::PathBuf;
+
+use futures::{StreamExt, stream};
+use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
+use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
+use opentelemetry_proto::tonic::logs::v1::{LogRecord, ResourceLogs};
+use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, Span};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use stratum_lab::client::Export;
+
+use crate::bed::{Bed, eventually, node};
+use crate::records::{attributes, log, resource_logs, resource_spans, rfc3339};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct LogRow {
+    time_unix_nano: u64,
+    node: String,
+    pod_name: String,
+    container: String,
+    #[serde(rename = "TraceID")]
+    trace_id: String,
+    #[serde(rename = "SpanID")]
+    span_id: String,
+    log: String,
+}
+
+impl LogRow {
+    const SELECT: &str = "SELECT time, service, host, resource['k8s.pod.name'], attributes['container'], trace_id, span_id, body FROM logs";
+
+    fn otlp(&self) -> ResourceLogs {
+        let record = LogRecord {
+            trace_id: hex::decode(&self.trace_id).unwrap(),
+            span_id: hex::decode(&self.span_id).unwrap(),
+            attributes: attributes(&[("container", &self.container)]),
+            ..log(self.time_unix_nano, &self.log)
+        };
+        let (pod, host) = (self.pod_name.as_str(), self.node.as_str());
+        resource_logs(&[("service.name", service(pod)), ("k8s.pod.name", pod), ("host.name", host)], vec![record])
+    }
+
+    fn expected(&self) -> Value {
+        let Self { time_unix_nano, node, pod_name, container, trace_id, span_id, log } = self;
+        json!([rfc3339(*time_unix_nano), service(pod_name), node, pod_name, container, trace_id, span_id, log])
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct SpanRow {
+    #[serde(rename = "TraceID")]
+    trace_id: String,
+    #[serde(rename = "SpanID")]
+    span_id: String,
+    #[serde(rename = "ParentID")]
+    parent_id: String,
+    pod_name: String,
+    operation_name: String,
+    start_time_unix_nano: u64,
+    end_time_unix_nano: u64,
+}
+
+impl SpanRow {
+    const SELECT: &str = "SELECT time, service, resource['k8s.pod.name'], trace_id, span_id, parent_span_id, name, duration_ns FROM spans";
+
+    fn parent(&self) -> Option<&String> {
+        Some(&self.parent_id).filter(|id| *id != "root")
+    }
+
+    fn otlp(&self) -> ResourceSpans {
+        let span = Span {
+            trace_id: hex::decode(&self.trace_id).unwrap(),
+            span_id: hex::decode(&self.span_id).unwrap(),
+            parent_span_id: self.parent().map_or(Vec::new(), |id| hex::decode(id).unwrap()),
+            name: self.operation_name.clone(),
+            start_time_unix_nano: self.start_time_unix_nano,
+            end_time_unix_nano: self.end_time_unix_nano,
+            ..Span::default()
+        };
+        resource_spans(&[("service.name", service(&self.pod_name)), ("k8s.pod.name", &self.pod_name)], vec![span])
+    }
+
+    fn expected(&self) -> Value {
+        let Self { trace_id, span_id, pod_name: pod, operation_name: name, start_time_unix_nano: start, .. } = self;
+        let duration = self.end_time_unix_nano as i64 - *start as i64;
+        json!([rfc3339(*start), service(pod), pod, trace_id, span_id, self.parent(), name, duration])
+    }
+}
+
+/// `ts-travel-service` of `ts-travel-service-64469b5b48-25zj6`.
+fn service(pod: &str) -> &str {
+    pod.rsplitn(3, '-').last().unwrap()
+}
+
+fn read<Row: DeserializeOwned>(name: &str) -> Vec<Row> {
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/trainticket");
+    let dir = std::env::var_os("TRAINTICKET_DIR").map_or(PathBuf::from(sample), PathBuf::from);
+    let csv = zstd::Decoder::new(File::open(dir.join(name)).unwrap()).unwrap();
+    csv::Reader::from_reader(csv).into_deserialize().map(Result::unwrap).collect()
+}
+
+async fn assert_rows(bed: &Bed, select: &str, expected: impl Iterator<Item = Value>) {
+    let mut surplus = BTreeMap::<String, i64>::new();
+    expected.for_each(|row| *surplus.entry(row.to_string()).or_default() -= 1);
+    // In parts, because the whole data set is more than one answer may hold.
+    for digit in 0..16 {
+        for row in bed.rows(&format!("{select} WHERE span_id LIKE '{digit:x}%'")).await.as_array().unwrap() {
+            *surplus.entry(row.to_string()).or_default() += 1;
+        }
+    }
+    surplus.retain(|_, count| *count != 0);
+    assert!(surplus.is_empty(), "{} rows differ, such as {:?}", surplus.len(), surplus.first_key_value());
+}
+
+#[tokio::test]
+async fn trainticket_comes_back_exactly() {
+    let (logs, spans) = (read::<LogRow>("logs.csv.zst"), read::<SpanRow>("spans.csv.zst"));
+    // The records keep their times, which are from 2023.
+    let bed = Bed::start(vec![node("all").flag("retention", "36500d"); 2]).await;
+
+    let log_exports = logs
+        .chunks(200)
+        .map(|rows| Export::logs(&ExportLogsServiceRequest { resource_logs: rows.iter().map(LogRow::otlp).collect() }));
+    let span_exports = spans.chunks(200).map(|rows| {
+        Export::traces(&ExportTraceServiceRequest { resource_spans: rows.iter().map(SpanRow::otlp).collect() })
+    });
+    stream::iter(log_exports.chain(span_exports)).for_each_concurrent(4, async |export| bed.store(&export).await).await;
+
+    let mut span_counts = BTreeMap::<&str, usize>::new();
+    spans.iter().for_each(|span| *span_counts.entry(&span.trace_id).or_default() += 1);
+    let assert_all = async || {
+        assert_rows(&bed, LogRow::SELECT, logs.iter().map(LogRow::expected)).await;
+        assert_rows(&bed, SpanRow::SELECT, spans.iter().map(SpanRow::expected)).await;
+        for (id, count) in &span_counts {
+            let body = bed.client(1).trace(id).await.unwrap().body;
+            assert_eq!(body["data"][0]["spans"].as_array().unwrap().len(), *count, "{id}");
+        }
+    };
+    assert_all().await;
+    let backlog = async || bed.client(0).status().await.unwrap().compaction_backlog;
+    eventually("compaction settles", backlog, |files| *files == 0).await;
+    assert_all().await;
+}
