@@ -13,6 +13,7 @@ use arrow::{
 };
 use chrono::{DateTime, Utc};
 use datafusion::{
+    common::tree_node::{Transformed, TreeNode},
     datasource::provider_as_source,
     execution::{
         SessionState, SessionStateBuilder,
@@ -20,7 +21,7 @@ use datafusion::{
         runtime_env::RuntimeEnv,
     },
     logical_expr::{LogicalPlan, LogicalPlanBuilder, ScalarUDF},
-    physical_plan::execute_stream,
+    physical_plan::{ExecutionPlan, coop::CooperativeExec, execute_stream},
 };
 use futures::TryStreamExt;
 use stratum_model::Signal;
@@ -96,7 +97,7 @@ async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &Logical
     let (lowered, rows_max) = lower::lower(optimized, query, state.execution_props())?;
     let partitions = (rows_max / ROWS_PER_PARTITION).clamp(1, query.resources.cores.min(8) as u64);
     state.config_mut().options_mut().execution.target_partitions = partitions as usize;
-    let physical = state.query_planner().create_physical_plan(&lowered, &state).await?;
+    let physical = interruptible(state.query_planner().create_physical_plan(&lowered, &state).await?)?;
 
     let mut table = Table { schema: physical.schema(), batches: Vec::new() };
     let memory = query.reserve("answer");
@@ -113,4 +114,14 @@ async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &Logical
         table.batches.push(batch);
     }
     Ok(table)
+}
+
+/// A deadline can only stop a task that yields. DataFusion yields as it takes batches from a scan, but a join can make
+/// billions of rows from one such batch, so it must yield as it gives them out, too.
+fn interruptible(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+    let yielding = plan.transform_up(|step| {
+        let joins = step.children().len() > 1;
+        Ok(if joins { Transformed::yes(Arc::new(CooperativeExec::new(step)) as _) } else { Transformed::no(step) })
+    });
+    Ok(yielding?.data)
 }
