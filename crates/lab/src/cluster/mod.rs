@@ -5,6 +5,7 @@
 mod node;
 mod port;
 mod process;
+mod store;
 
 use std::path::PathBuf;
 
@@ -14,28 +15,9 @@ use tempfile::TempDir;
 pub use node::{Node, NodeSpec};
 pub use port::Port;
 pub use process::Usage;
+pub use store::Store;
 
 use crate::client::Fleet;
-
-/// The value of `--store`, and the endpoint that serves it.
-#[derive(Clone, Debug)]
-pub struct Store {
-    pub url: String,
-    pub s3_endpoint: Option<String>,
-}
-
-impl Store {
-    /// Where [`Store::s3`] keeps its objects, as a `bucket/key` prefix.
-    pub const S3_PREFIX: &str = "stratum/store/";
-
-    pub fn s3(endpoint: impl Into<String>) -> Self {
-        Self { url: format!("s3://{}", Self::S3_PREFIX.trim_end_matches('/')), s3_endpoint: Some(endpoint.into()) }
-    }
-
-    pub fn folder(path: impl Into<PathBuf>) -> Self {
-        Self { url: path.into().display().to_string(), s3_endpoint: None }
-    }
-}
 
 pub struct Cluster {
     /// In the order added. A node keeps its place and its ports when it is killed or restarted.
@@ -78,10 +60,9 @@ impl Cluster {
     /// Gives a node its ports but does not start it, so that proxies can be put in front of it first.
     pub fn add(&mut self, spec: NodeSpec) -> anyhow::Result<&mut Node> {
         let index = self.nodes.len();
-        let spec = NodeSpec { s3_endpoint: spec.s3_endpoint.or_else(|| self.store.s3_endpoint.clone()), ..spec };
         let cache = self.scratch.path().join(format!("node{index}-cache"));
         let log = self.logs.join(format!("node{index}.log"));
-        self.nodes.push(Node::new(self.binary.clone(), self.store.url.clone(), spec, cache, log)?);
+        self.nodes.push(Node::new(self.binary.clone(), self.store.clone(), spec, cache, log)?);
         Ok(&mut self.nodes[index])
     }
 

@@ -11,6 +11,7 @@ use nix::sys::signal::Signal;
 
 use super::port::Port;
 use super::process::{Process, Usage};
+use super::store::Store;
 use crate::client::Client;
 
 /// Far beyond any healthy start or drain, even on a crowded machine.
@@ -60,7 +61,7 @@ pub struct Node {
     pub spec: NodeSpec,
     /// The same, so that a restart can be an upgrade.
     pub binary: PathBuf,
-    store_url: String,
+    store: Store,
     http: Port,
     grpc: Port,
     peer: Port,
@@ -75,7 +76,7 @@ pub struct Node {
 impl Node {
     pub(super) fn new(
         binary: PathBuf,
-        store_url: String,
+        store: Store,
         spec: NodeSpec,
         cache_dir: PathBuf,
         log_path: PathBuf,
@@ -84,7 +85,7 @@ impl Node {
         let (http, grpc, peer) = (reserve(4318)?, reserve(4317)?, Port::reserve()?);
         let client = Client::new(&format!("http://{}", http.address()));
         let (process, spent_cpu_seconds) = (None, 0.0);
-        Ok(Self { spec, binary, store_url, http, grpc, peer, cache_dir, log_path, client, process, spent_cpu_seconds })
+        Ok(Self { spec, binary, store, http, grpc, peer, cache_dir, log_path, client, process, spent_cpu_seconds })
     }
 
     pub fn http(&self) -> SocketAddr {
@@ -120,14 +121,15 @@ impl Node {
     /// `stratum SUBCOMMAND --store=...`, with the environment that this node reaches its store through.
     pub fn command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.binary);
-        command.arg(subcommand).arg(format!("--store={}", self.store_url)).stdin(Stdio::null());
+        command.arg(subcommand).arg(format!("--store={}", self.store.url)).stdin(Stdio::null());
         // The caller's own settings must not reach the node, least of all real credentials.
         for (name, _) in std::env::vars_os() {
             if name.to_str().is_some_and(|name| name.starts_with("STRATUM_") || name.starts_with("AWS_")) {
                 command.env_remove(name);
             }
         }
-        command.envs(self.spec.s3_endpoint.iter().flat_map(|endpoint| crate::s3::client_env(endpoint)));
+        let endpoint = self.spec.s3_endpoint.as_deref().or(self.store.s3_endpoint.as_deref());
+        command.envs(endpoint.into_iter().flat_map(crate::s3::client_env));
         command.envs(self.spec.env.iter().cloned());
         command
     }
