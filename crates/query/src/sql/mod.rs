@@ -18,6 +18,7 @@ use datafusion::{
     execution::{
         SessionState, SessionStateBuilder,
         context::{SQLOptions, SessionConfig, SessionContext},
+        memory_pool::MemoryLimit,
         runtime_env::RuntimeEnv,
     },
     logical_expr::{LogicalPlan, LogicalPlanBuilder, ScalarUDF},
@@ -101,13 +102,18 @@ async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &Logical
 
     let mut table = Table { schema: physical.schema(), batches: Vec::new() };
     let memory = query.reserve("answer");
+    // An answer that could never fit must not be called an overload, which a client would retry for ever.
+    let bytes_max = match query.resources.memory.memory_limit() {
+        MemoryLimit::Finite(pool_bytes) => RESULT_BYTES_MAX.min(pool_bytes / 2),
+        MemoryLimit::Infinite | MemoryLimit::Unknown => RESULT_BYTES_MAX,
+    };
     let mut batches = execute_stream(physical, state.task_ctx())?;
     while let Some(batch) = batches.try_next().await? {
         let batch = compacted(&batch)?;
         let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
         let bytes = sizes.sum::<Result<usize, _>>()?;
-        if memory.size() + bytes > RESULT_BYTES_MAX {
-            let message = format!("the result is too large, at over {} MiB: add a LIMIT", RESULT_BYTES_MAX >> 20);
+        if memory.size() + bytes > bytes_max {
+            let message = format!("the result is too large, at over {} MiB: add a LIMIT", bytes_max >> 20);
             return Err(QueryError::TooLarge(message));
         }
         memory.try_grow(bytes)?;
