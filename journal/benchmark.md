@@ -62,3 +62,10 @@ removed, doubled or altered, a count is off by one, a full page skips its first 
 A kept store's history ends when it was loaded, so later its last 15 minutes would be empty, and the commonest queries trivial. One cure is
 to shift the benchmark's clock back. But the server would then take all live records for late ones, which is another path through compaction.
 So the gap is filled with more history of the same density, up to a tenth of the store, and compaction settles again before the nodes restart.
+
+## First runs
+
+Against a fake server that acks everything and answers nothing, 455 answers of 559 were judged wrong (an empty one is sometimes right). Against the first real
+server none was, at 1M and 20M records, with the leader killed or paused too. With compaction not yet running, the answers claimed 3,373 reads and
+the S3 stand-in counted 3,373. At 400,000 gzipped records/s the benchmark and the stand-in together averaged 0.38 cores over a run of which 23 s in
+70 were sending.

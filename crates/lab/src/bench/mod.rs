@@ -179,6 +179,7 @@ impl Run {
             },
             wrong: verdict.wrong,
             failed: verdict.failed,
+            stale: verdict.stale,
             worst_everyday_p99_ms: report::worst_everyday(&kinds).map(|worst| worst.p99_ms).unwrap_or_default(),
             kinds,
         }

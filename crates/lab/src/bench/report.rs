@@ -31,6 +31,8 @@ pub struct Report {
     /// Over the whole run: the warm-up and the final count too.
     pub wrong: usize,
     pub failed: usize,
+    /// Answers that said so, and were held only to what had been acked 45 s before.
+    pub stale: usize,
     pub worst_everyday_p99_ms: Wait,
 }
 
@@ -193,7 +195,7 @@ impl fmt::Display for Report {
         write!(f, "bucket:  answers claim {} reads of {} MB; ", cost.claimed_requests, megabytes(cost.claimed_bytes))?;
         write!(f, "S3 served {} of {} MB, to compaction too, ", cost.served.requests, megabytes(cost.served.bytes))?;
         writeln!(f, "with {} SlowDowns, and took {} PUTs", cost.served.slow_downs, cost.puts)?;
-        writeln!(f, "answers: {} wrong, {} failed", self.wrong, self.failed)?;
+        writeln!(f, "answers: {} wrong, {} failed, {} stale", self.wrong, self.failed, self.stale)?;
         match worst_everyday(&self.kinds) {
             Some(worst) => write!(f, "worst everyday p99: {} ms ({})", worst.p99_ms, worst.kind.name()),
             None => write!(f, "worst everyday p99: none asked"),

@@ -16,6 +16,7 @@ pub struct Verdict {
     pub outcomes: Vec<Outcome>,
     pub wrong: usize,
     pub failed: usize,
+    pub stale: usize,
 }
 
 pub fn judge(sent: &[Sent], samples: &[Sample], census: &[Call]) -> Verdict {
@@ -27,10 +28,11 @@ pub fn judge(sent: &[Sent], samples: &[Sample], census: &[Call]) -> Verdict {
 
     let failed = show("failed", calls.iter().filter_map(|call| Some((*call, call.reply.as_ref().err()?))));
     let wrong = show("WRONG", calls.iter().zip(&faults).filter_map(|(call, fault)| Some((*call, fault.as_ref()?))));
+    let stale = calls.iter().filter(|call| call.reply.as_ref().is_ok_and(|reply| reply.stale)).count();
     let mut faults = faults.iter();
     let outcomes =
         samples.iter().map(|sample| outcome(sample, faults.by_ref().take(sample.calls.len()).flatten().count()));
-    Verdict { outcomes: outcomes.collect(), wrong, failed }
+    Verdict { outcomes: outcomes.collect(), wrong, failed, stale }
 }
 
 fn exchange(call: &Call) -> Option<Exchange<'_>> {
