@@ -112,6 +112,19 @@ async fn json_is_answered_in_json() {
 }
 
 #[tokio::test]
+async fn every_record_of_a_large_request_keeps_its_resource() {
+    let node = ready_node().await;
+    let group = |service| {
+        let resource = json!({ "attributes": [{ "key": "service.name", "value": { "stringValue": service } }] });
+        let records = vec![json!({ "body": { "stringValue": "x".repeat(100_000) } }); 60];
+        json!({ "scopeLogs": [{ "logRecords": records }], "resource": resource })
+    };
+    send(&node, "POST /v1/logs", &[JSON], json!({ "resourceLogs": [group("a"), group("b")] }).to_string()).await;
+    let counts = rows(&node, "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1").await;
+    assert_eq!(counts, json!([["a", 60], ["b", 60]]));
+}
+
+#[tokio::test]
 async fn bad_requests_get_their_status_and_store_nothing() {
     let node = ready_node().await;
     let check = async |line, headers: &[_], body: &[u8], status| {

@@ -22,7 +22,7 @@ impl Ack {
     }
 
     pub(crate) fn for_nothing_to_store(request: &Request) -> Option<Self> {
-        request.rows.is_empty().then_some(Self { rejections: request.rejections })
+        request.parts.is_empty().then_some(Self { rejections: request.rejections })
     }
 
     pub fn rejections(&self) -> Rejections {

@@ -3,6 +3,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use stratum_format::Rows;
 use stratum_model::{Signal, Tenant};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, error::SendError, unbounded_channel};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -35,8 +36,8 @@ pub(crate) struct OpenBatch {
 
 impl Batcher {
     pub fn add(self: &Arc<Self>, tenant: Tenant, member: Member) {
-        let bytes = member.request.rows.memory_bytes();
-        let key = (tenant, member.request.rows.signal());
+        let bytes = member.request.parts.iter().map(Rows::memory_bytes).sum::<usize>();
+        let key = (tenant, member.request.signal);
         let mut open = self.open.lock();
         let joined = match open.remove(&key) {
             // This fails once the batch's time is up.

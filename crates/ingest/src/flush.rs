@@ -69,7 +69,7 @@ impl Flusher {
     }
 
     async fn encode(&self, members: &[Member]) -> Result<EncodedFile, WriteError> {
-        let rows: Vec<_> = members.iter().map(|member| member.request.rows.clone()).collect();
+        let rows: Vec<_> = members.iter().flat_map(|member| member.request.parts.iter().cloned()).collect();
         self.encoding.run(move || encode_file(&rows)).await?.map_err(WriteError::unavailable)
     }
 

@@ -8,32 +8,51 @@ use crate::{Rejection, Rejections, Reservation, WriteError, identity::Identity};
 
 /// Rows are charged this far ahead, so that most records cost no atomic operation.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
-/// Rows stay in memory while their file is sorted, built and uploaded, which takes about as much again.
+/// A builder's columns double before they can be charged, so a large request is built in parts of about this size.
+const PART_BYTES: usize = 4 << 20;
+/// Rows stay in memory while their file is sorted, built and uploaded. This covers that, and the allocator's slack.
 const FLUSH_FACTOR: usize = 2;
 
 /// Where a decoder puts what it finds. It is used on a thread that may block.
 pub struct Intake {
+    signal: Signal,
     clock: Clock,
     identity: Identity,
-    rows: RowsBuilder,
     rejections: Rejections,
+    builder: RowsBuilder,
+    builder_has_origin: bool,
+    parts: Vec<Rows>,
     memory: Reservation,
+    part_bytes: usize,
     buffer_bytes: usize,
     row_bytes_charged: usize,
 }
 
 /// A decoded request.
 pub(crate) struct Request {
+    pub signal: Signal,
     pub id: Option<RequestId>,
-    pub rows: Rows,
+    /// None of them is empty.
+    pub parts: Vec<Rows>,
     pub rejections: Rejections,
     _memory: Reservation,
 }
 
 impl Intake {
     pub(crate) fn new(signal: Signal, clock: Clock, identity: Identity, memory: Reservation) -> Self {
-        let (rows, rejections) = (RowsBuilder::new(signal), Rejections::default());
-        Self { clock, identity, rows, rejections, memory, buffer_bytes: 0, row_bytes_charged: 0 }
+        Self {
+            signal,
+            clock,
+            identity,
+            rejections: Rejections::default(),
+            builder: RowsBuilder::new(signal),
+            builder_has_origin: false,
+            parts: Vec::new(),
+            memory,
+            part_bytes: 0,
+            buffer_bytes: 0,
+            row_bytes_charged: 0,
+        }
     }
 
     /// States how much the decoder's own buffers will hold in all, before they do.
@@ -47,27 +66,21 @@ impl Intake {
         self.identity.add_bytes(bytes);
     }
 
-    pub fn set_origin(&mut self, origin: &Origin) -> Result<(), WriteError> {
-        self.rows.set_origin(origin);
-        self.charge_rows()
+    /// Must come before a record whose origin is not that of the last one, since an origin is read once for its run.
+    pub fn change_origin(&mut self) {
+        self.builder_has_origin = false;
     }
 
     /// A `time` of 0, which says that the log states none, is replaced with the time of arrival.
-    pub fn push_log(&mut self, log: &mut Log) -> Result<(), WriteError> {
+    pub fn push_log(&mut self, origin: &Origin, log: &mut Log) -> Result<(), WriteError> {
         let stated = stated(log.time);
         log.time = stated.unwrap_or(self.clock.now);
-        if self.accepts(stated, log.time) {
-            self.rows.push_log(log);
-        }
-        self.charge_rows()
+        self.push(origin, stated, log.time, |builder| builder.push_log(log))
     }
 
-    pub fn push_span(&mut self, span: &Span) -> Result<(), WriteError> {
+    pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
         let stated = stated(span.start);
-        if self.accepts(stated, stated.unwrap_or(0)) {
-            self.rows.push_span(span);
-        }
-        self.charge_rows()
+        self.push(origin, stated, stated.unwrap_or(0), |builder| builder.push_span(span))
     }
 
     pub fn reject(&mut self, rejection: Rejection) {
@@ -75,28 +88,51 @@ impl Intake {
     }
 
     /// The decoder's buffers must be gone by now.
-    pub(crate) fn finish(self) -> Result<Request, WriteError> {
-        let Self { identity, rows, rejections, mut memory, .. } = self;
-        let rows = rows.finish();
+    pub(crate) fn finish(mut self) -> Result<Request, WriteError> {
+        if !self.builder.is_empty() {
+            self.end_part();
+        }
+        let Self { signal, identity, parts, part_bytes, rejections, mut memory, .. } = self;
         // A request that fits at all is let through, if need be with the whole budget to itself.
-        let bytes = (rows.memory_bytes() * FLUSH_FACTOR).min(memory.bytes_max());
+        let bytes = (part_bytes * FLUSH_FACTOR).min(memory.bytes_max());
         memory.expect(0);
         resize_blocking(&mut memory, bytes)?;
-        Ok(Request { id: identity.finish(), rows, rejections, _memory: memory })
+        Ok(Request { signal, id: identity.finish(), parts, rejections, _memory: memory })
     }
 
-    fn accepts(&mut self, stated: Option<Nanos>, time: Nanos) -> bool {
+    fn push(
+        &mut self,
+        origin: &Origin,
+        stated: Option<Nanos>,
+        time: Nanos,
+        push_row: impl FnOnce(&mut RowsBuilder),
+    ) -> Result<(), WriteError> {
         self.identity.add_record(stated);
-        judge(time, &self.clock).map_err(|rejection| self.reject(rejection)).is_ok()
-    }
-
-    fn charge_rows(&mut self) -> Result<(), WriteError> {
-        let bytes = self.rows.memory_bytes();
-        if bytes <= self.row_bytes_charged {
+        if let Err(rejection) = judge(time, &self.clock) {
+            self.reject(rejection);
             return Ok(());
         }
-        self.row_bytes_charged = bytes + CHARGE_STEP_BYTES;
-        self.hold_buffers(self.buffer_bytes)
+        if !std::mem::replace(&mut self.builder_has_origin, true) {
+            self.builder.set_origin(origin);
+        }
+        push_row(&mut self.builder);
+
+        let builder_bytes = self.builder.memory_bytes();
+        if self.part_bytes + builder_bytes > self.row_bytes_charged {
+            self.row_bytes_charged = self.part_bytes + builder_bytes + CHARGE_STEP_BYTES;
+            self.hold_buffers(self.buffer_bytes)?;
+        }
+        if builder_bytes > PART_BYTES {
+            self.end_part();
+        }
+        Ok(())
+    }
+
+    fn end_part(&mut self) {
+        let part = std::mem::replace(&mut self.builder, RowsBuilder::new(self.signal)).finish();
+        self.builder_has_origin = false;
+        self.part_bytes += part.memory_bytes();
+        self.parts.push(part);
     }
 }
 

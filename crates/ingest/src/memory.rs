@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::{Notify, Semaphore};
 
 use crate::WriteError;
 
@@ -29,7 +29,7 @@ pub(crate) struct Budget {
     peak_bytes_max: usize,
     used: AtomicUsize,
     /// Held by the one request that waits.
-    first_in_line: Mutex<()>,
+    first_in_line: Semaphore,
     released: Notify,
     scarce: Notify,
 }
@@ -40,7 +40,7 @@ impl Budget {
             bytes_max,
             peak_bytes_max: peak_bytes_max.max(bytes_max),
             used: AtomicUsize::new(0),
-            first_in_line: Mutex::new(()),
+            first_in_line: Semaphore::new(1),
             released: Notify::new(),
             scarce: Notify::new(),
         })
@@ -50,7 +50,7 @@ impl Budget {
         let used = self.used.load(SeqCst);
         metrics::gauge!("stratum_ingest_memory_bytes").set(used as f64);
         let mut reservation = Reservation { budget: self.clone(), bytes: 0, expected_bytes: 0 };
-        if used <= self.bytes_max / 4 * 3 && self.first_in_line.try_lock().is_ok() && reservation.try_resize(0) {
+        if used <= self.bytes_max / 4 * 3 && !self.has_waiter() && reservation.try_resize(0) {
             return Ok(reservation);
         }
         self.scarce.notify_waiters();
@@ -59,9 +59,13 @@ impl Budget {
 
     /// Ends when a request next finds too little room, so that batches can stop waiting for company.
     pub async fn scarcity(&self) {
-        if self.first_in_line.try_lock().is_ok() {
+        if !self.has_waiter() {
             self.scarce.notified().await;
         }
+    }
+
+    fn has_waiter(&self) -> bool {
+        self.first_in_line.available_permits() == 0
     }
 }
 
@@ -89,7 +93,7 @@ impl Reservation {
             let share = budget.peak_bytes_max >> 20;
             return Err(WriteError::TooLarge(format!("it needs over the {share} MiB that --memory leaves for writes")));
         }
-        let _first = budget.first_in_line.try_lock().map_err(|_| FULL)?;
+        let _first = budget.first_in_line.try_acquire().map_err(|_| FULL)?;
         let room = async {
             loop {
                 let released = budget.released.notified();

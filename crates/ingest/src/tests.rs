@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use stratum_catalog::Catalog;
-use stratum_model::{DAY, Log, Nanos, Signal, Tenant};
+use stratum_model::{DAY, Log, Nanos, Origin, Signal, Tenant};
 use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
@@ -44,7 +44,9 @@ async fn write(ingester: &Ingester, body: &str, times: &[Nanos]) -> Result<Ack, 
     let (body, times) = (body.to_owned(), times.to_vec());
     let decode = move |intake: &mut Intake| {
         intake.identify(body.as_bytes());
-        times.iter().try_for_each(|&time| intake.push_log(&mut Log { time, body: (&*body).into(), ..Log::default() }))
+        times.iter().try_for_each(|&time| {
+            intake.push_log(&Origin::default(), &mut Log { time, body: (&*body).into(), ..Log::default() })
+        })
     };
     ingester.write(ingester.admit()?, envelope(), decode).await
 }
@@ -88,10 +90,12 @@ async fn only_a_request_without_any_time_is_never_a_retry() {
 async fn a_request_that_fails_halfway_stores_nothing() {
     let cluster = Cluster::new().await;
     let ingester = cluster.ingester(Duration::ZERO);
-    let decode = |intake: &mut Intake| intake.push_log(&mut Log::default()).and(Err(WriteError::Malformed("".into())));
+    let decode = |intake: &mut Intake| {
+        intake.push_log(&Origin::default(), &mut Log::default()).and(Err(WriteError::Malformed("".into())))
+    };
     assert!(ingester.write(ingester.admit().unwrap(), envelope(), decode).await.is_err());
     let endless = |intake: &mut Intake| loop {
-        intake.push_log(&mut Log::default())?;
+        intake.push_log(&Origin::default(), &mut Log::default())?;
     };
     let answer = ingester.write(ingester.admit().unwrap(), envelope(), endless).await;
     assert!(matches!(answer, Err(WriteError::TooLarge(_))), "{answer:?}");

@@ -124,14 +124,14 @@ fn decode(signal: Signal, packing: Packing, body: Bytes, intake: &mut Intake) ->
         request = json::to_protobuf(signal, &request)?.into();
     }
     intake.hold_buffers(request.len())?;
-    protobuf::decode(signal, &request, |decoded| match decoded {
-        Decoded::Origin(origin) => intake.set_origin(origin),
-        Decoded::Log(log) => intake.push_log(log),
-        Decoded::Span(span) => intake.push_span(span),
-        Decoded::Rejected(rejection) => {
-            intake.reject(rejection);
-            Ok(())
+    protobuf::decode(signal, &request, |decoded| {
+        match decoded {
+            Decoded::NewOrigin => intake.change_origin(),
+            Decoded::Log(origin, log) => intake.push_log(origin, log)?,
+            Decoded::Span(origin, span) => intake.push_span(origin, span)?,
+            Decoded::Rejected(rejection) => intake.reject(rejection),
         }
+        Ok(())
     })
 }
 

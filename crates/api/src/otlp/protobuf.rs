@@ -20,11 +20,11 @@ pub const RECORD_BYTES_MAX: usize = 1 << 20;
 const EXPANDED_BYTES_MAX: usize = 2 << 30;
 
 pub enum Decoded<'r, 'a> {
-    /// Holds for the records that follow.
-    Origin(&'r Origin<'a>),
+    /// The next record's origin may differ from the last one's.
+    NewOrigin,
     /// Its `time` is 0 if it states neither a time nor an observed time.
-    Log(&'r mut Log<'a>),
-    Span(&'r Span<'a>),
+    Log(&'r Origin<'a>, &'r mut Log<'a>),
+    Span(&'r Origin<'a>, &'r Span<'a>),
     Rejected(Rejection),
 }
 
@@ -66,7 +66,7 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
         (origin.scope_name, origin.scope_version, origin.scope_dropped_attributes) = Default::default();
         let (scope_bytes, schema_url) = read_header(group, |scope| merge_scope(scope, origin))?;
         origin.scope_schema_url = schema_url;
-        let mut announced = false;
+        (self.sink)(Decoded::NewOrigin)?;
         each_message(group, 2, |record| {
             let bytes = record.len() + resource_bytes + scope_bytes;
             if bytes > RECORD_BYTES_MAX {
@@ -75,9 +75,6 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
             self.expanded_bytes += bytes;
             if self.expanded_bytes > EXPANDED_BYTES_MAX {
                 return Err(WriteError::TooLarge("its records, each with its resource, are over 2 GiB".into()));
-            }
-            if !std::mem::replace(&mut announced, true) {
-                (self.sink)(Decoded::Origin(&self.origin))?;
             }
             self.record(record)
         })
@@ -90,13 +87,14 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
             Signal::Logs => {
                 let mut log = Log { attributes, ..Log::default() };
                 read_log(record, &mut log)?;
-                (self.sink)(Decoded::Log(&mut log))?;
+                (self.sink)(Decoded::Log(&self.origin, &mut log))?;
                 log.attributes
             }
             Signal::Spans => {
                 let mut span = Span { attributes, ..Span::new(TraceId([0; 16]), SpanId([0; 8])) };
                 let valid = read_span(record, &mut span)?;
-                (self.sink)(if valid { Decoded::Span(&span) } else { Decoded::Rejected(Rejection::InvalidIds) })?;
+                let rejected = Decoded::Rejected(Rejection::InvalidIds);
+                (self.sink)(if valid { Decoded::Span(&self.origin, &span) } else { rejected })?;
                 span.attributes
             }
         };

@@ -33,12 +33,12 @@ impl Record<'_> {
 }
 
 fn decode(signal: Signal, bytes: &[u8]) -> Result<Vec<String>, WriteError> {
-    let (mut origin, mut records) = (Origin::default(), Vec::new());
+    let mut records = Vec::new();
     protobuf::decode(signal, bytes, |decoded| {
         match decoded {
-            Decoded::Origin(next) => origin = next.clone(),
-            Decoded::Log(log) => records.push(Record::Log(&origin, log).show()),
-            Decoded::Span(span) => records.push(Record::Span(&origin, span).show()),
+            Decoded::NewOrigin => {}
+            Decoded::Log(origin, log) => records.push(Record::Log(origin, log).show()),
+            Decoded::Span(origin, span) => records.push(Record::Span(origin, span).show()),
             Decoded::Rejected(rejection) => records.push(Record::Rejected(rejection).show()),
         }
         Ok(())
