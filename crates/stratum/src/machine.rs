@@ -11,12 +11,21 @@ pub fn cores() -> usize {
 
 /// The machine's memory, or the tightest limit of the control groups that hold this process. `None` off Linux.
 pub fn memory_bytes() -> Option<u64> {
-    let meminfo = fs::read_to_string("/proc/meminfo").ok()?;
-    let total = meminfo.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"))?;
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     // A group without a limit says "max", which does not parse.
     let limits = limit_files(&groups).filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok());
-    Some(limits.fold(total.trim().parse::<u64>().ok()? << 10, u64::min))
+    Some(limits.fold(stated_bytes("/proc/meminfo", "MemTotal:")?, u64::min))
+}
+
+/// `None` off Linux.
+pub fn resident_bytes() -> Option<u64> {
+    stated_bytes("/proc/self/status", "VmRSS:")
+}
+
+fn stated_bytes(file: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let kibibytes = text.lines().find_map(|line| line.strip_prefix(label)?.strip_suffix("kB"))?;
+    Some(kibibytes.trim().parse::<u64>().ok()? << 10)
 }
 
 /// Every file that may limit the memory of a process in `groups`, in either version of control groups.

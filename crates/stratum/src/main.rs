@@ -1,5 +1,6 @@
 //! The `stratum` command: flags, and the wiring of a node.
 
+mod allocator;
 mod flags;
 mod machine;
 mod retention;
@@ -11,9 +12,6 @@ use std::{io::IsTerminal, process::ExitCode};
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A store for logs and traces that lives in an object-storage bucket.
 #[derive(Parser)]

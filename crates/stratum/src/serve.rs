@@ -20,6 +20,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
+    allocator,
     flags::{Flags, Role},
     machine,
     scratch::Scratch,
@@ -42,6 +43,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let memory_bytes = flags.memory.map_or_else(half_the_machine, |size| size.as_u64());
     ensure!(memory_bytes >= MEMORY_BYTES_MIN, "--memory must be at least {}", ByteSize(MEMORY_BYTES_MIN));
     machine::allow_many_connections();
+    allocator::keep_under(memory_bytes).context("cannot start threads")?;
 
     let cores = affordable_cores(machine::cores(), memory_bytes);
     // Two at least, so that one long poll cannot hold up a lease.
