@@ -8,8 +8,8 @@
 //! 2. A request id is stored once, for as long as any row that came with it.
 //! 3. A snapshot that is not marked stale holds every commit that was answered before it was asked for.
 //! 4. An object is deleted only when no readable snapshot lists it and no operation can still add it.
-//! 5. No node's wall clock decides anything. The first two rest on fencing alone; the others assume that monotonic
-//!    clocks run at about the same rate.
+//! 5. No node's wall clock decides anything. Freshness, and how long a snapshot stays readable, assume that monotonic
+//!    clocks run at about the same rate. The rest holds even if they stop.
 //!
 //! The modules, each using only those above it:
 //!

@@ -57,7 +57,8 @@ impl Lease {
         if self.seen.as_ref().is_none_or(|(seen, _)| *seen != tag) {
             self.seen = Some((tag, self.host.now()));
         }
-        serde_json::from_slice(&bytes).map_err(|error| CatalogError::damaged(PATH, error))
+        let damaged = |error| CatalogError::Unusable(format!("{PATH} is damaged ({error}): delete it"));
+        serde_json::from_slice(&bytes).map_err(damaged)
     }
 
     /// Replaces what this node last saw. If that was still there, returns until when the new lease is valid.
@@ -77,8 +78,7 @@ impl Lease {
 
     /// After a write that seemed to fail, since it may have been applied. Also learns the tag for the next one.
     async fn is_still_ours(&mut self) -> Result<bool> {
-        let ours = self.read().await?.is_some_and(|content| content.holder == self.holder);
-        Ok(ours)
+        Ok(self.read().await?.is_some_and(|content| content.holder == self.holder))
     }
 }
 

@@ -6,6 +6,8 @@
 //! Both facts stay true once they are, so any durable state will do as proof, and a deposed leader does no harm. It
 //! lists the bucket and keeps no notes, so there is nothing that a crash or a late upload could slip past.
 
+use std::collections::HashSet;
+
 use futures::{TryStreamExt, future::ready};
 use stratum_model::ObjectName;
 
@@ -21,7 +23,7 @@ const DELETE_OBJECTS_MAX: usize = 1000;
 pub async fn sweep(bucket: &dyn Bucket, state: State) -> Result<()> {
     let commit_floor = state.head().timeline.commit_floor;
     let key = |object: &ObjectName| (object.began, object.unique);
-    let mut retained = std::collections::HashSet::new();
+    let mut retained = HashSet::new();
     for record in state.records_from(Position::FIRST) {
         retained.insert(key(&record.entry.object));
         tokio::task::consume_budget().await;

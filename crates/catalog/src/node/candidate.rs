@@ -24,8 +24,8 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(6);
 /// How long a node that failed as leader leaves the seat to others.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(700);
 const REST_AFTER_COMPLAINT: Duration = Duration::from_secs(3);
-/// For each of closing the ledger and leaving the seat. Both only save the next leader time.
-const HANDOVER_PATIENCE: Duration = Duration::from_millis(800);
+/// For leaving the seat and closing the ledger, which only save the next leader time.
+const HANDOVER_PATIENCE: Duration = Duration::from_millis(1200);
 
 /// Runs until `cancel`, and hands over first if it leads then.
 pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
@@ -89,9 +89,8 @@ async fn hold(link: &Arc<Link>, seat: &mut dyn Seat, tenure: Arc<Tenure>, cancel
     tenure.ended.cancel();
     tracing::info!(reason, "no longer leading the catalog");
     metrics::gauge!("stratum_catalog_leader").set(0);
-    timeout(HANDOVER_PATIENCE, closed).await.ok();
+    timeout(HANDOVER_PATIENCE, futures::future::join(seat.leave(), closed)).await.ok();
     link.point_at(Target::Unknown);
-    timeout(HANDOVER_PATIENCE, seat.leave()).await.ok();
     rest
 }
 
