@@ -1,8 +1,11 @@
 //! Loads a running cluster's catalog with made-up entries, to measure it without the cost of real files.
 //!
-//!     stress STORE fill ENTRIES        adds entries spread over 29 days
-//!     stress STORE commit RATE SECONDS commits ten request ids at a time, and prints waits and any pause in them
-//!     stress STORE read                loads the list of files, and times snapshots and look-ups
+//! ```text
+//! stress STORE fill ENTRIES          adds entries spread over 29 days
+//! stress STORE ids COUNT             stores request ids spread over the last day
+//! stress STORE commit RATE SECONDS   commits ten ids at a time, a tenth up to a day late; prints waits and pauses
+//! stress STORE read                  loads the list of files, and times snapshots and look-ups
+//! ```
 //!
 //! The entries name objects that do not exist, so use a store that you will throw away.
 #![expect(clippy::disallowed_methods, reason = "it measures real time")]
@@ -30,6 +33,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     println!("ready in {:.2?}", began.elapsed());
     match command {
         ["fill", entries] => fill(&catalog, entries.parse()?).await?,
+        ["ids", count] => store_ids(&catalog, count.parse()?).await?,
         ["commit", rate, seconds] => commit(&catalog, rate.parse()?, seconds.parse()?).await?,
         ["read"] => read(&catalog).await?,
         _ => return Err("see the top of stress.rs".into()),
@@ -59,13 +63,23 @@ async fn fill(catalog: &Catalog, entries: usize) -> Result<()> {
     stream::iter(0..entries / 5000).map(add).buffer_unordered(2).try_collect().await
 }
 
+async fn store_ids(catalog: &Catalog, count: i64) -> Result<()> {
+    let (commits, first) = (count / 5000, catalog.clock()?.now - DAY);
+    let store = async |number| {
+        let newest = Some(first + DAY / commits * number);
+        let requests = (0..5000).map(|_| RequestId { newest, hash: rand::random() }).collect();
+        catalog.commit(entry(catalog, 0)?, requests).await.map(drop)
+    };
+    stream::iter(0..commits).map(store).buffer_unordered(16).try_collect().await
+}
+
 async fn commit(catalog: &Catalog, rate: u32, seconds: u32) -> Result<()> {
     let began = Instant::now();
     let commit_one = async |number: u32| {
         let due = began + Duration::from_secs(number.into()) / rate;
         tokio::time::sleep_until(due.into()).await;
         let now = catalog.clock()?.now;
-        let age = || if rand::random_bool(0.1) { rand::random_range(0..10 * MINUTE) } else { 0 };
+        let age = || if rand::random_bool(0.1) { rand::random_range(0..DAY) } else { 0 };
         let requests = (0..10).map(|_| RequestId { newest: Some(now - age()), hash: rand::random() }).collect();
         let sent = Instant::now();
         let outcome = catalog.commit(entry(catalog, 0)?, requests).await?;
