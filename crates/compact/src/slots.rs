@@ -64,3 +64,38 @@ pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> V
     }
     admitted
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{Step::*, *};
+    use crate::policy::made_up_file;
+
+    /// Jobs are a step and the MiB that they read. Each needs twice that of the 1,000 MiB there are.
+    fn check(running: &[(Step, u64)], planned: &[(Step, u64)], expected: &[(Step, u64)]) {
+        let job =
+            |&(step, mebibytes): &(Step, u64)| Job { step, inputs: vec![made_up_file(0, mebibytes << 20).into()] };
+        let running = running.iter().map(|running| Slot::of(&job(running))).collect();
+        let config = Config { memory_bytes: 1_000 << 20, jobs_max: 4 };
+        let admitted = admit(planned.iter().map(job).collect(), running, config);
+        assert_eq!(admitted.iter().map(|(job, _)| (job.step, job.bytes() >> 20)).collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn long_merges_leave_threads_and_memory() {
+        check(&[], &[(Settle, 50); 5], &[(Settle, 50); 3]);
+        check(&[], &[(Settle, 200); 5], &[(Settle, 200)]);
+        check(&[(Settle, 50); 3], &[(Settle, 50), (First, 50)], &[(First, 50)]);
+    }
+
+    #[test]
+    fn a_flood_of_first_merges_starves_nothing() {
+        check(&[(First, 50); 2], &[(First, 50), (Grow, 1), (Settle, 99)], &[(Settle, 99), (Grow, 1)]);
+        check(&[(First, 150); 2], &[(First, 50), (Settle, 250)], &[]);
+    }
+
+    #[test]
+    fn an_oversized_merge_runs_alone() {
+        check(&[], &[(First, 900), (First, 1)], &[(First, 900)]);
+        check(&[(First, 1)], &[(First, 900)], &[]);
+    }
+}

@@ -156,3 +156,19 @@ fn is_quiet(pool: &Files, to_settle: &Files, is_writing: bool, observer: &mut im
 fn bytes<'a>(files: impl IntoIterator<Item = &'a Arc<Entry>>) -> u64 {
     files.into_iter().map(|file| file.bytes).sum()
 }
+
+/// A flushed file without rows, for tests to fill in.
+#[cfg(test)]
+pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
+    use stratum_model::{Kind, ObjectName, Signal, Version};
+    Entry {
+        object: ObjectName { tenant: Default::default(), kind: Kind::Data, began: Version(unique), unique },
+        signal: Signal::Logs,
+        bytes,
+        rows: 0,
+        times: Default::default(),
+        services: Default::default(),
+        merges: 0,
+        directory: Default::default(),
+    }
+}

@@ -9,12 +9,9 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
-use stratum_model::{
-    DAY, Entry, Extent, HOUR, Kind, MINUTE, Nanos, ObjectName, SECOND, ServiceRange, Signal, Tenant, TimeRange,
-    TimeRanges, Version,
-};
+use stratum_model::{DAY, Entry, HOUR, MINUTE, Nanos, SECOND, ServiceRange, TimeRange, TimeRanges, Version};
 
-use super::{Cuts, Job, Limits, Observer, backlog, plan};
+use super::{Cuts, Job, Limits, Observer, backlog, made_up_file, plan};
 use crate::{
     Config,
     slots::{Slot, admit},
@@ -113,19 +110,17 @@ impl Observer for Knowledge<'_> {
 impl World {
     fn add(&mut self, grains: Vec<Grain>, merges: u8) {
         self.files_made += 1;
-        let (began, unique) = (Version(self.version), self.files_made);
-        let rows = grains.iter().map(|grain| grain.rows).sum();
+        let (rows, unique) = (grains.iter().map(|grain| grain.rows).sum(), self.files_made);
         let services = || grains.iter().map(|grain| grain.service);
-        self.files.push(Arc::new(Entry {
-            object: ObjectName { tenant: Tenant::default(), kind: Kind::Data, began, unique },
-            signal: Signal::Logs,
-            bytes: rows * ROW_BYTES,
+        let mut file = Entry {
             rows,
             times: TimeRanges::of_times(grains.iter().map(|grain| grain.time)),
             services: ServiceRange::new(&name(services().min().unwrap()), &name(services().max().unwrap())),
             merges,
-            directory: Extent::default(),
-        }));
+            ..made_up_file(unique, rows * ROW_BYTES)
+        };
+        file.object.began = Version(self.version);
+        self.files.push(file.into());
         self.contents.insert(unique, (self.now, grains));
     }
 
@@ -165,6 +160,14 @@ impl World {
             }
             let memory_bytes: u64 = self.running[compactor].iter().map(|job| job.1.memory_bytes()).sum();
             assert!(memory_bytes <= config.memory_bytes);
+        }
+    }
+
+    fn check_settled(&self) {
+        assert!(self.running.iter().all(Vec::is_empty), "the backlog is empty while a merge runs");
+        assert_eq!(self.files.iter().map(|file| file.rows).sum::<u64>(), self.rows_written);
+        for file in &self.files {
+            assert!(file.merges > 0 && TimeRange::window(file.times.hull().min, DAY).covers(file.times.hull()));
         }
     }
 
@@ -249,16 +252,6 @@ impl Workload {
             settled_files_per_query: ninth_decile(
                 grains.map(|grain| world.files_to_read(grain.service, grain.time, 15 * MINUTE)).collect(),
             ),
-        }
-    }
-}
-
-impl World {
-    fn check_settled(&self) {
-        assert!(self.running.iter().all(Vec::is_empty), "the backlog is empty while a merge runs");
-        assert_eq!(self.files.iter().map(|file| file.rows).sum::<u64>(), self.rows_written);
-        for file in &self.files {
-            assert!(file.merges > 0 && TimeRange::window(file.times.hull().min, DAY).covers(file.times.hull()));
         }
     }
 }
