@@ -30,10 +30,7 @@ impl Cuts {
         let (early, late) = (times[times.len() / 10], times[times.len() * 9 / 10]);
         let span = late.saturating_sub(early);
 
-        // Dense data is cut into slices, so that the next merge can take one slice of each of many runs and still fit.
-        let runs_in_next_merge = (WINDOW_MIN / span.max(1)).clamp(1, RUNS_MAX as i64) as u64;
-        // Runs are not cut at the same services. With two slices of each, a merge overlaps its neighbours less.
-        let slice_bytes = (limits.file_bytes / runs_in_next_merge / 2).max(SLICE_BYTES_MIN);
+        let slice_bytes = slice_bytes(job.bytes(), span, limits);
         if job.step == Step::First {
             let margin = span.saturating_mul(2).max(MARGIN_MIN);
             let bulk = TimeRange { min: early.saturating_sub(margin), max: late.saturating_add(margin) };
@@ -55,4 +52,15 @@ impl Cuts {
         };
         side.intersection(TimeRange::window(time, DAY))
     }
+}
+
+/// Dense data is cut into slices, so that the next merge can take the same services from many runs and still fit.
+fn slice_bytes(run_bytes: u64, span: Nanos, limits: Limits) -> u64 {
+    let runs_in_next_merge = (WINDOW_MIN / span.max(1)).clamp(1, RUNS_MAX as i64) as u64;
+    // With only two files to a window, slices save a service's queries nothing and cost all the others.
+    if run_bytes * runs_in_next_merge <= 2 * limits.file_bytes {
+        return u64::MAX;
+    }
+    // Runs are not cut at the same services. With two slices of each, a merge overlaps its neighbours less.
+    (limits.file_bytes / runs_in_next_merge / 2).max(SLICE_BYTES_MIN)
 }
