@@ -65,7 +65,7 @@ impl Merger {
         let (limits, owned_job) = (self.limits, job.clone());
         let outputs = in_background(job.step, move || rewrite(&owned_job, &inputs, keep_since, limits)).await??;
         let outputs = self.put(job, outputs).await?;
-        check_rows(&job.inputs, &outputs, keep_since)?;
+        check_rows(job, &outputs, keep_since)?;
 
         let (files, bytes) = (outputs.len(), outputs.iter().map(|output| output.bytes).sum());
         let outcome = match self.catalog.swap(job.inputs.clone(), outputs).await? {
@@ -75,7 +75,7 @@ impl Merger {
         let step = job.step.name();
         tracing::debug!(step, outcome, inputs = job.inputs.len(), outputs = files, bytes, "merged");
         metrics::counter!("stratum_compact_merges_total", "step" => step, "outcome" => outcome).increment(1);
-        metrics::counter!("stratum_compact_rows_total", "step" => step).increment(rows(&job.inputs));
+        metrics::counter!("stratum_compact_rows_total", "step" => step).increment(job.rows());
         metrics::counter!("stratum_compact_written_bytes_total", "step" => step).increment(bytes);
         Ok(())
     }
@@ -120,17 +120,13 @@ fn rewrite(
 }
 
 /// The last defence against a merge that loses or repeats rows.
-fn check_rows(inputs: &[Arc<Entry>], outputs: &[Entry], keep_since: Nanos) -> Result<(), MergeError> {
-    let unexpired = inputs.iter().filter(|input| input.times.hull().min >= keep_since).map(|input| input.rows).sum();
+fn check_rows(job: &Job, outputs: &[Entry], keep_since: Nanos) -> Result<(), MergeError> {
+    let unexpired = job.inputs.iter().filter(|input| input.times.hull().min >= keep_since);
     let written = outputs.iter().map(|output| output.rows).sum();
-    if (unexpired..=rows(inputs)).contains(&written) {
+    if (unexpired.map(|input| input.rows).sum()..=job.rows()).contains(&written) {
         return Ok(());
     }
-    Err(MergeError::Bug(format!("a merge of {} rows wrote {written}", rows(inputs))))
-}
-
-fn rows(files: &[Arc<Entry>]) -> u64 {
-    files.iter().map(|file| file.rows).sum()
+    Err(MergeError::Bug(format!("a merge of {} rows wrote {written}", job.rows())))
 }
 
 /// Runs `work` on a new thread that gives way to queries and writes.

@@ -50,6 +50,11 @@ impl Limits {
 }
 
 /// What one input adds to a merge's memory: its bytes, as many of output, and one decoded row group.
-pub(crate) fn memory_to_merge(file: &Entry) -> u64 {
-    2 * file.bytes + file.rows.min(16 << 10) * 1024
+pub(super) fn memory_to_merge(file: &Entry) -> u64 {
+    2 * file.bytes + row_group_memory(file.rows)
+}
+
+/// A decoded row is about 420 bytes. The rest is for sorting it, and for what the allocator holds back.
+pub(super) fn row_group_memory(rows: u64) -> u64 {
+    rows.min(16 << 10) * 1024
 }

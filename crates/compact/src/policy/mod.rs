@@ -9,6 +9,8 @@
 //!    full size in fewer such steps, so it is rewritten less often (`tiers`).
 //! 4. When they stop coming, the pool *settles* into as few files as is worth it.
 //!
+//! `simulation` plays workloads against it, and journal/compaction.md has the numbers.
+//!
 //! Invariant: merging ends. A first merge leaves fewer flushed files, and every other merge leaves fewer files.
 
 mod cuts;
@@ -22,7 +24,7 @@ mod tiers;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use cuts::Cuts;
-pub(crate) use limits::{Limits, memory_to_merge};
+pub(crate) use limits::Limits;
 use stratum_model::{DAY, Entry, Nanos, SECOND};
 
 type Files<'a> = Vec<&'a Arc<Entry>>;
@@ -78,8 +80,13 @@ impl Job {
         bytes(&self.inputs)
     }
 
+    pub fn rows(&self) -> u64 {
+        self.inputs.iter().map(|input| input.rows).sum()
+    }
+
     pub fn memory_bytes(&self) -> u64 {
-        self.inputs.iter().map(|input| memory_to_merge(input)).sum()
+        let being_written = limits::row_group_memory(self.rows());
+        being_written + self.inputs.iter().map(|input| limits::memory_to_merge(input)).sum::<u64>()
     }
 }
 
