@@ -15,10 +15,10 @@ use crate::check::history::{Event, Moment, Overload, Transport};
 use crate::client::Export;
 
 const RECORDS: u32 = 2000;
-/// Enough to saturate a few cores, at the latency of a cloud store.
-const PEAK_WRITERS: usize = 96;
-/// About 400 MB of requests.
-const UNDER_WAY_MAX: usize = 1024;
+/// Too few writers wait on the store's latency and too many are an overload already, so the peak is the best of these.
+const PEAK_WRITERS: [usize; 3] = [128, 48, 384];
+/// About 1.5 GB of requests.
+const UNDER_WAY_MAX: usize = 4096;
 /// For when another fault keeps the peak from being measured.
 const PEAK_MIN: f64 = 20_000.0;
 /// Of each phase, the share that is left out of its rate while queues fill.
@@ -33,12 +33,12 @@ struct Flood {
 }
 
 impl Load {
-    pub async fn overload(self: &Arc<Self>, seconds: f64) {
-        // A first look can fall in another fault, or in a stall of the machine, and make the overload a mild one.
+    /// Unless `thorough`, the first plausible rate is taken for the peak.
+    pub async fn overload(self: &Arc<Self>, seconds: f64, thorough: bool) {
         let mut peak = 0.0_f64;
-        for _ in 0..3 {
-            peak = peak.max(self.measure_peak((seconds / 2.0).min(20.0)).await);
-            if peak > PEAK_MIN {
+        for writers in PEAK_WRITERS {
+            peak = peak.max(self.measure_rate(writers, (seconds / 2.0).min(10.0)).await);
+            if peak > PEAK_MIN && !thorough {
                 break;
             }
         }
@@ -56,9 +56,9 @@ impl Load {
         self.recorder.record(Event::Overloaded(Overload { peak, offered, acked: flood.finish() }));
     }
 
-    async fn measure_peak(self: &Arc<Self>, seconds: f64) -> f64 {
+    async fn measure_rate(self: &Arc<Self>, writer_count: usize, seconds: f64) -> f64 {
         let (flood, mut writers) = (Flood::new(self, seconds), JoinSet::new());
-        for _ in 0..PEAK_WRITERS {
+        for _ in 0..writer_count {
             let flood = flood.clone();
             writers.spawn(async move {
                 while !flood.is_over() {

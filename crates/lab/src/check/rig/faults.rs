@@ -290,7 +290,8 @@ impl Strike<'_> {
         let usable: Vec<_> = (0..CpuSet::count()).filter(|cpu| all.is_set(*cpu) == Ok(true)).collect();
         usable.choose_multiple(&mut self.rng, args.overload_cores).try_for_each(|cpu| few.set(*cpu))?;
         self.rig.members[..SERVERS].iter().for_each(|member| member.confine(&few));
-        self.load.overload(if args.scenario == Scenario::Overload { args.duration.as_secs_f64() } else { 6.0 }).await;
+        let thorough = args.scenario == Scenario::Overload;
+        self.load.overload(if thorough { args.duration.as_secs_f64() } else { 6.0 }, thorough).await;
         self.rig.members[..SERVERS].iter().for_each(|member| member.confine(&all));
         Ok(format!("on {} cores", args.overload_cores))
     }

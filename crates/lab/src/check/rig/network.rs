@@ -13,8 +13,6 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::cluster::Port;
-
 /// A node's index, or [`BUCKET`].
 pub type Party = usize;
 pub const BUCKET: Party = 200;
@@ -52,15 +50,18 @@ pub struct Network {
 impl Network {
     /// Returns the address that leads to `callee` through a new proxy.
     pub fn front(&mut self, callee: Party, upstream: SocketAddr) -> anyhow::Result<SocketAddr> {
-        let (port, socket) = (Port::reserve()?, tokio::net::TcpSocket::new_v4()?);
-        let (address, rules, callers) = (port.address(), self.rules.subscribe(), self.callers.clone());
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let listener = socket.listen(4096)?;
+        let (address, rules, callers) = (listener.local_addr()?, self.rules.subscribe(), self.callers.clone());
         self.proxies.spawn(async move {
-            let (_reserved, mut connections) = (port, JoinSet::new());
+            let mut connections = JoinSet::new();
             loop {
-                let Ok((stream, source)) = listener.accept().await else { continue };
+                let Ok((stream, source)) = listener.accept().await else {
+                    // Out of file descriptors, until some connections end.
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                    continue;
+                };
                 let caller = (0..BUCKET).find(|node| IpAddr::V4(source_address(*node)) == source.ip());
                 callers.lock().extend(caller);
                 let link = Link { from: caller.unwrap_or(Party::MAX), to: callee, rules: rules.clone() };
