@@ -85,6 +85,12 @@ pub fn deal(seed: u64, kinds: &[FaultKind], faults: usize, overlap: bool) -> Vec
     let mut episodes = Vec::new();
     while !cards.is_empty() {
         let size = if overlap { *[1, 1, 2, 3, 4].choose(rng).expect("not empty") } else { 1 };
+        // Only damage that strikes alone can be held to an error that names the file.
+        let damage = cards.iter().take(size).position(|card| card.family() == FaultKind::LostFile);
+        if let Some(at) = damage.filter(|_| rng.random()) {
+            episodes.push(vec![(cards.remove(at), rng.random())]);
+            continue;
+        }
         let mut episode = Episode::new();
         cards.retain(|card| {
             let fits = episode.len() < size && episode.iter().all(|(kind, _)| kind.family() != card.family());

@@ -8,6 +8,7 @@ mod compaction;
 mod demo;
 mod deployment;
 mod durability;
+mod faults;
 mod fidelity;
 mod jaeger;
 mod overload;

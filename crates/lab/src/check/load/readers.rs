@@ -45,9 +45,17 @@ impl Load {
         }
     }
 
+    /// Like [`Load::try_audit`], when nothing but the damaged file could excuse a failure.
+    pub async fn audit(&self, node: usize, damaged: Option<&str>) {
+        if let Err(error) = self.try_audit(node, damaged).await {
+            let damaged = damaged.map(str::to_owned);
+            self.recorder.record(Event::Unanswered { at: self.recorder.now(), error, damaged });
+        }
+    }
+
     /// Takes a census of everything, starting on `node`, and stops at the first part that cannot be had.
-    /// Returns whether all was read. `damaged` is the name of the file that an error may blame.
-    pub async fn audit(&self, mut node: usize, damaged: Option<&str>) -> bool {
+    /// `damaged` is the name of a file that an error may blame.
+    pub async fn try_audit(&self, mut node: usize, damaged: Option<&str>) -> Result<(), String> {
         'questions: for question in self.audit_questions() {
             let mut error = String::new();
             for _ in 0..AUDIT_TRIES {
@@ -62,11 +70,9 @@ impl Load {
                 node = (node + 1) % self.targets.len();
                 sleep(0.5).await;
             }
-            let damaged = damaged.map(str::to_owned);
-            self.recorder.record(Event::Unanswered { at: self.recorder.now(), error, damaged });
-            return false;
+            return Err(error);
         }
-        true
+        Ok(())
     }
 
     fn audit_questions(&self) -> Vec<Question> {

@@ -326,12 +326,13 @@ impl Strike<'_> {
         Ok(Some(format!("{path} flipped at {spots:?} of {size}")))
     }
 
-    /// With no other fault about, a failure to read everything can only be the damaged file's, and must say so.
+    /// Reads everything, so that the damage is met. With no other fault about, a failure must name the file.
     async fn probe(&mut self, damaged_data: Option<&str>) {
         if self.alone && damaged_data.is_some() {
             tokio::join!(self.load.audit(UNCACHED, damaged_data), sleep(2.0));
         } else {
-            self.linger().await;
+            let audit = tokio::time::timeout(Duration::from_secs(9), self.load.try_audit(UNCACHED, damaged_data));
+            drop(tokio::join!(audit, self.linger()));
         }
     }
 }

@@ -1,0 +1,23 @@
+//! A few minutes of the checker: each seed deals every kind of fault once, alone or overlapping.
+//!
+//! When this fails, fix the server. The seeds, the load and the limits stay as they are.
+
+use clap::Parser;
+use stratum_lab::check;
+
+use crate::bed::BINARY;
+
+async fn check(seed: u64) {
+    let (seed, out) = (format!("--seed={seed}"), format!("--out={}/check-{seed}", env!("CARGO_TARGET_TMPDIR")));
+    check::run(check::Args::parse_from(["check", "--rate=4000", "--server", BINARY, &seed, &out])).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_under_the_faults_of_seed_1() {
+    check(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_under_the_faults_of_seed_2() {
+    check(2).await;
+}
