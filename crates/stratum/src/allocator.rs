@@ -30,9 +30,8 @@ pub fn keep_under(memory_bytes: u64) -> io::Result<()> {
             metrics::gauge!("stratum_resident_bytes").set(resident_bytes as f64);
             if resident_bytes > memory_bytes / 3 * 2 {
                 if last_near.replace(Instant::now()).is_none() {
-                    // In this order: with no delay set, it would not look for pages that are already waiting.
-                    mimalloc::collect(true);
                     option_set(mi_option_purge_delay, 0);
+                    mimalloc::collect(true);
                 }
             } else if last_near.take_if(|near| near.elapsed() > THRIFT_PERIOD).is_some() {
                 option_set(mi_option_purge_delay, usual_delay);
