@@ -3,21 +3,23 @@
 use std::time::Instant;
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::{MatchedPath, Request},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use http::StatusCode;
+use stratum_model::Signal;
 use tower_http::catch_panic::CatchPanicLayer;
 
 use crate::{Node, admin, failure::Failure, jaeger, otlp, sql};
 
 pub fn http_routes(node: Node) -> Router {
+    let export = |signal: Signal| post(otlp::http::handle).layer(Extension(signal));
     Router::new()
-        .route("/v1/logs", post(otlp::http::logs))
-        .route("/v1/traces", post(otlp::http::spans))
+        .route("/v1/logs", export(Signal::Logs))
+        .route("/v1/traces", export(Signal::Spans))
         .route("/api/v1/sql", post(sql::run))
         .route("/api/services", get(jaeger::services))
         .route("/api/services/{service}/operations", get(jaeger::operation_names))
@@ -36,9 +38,10 @@ pub fn http_routes(node: Node) -> Router {
 }
 
 pub fn grpc_routes(node: Node) -> Router {
+    let export = |signal: Signal| post(otlp::grpc::call).layer(Extension(signal));
     Router::new()
-        .route("/opentelemetry.proto.collector.logs.v1.LogsService/Export", post(otlp::grpc::logs))
-        .route("/opentelemetry.proto.collector.trace.v1.TraceService/Export", post(otlp::grpc::spans))
+        .route("/opentelemetry.proto.collector.logs.v1.LogsService/Export", export(Signal::Logs))
+        .route("/opentelemetry.proto.collector.trace.v1.TraceService/Export", export(Signal::Spans))
         .route_layer(middleware::from_fn(measure))
         .fallback(async || otlp::grpc::refuse(Failure::new(StatusCode::NOT_FOUND, "Stratum takes logs and traces")))
         .layer(CatchPanicLayer::custom(|_| otlp::grpc::refuse(panicked())))

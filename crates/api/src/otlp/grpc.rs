@@ -6,6 +6,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use axum::{
+    Extension,
     body::Body,
     extract::{Request, State},
     response::{IntoResponse, Response},
@@ -15,7 +16,7 @@ use http::{HeaderMap, HeaderValue, header::CONTENT_TYPE};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use stratum_ingest::WriteError;
-use stratum_model::{Signal, Tenant};
+use stratum_model::Signal;
 use tonic_types::{ErrorDetails, StatusExt};
 
 use super::{
@@ -28,15 +29,12 @@ use crate::{
     failure::{Failure, RETRY_AFTER_SECONDS},
 };
 
-pub async fn logs(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
-    call(node, tenant, Signal::Logs, request).await
-}
-
-pub async fn spans(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
-    call(node, tenant, Signal::Spans, request).await
-}
-
-async fn call(node: Node, tenant: Tenant, signal: Signal, request: Request) -> Response {
+pub async fn call(
+    State(node): State<Node>,
+    Extension(signal): Extension<Signal>,
+    Caller(tenant): Caller,
+    request: Request,
+) -> Response {
     let (head, body) = request.into_parts();
     let compression = export::compression(&head.headers, "grpc-encoding");
     let packing = compression.map(|compression| Packing { encoding: Encoding::Protobuf, compression, unframe });

@@ -1,7 +1,7 @@
 //! OTLP/HTTP. Replies and failures are in the encoding of the request.
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Request, State},
     response::{IntoResponse, Response},
 };
@@ -9,22 +9,19 @@ use http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use prost::Message;
 use serde_json::json;
 use stratum_ingest::Ack;
-use stratum_model::{Signal, Tenant};
+use stratum_model::Signal;
 
 use super::export::{self, Encoding, Packing};
 use crate::{Node, access::Caller, failure::Failure};
 
 const PROTOBUF: &str = "application/x-protobuf";
 
-pub async fn logs(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
-    handle(node, tenant, Signal::Logs, request).await
-}
-
-pub async fn spans(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
-    handle(node, tenant, Signal::Spans, request).await
-}
-
-async fn handle(node: Node, tenant: Tenant, signal: Signal, request: Request) -> Response {
+pub async fn handle(
+    State(node): State<Node>,
+    Extension(signal): Extension<Signal>,
+    Caller(tenant): Caller,
+    request: Request,
+) -> Response {
     let (head, body) = request.into_parts();
     let encoding = encoding(&head.headers);
     let packing = encoding.clone().and_then(|encoding| {
