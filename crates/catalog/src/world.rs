@@ -71,7 +71,7 @@ pub trait Ledger: Send + Sync {
     async fn write(&self, batch: Batch) -> Result<()>;
     /// Lets the ledger drop, whenever it likes, the rows that are obsolete at this horizon.
     fn forget(&self, horizon: Horizon);
-    /// Optional: it only makes the next opening quicker.
+    /// Stops its background work. Nothing is lost without it.
     async fn close(&self);
 }
 

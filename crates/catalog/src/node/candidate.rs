@@ -24,7 +24,7 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(6);
 /// How long a node that failed as leader leaves the seat to others.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(700);
 const REST_AFTER_COMPLAINT: Duration = Duration::from_secs(3);
-/// For leaving the seat and closing the ledger, which only save the next leader time.
+/// For leaving the seat and closing the ledger, neither of which is needed for safety.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(1200);
 
 /// Runs until `cancel`, and hands over first if it leads then.

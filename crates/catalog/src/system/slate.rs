@@ -21,8 +21,8 @@ use slatedb::{
     CompactionFilter, CompactionFilterDecision, CompactionFilterError, CompactionFilterSupplier, CompactionJobContext,
     CompactorBuilder, Db, PrefixExtractor, PrefixTarget, RowEntry, ValueDeletable, WriteBatch,
     config::{
-        CompactionWorkerOptions, CompactorOptions, DurabilityLevel, FlushOptions, FlushType, GarbageCollectorOptions,
-        ReadOptions, ScanOptions, Settings,
+        CloseOptions, CompactionWorkerOptions, CompactorOptions, DurabilityLevel, FlushOptions, FlushType,
+        GarbageCollectorOptions, ReadOptions, ScanOptions, Settings,
     },
     db_cache::{
         DbCache, SplitCache,
@@ -81,7 +81,8 @@ impl Slate {
             .with_compactor_builder(compactor)
             .with_db_cache(Arc::new(caches.build()), 0);
         let db = db.build().await.map_err(CatalogError::unavailable)?;
-        let unflushed = Mutex::new(Unflushed { writes: 0, since: Instant::now(), flush: None });
+        // What was replayed is unflushed too, and must not pile up over many short terms.
+        let unflushed = Mutex::new(Unflushed { writes: FLUSH_AFTER.0, since: Instant::now(), flush: None });
         let slate = Self { db, obsolete, unflushed, runtime: Handle::current() };
 
         // SlateDB refuses to write while its clock is behind its last write, and every write includes the head.
@@ -148,15 +149,19 @@ impl Ledger for Slate {
     }
 
     async fn close(&self) {
-        self.db.close().await.ok();
+        close(self.db.clone()).await;
     }
 }
 
 impl Drop for Slate {
     fn drop(&mut self) {
-        let db = self.db.clone();
-        self.runtime.spawn(async move { db.close().await });
+        self.runtime.spawn(close(self.db.clone()));
     }
+}
+
+/// Without a flush, which would race with the next leader's opening and saves it no time.
+async fn close(db: Db) {
+    db.close_with_options(CloseOptions { flush_type: None }).await.ok();
 }
 
 fn settings(is_folder: bool) -> Settings {
