@@ -43,7 +43,7 @@ A query must see every acked commit, so a deposed leader must not confirm its ve
 
 So the lease carries freshness, and fencing alone carries durability. Its weak spot is a node that wins the lease, pauses, and opens
 the ledger after its successor: fencing then favours the wrong one. Hence a leader checks its lease before each write too. Taking
-that check out fails 1 simulated run in 1,000.
+that check out failed 1 simulated run in 2,000.
 
 Each query makes its own call to the leader. Sharing calls would cost up to two round trips, and one takes only 0.2 ms (p99 0.5 ms).
 A query waits 0.8 s for a silent leader, once; until it is heard again, 0.1 s.
@@ -92,7 +92,27 @@ month (computed). A leader refuses to create a catalog where there are data file
 
 Real processes against the S3 stand-in with cloud latency, driven by `examples/stress.rs` in the catalog's crate, whose entries are made up.
 
-MEASURED
+| | target | measured |
+|---|---|---|
+| commit p50 / p99 at 1,000/s, 1.4M entries, 150 s | p99 600 ms | 129 / 365 ms; the leader used 0.4 cores and 1.0 GB |
+| the same with 20M ids stored, a tenth of the ids up to a day late | | 143 / 391 ms; 0.6 cores, 0.6 GB |
+| the same on a folder with fsync | | 6 / 25 ms |
+| no acks after kill -9 of the leader at 1,000/s | 6 s | 4.0, 4.1, 4.2 s; 4.2 s with 1.4M entries, 4.5 s with 20M ids |
+| after SIGSTOP | | 5.0, 5.3 s |
+| after SIGTERM | 3 s | 1.6, 2.0 s |
+| queries through eight such takeovers | answered | 1,943 asked, none failed, 315 stale, the slowest 0.81 s |
+| a new query node is ready, 1.4M entries | 15 s, 1.5 GB | 3.3 s, 742 MB |
+| a new *leader* with no standby is ready, 1.4M entries | 10 s | **11.7 s**, of which 8.4 s opening and reading the ledger |
+| finding 15 minutes (500 entries) among 1.4M | 10 ms | 0.09 ms, p99 0.15 ms |
+| ready on a folder: new; after kill -9 at 1,000/s | 1 s | 0.07 s; 0.37 s |
+| idle on a folder for 15 s | quiet | 0.02 s of CPU, nothing written; it writes once a minute |
+| idle on S3, whatever the number of nodes | | 1.7 PUT/s and 1.7 GET/s |
+
+I guessed that a leader which flushes before it leaves spares its successor the replay. Opening took 1.3 and 1.7 s after a flush and 1.1-1.7 s
+without, and the flush made the handover 2.3-2.9 s. It now leaves at once. (Commit 05e7e7f, "Add the catalog: a leased leader on
+SlateDB, snapshots, the feed and the collector", has the flush.)
+
+Not measured: more than 20M ids, expiring a day of 1.4M entries under load, 500 real ingesters, and the leader's memory over hours.
 
 ## Known limits
 

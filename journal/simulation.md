@@ -29,16 +29,40 @@ and only the promises that need no clock are checked. There is no wall clock to 
 An oracle watches every durable write and every deletion, and checks every answer. When the faults end, each node must serve within
 25 s, and the bucket must end up holding nothing but listed files.
 
-RESULT
-
 ## Can it fail?
 
 Each bug was put in alone and run on seeds 0 to 999.
 
-MUTANTS
+| bug | runs that failed |
+|---|---|
+| ack before the write | 1,000 |
+| publish a version before it is durable | 999 |
+| collect orphans whatever their age | 992 |
+| no duplicate check | 990 |
+| no locks on ids between look-up and write | 927 |
+| keep an id by the time that it states, not by its rows | 884 |
+| swap without checking the inputs | 844 |
+| keep no outcomes | 689 |
+| expire a file that is only partly expired | 629 |
+| answer a query without catching up | 507 |
+| no stale limit | 474 |
+| delete a replaced file at once | 458 |
+| take the lease after half the wait | 0, then 110 |
+| leave the longest query out of the read floor | 86 |
+| never reload a follower that is too far behind | 85 |
+| a lease that never lapses | 84 |
+| no commit floor | 71 |
+| no fencing | 47 |
+| take over from a replica that is too far behind | 18 |
+| report a forgotten outcome as a refusal | 11 |
+| no floor on a swap's outputs | 2 |
+| keep no refusals | 1 |
+| raise the floors one tick early | 1 |
+| write under a lapsed lease | 0, then 1, and 0 after a later change shifted the runs |
+| no check of the lease after a reply is made | **0** |
 
-The first version of the simulation missed the early takeover and the write under a lapsed lease. It now checks directly that only the lease's
-holder answers, and aims faults at takeovers. The second check of the lease, after a reply is made, can be removed unseen: the check before
+The counts are from the first version of the simulation, which missed the early takeover and the write under a lapsed lease. It now checks
+directly that only the lease's holder answers, and aims faults at takeovers; "then" is after that. The second check of the lease, after a reply is made, can be removed unseen: the check before
 each request and each write covers every case that the simulation can make. Several bugs show in only a run or two, so run more seeds after
 changing the protocol:
 
