@@ -148,7 +148,8 @@ impl Engine {
             let _running = running.acquire().await;
             let snapshot = catalog.snapshot(terms.snapshot).await?;
             let partial_at = terms.allow_partial.then(|| started + timeout.mul_f32(0.8));
-            let query = Arc::new(Execution::new(resources.clone(), tenant.clone(), snapshot, partial_at));
+            let query =
+                Arc::new(Execution::new(resources.clone(), tenant.clone(), snapshot, started + timeout, partial_at));
             let value = AssertUnwindSafe(work(query.clone())).catch_unwind().await;
             Ok(Answer {
                 value: value.unwrap_or_else(|_| Err(QueryError::Internal("see this node's log".to_owned())))?,

@@ -45,6 +45,7 @@ pub(crate) struct Execution {
     pub tenant: Tenant,
     pub snapshot: Snapshot,
     pub reads: Reads,
+    pub deadline: Instant,
     /// When scans give up and leave time to finish with what they have. `None` unless a partial answer is allowed.
     pub partial_at: Option<Instant>,
     is_partial: AtomicBool,
@@ -52,9 +53,15 @@ pub(crate) struct Execution {
 }
 
 impl Execution {
-    pub fn new(resources: Arc<Resources>, tenant: Tenant, snapshot: Snapshot, partial_at: Option<Instant>) -> Self {
+    pub fn new(
+        resources: Arc<Resources>,
+        tenant: Tenant,
+        snapshot: Snapshot,
+        deadline: Instant,
+        partial_at: Option<Instant>,
+    ) -> Self {
         let (reads, is_partial, files_read) = Default::default();
-        Self { resources, tenant, snapshot, reads, partial_at, is_partial, files_read }
+        Self { resources, tenant, snapshot, reads, deadline, partial_at, is_partial, files_read }
     }
 
     /// The only way to go on without some rows: it marks the answer, or gives the error back.

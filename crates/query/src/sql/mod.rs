@@ -1,6 +1,7 @@
 //! SQL, by DataFusion: parse, optimise, put our scans in place of the tables, run, and collect.
 
 mod has_token;
+mod interrupt;
 mod leaf;
 mod lower;
 mod pipeline;
@@ -13,7 +14,6 @@ use arrow::{
 };
 use chrono::{DateTime, Utc};
 use datafusion::{
-    common::tree_node::{Transformed, TreeNode},
     datasource::provider_as_source,
     execution::{
         SessionState, SessionStateBuilder,
@@ -22,7 +22,7 @@ use datafusion::{
         runtime_env::RuntimeEnv,
     },
     logical_expr::{LogicalPlan, LogicalPlanBuilder, ScalarUDF},
-    physical_plan::{ExecutionPlan, coop::CooperativeExec, execute_stream},
+    physical_plan::execute_stream,
 };
 use futures::TryStreamExt;
 use stratum_model::Signal;
@@ -98,7 +98,8 @@ async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &Logical
     let (lowered, rows_max) = lower::lower(optimized, query, state.execution_props())?;
     let partitions = (rows_max / ROWS_PER_PARTITION).clamp(1, query.resources.cores.min(8) as u64);
     state.config_mut().options_mut().execution.target_partitions = partitions as usize;
-    let physical = interruptible(state.query_planner().create_physical_plan(&lowered, &state).await?)?;
+    let lowered = interrupt::check_deadline_in_joins(lowered, query.deadline)?;
+    let physical = interrupt::yield_after_joins(state.query_planner().create_physical_plan(&lowered, &state).await?)?;
 
     let mut table = Table { schema: physical.schema(), batches: Vec::new() };
     let memory = query.reserve("answer");
@@ -120,14 +121,4 @@ async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &Logical
         table.batches.push(batch);
     }
     Ok(table)
-}
-
-/// A deadline can only stop a task that yields. DataFusion yields as it takes batches from a scan, but a join can make
-/// billions of rows from one such batch, so it must yield as it gives them out, too.
-fn interruptible(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-    let yielding = plan.transform_up(|step| {
-        let joins = step.children().len() > 1;
-        Ok(if joins { Transformed::yes(Arc::new(CooperativeExec::new(step)) as _) } else { Transformed::no(step) })
-    });
-    Ok(yielding?.data)
 }
