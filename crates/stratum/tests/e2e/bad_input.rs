@@ -148,8 +148,17 @@ async fn a_bad_query_is_a_400_that_changes_nothing() {
 async fn a_query_too_slow_or_too_large_fails_and_the_node_lives() {
     let bed = Bed::single().await;
     bed.store(&logs_of("shop", vec![log(now(), &"x".repeat(100)); 10_000])).await;
-    let endless = "SELECT max(a.body || b.body || c.body) FROM logs a, logs b, logs c";
-    assert_eq!(status_of(bed.client(0).query(&Query { timeout_ms: Some(200), ..Query::new(endless) }).await), 504);
+    let numbers = "generate_series(1, 2000000) a(x), generate_series(1, 2000000) b(y)";
+    for endless in [
+        "SELECT max(a.body || b.body || c.body) FROM logs a, logs b, logs c",
+        // These two pair rows without ever producing one.
+        &format!("SELECT x FROM {numbers} WHERE x * y % 7 = 9"),
+        &format!("SELECT x FROM {numbers} WHERE x % 2 = y % 2 AND x * y % 7 = 9"),
+        "WITH RECURSIVE up(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM up) SELECT max(n) FROM up",
+    ] {
+        let outcome = bed.client(0).query(&Query { timeout_ms: Some(500), ..Query::new(endless) }).await;
+        assert_eq!(status_of(outcome), 504, "{endless}");
+    }
 
     let huge = Query { timeout_ms: Some(100_000), ..Query::new("SELECT a.body, b.time FROM logs a, logs b") };
     match bed.client(0).query(&huge).await.map(|answer| answer.rows.len()) {

@@ -93,6 +93,10 @@ async fn joins_windows_and_patterns_work_on_attributes() {
             "SELECT s.name, l.attributes['cents'], s.resource['service.name'] FROM logs l JOIN spans s USING (trace_id)",
             json!([["charge", "200", "bank"]]),
         ),
+        (
+            "SELECT s.name, count(l.body) FROM spans s LEFT JOIN logs l ON l.trace_id > s.trace_id GROUP BY 1 ORDER BY 1",
+            json!([["charge", 2], ["refund", 0]]),
+        ),
         ("SELECT body FROM logs WHERE trace_id IN (SELECT trace_id FROM spans)", json!([["Order 2 paid"]])),
         (
             "SELECT attributes['cents'] FROM (SELECT *, row_number() OVER (ORDER BY time DESC) AS n FROM logs) WHERE n = 2",

@@ -20,7 +20,8 @@ use crate::records::{attributes, log, resource_logs, resource_spans, rfc3339};
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct LogRow {
-    time_unix_nano: u64,
+    /// A few rows of the whole data set have an overflowed, negative time.
+    time_unix_nano: i64,
     node: String,
     pod_name: String,
     container: String,
@@ -39,7 +40,7 @@ impl LogRow {
             trace_id: hex::decode(&self.trace_id).unwrap(),
             span_id: hex::decode(&self.span_id).unwrap(),
             attributes: attributes(&[("container", &self.container)]),
-            ..log(self.time_unix_nano, &self.log)
+            ..log(self.time_unix_nano as u64, &self.log)
         };
         let (pod, host) = (self.pod_name.as_str(), self.node.as_str());
         resource_logs(&[("service.name", service(pod)), ("k8s.pod.name", pod), ("host.name", host)], vec![record])
@@ -47,7 +48,7 @@ impl LogRow {
 
     fn expected(&self) -> Value {
         let Self { time_unix_nano, node, pod_name, container, trace_id, span_id, log } = self;
-        json!([rfc3339(*time_unix_nano), service(pod_name), node, pod_name, container, trace_id, span_id, log])
+        json!([rfc3339(*time_unix_nano as u64), service(pod_name), node, pod_name, container, trace_id, span_id, log])
     }
 }
 
@@ -130,12 +131,16 @@ async fn trainticket_comes_back_exactly() {
     let span_exports = spans.chunks(200).map(|rows| {
         Export::traces(&ExportTraceServiceRequest { resource_spans: rows.iter().map(SpanRow::otlp).collect() })
     });
-    stream::iter(log_exports.chain(span_exports)).for_each_concurrent(4, async |export| bed.store(&export).await).await;
+    let fleet = bed.cluster.fleet("ingest");
+    let acks = stream::iter(log_exports.chain(span_exports)).map(async |export| fleet.send(&export).await.unwrap());
+    let rejected = acks.buffer_unordered(4).fold(0, async |sum, ack| sum + ack.rejected).await;
+    let storable = || logs.iter().filter(|log| log.time_unix_nano > 0);
+    assert_eq!(rejected as usize, logs.len() - storable().count());
 
     let mut span_counts = BTreeMap::<&str, usize>::new();
     spans.iter().for_each(|span| *span_counts.entry(&span.trace_id).or_default() += 1);
     let assert_all = async || {
-        assert_rows(&bed, LogRow::SELECT, logs.iter().map(LogRow::expected)).await;
+        assert_rows(&bed, LogRow::SELECT, storable().map(LogRow::expected)).await;
         assert_rows(&bed, SpanRow::SELECT, spans.iter().map(SpanRow::expected)).await;
         for (id, count) in &span_counts {
             let body = bed.client(1).trace(id).await.unwrap().body;
