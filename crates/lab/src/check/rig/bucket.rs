@@ -70,7 +70,7 @@ impl Bucket {
         if let Some(lab) = &self.lab {
             // This way the ETag does not give the damage away.
             for spot in spots {
-                if lab.control().flip(&format!("{}/{path}", self.name), spot.clone()).await.is_err() {
+                if !was_there(lab.control().flip(&format!("{}/{path}", self.name), spot.clone()).await)? {
                     return Ok(false);
                 }
             }
@@ -87,7 +87,7 @@ impl Bucket {
         self.harmed.lock().push(path.clone());
         match &self.lab {
             // A plain delete could hang in another fault, and take effect after the repair.
-            Some(lab) => Ok(lab.control().lose(&format!("{}/{path}", self.name)).await.ok().map(|()| bytes)),
+            Some(lab) => Ok(was_there(lab.control().lose(&format!("{}/{path}", self.name)).await)?.then_some(bytes)),
             None => insist(|| self.client.delete(path)).await.map(|()| Some(bytes)),
         }
     }
@@ -109,6 +109,14 @@ impl Bucket {
             }
         };
         insist(read).await
+    }
+}
+
+/// Any failure but a 404 must end the run: a repair that quietly failed would be blamed on the server.
+fn was_there(outcome: anyhow::Result<()>) -> anyhow::Result<bool> {
+    match outcome {
+        Err(error) if error.to_string().contains("answered 404") => Ok(false),
+        outcome => outcome.map(|()| true),
     }
 }
 

@@ -41,6 +41,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 
 int connect(int socket, const struct sockaddr *address, socklen_t length) {
     if (address->sa_family == AF_INET && ntohl(((const struct sockaddr_in *)address)->sin_addr.s_addr) >> 24 == 127) {
+        /* A port taken by bind is lost to the whole machine until its TIME_WAIT ends, so leave the choice to connect. */
+        setsockopt(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &(int){1}, sizeof(int));
         /* Fails, harmlessly, on a socket that is bound already. */
         bind(socket, (const struct sockaddr *)&source, sizeof source);
     }
