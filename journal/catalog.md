@@ -107,6 +107,7 @@ Real processes against the S3 stand-in with cloud latency, driven by `examples/s
 | ready on a folder: new; after kill -9 at 1,000/s | 1 s | 0.07 s; 0.37 s |
 | idle on a folder for 15 s | quiet | 0.02 s of CPU, nothing written; it writes once a minute |
 | idle on S3, whatever the number of nodes | | 1.7 PUT/s and 1.7 GET/s |
+| after a ten-minute outage of the store, begun at 100 commits/s | recovers by itself | a commit 1.8 s after it ended; 90 MB before, 86 MB after |
 
 I guessed that a leader which flushes before it leaves spares its successor the replay. Opening took 1.3 and 1.7 s after a flush and 1.1-1.7 s
 without, and the flush made the handover 2.3-2.9 s. It now leaves at once. (Commit 05e7e7f, "Add the catalog: a leased leader on

@@ -29,6 +29,12 @@ and only the promises that need no clock are checked. There is no wall clock to 
 An oracle watches every durable write and every deletion, and checks every answer. When the faults end, each node must serve within
 25 s, and the bucket must end up holding nothing but listed files.
 
+A run costs 25 ms of CPU, and the tests run 1,000. Seeds 0 to 99,999 passed. Of those runs, 28% had two nodes that thought they led, 8% a
+fenced write, 17% a commit below the floor and 83% a lost compaction race.
+
+Seven of them passed without a single commit, which showed that the final check of service was content with an "already stored" or an
+empty flush. It now demands a commit, and seeds 0 to 29,999 passed again with that.
+
 ## Can it fail?
 
 Each bug was put in alone and run on seeds 0 to 999.

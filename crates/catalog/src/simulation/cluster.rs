@@ -93,11 +93,11 @@ impl Cluster {
         }
     }
 
-    /// Panics unless `node` gets a write acknowledged, and a fresh snapshot if it holds files, within `patience`.
+    /// Panics unless `node` gets a file committed, and a fresh snapshot if it holds files, within `patience`.
     pub async fn expect_service(&self, node: usize, patience: Duration) {
         let Member { role, worker, .. } = self.member(node);
         let serve = async {
-            while worker.ingest().await.is_err() || (role != Role::Ingest && worker.query().await != Ok(false)) {
+            while worker.ingest().await != Ok(true) || (role != Role::Ingest && worker.query().await != Ok(false)) {
                 sleep(Duration::from_millis(100)).await;
             }
         };

@@ -58,7 +58,7 @@ fn random_retention(universe: &Universe) -> Duration {
 
 fn put_to_work(member: Member, quiet: &CancellationToken) {
     for _ in 0..2 {
-        member.keep_doing(1500, quiet, |worker| async move { worker.ingest().await });
+        member.keep_doing(1500, quiet, |worker| async move { worker.ingest().await.map(drop) });
     }
     member.keep_doing(100_000, quiet, |worker| async move {
         worker.catalog.set_retention(random_retention(&worker.universe)).await

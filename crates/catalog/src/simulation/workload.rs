@@ -34,8 +34,9 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// Flushes a few requests until they are acknowledged.
-    pub async fn ingest(&self) -> Result<()> {
+    /// Flushes a few requests until they are acknowledged. Returns whether that added a file.
+    pub async fn ingest(&self) -> Result<bool> {
+        let mut has_added = false;
         let clock = self.catalog.clock()?;
         let mut requests: Vec<_> = (0..self.universe.roll(1..4)).map(|_| self.next_request()).collect();
         requests.sort_by_key(|request| request.number);
@@ -46,7 +47,8 @@ impl Worker {
             let entry = self.upload(rows.collect(), 0).await?;
             let outcome = self.catalog.commit(entry.clone(), requests.iter().filter_map(|it| it.id).collect()).await?;
             let mut oracle = self.universe.oracle.lock();
-            oracle.told(&entry.object, matches!(outcome, CommitOutcome::Committed(_)));
+            has_added = matches!(outcome, CommitOutcome::Committed(_));
+            oracle.told(&entry.object, has_added);
             let is_stored = |request: &mut Request| match &outcome {
                 CommitOutcome::Committed(_) => true,
                 CommitOutcome::AlreadyStored(ids) => request.id.is_some_and(|id| ids.contains(&id)),
@@ -59,7 +61,7 @@ impl Worker {
                 CommitOutcome::BelowFloor | CommitOutcome::Backlogged => "commit below the floor",
             });
         }
-        Ok(())
+        Ok(has_added)
     }
 
     fn next_request(&self) -> Request {
