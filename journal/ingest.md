@@ -84,8 +84,12 @@ and a budget of 79 MiB the process reached **777 MiB**. Four causes, in the orde
 | purge everything at once | 343 | 289 |
 | **at once, only when above two thirds of `--memory`**, three runs | 347 to 363 | 352 to 487 |
 
-Purging always is the smallest, but makes every query fault its pages in again, however much room there is. That cost
-was not measured.
+Purging always is the smallest, but pages must be faulted in again: ingest fell from 252,000 to 236,000 records per
+CPU-second, and to 171,000 without transparent huge pages. The cost to queries was not measured.
+
+The end-to-end test of 400 senders at 512 MiB then failed once, at a load average over 100. Its message was lost, and 13
+more runs passed, so the cause is unknown. With 487 MiB seen above, memory is the likeliest; purging now also begins
+within 512 MiB of the limit, which on so small a node is always.
 
 Not charged: the one record that each thread is decoding (a 1 MiB span of empty events took a node to 296 MiB), and
 64 KiB or 2 MiB of buffers for each HTTP/1 or HTTP/2 connection.
@@ -103,7 +107,12 @@ Its body is still read and dropped, since closing a socket with bytes unread res
 On two cores, 400,000 records/s were all acked, at 241,000 per CPU-second. Offered 2,500,000, the node acked 435,000, at
 237,000 per CPU-second and a p99 of 2.9 s: refusing costs about 2%. Two runs that offered 500,000 and 600,000 acked only
 270,000 and 292,000 at an unchanged 229,000 per CPU-second, so they got little over one of their two cores.
-`stratum-lab check --scenario overload` acked 196,000 of a peak of 217,000.
+
+**The promise of 80% is not yet shown for uncompressed requests.** `stratum-lab check --scenario overload` acked 90% of
+the peak in one run of 10 s, but failed two of 30 s with 66% and 69%, at load averages of 100 to 300. Noise is not all of
+it: in the last, the kernel's share of the ingesters' CPU rose from 8% to 30%. The suspects are reading refused bodies,
+and page faults once purging begins. On one core with `flood`, 312,000 records per CPU-second at light load fell to
+252,000 when 1,200,000 a second were offered, with no purging: 81%.
 
 One bug hid here: admission probed a lock with `try_lock`, so two requests arriving together could refuse each other.
 It showed as a single 429 among 3,000 requests on a node with memory to spare.
