@@ -14,6 +14,7 @@ mod listen;
 mod node;
 mod otlp;
 mod routes;
+mod search;
 mod sql;
 
 pub use listen::serve;

@@ -13,7 +13,7 @@ use http::StatusCode;
 use stratum_model::Signal;
 use tower_http::catch_panic::CatchPanicLayer;
 
-use crate::{Node, admin, failure::Failure, jaeger, otlp, sql};
+use crate::{Node, admin, failure::Failure, jaeger, otlp, search, sql};
 
 pub fn http_routes(node: Node) -> Router {
     let export = |signal: Signal| post(otlp::http::handle).layer(Extension(signal));
@@ -21,6 +21,12 @@ pub fn http_routes(node: Node) -> Router {
         .route("/v1/logs", export(Signal::Logs))
         .route("/v1/traces", export(Signal::Spans))
         .route("/api/v1/sql", post(sql::run))
+        .route("/api/v1/search", post(search::rows::page))
+        .route("/api/v1/search/tail", post(search::rows::tail))
+        .route("/api/v1/search/histogram", post(search::counts::histogram))
+        .route("/api/v1/search/values", post(search::counts::values))
+        .route("/api/v1/search/fields", post(search::samples::fields))
+        .route("/api/v1/search/difference", post(search::samples::difference))
         .route("/api/services", get(jaeger::services))
         .route("/api/services/{service}/operations", get(jaeger::operation_names))
         .route("/api/operations", get(jaeger::operations))

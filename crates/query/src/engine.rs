@@ -67,11 +67,12 @@ struct Terms {
     timeout: Duration,
     allow_partial: bool,
     snapshot: Option<Version>,
+    arrived_after: Option<Version>,
 }
 
 impl Terms {
     fn of(kind: &'static str) -> Self {
-        Self { kind, timeout: TIMEOUT_DEFAULT, allow_partial: false, snapshot: None }
+        Self { kind, timeout: TIMEOUT_DEFAULT, allow_partial: false, snapshot: None, arrived_after: None }
     }
 }
 
@@ -105,8 +106,22 @@ impl Engine {
 
     /// Dropping the future stops the work.
     pub async fn sql(&self, tenant: &Tenant, request: SqlRequest) -> Result<Answer<Table>> {
+        self.sql_on(tenant, request, None).await
+    }
+
+    /// As [`Engine::sql`], on tables that hold only the rows that were stored after the version `after`.
+    pub async fn sql_on_arrivals(&self, tenant: &Tenant, request: SqlRequest, after: Version) -> Result<Answer<Table>> {
+        self.sql_on(tenant, request, Some(after)).await
+    }
+
+    async fn sql_on(
+        &self,
+        tenant: &Tenant,
+        request: SqlRequest,
+        arrived_after: Option<Version>,
+    ) -> Result<Answer<Table>> {
         let SqlRequest { sql, timeout, allow_partial, snapshot } = request;
-        let terms = Terms { kind: "sql", timeout, allow_partial, snapshot };
+        let terms = Terms { kind: "sql", timeout, allow_partial, snapshot, arrived_after };
         self.answer(tenant, terms, |query| async move { self.0.planner.sql(&query, &sql, self.now()).await }).await
     }
 
@@ -146,7 +161,10 @@ impl Engine {
         let _admitted = admitted.try_acquire().map_err(overloaded)?;
         let run = async {
             let _running = running.acquire().await;
-            let snapshot = catalog.snapshot(terms.snapshot).await?;
+            let snapshot = match terms.arrived_after {
+                None => catalog.snapshot(terms.snapshot).await?,
+                Some(after) => catalog.arrivals(after, terms.snapshot).await?,
+            };
             let partial_at = terms.allow_partial.then(|| started + timeout.mul_f32(0.8));
             let query =
                 Arc::new(Execution::new(resources.clone(), tenant.clone(), snapshot, started + timeout, partial_at));

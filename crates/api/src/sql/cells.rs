@@ -57,6 +57,15 @@ impl Serialize for Rows<'_> {
     }
 }
 
+/// The values of one column, as an array.
+pub struct Cells<'t>(pub &'t dyn Array);
+
+impl Serialize for Cells<'_> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        list(self.0, out)
+    }
+}
+
 struct Cell<'t>(&'t dyn Array, usize);
 
 impl Serialize for Cell<'_> {

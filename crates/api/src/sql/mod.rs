@@ -8,11 +8,12 @@ use axum::{body::Body, extract::State, response::Response};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_model::Version;
-use stratum_query::{Answer, SqlRequest, Table};
+use stratum_query::{Answer, SqlRequest, Stats, Table};
 
+pub use self::cells::Cells;
 use crate::{Node, access::Caller, body::read_json, failure::Failure};
 
-const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
+pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 
 #[derive(Deserialize)]
 struct Request {
@@ -49,7 +50,7 @@ pub async fn run(State(node): State<Node>, Caller(tenant): Caller, body: Body) -
 }
 
 fn reply(answer: &Answer<Table>) -> Reply<'_> {
-    let (fields, stats) = (answer.value.schema.fields(), &answer.stats);
+    let fields = answer.value.schema.fields();
     Reply {
         columns: fields.iter().map(|field| field.name().as_str()).collect(),
         types: fields.iter().map(|field| cells::type_name(field.data_type())).collect(),
@@ -57,13 +58,17 @@ fn reply(answer: &Answer<Table>) -> Reply<'_> {
         snapshot: answer.snapshot,
         partial: answer.partial,
         stale: answer.stale,
-        stats: json!({
-            "elapsed_ms": stats.elapsed.as_millis() as u64,
-            "files_total": stats.files_total,
-            "files_read": stats.files_read,
-            "bytes_total": stats.bytes_total,
-            "bytes_read": stats.bytes_read,
-            "requests": stats.requests,
-        }),
+        stats: stats_json(&answer.stats),
     }
+}
+
+pub fn stats_json(stats: &Stats) -> serde_json::Value {
+    json!({
+        "elapsed_ms": stats.elapsed.as_millis() as u64,
+        "files_total": stats.files_total,
+        "files_read": stats.files_read,
+        "bytes_total": stats.bytes_total,
+        "bytes_read": stats.bytes_read,
+        "requests": stats.requests,
+    })
 }

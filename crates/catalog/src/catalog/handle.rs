@@ -110,6 +110,12 @@ impl Catalog {
         node::snapshot(&self.link, at).await
     }
 
+    /// As [`Catalog::snapshot`], but with only the rows that were stored after the version `after`, in the files that
+    /// they arrived in. Those last as long as `after` itself can be read.
+    pub async fn arrivals(&self, after: Version, at: Option<Version>) -> Result<Snapshot> {
+        node::arrivals(&self.link, after, at).await
+    }
+
     /// Changes whenever this node learns of a newer version's files.
     pub fn changes(&self) -> watch::Receiver<Version> {
         self.link.around.replica.subscribe()

@@ -90,6 +90,22 @@ async fn a_swap_needs_every_input_live_and_equal() {
 }
 
 #[tokio::test]
+async fn arrivals_are_the_commits_between_two_versions_even_once_merged() {
+    let catalog = Catalog::for_tests(Store::in_memory()).await;
+    let (entries, mut versions) = ([0, DAY, 0].map(|age| Arc::new(entry(&catalog, age))), Vec::new());
+    for entry in &entries {
+        commit(&catalog, entry, &[]).await;
+        versions.push(catalog.snapshot(None).await.unwrap().version());
+    }
+    catalog.swap(entries.to_vec(), vec![Entry { merges: 1, ..entry(&catalog, 0) }]).await.unwrap();
+    let arrivals = async |after, at| catalog.arrivals(after, at).await.map(|snapshot| listed(&snapshot));
+    assert_eq!(arrivals(versions[0], Some(versions[1])).await.unwrap(), entries[1..2]);
+    assert_eq!(arrivals(versions[1], None).await.unwrap(), entries[2..]);
+    assert_eq!(arrivals(versions[2], None).await.unwrap(), []);
+    assert_eq!(arrivals(Version(u64::MAX), None).await, Err(CatalogError::UnknownVersion(Version(u64::MAX))));
+}
+
+#[tokio::test]
 async fn refuses_commits_until_compaction_catches_up() {
     let catalog = Catalog::for_tests(Store::in_memory()).await;
     catalog.swap(Vec::new(), (1..200_000).map(|_| entry(&catalog, 0)).collect()).await.unwrap();

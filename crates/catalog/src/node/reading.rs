@@ -22,6 +22,14 @@ const PATIENCE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const STARTUP_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn snapshot(link: &Link, at: Option<Version>) -> Result<Snapshot> {
+    read(link, at, None).await
+}
+
+pub async fn arrivals(link: &Link, after: Version, at: Option<Version>) -> Result<Snapshot> {
+    read(link, at, Some(after)).await
+}
+
+async fn read(link: &Link, at: Option<Version>, after: Option<Version>) -> Result<Snapshot> {
     if !link.holds_files() {
         return Err(CatalogError::Invalid("this node does not hold the list of files".into()));
     }
@@ -31,17 +39,18 @@ pub async fn snapshot(link: &Link, at: Option<Version>) -> Result<Snapshot> {
         Ok(current) => (current, None),
         Err(error) => (recent(link).ok_or_else(|| error.clone())?, Some(error)),
     };
-    match (at, doubt) {
-        (None, None) => Ok(state.snapshot()),
-        (None, Some(_)) => Ok(state.snapshot().into_stale()),
-        (Some(version), doubt) if version > state.version() => {
-            Err(doubt.unwrap_or(CatalogError::UnknownVersion(version)))
+    for version in at.into_iter().chain(after) {
+        if version > state.version() {
+            return Err(doubt.unwrap_or(CatalogError::UnknownVersion(version)));
         }
-        (Some(version), _) => reread(link, &state, heard, version),
+        check_unexpired(link, &state, heard, version)?;
     }
+    let version = at.unwrap_or(state.version());
+    let snapshot = after.map_or_else(|| state.snapshot_at(version), |after| state.arrivals(after, version));
+    Ok(if at.is_none() && doubt.is_some() { snapshot.into_stale() } else { snapshot })
 }
 
-fn reread(link: &Link, state: &State, heard: Heard, version: Version) -> Result<Snapshot> {
+fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<()> {
     // The pulse was taken at some moment between the two, so this node knows the leader's uptime only that well.
     let [may_have_expired, has_expired] = [heard.asked, heard.answered].map(|taken| {
         let uptime = heard.pulse.uptime + link.around.host.since(taken);
@@ -50,7 +59,7 @@ fn reread(link: &Link, state: &State, heard: Heard, version: Version) -> Result<
     match (has_expired, may_have_expired) {
         (true, _) => Err(CatalogError::Expired(version)),
         (false, true) => Err(CatalogError::Unavailable(format!("snapshot {version} is about to expire"))),
-        (false, false) => Ok(state.snapshot_at(version)),
+        (false, false) => Ok(()),
     }
 }
 

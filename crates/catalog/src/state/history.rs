@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use stratum_model::{Nanos, Version};
+use stratum_model::{Kind, Nanos, Version};
 
 use super::{
     record::{Position, Record},
@@ -93,6 +93,19 @@ impl State {
                 None => shelves.remove(record.position_while_live(), &record.entry),
                 Some(_) if record.added <= version => shelves.insert(record.position_while_live(), &record.entry),
                 Some(_) => {}
+            }
+        }
+        Snapshot { version, expired_before: self.head.timeline.expired_before(version), shelves, is_stale: false }
+    }
+
+    /// The files that ingesters committed after `after`, up to `version`, whether or not they have been merged since.
+    /// Both must lie between the read floor and this state's own version.
+    pub fn arrivals(&self, after: Version, version: Version) -> Snapshot {
+        let mut shelves = Shelves::default();
+        for record in self.records_from(Position::after(after)) {
+            let is_flushed = record.entry.object.kind == Kind::Data && record.entry.merges == 0;
+            if is_flushed && after < record.added && record.added <= version {
+                shelves.insert(record.position_while_live(), &record.entry);
             }
         }
         Snapshot { version, expired_before: self.head.timeline.expired_before(version), shelves, is_stale: false }

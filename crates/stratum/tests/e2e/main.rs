@@ -15,5 +15,6 @@ mod overload;
 mod python;
 mod records;
 mod retention;
+mod search;
 mod sql;
 mod trainticket;

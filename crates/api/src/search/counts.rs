@@ -1,0 +1,92 @@
+//! Exact counts of the matching rows: over time, and by the values of a field.
+
+use std::collections::BTreeMap;
+
+use arrow::{
+    array::AsArray,
+    datatypes::{DataType, Int64Type, UInt64Type},
+};
+use axum::{body::Body, extract::State, response::Response};
+use serde::{Deserialize, Serialize};
+use stratum_model::{Nanos, TimeRange};
+use stratum_search::{Steps, ValueCount, format_time};
+
+use super::inquiry::{Inquiry, cast_to, handle};
+use crate::{Node, access::Caller, failure::Failure};
+
+const BUCKETS_MAX: usize = 1000;
+const VALUES_MAX: usize = 1000;
+
+#[derive(Deserialize)]
+struct HistogramRequest {
+    buckets: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct ValuesRequest {
+    field: String,
+    prefix: Option<String>,
+    limit: Option<usize>,
+}
+
+#[derive(Serialize)]
+struct HistogramReply {
+    step_ms: i64,
+    total: u64,
+    buckets: Vec<Bucket>,
+}
+
+#[derive(Serialize)]
+struct Bucket {
+    time: String,
+    counts: BTreeMap<String, u64>,
+}
+
+#[derive(Serialize)]
+struct ValuesReply<'t> {
+    values: Vec<ValueCount<'t>>,
+    more: bool,
+}
+
+pub async fn histogram(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
+    handle(node, tenant, body, async |mut inquiry: Inquiry, request: HistogramRequest| {
+        inquiry.end_now_unless_told();
+        let times = inquiry.times;
+        let steps = Steps::covering(times, request.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
+        let buckets = count_by_step(&mut inquiry, times, steps).await?;
+        let total: u64 = buckets.values().flat_map(BTreeMap::values).sum();
+        let buckets = buckets.into_iter().map(|(start, counts)| Bucket { time: format_time(start), counts }).collect();
+        inquiry.respond(HistogramReply { step_ms: steps.milliseconds(), total, buckets })
+    })
+    .await
+}
+
+/// For the start of every step, the count of each level or status.
+pub(super) async fn count_by_step(
+    inquiry: &mut Inquiry,
+    times: TimeRange,
+    steps: Steps,
+) -> Result<BTreeMap<Nanos, BTreeMap<String, u64>>, Failure> {
+    let table = inquiry.ask(inquiry.search.histogram_sql(times, steps)).await?;
+    let starts = cast_to(table.column(0), DataType::Int64)?;
+    let (series, counts) = (cast_to(table.column(1), DataType::Utf8View)?, cast_to(table.column(2), DataType::UInt64)?);
+    let mut buckets: BTreeMap<_, _> = steps.starts().map(|start| (start, BTreeMap::new())).collect();
+    let counts = series.as_string_view().iter().zip(counts.as_primitive::<UInt64Type>().values());
+    for (&start, (series, &count)) in starts.as_primitive::<Int64Type>().values().iter().zip(counts) {
+        buckets.entry(start).or_default().insert(series.unwrap_or("NONE").to_owned(), count);
+    }
+    Ok(buckets)
+}
+
+pub async fn values(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
+    handle(node, tenant, body, async |mut inquiry: Inquiry, request: ValuesRequest| {
+        let (prefix, limit) = (request.prefix.unwrap_or_default(), request.limit.unwrap_or(10).min(VALUES_MAX));
+        let table = inquiry.ask(inquiry.search.values_sql(inquiry.times, &request.field, &prefix, limit + 1)).await?;
+        let (texts, counts) =
+            (cast_to(table.column(0), DataType::Utf8View)?, cast_to(table.column(1), DataType::UInt64)?);
+        let values = texts.as_string_view().iter().flatten().zip(counts.as_primitive::<UInt64Type>().values());
+        let values: Vec<_> = values.take(limit).map(|(value, &count)| ValueCount { value, count }).collect();
+        inquiry.respond(ValuesReply { values, more: table.num_rows() > limit })
+    })
+    .await
+}

@@ -1,0 +1,219 @@
+//! What every search request and answer has, and the running of its SQL.
+//!
+//! Invariant: however many statements an answer takes, they read one snapshot and share one deadline.
+
+use std::time::Duration;
+
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    compute::{cast, concat_batches},
+    datatypes::DataType,
+    error::ArrowError,
+};
+use axum::{Json, body::Body, response::Response};
+use chrono::Utc;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::json;
+use stratum_catalog::Catalog;
+use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
+use stratum_query::{Answer, QueryError, SqlRequest, Stats, Table};
+use stratum_search::{Mistake, Search, format_time, parse_time};
+use tokio::time::Instant;
+
+use crate::{Node, Queries, body::read_json, failure::Failure, sql};
+
+#[derive(Deserialize)]
+struct Request<T> {
+    #[serde(default)]
+    query: String,
+    signal: Option<String>,
+    from: Option<String>,
+    to: Option<String>,
+    snapshot: Option<Version>,
+    timeout_ms: Option<u64>,
+    allow_partial: Option<bool>,
+    #[serde(flatten)]
+    particulars: T,
+}
+
+#[derive(Serialize)]
+struct Reply<'t, T> {
+    #[serde(flatten)]
+    particulars: T,
+    snapshot: Option<Version>,
+    partial: bool,
+    stale: bool,
+    stats: serde_json::Value,
+    from: Option<String>,
+    to: Option<String>,
+    predicate: &'t str,
+    sql: String,
+    trace_id: Option<String>,
+}
+
+pub struct Inquiry {
+    pub search: Search,
+    pub times: TimeRange,
+    /// Set by the first statement, if not before.
+    pub snapshot: Option<Version>,
+    /// Leaves out the rows that were stored by this version.
+    pub arrived_after: Option<Version>,
+    pub allow_partial: bool,
+    pub deadline: Instant,
+    pub catalog: Catalog,
+    queries: Queries,
+    tenant: Tenant,
+    now: Nanos,
+    started: Instant,
+    partial: bool,
+    stale: bool,
+    stats: Stats,
+}
+
+/// Reads a request with its `particulars`, and has `answer` answer it unless its query has a mistake.
+pub async fn handle<T, F>(
+    node: Node,
+    tenant: Tenant,
+    body: Body,
+    answer: impl FnOnce(Inquiry, T) -> F + Send + 'static,
+) -> Result<Response, Failure>
+where
+    T: DeserializeOwned + Send + 'static,
+    F: Future<Output = Result<Response, Failure>> + Send + 'static,
+{
+    let request: Request<T> = read_json(body).await?;
+    let catalog = node.catalog()?.clone();
+    node.query(async move |queries| {
+        let signal = Signal::ALL.into_iter().find(|it| it.name() == request.signal.as_deref().unwrap_or("logs"));
+        let signal = signal.ok_or_else(|| Failure::invalid("`signal` is \"logs\" or \"spans\""))?;
+        let search = match Search::compile(signal, &request.query) {
+            Ok(search) => search,
+            Err(mistake) => return Ok(point_at(mistake)),
+        };
+        let (started, now) = (Instant::now(), Utc::now().timestamp_nanos_opt().unwrap_or_default());
+        // Whoever has a trace's id should not need its time too.
+        let from = if search.trace_id().is_some() { catalog.clock()?.oldest_accepted.max(0) } else { now - HOUR };
+        let timeout = request.timeout_ms.map_or(sql::TIMEOUT_DEFAULT, Duration::from_millis);
+        let inquiry = Inquiry {
+            search,
+            times: read_range(&request.from, &request.to, TimeRange::since(from), now)?,
+            snapshot: request.snapshot,
+            arrived_after: None,
+            allow_partial: request.allow_partial.unwrap_or(false),
+            deadline: started + timeout.min(catalog.settings().query_timeout_max),
+            catalog,
+            queries,
+            tenant,
+            now,
+            started,
+            partial: false,
+            stale: false,
+            stats: Stats::default(),
+        };
+        answer(inquiry, request.particulars).await
+    })
+    .await
+}
+
+fn point_at(mistake: Mistake) -> Response {
+    let failure = Failure::invalid(mistake.message);
+    let mut body = failure.to_json();
+    body["at"] = json!(mistake.at);
+    failure.respond_with(Json(body))
+}
+
+/// `to` is not included. What is not given is as in `default`.
+fn read_range(
+    from: &Option<String>,
+    to: &Option<String>,
+    default: TimeRange,
+    now: Nanos,
+) -> Result<TimeRange, Failure> {
+    let read = |text: &String| {
+        let advice = "write one such as 2027-01-01T04:00:00Z, now or now-15m";
+        parse_time(text, now).ok_or_else(|| Failure::invalid(format!("{text:?} is not a time: {advice}")))
+    };
+    let (from, to) = (from.as_ref().map(read).transpose()?, to.as_ref().map(read).transpose()?);
+    let times = TimeRange { min: from.unwrap_or(default.min), max: to.map_or(default.max, |to| to - 1) };
+    if times.is_empty() {
+        return Err(Failure::invalid(format!("the range ends before its start, {}", format_time(times.min))));
+    }
+    Ok(times)
+}
+
+impl Inquiry {
+    /// For the answers that divide the range, and so need it to have an end.
+    pub fn end_now_unless_told(&mut self) {
+        if self.times.max == Nanos::MAX {
+            self.times.max = self.now.max(self.times.min);
+        }
+    }
+
+    pub fn other_range(
+        &self,
+        from: &Option<String>,
+        to: &Option<String>,
+        default: TimeRange,
+    ) -> Result<TimeRange, Failure> {
+        read_range(from, to, default, self.now)
+    }
+
+    pub async fn ask(&mut self, sql: String) -> Result<RecordBatch, Failure> {
+        let answer = self.run(sql).await?;
+        self.account_for(answer)
+    }
+
+    /// All at once, so it must follow an [`Self::ask`], which settles the snapshot.
+    pub async fn ask_all(&mut self, statements: Vec<String>) -> Result<Vec<RecordBatch>, Failure> {
+        let answers = try_join_all(statements.into_iter().map(|sql| self.run(sql))).await?;
+        answers.into_iter().map(|answer| self.account_for(answer)).collect()
+    }
+
+    async fn run(&self, sql: String) -> Result<Answer<Table>, QueryError> {
+        let timeout = self.deadline.saturating_duration_since(Instant::now());
+        let request = SqlRequest { sql, timeout, allow_partial: self.allow_partial, snapshot: self.snapshot };
+        match self.arrived_after {
+            None => self.queries.engine.sql(&self.tenant, request).await,
+            Some(after) => self.queries.engine.sql_on_arrivals(&self.tenant, request, after).await,
+        }
+    }
+
+    fn account_for(&mut self, answer: Answer<Table>) -> Result<RecordBatch, Failure> {
+        self.snapshot = Some(answer.snapshot);
+        self.partial |= answer.partial;
+        self.stale |= answer.stale;
+        self.stats = Stats {
+            files_read: self.stats.files_read.max(answer.stats.files_read),
+            bytes_read: self.stats.bytes_read + answer.stats.bytes_read,
+            requests: self.stats.requests + answer.stats.requests,
+            ..answer.stats
+        };
+        self.stats.elapsed = self.started.elapsed();
+        concat_batches(&answer.value.schema, &answer.value.batches).map_err(unreadable)
+    }
+
+    pub fn respond(&self, particulars: impl Serialize) -> Result<Response, Failure> {
+        self.queries.replies.respond(&Reply {
+            particulars,
+            snapshot: self.snapshot,
+            partial: self.partial,
+            stale: self.stale,
+            stats: sql::stats_json(&self.stats),
+            from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),
+            to: self.times.max.checked_add(1).map(format_time),
+            predicate: self.search.predicate(),
+            sql: self.search.plain_sql(self.times),
+            trace_id: self.search.trace_id().map(|id| id.to_string()),
+        })
+    }
+}
+
+/// The engine may hand over text as views or dictionaries, and counts as any integer.
+pub fn cast_to(column: &ArrayRef, data_type: DataType) -> Result<ArrayRef, Failure> {
+    cast(column, &data_type).map_err(unreadable)
+}
+
+fn unreadable(error: ArrowError) -> Failure {
+    QueryError::Internal(error.to_string()).into()
+}

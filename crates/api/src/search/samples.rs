@@ -1,0 +1,148 @@
+//! The answers that look at every field, and so at only some of the rows: which fields there are, and what is
+//! different about a stretch of time. Both say when they sampled.
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, MapArray, RecordBatch},
+    datatypes::DataType,
+};
+use axum::{body::Body, extract::State, response::Response};
+use serde::{Deserialize, Serialize};
+use stratum_model::{Signal, TimeRange};
+use stratum_search::{Difference, FieldSummary, Source, Steps, Tally};
+
+use super::{
+    counts::count_by_step,
+    inquiry::{Inquiry, cast_to, handle},
+};
+use crate::{Node, access::Caller, failure::Failure};
+
+/// A key that one row in 200 has is then missed less than once in 100 times, if such rows come at random.
+const FIELDS_ROWS: usize = 1000;
+/// Of the selection, and as many of the baseline.
+const DIFFERENCE_ROWS: u64 = 2000;
+/// Each slice of a range is one query.
+const SLICES_MAX: usize = 12;
+/// How far the baseline reaches on each side, in widths of the selection.
+const REACH_DEFAULT: i64 = 3;
+
+#[derive(Deserialize)]
+struct FieldsRequest {}
+
+#[derive(Deserialize)]
+struct DifferenceRequest {
+    around_from: Option<String>,
+    around_to: Option<String>,
+}
+
+#[derive(Serialize)]
+struct FieldsReply<'t> {
+    fields: Vec<FieldSummary<'t>>,
+    rows: usize,
+    sampled: bool,
+}
+
+#[derive(Serialize)]
+struct DifferenceReply<'t> {
+    differences: Vec<Difference<'t>>,
+    selection: Coverage,
+    baseline: Coverage,
+    sampled: bool,
+}
+
+/// How many rows match, and how many of them were looked at.
+#[derive(Serialize)]
+struct Coverage {
+    total: u64,
+    rows: usize,
+}
+
+pub async fn fields(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
+    handle(node, tenant, body, async |mut inquiry: Inquiry, FieldsRequest {}| {
+        let found = inquiry.ask(inquiry.search.sample_sql(inquiry.times, FIELDS_ROWS + 1)).await?;
+        let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
+        let (fields, sampled) = (sample.tally(inquiry.search.signal()).summaries(), found.num_rows() > FIELDS_ROWS);
+        inquiry.respond(FieldsReply { fields, rows: sample.rows, sampled })
+    })
+    .await
+}
+
+pub async fn difference(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
+    handle(node, tenant, body, async |mut inquiry: Inquiry, request: DifferenceRequest| {
+        inquiry.end_now_unless_told();
+        let (selected, signal) = (inquiry.times, inquiry.search.signal());
+        let reach = (selected.max - selected.min + 1).saturating_mul(REACH_DEFAULT);
+        let around = TimeRange { min: (selected.min - reach).max(0), max: selected.max.saturating_add(reach) };
+        let around = inquiry.other_range(&request.around_from, &request.around_to, around)?;
+        let sides = [TimeRange::until(selected.min - 1), TimeRange::since(selected.max + 1)];
+
+        let (selection, selection_total) = draw(&mut inquiry, &[selected]).await?;
+        let (baseline, baseline_total) = draw(&mut inquiry, &sides.map(|side| side.intersection(around))).await?;
+        inquiry.respond(DifferenceReply {
+            differences: selection.tally(signal).differences(&baseline.tally(signal)),
+            selection: Coverage { total: selection_total, rows: selection.rows },
+            baseline: Coverage { total: baseline_total, rows: baseline.rows },
+            sampled: ((selection.rows + baseline.rows) as u64) < selection_total + baseline_total,
+        })
+    })
+    .await
+}
+
+/// The newest rows of each slice of time, in proportion to how many it has, and the number of all rows. A sample drawn
+/// at random would have to read every attribute of every row.
+async fn draw(inquiry: &mut Inquiry, ranges: &[TimeRange]) -> Result<(Sample, u64), Failure> {
+    let mut slices = Vec::new();
+    for &times in ranges.iter().filter(|times| !times.is_empty()) {
+        let steps = Steps::covering(times, SLICES_MAX);
+        for (start, counts) in count_by_step(inquiry, times, steps).await? {
+            slices.push((TimeRange::window(start, steps.length).intersection(times), counts.values().sum::<u64>()));
+        }
+    }
+    let total = slices.iter().map(|(_, count)| count).sum();
+    let statements = slices.into_iter().filter(|&(_, count)| count > 0).map(|(times, count)| {
+        inquiry.search.sample_sql(times, (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize)
+    });
+    Ok((Sample::of(&inquiry.ask_all(statements.collect()).await?)?, total))
+}
+
+/// Rows, as the texts that a [`Tally`] borrows.
+struct Sample {
+    rows: usize,
+    columns: Vec<(String, ArrayRef)>,
+    maps: Vec<(Source, [ArrayRef; 2])>,
+}
+
+impl Sample {
+    fn of(tables: &[RecordBatch]) -> Result<Self, Failure> {
+        let mut sample = Self { rows: 0, columns: Vec::new(), maps: Vec::new() };
+        for table in tables {
+            sample.rows += table.num_rows();
+            for (field, column) in table.schema_ref().fields().iter().zip(table.columns()) {
+                match field.name().as_str() {
+                    "attributes" => sample.maps.push((Source::Attributes, keys_and_values(column.as_map())?)),
+                    "resource" => sample.maps.push((Source::Resource, keys_and_values(column.as_map())?)),
+                    name => sample.columns.push((name.to_owned(), cast_to(column, DataType::Utf8View)?)),
+                }
+            }
+        }
+        Ok(sample)
+    }
+
+    fn tally(&self, signal: Signal) -> Tally<'_> {
+        let mut tally = Tally::new(signal, self.rows);
+        for (name, values) in &self.columns {
+            values.as_string_view().iter().flatten().for_each(|value| tally.add(Source::Column, name, value));
+        }
+        for (source, [keys, values]) in &self.maps {
+            let entries = keys.as_string_view().iter().zip(values.as_string_view());
+            entries.filter_map(|(key, value)| key.zip(value)).for_each(|(key, value)| tally.add(*source, key, value));
+        }
+        tally
+    }
+}
+
+fn keys_and_values(maps: &MapArray) -> Result<[ArrayRef; 2], Failure> {
+    // A slice of maps still holds the entries of the rows around it.
+    let [start, end] = [0, maps.len()].map(|row| maps.value_offsets()[row] as usize);
+    let texts = |all: &ArrayRef| cast_to(&all.slice(start, end - start), DataType::Utf8View);
+    Ok([texts(maps.keys())?, texts(maps.values())?])
+}

@@ -1,0 +1,115 @@
+//! Where a reader has got to. A cursor holds all that is needed to go on, so any node can.
+//!
+//! Rows have no ids, and any number may share a time. But within one snapshot they have one order, by time and then by
+//! every column shown, in which only rows that look the same can change places. So a place is a time, and how many of
+//! that time's rows were given already.
+
+use std::{fmt, str::FromStr};
+
+use itertools::Itertools;
+use serde::Deserialize;
+use stratum_model::{Nanos, TimeRange, Version};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    #[default]
+    Newest,
+    Oldest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    pub snapshot: Version,
+    /// Those that are left.
+    pub times: TimeRange,
+    /// Rows of the first of those times.
+    pub skip: u32,
+}
+
+impl Cursor {
+    /// The place after a page whose rows had these times.
+    pub fn after(self, page: &[Nanos], order: Order) -> Self {
+        let Some(&last) = page.last() else { return self };
+        let times = match order {
+            Order::Newest => TimeRange { max: last, ..self.times },
+            Order::Oldest => TimeRange { min: last, ..self.times },
+        };
+        let tied = page.iter().rev().take_while(|&&time| time == last).count() as u32;
+        Self { times, skip: tied.saturating_add(if times == self.times { self.skip } else { 0 }), ..self }
+    }
+}
+
+/// A tail follows the catalog's versions, not times, so a late record is not behind it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TailCursor {
+    /// All that had arrived by this version was given.
+    pub after: Version,
+    /// The place among later arrivals, if they did not fit one page.
+    pub within: Option<Cursor>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("this is not a cursor: pass the `next` of an earlier answer from the same route")]
+pub struct NotACursor;
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}_{}_{}_{}", self.snapshot, self.times.min, self.times.max, self.skip)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = NotACursor;
+
+    fn from_str(text: &str) -> Result<Self, NotACursor> {
+        let [snapshot, min, max, skip] = text.split('_').collect_array().ok_or(NotACursor)?;
+        let times = TimeRange { min: part(min)?, max: part(max)? };
+        Ok(Self { snapshot: Version(part(snapshot)?), times, skip: part(skip)? })
+    }
+}
+
+impl fmt::Display for TailCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}", self.after)?;
+        self.within.map_or(Ok(()), |within| write!(formatter, ".{within}"))
+    }
+}
+
+impl FromStr for TailCursor {
+    type Err = NotACursor;
+
+    fn from_str(text: &str) -> Result<Self, NotACursor> {
+        let (after, within) = text.split_once('.').map_or((text, None), |(after, within)| (after, Some(within)));
+        Ok(Self { after: Version(part(after)?), within: within.map(str::parse).transpose()? })
+    }
+}
+
+fn part<T: FromStr>(text: &str) -> Result<T, NotACursor> {
+    text.parse().map_err(|_| NotACursor)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn pages_give_each_row_once(times in prop::collection::vec(0..6i64, 0..60), limit in 1..9usize, newest: bool) {
+            let order = if newest { Order::Newest } else { Order::Oldest };
+            let rows = times.into_iter().sorted_by_key(|&time| if newest { -time } else { time }).enumerate();
+            let (rows, mut seen) = (rows.collect_vec(), Vec::<(usize, Nanos)>::new());
+            let mut cursor = Cursor { snapshot: Version(1), times: TimeRange { min: 0, max: 5 }, skip: 0 };
+            for _ in 0..=rows.len() {
+                let left = rows.iter().filter(|(_, time)| cursor.times.contains(*time));
+                let page = left.skip(cursor.skip as usize).take(limit).collect_vec();
+                let next = cursor.after(&page.iter().map(|(_, time)| *time).collect_vec(), order);
+                cursor = next.to_string().parse().unwrap();
+                seen.extend(page);
+            }
+            prop_assert_eq!(seen, rows);
+        }
+    }
+}

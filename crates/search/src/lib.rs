@@ -1,0 +1,25 @@
+//! The search language, and the questions that are asked in it, as SQL text.
+//!
+//! A search has no engine of its own: it gets the plans that SQL gets, and can be shown to whoever typed it. Nothing
+//! here does I/O or reads a clock.
+
+mod compile;
+mod cursor;
+mod field;
+mod literal;
+mod mistake;
+mod parser;
+mod quantity;
+mod search;
+mod syntax;
+mod tally;
+#[cfg(test)]
+mod tests;
+mod time;
+
+pub use cursor::{Cursor, Order, TailCursor};
+pub use field::Source;
+pub use mistake::Mistake;
+pub use search::Search;
+pub use tally::{Difference, FieldSummary, Tally, ValueCount};
+pub use time::{Steps, format_time, parse_time};

@@ -1,0 +1,229 @@
+//! From text to a [`Query`], by recursive descent.
+//!
+//! ```text
+//! any   = all ("OR" all)*
+//! all   = unary ("AND"? unary)*
+//! unary = ("-" | "NOT") unary | (name operator)? ("(" any ")" | value)
+//! value = word | "quoted" | /regex/
+//! ```
+//!
+//! People paste from their logs, so what looks like a URL, a path or `std::io` is a word.
+
+use crate::{
+    mistake::{Mistake, Result},
+    syntax::{Comparison, Form, Query, Term},
+};
+
+/// With the next two, this keeps the SQL within what the engine will plan, and the stack shallow.
+const CHARACTERS_MAX: usize = 8192;
+const TERMS_MAX: usize = 200;
+const DEPTH_MAX: usize = 24;
+
+pub(crate) fn parse(text: &str) -> Result<Query> {
+    let text: Vec<char> = text.chars().collect();
+    if text.len() > CHARACTERS_MAX {
+        return Err(Mistake::new(CHARACTERS_MAX..text.len(), format!("a query may have {CHARACTERS_MAX} characters")));
+    }
+    let mut parser = Parser { text: &text, at: 0, terms: 0 };
+    if parser.skip_spaces().is_none() {
+        return Ok(Query::All(Vec::new()));
+    }
+    let query = parser.any(Scope { field: None, comparison: Comparison::Is, depth: 0 })?;
+    match parser.skip_spaces() {
+        None => Ok(query),
+        Some(_) => Err(parser.stray_bracket()),
+    }
+}
+
+/// Whether `name` can stand before a colon without quotes.
+pub(crate) fn is_plain_name(name: &str) -> bool {
+    name.starts_with(starts_name) && name.chars().all(continues_name)
+}
+
+fn starts_name(character: char) -> bool {
+    character.is_alphabetic() || "_@".contains(character)
+}
+
+fn continues_name(character: char) -> bool {
+    character.is_alphanumeric() || "_@.-/".contains(character)
+}
+
+fn ends_word(character: char) -> bool {
+    character.is_whitespace() || "()\"".contains(character)
+}
+
+/// What the values within `field:(...)` inherit.
+#[derive(Clone, Copy)]
+struct Scope<'a> {
+    field: Option<&'a str>,
+    comparison: Comparison,
+    depth: usize,
+}
+
+struct Parser<'a> {
+    text: &'a [char],
+    at: usize,
+    terms: usize,
+}
+
+impl Parser<'_> {
+    fn any(&mut self, scope: Scope) -> Result<Query> {
+        let mut parts = vec![self.all(scope)?];
+        while self.take_keyword("OR") {
+            parts.push(self.all(scope)?);
+        }
+        Ok(if parts.len() == 1 { parts.remove(0) } else { Query::Any(parts) })
+    }
+
+    fn all(&mut self, scope: Scope) -> Result<Query> {
+        let mut parts = vec![self.unary(scope)?];
+        while self.skip_spaces().is_some_and(|next| next != ')') && !self.sees_keyword("OR") {
+            self.take_keyword("AND");
+            parts.push(self.unary(scope)?);
+        }
+        Ok(if parts.len() == 1 { parts.remove(0) } else { Query::All(parts) })
+    }
+
+    fn unary(&mut self, scope: Scope) -> Result<Query> {
+        let next = self.skip_spaces();
+        let start = self.at;
+        if let Some(keyword) = ["OR", "AND"].into_iter().find(|keyword| self.sees_keyword(keyword)) {
+            let message = format!("{keyword} needs something on each side; to search for the word, put it in quotes");
+            return Err(Mistake::new(start..start + keyword.len(), message));
+        }
+        match next {
+            Some(')') if scope.depth == 0 => return Err(self.stray_bracket()),
+            Some(')') | None => return Err(Mistake::new(start..start, "something to search for is missing here")),
+            Some(_) if scope.depth > DEPTH_MAX => {
+                return Err(Mistake::new(start..start + 1, format!("a query may nest {DEPTH_MAX} deep")));
+            }
+            Some(_) => {}
+        }
+        let negates = |next: char| !next.is_whitespace() && !"-)>".contains(next);
+        if self.peek(1).is_some_and(negates) && self.take("-") || self.take_keyword("NOT") {
+            return Ok(Query::Not(self.unary(Scope { depth: scope.depth + 1, ..scope })?.into()));
+        }
+        if scope.field.is_none() {
+            if let Some(condition) = self.condition(scope)? {
+                return Ok(condition);
+            }
+            self.at = start;
+        }
+        self.operand(scope)
+    }
+
+    /// A name, an operator and a value. If that is not what comes next, the caller must go back.
+    fn condition(&mut self, scope: Scope) -> Result<Option<Query>> {
+        let start = self.at;
+        let name = match self.peek(0) {
+            Some('"') => self.quoted()?,
+            Some(first) if starts_name(first) => self.take_while(continues_name),
+            _ => return Ok(None),
+        };
+        if self.sees("://") || self.sees("::") {
+            return Ok(None);
+        }
+        let (has_colon, is_negated) = (self.take(":"), self.take("!="));
+        let comparisons =
+            [Comparison::AtMost, Comparison::AtLeast, Comparison::Below, Comparison::Above, Comparison::Is];
+        let comparison = comparisons.into_iter().find(|comparison| self.take(comparison.symbol()));
+        if !has_colon && !is_negated && comparison.is_none() {
+            return Ok(None);
+        }
+        if self.peek(0).is_none_or(|next| next.is_whitespace() || next == ')') {
+            let typed = String::from_iter(&self.text[start..self.at]);
+            let message = format!("{typed} needs a value right after it; to search for that text, put it in quotes");
+            return Err(Mistake::new(start..self.at, message));
+        }
+        let comparison = comparison.unwrap_or(Comparison::Is);
+        let query = self.operand(Scope { field: Some(&name), comparison, ..scope })?;
+        Ok(Some(if is_negated { Query::Not(query.into()) } else { query }))
+    }
+
+    fn operand(&mut self, scope: Scope) -> Result<Query> {
+        let start = self.at;
+        if self.take("(") {
+            let query = self.any(Scope { depth: scope.depth + 1, ..scope })?;
+            let unclosed = || Mistake::new(start..start + 1, "this bracket is never closed");
+            return self.take(")").then_some(query).ok_or_else(unclosed);
+        }
+        let (form, value) = if self.sees("\"") {
+            (Form::Quoted, self.quoted()?)
+        } else if let Some(pattern) = self.regex() {
+            (Form::Regex, pattern)
+        } else {
+            (Form::Word, self.take_while(|next| !ends_word(next)))
+        };
+        self.terms += 1;
+        if self.terms > TERMS_MAX {
+            return Err(Mistake::new(start..self.at, format!("a query may have {TERMS_MAX} terms; SQL takes more")));
+        }
+        let field = scope.field.map(str::to_owned);
+        Ok(Query::Term(Term { field, comparison: scope.comparison, form, value, at: start..self.at }))
+    }
+
+    /// A backslash escapes only a quote or a backslash, so `"C:\temp"` means what it seems to.
+    fn quoted(&mut self) -> Result<String> {
+        let (start, mut value) = (self.at, String::new());
+        self.at += 1;
+        while !self.take("\"") {
+            self.at += usize::from(self.sees("\\\"") || self.sees("\\\\"));
+            value.push(self.peek(0).ok_or_else(|| Mistake::new(start..self.at, "this quote is never closed"))?);
+            self.at += 1;
+        }
+        Ok(value)
+    }
+
+    /// Only if the second slash ends the term: `/api/users` is a word.
+    fn regex(&mut self) -> Option<String> {
+        self.peek(0).filter(|&first| first == '/')?;
+        let mut length = 1;
+        while self.peek(length)? != '/' {
+            length += if self.peek(length) == Some('\\') { 2 } else { 1 };
+        }
+        if length == 1 || self.peek(length + 1).is_some_and(|next| !next.is_whitespace() && next != ')') {
+            return None;
+        }
+        let pattern = String::from_iter(&self.text[self.at + 1..self.at + length]);
+        self.at += length + 1;
+        Some(pattern)
+    }
+
+    fn stray_bracket(&self) -> Mistake {
+        Mistake::new(self.at..self.at + 1, "this bracket was never opened")
+    }
+
+    fn peek(&self, ahead: usize) -> Option<char> {
+        self.text.get(self.at + ahead).copied()
+    }
+
+    /// Returns what follows them.
+    fn skip_spaces(&mut self) -> Option<char> {
+        self.take_while(char::is_whitespace);
+        self.peek(0)
+    }
+
+    fn sees(&self, ascii: &str) -> bool {
+        ascii.char_indices().all(|(ahead, expected)| self.peek(ahead) == Some(expected))
+    }
+
+    fn sees_keyword(&self, keyword: &str) -> bool {
+        self.sees(keyword) && self.peek(keyword.len()).is_none_or(ends_word)
+    }
+
+    fn take(&mut self, ascii: &str) -> bool {
+        let is_there = self.sees(ascii);
+        self.at += if is_there { ascii.len() } else { 0 };
+        is_there
+    }
+
+    fn take_keyword(&mut self, keyword: &str) -> bool {
+        self.sees_keyword(keyword) && self.take(keyword)
+    }
+
+    fn take_while(&mut self, belongs: impl Fn(char) -> bool) -> String {
+        let start = self.at;
+        self.at += self.text[start..].iter().take_while(|&&next| belongs(next)).count();
+        String::from_iter(&self.text[start..self.at])
+    }
+}
