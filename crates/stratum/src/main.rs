@@ -10,7 +10,7 @@ mod shares;
 
 use std::{io::IsTerminal, process::ExitCode};
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use tracing_subscriber::EnvFilter;
 
 /// A store for logs and traces that lives in an object-storage bucket.
@@ -21,6 +21,10 @@ enum Command {
     Serve(Box<flags::Flags>),
     /// Changes how long an existing store keeps records. What has expired does not come back.
     Retention(retention::Args),
+    #[command(flatten)]
+    Client(Box<stratum_cli::Command>),
+    /// Prints a script that completes commands and flags, as in: source <(stratum completion bash)
+    Completion { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
@@ -32,6 +36,11 @@ fn main() -> ExitCode {
         Command::Retention(args) => {
             start_logging("error");
             retention::run(args)
+        }
+        Command::Client(command) => return command.run(),
+        Command::Completion { shell } => {
+            clap_complete::generate(shell, &mut Command::command(), "stratum", &mut std::io::stdout());
+            Ok(())
         }
     };
     done.map_or_else(report, |()| ExitCode::SUCCESS)

@@ -1,0 +1,131 @@
+//! Requests to a node, and its refusals as [`Failure`]s.
+
+use std::{error::Error, ops::Range, time::Duration};
+
+use bytes::Bytes;
+use console::{measure_text_width, style};
+use reqwest::{Method, RequestBuilder};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::Value;
+
+use crate::failure::{Failure, Result};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Beyond the time that the node was told it may take.
+const GRACE: Duration = Duration::from_secs(15);
+/// What a node allows a query that names no timeout.
+pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
+/// As every retryable refusal asks.
+pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// Any node that has the role needed
+    #[arg(long, env = "STRATUM_URL", default_value = "http://127.0.0.1:4318")]
+    url: String,
+    /// Needed if the nodes were started with --keys
+    #[arg(long, env = "STRATUM_KEY", hide_env_values = true)]
+    key: Option<String>,
+}
+
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    url: String,
+    key: Option<String>,
+}
+
+/// What every answer to a query says of itself.
+#[derive(Deserialize)]
+pub struct Stats {
+    pub elapsed_ms: u64,
+    pub bytes_read: u64,
+    pub bytes_total: u64,
+}
+
+impl Connection {
+    pub fn open(&self) -> Result<Client> {
+        let http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).build();
+        let http = http.map_err(|error| Failure::Other(format!("cannot set up HTTP: {}", root_cause(&error))))?;
+        let scheme = if self.url.contains("://") { "" } else { "http://" };
+        Ok(Client { http, url: format!("{scheme}{}", self.url.trim_end_matches('/')), key: self.key.clone() })
+    }
+}
+
+impl Client {
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.decode(&self.send(self.request(Method::GET, path, TIMEOUT_DEFAULT), "").await?)
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &Value, timeout: Duration) -> Result<T> {
+        let request = self.request(Method::POST, path, timeout).json(body);
+        self.decode(&self.send(request, body["query"].as_str().unwrap_or_default()).await?)
+    }
+
+    /// `compressed` is OTLP protobuf in zstd.
+    pub async fn export_logs(&self, compressed: Bytes, idempotency_key: &str) -> Result<Bytes> {
+        let request = self
+            .request(Method::POST, "/v1/logs", 4 * TIMEOUT_DEFAULT)
+            .header("content-type", "application/x-protobuf")
+            .header("content-encoding", "zstd")
+            .header("idempotency-key", idempotency_key);
+        self.send(request.body(compressed), "").await
+    }
+
+    fn request(&self, method: Method, path: &str, timeout: Duration) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}{path}", self.url)).timeout(timeout.saturating_add(GRACE));
+        self.key.iter().fold(request, RequestBuilder::bearer_auth)
+    }
+
+    /// A mistake that the node finds in `query` is shown in its place.
+    async fn send(&self, request: RequestBuilder, query: &str) -> Result<Bytes> {
+        let unreachable = |error: reqwest::Error| match root_cause(&error) {
+            cause if error.is_builder() => Failure::Mistake(format!("--url or --key is not valid: {cause}")),
+            cause => Failure::Unavailable(format!("no answer from {} ({cause}); is that the right --url?", self.url)),
+        };
+        let response = request.send().await.map_err(unreachable)?;
+        let (status, body) = (response.status(), response.bytes().await.map_err(unreachable)?);
+        if status.is_success() {
+            return Ok(body);
+        }
+        let json: Value = serde_json::from_slice(&body).unwrap_or_default();
+        let in_json = ["/error", "/errors/0/msg"].into_iter().find_map(|pointer| json.pointer(pointer)?.as_str());
+        let in_protobuf = || prost::Message::decode(&*body).ok().map(|status: OtlpStatus| status.message);
+        let message = in_json.map(str::to_owned).or_else(in_protobuf).filter(|message| !message.is_empty());
+        let message = message.unwrap_or_else(|| format!("{} answered {status}", self.url));
+        Err(match status.as_u16() {
+            400 if let Ok(at) = Range::deserialize(&json["at"]) => Failure::Mistake(message + &underline(query, at)),
+            400 => Failure::Mistake(message),
+            401 | 403 => Failure::Denied(message),
+            404 if json["errors"].is_array() => Failure::NothingFound(message),
+            429 | 502..=504 if json["retryable"] != false => Failure::Unavailable(message),
+            _ => Failure::Other(message),
+        })
+    }
+
+    fn decode<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {
+        serde_json::from_slice(body)
+            .map_err(|error| Failure::Other(format!("{} does not answer as Stratum does: {error}", self.url)))
+    }
+}
+
+/// `google.rpc.Status`, in which OTLP refuses.
+#[derive(prost::Message)]
+struct OtlpStatus {
+    #[prost(string, tag = 2)]
+    message: String,
+}
+
+fn root_cause(error: &reqwest::Error) -> String {
+    let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
+    causes.last().map(ToString::to_string).unwrap_or_default()
+}
+
+fn underline(query: &str, at: Range<usize>) -> String {
+    let query = query.replace(char::is_control, " ");
+    let [start, end] =
+        [at.start, at.end].map(|count| measure_text_width(&String::from_iter(query.chars().take(count))));
+    let marks = style("^".repeat(end.saturating_sub(start).max(1))).for_stderr().red().bold();
+    format!("\n\n    {query}\n    {}{marks}", " ".repeat(start))
+}

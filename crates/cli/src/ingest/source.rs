@@ -1,0 +1,51 @@
+//! The lines of a file or of stdin, unpacked if they are gzipped.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Read},
+    path::Path,
+    sync::mpsc::{self, Receiver, SyncSender},
+};
+
+use flate2::bufread::MultiGzDecoder;
+use indicatif::ProgressBar;
+
+/// A longer line becomes several. Even if every byte must be mended to make UTF-8, a record stays under 1 MiB.
+const LINE_BYTES_MAX: u64 = 256 << 10;
+const LINES_AHEAD_MAX: usize = 256;
+const BUFFER_BYTES: usize = 64 << 10;
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+
+/// Each with its line break, if it has one. They come from a thread, so that whoever takes them can stop waiting.
+pub type Lines = Receiver<io::Result<Vec<u8>>>;
+
+pub fn lines(path: &Path, progress: ProgressBar) -> io::Result<Lines> {
+    let raw: Box<dyn Read + Send> = if path == "-" {
+        Box::new(io::stdin())
+    } else {
+        let file = File::open(path)?;
+        progress.set_length(file.metadata()?.len());
+        Box::new(file)
+    };
+    let (sender, lines) = mpsc::sync_channel(LINES_AHEAD_MAX);
+    std::thread::spawn(move || read(progress.wrap_read(raw), &sender).or_else(|error| sender.send(Err(error))));
+    Ok(lines)
+}
+
+fn read(raw: impl Read + 'static, lines: &SyncSender<io::Result<Vec<u8>>>) -> io::Result<()> {
+    let mut raw = BufReader::with_capacity(BUFFER_BYTES, raw);
+    let mut text: Box<dyn BufRead> = if raw.fill_buf()?.starts_with(&GZIP_MAGIC) {
+        Box::new(BufReader::with_capacity(BUFFER_BYTES, MultiGzDecoder::new(raw)))
+    } else {
+        Box::new(raw)
+    };
+    loop {
+        let mut line = Vec::new();
+        let length = text.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line)? as u64;
+        // To read on in a file that is being written would divide its lines otherwise than the next run will.
+        let is_last = length < LINE_BYTES_MAX && !line.ends_with(b"\n");
+        if length == 0 || lines.send(Ok(line)).is_err() || is_last {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! The commands that talk to a running node: `search`, `sql`, `trace`, `status` and `ingest`.
+//!
+//! They know the server only by its HTTP API. Answers go to stdout and everything else to stderr.
+
+mod client;
+mod failure;
+mod ingest;
+mod output;
+mod search;
+mod sql;
+mod status;
+mod trace;
+mod waterfall;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Finds logs or spans, such as: stratum search 'service:checkout level:error "card declined"'
+    Search(search::Args),
+    /// Runs a SQL query on the tables logs and spans.
+    Sql(sql::Args),
+    /// Draws a trace as a waterfall.
+    Trace(trace::Args),
+    /// Shows the cluster's nodes and how much it holds.
+    Status(status::Args),
+    /// Stores log files: plain text or JSON lines, gzipped or not. Running it again stores only what is missing.
+    Ingest(ingest::Args),
+}
+
+impl Command {
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn run(self) -> ExitCode {
+        let done = match self {
+            Self::Search(args) => search::run(args).await,
+            Self::Sql(args) => sql::run(args).await,
+            Self::Trace(args) => trace::run(args).await,
+            Self::Status(args) => status::run(args).await,
+            Self::Ingest(args) => ingest::run(args).await,
+        };
+        done.map_or_else(failure::Failure::report, |()| ExitCode::SUCCESS)
+    }
+}

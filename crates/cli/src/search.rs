@@ -1,0 +1,235 @@
+//! `stratum search`. Rows are printed oldest first, so the newest are by the prompt and a tail carries on from them.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+};
+
+use console::{Style, style};
+use itertools::Itertools;
+use serde::Deserialize;
+use serde_json::{Value, json, value::RawValue};
+
+use crate::{
+    client::{Client, Connection, RETRY_PAUSE, Stats, TIMEOUT_DEFAULT},
+    failure::{Failure, Result},
+    output::{self, inert},
+    trace,
+};
+
+const PAGE_ROWS: usize = 5000;
+const SCREEN_ROWS: usize = 100;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Words, "phrases", field:value, field>=500, duration>200ms, -excluded, OR, brackets, * and /regex/; or a trace id
+    #[arg(default_value = "", hide_default_value = true, allow_hyphen_values = true, value_parser = query)]
+    query: String,
+    /// An age such as 15m or 7d, or a time such as 2027-01-01T04:00:00Z [default: 1h]
+    #[arg(short, long, value_name = "WHEN", value_parser = moment)]
+    since: Option<String>,
+    /// The end, in the same forms
+    #[arg(short, long, value_name = "WHEN", value_parser = moment, conflicts_with = "follow")]
+    until: Option<String>,
+    /// Prints only the newest so many; 0 for all [default: 100 on a terminal or with --follow, else all]
+    #[arg(short = 'n', long)]
+    limit: Option<usize>,
+    /// Goes on to print each match as it is stored, late ones too
+    #[arg(short, long)]
+    follow: bool,
+    /// Searches spans, not logs
+    #[arg(long)]
+    spans: bool,
+    /// Also prints each row's host, trace id and attributes
+    #[arg(short, long)]
+    verbose: bool,
+    /// Prints an object for each row
+    #[arg(long)]
+    json: bool,
+    /// Prints the search as SQL, in place of its rows
+    #[arg(long, conflicts_with_all = ["follow", "json"])]
+    show_sql: bool,
+    /// For each page of rows
+    #[arg(long, default_value = "30s", value_name = "DURATION")]
+    timeout: humantime::Duration,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    rows: Vec<Box<RawValue>>,
+    next: Option<String>,
+    snapshot: u64,
+    stale: bool,
+    stats: Stats,
+    sql: String,
+    trace_id: Option<String>,
+}
+
+/// A log or a span.
+#[derive(Deserialize)]
+struct Row {
+    time: String,
+    service: String,
+    host: Option<String>,
+    #[serde(alias = "status")]
+    level: Option<String>,
+    #[serde(alias = "name")]
+    body: Option<String>,
+    duration_ns: Option<i64>,
+    trace_id: Option<String>,
+    attributes: BTreeMap<String, Option<String>>,
+}
+
+/// A query may start with a minus, so a mistyped flag would be taken for one.
+fn query(text: &str) -> std::result::Result<String, &'static str> {
+    if text.starts_with("--") {
+        Err("there is no such flag; to search for that, put it in \"quotes\"")
+    } else {
+        Ok(text.into())
+    }
+}
+
+fn moment(text: &str) -> std::result::Result<String, &'static str> {
+    match (humantime::parse_duration(text), chrono::DateTime::parse_from_rfc3339(text)) {
+        (Ok(_), _) => Ok(format!("now-{text}")),
+        (_, Ok(_)) => Ok(text.to_owned()),
+        _ => Err("write an age such as 15m, or a time such as 2027-01-01T04:00:00Z"),
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = args.connection.open()?;
+    let limit = args.limit.unwrap_or(if args.follow || output::is_terminal() { SCREEN_ROWS } else { 0 });
+    let mut request = json!({
+        "query": args.query,
+        "signal": if args.spans { "spans" } else { "logs" },
+        "from": args.since,
+        "to": args.until,
+        "timeout_ms": args.timeout.as_millis() as u64,
+        "order": if limit == 0 { "oldest" } else { "newest" },
+    });
+    // Without a limit each page is printed as it comes. With one they come newest first, and wait to be reversed.
+    let (mut held, mut count, mut has_trace, mut spent) = (Vec::new(), 0, false, (0, 0));
+    let last = loop {
+        let wanted = if args.show_sql {
+            1
+        } else if limit == 0 {
+            PAGE_ROWS
+        } else {
+            PAGE_ROWS.min(limit - count)
+        };
+        request["limit"] = wanted.into();
+        let mut page: Page = client.post("/api/v1/search", &request, *args.timeout).await?;
+        if args.show_sql {
+            return Ok(writeln!(io::stdout(), "{}", page.sql)?);
+        }
+        if let Some(id) = page.trace_id.as_ref().filter(|_| count == 0 && !args.json && !args.spans) {
+            has_trace = draw_if_found(&client, id).await?;
+        }
+        output::warn_if_stale(page.stale);
+        count += page.rows.len();
+        spent = (spent.0 + page.stats.elapsed_ms, spent.1 + page.stats.bytes_read);
+        if limit == 0 {
+            args.print(page.rows.iter())?
+        } else {
+            held.append(&mut page.rows)
+        }
+        request["cursor"] = json!(page.next);
+        if page.next.is_none() || count == limit {
+            break page;
+        }
+    };
+    args.print(held.iter().rev())?;
+    if args.follow {
+        return follow(
+            &client,
+            &args,
+            json!({ "query": args.query, "signal": request["signal"], "after": last.snapshot }),
+        )
+        .await;
+    }
+    if count == 0 && !has_trace {
+        let advice =
+            if args.since.is_none() && last.trace_id.is_none() { " in the last hour; try --since 1d" } else { "" };
+        return Err(Failure::NothingFound(format!("nothing matches{advice}")));
+    }
+    let rows = output::counted(count as u64, if args.spans { "span" } else { "line" });
+    let rows = if last.next.is_some() { format!("The newest {rows} (--limit gives more)") } else { rows };
+    output::footnote(&rows, &Stats { elapsed_ms: spent.0, bytes_read: spent.1, ..last.stats });
+    Ok(())
+}
+
+async fn draw_if_found(client: &Client, id: &str) -> Result<bool> {
+    match trace::draw(client, id).await {
+        Ok(()) => Ok(writeln!(io::stdout()).map(|()| true)?),
+        Err(Failure::NothingFound(_)) => Ok(false),
+        Err(failure) => Err(failure),
+    }
+}
+
+/// Outlasts outages, and misses nothing stored during them. If its place has expired meanwhile, it fails.
+async fn follow(client: &Client, args: &Args, mut request: Value) -> Result<()> {
+    let (mut is_cut_off, mut is_stale) = (false, false);
+    loop {
+        match client.post::<Page>("/api/v1/search/tail", &request, TIMEOUT_DEFAULT).await {
+            Ok(page) => {
+                output::warn_if_stale(page.stale && !is_stale);
+                args.print(page.rows.iter())?;
+                (request["cursor"], is_cut_off, is_stale) = (json!(page.next), false, page.stale);
+            }
+            Err(Failure::Unavailable(reason)) => {
+                if !std::mem::replace(&mut is_cut_off, true) {
+                    output::warn(format!("trying again, from the same place: {reason}"));
+                }
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            Err(failure) => return Err(failure),
+        }
+    }
+}
+
+impl Args {
+    fn print<'r>(&self, rows: impl Iterator<Item = &'r Box<RawValue>>) -> io::Result<()> {
+        let mut out = output::stdout();
+        for row in rows {
+            if self.json {
+                writeln!(out, "{row}")?;
+            } else {
+                writeln!(out, "{}", line(&serde_json::from_str(row.get())?, self.verbose))?;
+            }
+        }
+        out.flush()
+    }
+}
+
+fn line(row: &Row, is_verbose: bool) -> String {
+    let level = row.level.as_deref().unwrap_or("-");
+    let colour = match level {
+        "ERROR" | "FATAL" => Style::new().red().bold(),
+        "WARN" => Style::new().yellow(),
+        "INFO" | "OK" => Style::new().green(),
+        _ => Style::new().dim(),
+    };
+    let to_the_millisecond = format!("{:.23}Z", row.time);
+    let mut words = vec![
+        style(to_the_millisecond).dim().to_string(),
+        format!("{:5}", colour.apply_to(level)),
+        style(inert(&row.service)).cyan().to_string(),
+        inert(row.body.as_deref().unwrap_or_default()),
+    ];
+    words.extend(row.duration_ns.map(output::duration));
+    let mut details = vec![("trace_id", &row.trace_id)];
+    if is_verbose {
+        details.push(("host", &row.host));
+        details.extend(row.attributes.iter().map(|(key, value)| (key.as_str(), value)));
+    }
+    // A span is of little use without its trace.
+    if is_verbose || row.duration_ns.is_some() {
+        let pairs = details.into_iter().filter_map(|(key, value)| Some(format!("{key}={}", value.as_ref()?)));
+        words.extend(pairs.map(|pair| style(inert(&pair)).dim().to_string()));
+    }
+    words.into_iter().join(" ")
+}

@@ -1,0 +1,47 @@
+//! `stratum status`.
+
+use std::io::Write;
+
+use console::{Alignment, style};
+use itertools::Itertools;
+use serde_json::Value;
+
+use crate::{
+    client::Connection,
+    failure::Result,
+    output::{self, counted},
+};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Prints the node's answer as it is
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let status: Value = args.connection.open()?.get("/api/v1/status").await?;
+    let mut out = output::stdout();
+    if args.json {
+        writeln!(out, "{status}")?;
+        return Ok(out.flush()?);
+    }
+    let number = |name: &str| status[name].as_u64().unwrap_or_default();
+    let (rows, files) = (counted(number("rows"), "record"), counted(number("files"), "file"));
+    writeln!(out, "{}, {} in {files}", style(rows).bold(), output::size(number("bytes")))?;
+    match number("compaction_backlog") {
+        0 => writeln!(out, "Snapshot {}, nothing to compact\n", number("snapshot"))?,
+        backlog => writeln!(out, "Snapshot {}, {} to compact\n", number("snapshot"), counted(backlog, "file"))?,
+    }
+    let nodes = status["nodes"].as_array().into_iter().flatten().map(|node| {
+        let address = node["address"].as_str().unwrap_or_default().to_owned();
+        let roles = node["roles"].as_array().into_iter().flatten().filter_map(Value::as_str).join(",");
+        let leads = if node["address"] == status["leader"] { style("yes").green().to_string() } else { String::new() };
+        vec![address, roles, leads]
+    });
+    output::table(&mut out, &["node", "roles", "leader"].map(|name| (name, Alignment::Left)), &nodes.collect_vec())?;
+    Ok(out.flush()?)
+}
