@@ -19,6 +19,7 @@ pub struct Intake {
     clock: Clock,
     identity: Identity,
     rejections: Rejections,
+    unstamped_logs: Nanos,
     builder: RowsBuilder,
     builder_has_origin: bool,
     parts: Vec<Rows>,
@@ -45,6 +46,7 @@ impl Intake {
             clock,
             identity,
             rejections: Rejections::default(),
+            unstamped_logs: 0,
             builder: RowsBuilder::new(signal),
             builder_has_origin: false,
             parts: Vec::new(),
@@ -71,10 +73,12 @@ impl Intake {
         self.builder_has_origin = false;
     }
 
-    /// A `time` of 0, which says that the log states none, is replaced with the time of arrival.
+    /// A `time` of 0, which says that the log states none, is replaced with the time of arrival. Such logs go a
+    /// nanosecond apart, which keeps their order.
     pub fn push_log(&mut self, origin: &Origin, log: &mut Log) -> Result<(), WriteError> {
         let stated = stated(log.time);
-        log.time = stated.unwrap_or(self.clock.now);
+        log.time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
+        self.unstamped_logs += Nanos::from(stated.is_none());
         self.push(origin, stated, log.time, |builder| builder.push_log(log))
     }
 

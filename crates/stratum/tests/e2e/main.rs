@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod bed;
+mod cli;
 mod compaction;
 mod demo;
 mod deployment;
