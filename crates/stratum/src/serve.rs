@@ -96,7 +96,8 @@ impl Server {
 
         let node = Node::new(install_metrics()?);
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
-        listeners.spawn(stratum_api::serve(http, stratum_api::http_routes(node.clone()), closing.clone()));
+        let routes = stratum_api::http_routes(node.clone()).merge(stratum_page::routes());
+        listeners.spawn(stratum_api::serve(http, routes, closing.clone()));
         listeners.spawn(stratum_api::serve(grpc, stratum_api::grpc_routes(node.clone()), closing.clone()));
         listeners.close();
 

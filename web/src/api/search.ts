@@ -1,0 +1,99 @@
+// `/api/v1/search` and the routes under it, as docs/interface.md describes them.
+
+import { requestJson, type Answer } from "./request";
+
+export type Signal = "logs" | "spans";
+
+export interface Scope {
+  signal: Signal;
+  query: string;
+  from?: string;
+  to?: string;
+  snapshot?: number;
+  allow_partial?: boolean;
+}
+
+export interface SearchAnswer extends Answer {
+  from: string | null;
+  to: string | null;
+  sql: string;
+}
+
+/** A log line or a span. */
+export interface Row {
+  time: string;
+  service: string;
+  host: string | null;
+  trace_id: string | null;
+  span_id: string | null;
+  attributes: Record<string, string>;
+  resource: Record<string, string>;
+  level?: string | null;
+  body?: string | null;
+  name?: string;
+  kind?: string;
+  status?: string;
+  duration_ns?: number;
+  parent_span_id?: string | null;
+}
+
+export interface Page extends SearchAnswer {
+  rows: Row[];
+  next: string | null;
+}
+
+export interface Counts {
+  step_ms: number;
+  total: number;
+  buckets: { time: string; counts: Record<string, number> }[];
+}
+
+export interface ValueCount {
+  value: string;
+  count: number;
+}
+
+export interface Field {
+  /** As it is typed in a search. */
+  name: string;
+  source: "column" | "attributes" | "resource";
+  count: number;
+  distinct: number;
+  values: ValueCount[];
+}
+
+export interface Fields extends SearchAnswer {
+  fields: Field[];
+  rows: number;
+  sampled: boolean;
+}
+
+export interface Differences extends SearchAnswer {
+  differences: { field: string; value: string; selection: number; baseline: number }[];
+  selection: { total: number; rows: number };
+  baseline: { total: number; rows: number };
+  sampled: boolean;
+}
+
+const route =
+  <Extra, Reply>(path: string) =>
+  (body: Scope & Extra, signal: AbortSignal) =>
+    requestJson<Reply>(`/api/v1/search${path}`, signal, body);
+
+export const search = route<{ limit: number; order?: "newest" | "oldest"; cursor?: string }, Page>("");
+export const histogram = route<{ buckets: number }, Counts & SearchAnswer>("/histogram");
+export const fields = route<unknown, Fields>("/fields");
+export const values = route<
+  { field: string; prefix?: string; limit: number },
+  SearchAnswer & { values: ValueCount[]; more: boolean }
+>("/values");
+export const difference = route<{ around_from?: string; around_to?: string }, Differences>("/difference");
+export const tail = route<
+  { after?: number; cursor?: string; limit: number },
+  SearchAnswer & { rows: Row[]; next: string; behind: boolean }
+>("/tail");
+
+/** The scope that reads exactly what `answer` read, so that other answers agree with it. */
+export function pin(scope: Scope, answer: SearchAnswer): Scope {
+  return { ...scope, from: answer.from ?? undefined, to: answer.to ?? undefined, snapshot: answer.snapshot };
+}

@@ -1,0 +1,63 @@
+// A trace as OTLP JSON, in which a field that has its default value is left out.
+
+import { request, type Answer } from "./request";
+
+export interface AnyValue {
+  stringValue?: string;
+  boolValue?: boolean;
+  intValue?: string;
+  doubleValue?: number | string;
+  bytesValue?: string;
+  arrayValue?: { values?: AnyValue[] };
+  kvlistValue?: { values?: KeyValue[] };
+}
+
+export interface KeyValue {
+  key: string;
+  value: AnyValue;
+}
+
+export interface OtlpSpan {
+  spanId: string;
+  parentSpanId?: string;
+  name?: string;
+  kind?: number;
+  startTimeUnixNano?: string;
+  endTimeUnixNano?: string;
+  attributes?: KeyValue[];
+  events?: { timeUnixNano?: string; name?: string; attributes?: KeyValue[] }[];
+  links?: { traceId?: string; spanId?: string; attributes?: KeyValue[] }[];
+  status?: { code?: number; message?: string };
+}
+
+export interface ResourceSpans {
+  resource?: { attributes?: KeyValue[] };
+  scopeSpans: { spans: OtlpSpan[] }[];
+}
+
+export async function fetchTrace(id: string, signal: AbortSignal): Promise<Answer & { resources: ResourceSpans[] }> {
+  const started = performance.now();
+  const { text, headers } = await request(`/api/v3/traces/${encodeURIComponent(id)}`, signal);
+  const elapsed_ms = performance.now() - started;
+  const header = (name: string) => Number(headers.get(`stratum-${name}`));
+  return {
+    resources: JSON.parse(text).result.resourceSpans,
+    snapshot: header("snapshot"),
+    partial: false,
+    stale: headers.has("stratum-stale"),
+    stats: { elapsed_ms, bytes_read: header("bytes-read"), requests: header("requests") },
+  };
+}
+
+/** Values become the text that SQL and searches see. */
+export function attributeTexts(attributes: KeyValue[] = []): Record<string, string> {
+  const text = (value: unknown) => (typeof value === "object" && value ? JSON.stringify(value) : String(value ?? ""));
+  return Object.fromEntries(attributes.map(({ key, value }) => [key, text(plain(value))]));
+}
+
+function plain(any: AnyValue): unknown {
+  if (any.arrayValue) return (any.arrayValue.values ?? []).map(plain);
+  if (any.kvlistValue) return Object.fromEntries((any.kvlistValue.values ?? []).map((it) => [it.key, plain(it.value)]));
+  if (any.intValue && Number.isSafeInteger(Number(any.intValue))) return Number(any.intValue);
+  return Object.values(any)[0] ?? null;
+}

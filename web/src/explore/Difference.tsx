@@ -1,0 +1,125 @@
+import { skipToken, useQuery } from "@tanstack/react-query";
+import * as api from "../api/search";
+import { period, timeZone } from "../time/format";
+import { absolute, type Interval } from "../time/range";
+import { Caveats, Cost } from "../ui/Cost";
+import { IconButton } from "../ui/Icon";
+import { Failure, Loading, Notice } from "../ui/Notice";
+import { cssShare, percent, whole } from "../ui/numbers";
+import { Swatch } from "../ui/Plot";
+import { errorsOf, sum } from "./counts";
+import { term } from "./query";
+import { setRange } from "./RangeTools";
+
+interface Props {
+  /** The whole chart, which less the spike is the baseline. Undefined until its snapshot is known. */
+  scope?: api.Scope;
+  counts?: api.Counts;
+  spike: Interval;
+  onNarrow(term: string): void;
+  onClose(): void;
+}
+
+export function Difference({ scope, counts, spike, onNarrow, onClose }: Props) {
+  const zone = timeZone.use();
+  const request = scope && { ...scope, ...absolute(spike), around_from: scope.from, around_to: scope.to };
+  const { data, error } = useQuery({
+    queryKey: ["difference", request],
+    queryFn: request ? ({ signal }) => api.difference(request, signal) : skipToken,
+  });
+  const errors = sum(counts?.buckets.map(errorsOf) ?? []);
+  return (
+    <aside className="side-panel difference" aria-label="What is different?">
+      <header className="bar">
+        <h2>What is different?</h2>
+        <span className="grow clip muted">{period(spike.fromMs, spike.toMs, zone)}</span>
+        <button className="small" onClick={() => setRange(absolute(spike))}>
+          Zoom in
+        </button>
+        <IconButton className="quiet small" icon="close" label="Close" shortcut="Esc" onClick={onClose} />
+      </header>
+      <div className="bar legend">
+        <span>
+          <Swatch color="--accent" /> Selection {data && whole(data.selection.total)}
+        </span>
+        <span className="grow">
+          <Swatch color="--none" /> Rest of the chart {data && whole(data.baseline.total)}
+        </span>
+        {errors > 0 && errors < counts!.total && (
+          <button
+            className="small"
+            onClick={() => onNarrow(scope?.signal === "spans" ? "status:error" : "level>=error")}
+          >
+            Errors only
+          </button>
+        )}
+      </div>
+      <Caveats answers={[data]} />
+      <div className="scrolls">
+        {error ? (
+          <Failure error={error} />
+        ) : data ? (
+          <Findings answer={data} onNarrow={onNarrow} />
+        ) : (
+          <Loading>Comparing</Loading>
+        )}
+      </div>
+      {data && (
+        <footer className="aside">
+          <p>
+            {data.sampled ? (
+              <>
+                <b>Sampled:</b> {whole(data.selection.rows)} rows of the selection and {whole(data.baseline.rows)} of
+                the rest.
+              </>
+            ) : (
+              "Every row was compared."
+            )}
+          </p>
+          <Cost answers={[data]} />
+        </footer>
+      )}
+    </aside>
+  );
+}
+
+function Findings({ answer, onNarrow }: { answer: api.Differences; onNarrow(term: string): void }) {
+  if (answer.selection.total === 0)
+    return <Notice title="The selection is empty">Drag over some bars of the histogram.</Notice>;
+  if (answer.baseline.total === 0) {
+    return (
+      <Notice title="There is nothing to compare with">
+        Every match is inside the selection. Select less, or loosen the search.
+      </Notice>
+    );
+  }
+  if (answer.differences.length === 0) {
+    return (
+      <Notice title="Nothing stands out">
+        No value is clearly commoner here. Try a tighter selection, or errors only.
+      </Notice>
+    );
+  }
+  return answer.differences.map(({ field, value, selection, baseline }) => (
+    <div className="finding" key={term(field, value)}>
+      <button className="quiet grow" title={`Only ${term(field, value)}`} onClick={() => onNarrow(term(field, value))}>
+        <span className="grow">
+          <span className="clip muted">{field}</span>
+          <span className="clip mono">{value}</span>
+        </span>
+        <span className="shares">
+          <b>{percent(selection)}</b>
+          <i style={{ width: cssShare(selection) }} />
+          <span className="muted">{percent(baseline)}</span>
+          <i style={{ width: cssShare(baseline) }} />
+        </span>
+      </button>
+      <IconButton
+        className="quiet small on-hover"
+        icon="minus"
+        label={`Leave out ${term(field, value)}`}
+        onClick={() => onNarrow(`-${term(field, value)}`)}
+      />
+    </div>
+  ));
+}

@@ -1,0 +1,119 @@
+import { skipToken, useQuery, type UseQueryResult } from "@tanstack/react-query";
+import { useState } from "react";
+import * as api from "../api/search";
+import { Icon, IconButton } from "../ui/Icon";
+import { Failure } from "../ui/Notice";
+import { compact, cssShare, percent, whole } from "../ui/numbers";
+import { term } from "./query";
+
+const FIELDS_SHOWN_MAX = 100;
+const EXACT_VALUES = 20;
+/** Nearly every row has its own value of these, or they repeat another field. */
+const UNHELPFUL = new Set(["body", "trace_id", "span_id", "parent_span_id", "duration", "duration_ns"]);
+const OPEN_AT_FIRST = ["service", "level", "status", "name"];
+
+export interface FieldActions {
+  columns: string[];
+  onNarrow(term: string): void;
+  onToggleColumn(name: string): void;
+}
+
+interface Props extends FieldActions {
+  scope?: api.Scope;
+  fields: UseQueryResult<api.Fields>;
+}
+
+export function FieldList({ scope, fields, ...actions }: Props) {
+  const [filter, setFilter] = useState("");
+  const { data, error } = fields;
+  const shown =
+    data?.fields.filter(({ name }) => !UNHELPFUL.has(name) && name.toLowerCase().includes(filter.toLowerCase())) ?? [];
+  return (
+    <aside className="field-list" aria-label="Fields">
+      <input
+        aria-label="Find a field"
+        placeholder="Find a field"
+        value={filter}
+        onChange={(event) => setFilter(event.target.value)}
+      />
+      <div className="scrolls" aria-busy={fields.isPlaceholderData}>
+        {error && <Failure error={error} />}
+        {shown.slice(0, FIELDS_SHOWN_MAX).map((field) => (
+          <FieldValues key={field.name} scope={scope} field={field} sample={data!} {...actions} />
+        ))}
+      </div>
+      {data?.sampled && <p className="muted">Shares are of the newest {whole(data.rows)} rows.</p>}
+    </aside>
+  );
+}
+
+function FieldValues({
+  scope,
+  field,
+  sample,
+  columns,
+  onNarrow,
+  onToggleColumn,
+}: FieldActions & { scope?: api.Scope; field: api.Field; sample: api.Fields }) {
+  const { name } = field;
+  const [isOpen, setOpen] = useState(OPEN_AT_FIRST.includes(name));
+  const [exactFor, setExactFor] = useState<api.Scope>();
+  const isExactWanted = scope !== undefined && exactFor === scope;
+  const exact = useQuery({
+    queryKey: ["values", name, isExactWanted && scope],
+    queryFn: isExactWanted
+      ? ({ signal }) => api.values({ ...scope, field: name, limit: EXACT_VALUES }, signal)
+      : skipToken,
+  });
+  const values = exact.data?.values ?? field.values;
+  const fullCount = exact.data ? (values[0]?.count ?? 1) : sample.rows;
+  const isEstimate = sample.sampled && !exact.data;
+  return (
+    <section className="field" aria-label={name}>
+      <header>
+        <button className="quiet small grow" aria-expanded={isOpen} onClick={() => setOpen(!isOpen)}>
+          <Icon name={isOpen ? "down" : "right"} />
+          <span className="grow clip" title={name}>
+            {name}
+          </span>
+        </button>
+        <IconButton
+          className="quiet small on-hover"
+          icon="column"
+          label={`Show ${name} as a column`}
+          aria-pressed={columns.includes(name)}
+          onClick={() => onToggleColumn(name)}
+        />
+      </header>
+      {isOpen &&
+        values.map(({ value, count }) => (
+          <div className="value" key={value}>
+            <button
+              className="quiet small grow"
+              title={`Only ${term(name, value)}`}
+              onClick={() => onNarrow(term(name, value))}
+            >
+              <i style={{ width: cssShare(count / fullCount) }} />
+              <span className="grow clip">{value || '""'}</span>
+              <span className="muted">{isEstimate ? percent(count / fullCount) : compact(count)}</span>
+            </button>
+            <IconButton
+              className="quiet small on-hover"
+              icon="minus"
+              label={`Leave out ${term(name, value)}`}
+              onClick={() => onNarrow(`-${term(name, value)}`)}
+            />
+          </div>
+        ))}
+      {isOpen && !exact.data && (sample.sampled || field.distinct > values.length) && (
+        <button
+          className="quiet small more"
+          title={exact.error?.message}
+          onClick={() => (exact.error ? exact.refetch() : setExactFor(scope))}
+        >
+          {exact.isFetching ? "Counting…" : exact.error ? "Counting failed. Try again" : "Count all"}
+        </button>
+      )}
+    </section>
+  );
+}

@@ -1,0 +1,144 @@
+import { useEffect, useMemo, useRef } from "react";
+import uPlot from "uplot";
+import type { Counts, Signal } from "../api/search";
+import { period, timeZone } from "../time/format";
+import { absolute, type Interval } from "../time/range";
+import { paint } from "../ui/colors";
+import { compact, whole } from "../ui/numbers";
+import { Plot, Swatch } from "../ui/Plot";
+import { SEVERITIES, severityColor, sum, totalOf } from "./counts";
+import { setRange } from "./RangeTools";
+
+/** A shorter drag is taken for a click that slipped. */
+const DRAG_MIN_PX = 4;
+
+interface Props {
+  counts: Counts;
+  /** The stretch being compared. While there is one, a drag moves it and does not zoom. */
+  marked?: Interval;
+  onCompare?(interval: Interval): void;
+}
+
+export function Histogram({ counts, marked, onCompare }: Props) {
+  const zone = timeZone.use();
+  const { buckets, step_ms: stepMs } = counts;
+  const data = useMemo(
+    (): [number[], number[]] => [buckets.map(({ time }) => Date.parse(time)), buckets.map(totalOf)],
+    [buckets],
+  );
+  const startMs = data[0][0] ?? 0;
+  const indexAt = (ms: number) => Math.max(0, Math.min(Math.floor((ms - startMs) / stepMs), buckets.length - 1));
+
+  const compare = useRef(onCompare);
+  useEffect(() => void (compare.current = onCompare));
+  const finishDrag = (plot: uPlot) => {
+    const { left, width } = plot.select;
+    plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+    if (width < DRAG_MIN_PX) return;
+    const [first, last] = [indexAt(plot.posToVal(left, "x")), indexAt(plot.posToVal(left + width, "x"))];
+    const interval = { fromMs: startMs + first * stepMs, toMs: startMs + (last + 1) * stepMs };
+    if (compare.current && (marked || plot.cursor.event?.shiftKey)) compare.current(interval);
+    else setRange(absolute(interval));
+  };
+
+  const tip = (ms: number) => {
+    const index = indexAt(ms);
+    const inBucket = buckets[index]?.counts ?? {};
+    return (
+      <>
+        <p className="muted">{period(startMs + index * stepMs, startMs + (index + 1) * stepMs, zone)}</p>
+        {SEVERITIES.filter((severity) => inBucket[severity]).map((severity) => (
+          <p key={severity}>
+            <Swatch color={severityColor(severity)} />
+            {severity.toLowerCase()}
+            <b>{whole(inBucket[severity]!)}</b>
+          </p>
+        ))}
+      </>
+    );
+  };
+
+  return (
+    <Plot
+      label="Histogram"
+      data={data}
+      variant={JSON.stringify(marked)}
+      tip={tip}
+      options={() => ({
+        series: [{}, { paths: () => null, points: { show: false } }],
+        scales: {
+          x: { range: () => [startMs, startMs + buckets.length * stepMs] },
+          y: { range: (_, _min, max) => [0, Math.max(max, 4)] },
+        },
+        cursor: { y: false, points: { show: false }, drag: { x: true, setScale: false } },
+        hooks: { draw: [(plot) => drawBars(plot, counts, marked)], setSelect: [finishDrag] },
+      })}
+    />
+  );
+}
+
+function drawBars(plot: uPlot, { buckets, step_ms: stepMs }: Counts, marked?: Interval) {
+  const { ctx: canvas, bbox } = plot;
+  const x = (ms: number) =>
+    Math.round(Math.max(bbox.left, Math.min(plot.valToPos(ms, "x", true), bbox.left + bbox.width)));
+  const y = (count: number) => Math.round(plot.valToPos(count, "y", true));
+  const colors = SEVERITIES.map((severity) => paint(severityColor(severity)));
+  const gap = Math.round(uPlot.pxRatio);
+  canvas.save();
+  if (marked) {
+    canvas.fillStyle = paint("--chosen");
+    canvas.fillRect(x(marked.fromMs), 0, x(marked.toMs) - x(marked.fromMs), bbox.top + bbox.height);
+  }
+  for (const { time, counts } of buckets) {
+    const ms = Date.parse(time);
+    canvas.globalAlpha = marked && (ms + stepMs <= marked.fromMs || ms >= marked.toMs) ? 0.45 : 1;
+    let [stacked, bottom] = [0, y(0)];
+    for (const [index, severity] of SEVERITIES.entries()) {
+      if (!counts[severity]) continue;
+      stacked += counts[severity];
+      // One error among a million lines still gets a pixel.
+      const top = Math.min(y(stacked), bottom - gap);
+      canvas.fillStyle = colors[index]!;
+      canvas.fillRect(x(ms), top, Math.max(1, x(ms + stepMs) - x(ms) - gap), bottom - top);
+      bottom = top;
+    }
+  }
+  canvas.restore();
+}
+
+export function Legend({
+  signal,
+  counts,
+  onNarrow,
+}: {
+  signal: Signal;
+  counts: Counts;
+  onNarrow?(term: string): void;
+}) {
+  const field = signal === "logs" ? "level" : "status";
+  return (
+    <div className="severities">
+      {SEVERITIES.map((severity) => {
+        const [name, total] = [
+          severity.toLowerCase(),
+          sum(counts.buckets.map((bucket) => bucket.counts[severity] ?? 0)),
+        ];
+        const term = severity === "NONE" ? `-${field}:*` : `${field}:${name}`;
+        return (
+          total > 0 && (
+            <button
+              key={name}
+              className="quiet small"
+              title={onNarrow && `Show only ${term}`}
+              disabled={!onNarrow}
+              onClick={() => onNarrow?.(term)}
+            >
+              <Swatch color={severityColor(severity)} />
+              {name} {compact(total)}
+            </button>
+          )
+        );
+      })}
+    </div>
+  );
+}

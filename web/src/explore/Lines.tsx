@@ -1,0 +1,47 @@
+import { useEffect, useRef } from "react";
+import type { Row } from "../api/search";
+import { clock, timeZone } from "../time/format";
+import { Link } from "../url/navigation";
+import { rowRoute, severityOf } from "./row";
+import { Severity } from "./RowList";
+
+const TEXT_SHOWN_MAX = 1_000;
+
+/** A short run of rows, wrapped to fit a side panel. Each time is a link to that row in Explore. */
+export function Lines({
+  rows,
+  current = -1,
+  showsService = false,
+}: {
+  rows: Row[];
+  current?: number;
+  showsService?: boolean;
+}) {
+  const zone = timeZone.use();
+  const currentLine = useRef<HTMLLIElement>(null);
+  useEffect(() => void currentLine.current?.scrollIntoView({ block: "center" }), [rows, current]);
+  return (
+    <ol className="lines mono">
+      {rows.map((row, index) => {
+        const text = row.body ?? row.name ?? "";
+        return (
+          <li
+            key={index}
+            ref={index === current ? currentLine : undefined}
+            aria-current={index === current}
+            data-severity={severityOf(row)}
+          >
+            <Link className="muted" title="Open in Explore" to={rowRoute(row)}>
+              {clock(Date.parse(row.time), zone)}
+            </Link>
+            <Severity of={severityOf(row)} />
+            <span className="grow">
+              {showsService && <span className="muted">{row.service} </span>}
+              {text.length > TEXT_SHOWN_MAX ? `${text.slice(0, TEXT_SHOWN_MAX)}…` : text}
+            </span>
+          </li>
+        );
+      })}
+    </ol>
+  );
+}

@@ -1,0 +1,118 @@
+import { memo, useMemo } from "react";
+import type { Row, Signal } from "../api/search";
+import { clock, day, duration, timeZone, type Zone } from "../time/format";
+import { Failure } from "../ui/Notice";
+import { cssShare, whole } from "../ui/numbers";
+import { VirtualList } from "../ui/VirtualList";
+import { highlighter } from "./query";
+import { ROWS_MAX, type Results } from "./results";
+import { severityOf, valueOf } from "./row";
+
+/** More than the widest screen shows. A body may be a megabyte. */
+const TEXT_SHOWN_MAX = 600;
+
+interface Props {
+  signal: Signal;
+  query: string;
+  results: Results;
+  columns: string[];
+  selected: number;
+  onSelect(index: number): void;
+}
+
+export function RowList({ signal, query, results, columns, selected, onSelect }: Props) {
+  const { rows, pages, tail, showsHistory } = results;
+  const zone = timeZone.use();
+  const highlight = useMemo(() => highlighter(query), [query]);
+  const mayLoad = showsHistory && pages.hasNextPage && !pages.isFetching && !pages.error;
+  const header = (
+    <>
+      <span className="time">Time ({zone === "utc" ? "UTC" : "local"})</span>
+      <span className="severity">{signal === "logs" ? "Level" : "Status"}</span>
+      <span className="service">Service</span>
+      {columns.map((name) => (
+        <span key={name} className="extra clip">
+          {name}
+        </span>
+      ))}
+      <span className="grow">{signal === "logs" ? "Message" : "Name"}</span>
+      {signal === "spans" && <span className="duration">Duration</span>}
+    </>
+  );
+  return (
+    <VirtualList
+      label="Results"
+      count={rows.length}
+      header={header}
+      footer={pages.error ? <Failure error={pages.error} /> : <p className="list-end">{ending(results)}</p>}
+      active={{ key: rows[selected], index: selected }}
+      prepended={tail.received}
+      onNearEnd={mayLoad ? pages.fetchNextPage : undefined}
+      row={(index) => (
+        <div
+          key={index - tail.received}
+          className="list-row result"
+          role="row"
+          aria-selected={index === selected}
+          data-severity={severityOf(rows[index]!)}
+          onClick={() => onSelect(index)}
+        >
+          <Cells row={rows[index]!} zone={zone} columns={columns} highlight={highlight} />
+        </div>
+      )}
+    />
+  );
+}
+
+function ending({ rows, pages, showsHistory }: Results): string {
+  if (!showsHistory) return `A live tail keeps the last ${whole(rows.length)} rows. Stop it to go further back.`;
+  if (pages.hasNextPage) return "Loading more";
+  if (pages.data?.pages.at(-1)?.next)
+    return `These are the newest ${whole(ROWS_MAX)}. Drag over the histogram to go further back.`;
+  return rows.length > 0 ? "That is all in this range." : "Waiting for records. They will appear here as they arrive.";
+}
+
+const Cells = memo(function Cells(props: {
+  row: Row;
+  zone: Zone;
+  columns: string[];
+  highlight(text: string): string[];
+}) {
+  const { row, zone, columns, highlight } = props;
+  const ms = Date.parse(row.time);
+  const parts = highlight((row.body ?? row.name ?? "").slice(0, TEXT_SHOWN_MAX));
+  return (
+    <>
+      <span className="time muted">
+        {day(ms, zone)} {clock(ms, zone)}
+      </span>
+      <Severity of={severityOf(row)} />
+      <span className="service clip">{row.service}</span>
+      {columns.map((name) => (
+        <span key={name} className="extra clip">
+          {valueOf(row, name)}
+        </span>
+      ))}
+      <span className="grow clip">
+        {parts.map((part, index) => (index % 2 ? <mark key={index}>{part}</mark> : part))}
+      </span>
+      {row.duration_ns !== undefined && (
+        <span className="duration">
+          {duration(row.duration_ns)}
+          <i style={{ width: cssShare(slowness(row.duration_ns)) }} />
+        </span>
+      )}
+    </>
+  );
+});
+
+/** From 0 at 100 µs to 1 at 10 s. A fixed scale, so that bars do not change as more rows load. */
+const slowness = (nanos: number) => Math.max(0, Math.min((Math.log10(nanos) - 5) / 5, 1));
+
+export function Severity({ of }: { of: string }) {
+  return (
+    <span className="severity" data-severity={of}>
+      {of === "NONE" || of === "UNSET" ? "–" : of}
+    </span>
+  );
+}

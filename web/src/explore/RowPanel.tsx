@@ -1,0 +1,129 @@
+import { skipToken, useQuery } from "@tanstack/react-query";
+import * as api from "../api/search";
+import { duration, fromNanos, fullTime, timeZone, toNanos } from "../time/format";
+import { TracePreview } from "../trace/TracePreview";
+import { Choice } from "../ui/Choice";
+import { CopyButton } from "../ui/CopyButton";
+import { Caveats } from "../ui/Cost";
+import { Icon, IconButton } from "../ui/Icon";
+import { Failure, Loading, Notice } from "../ui/Notice";
+import { useShortcuts } from "../ui/shortcuts";
+import { amend, Link, navigate, useRoute } from "../url/navigation";
+import { traceRoute } from "../url/route";
+import type { FieldActions } from "./FieldList";
+import { Lines } from "./Lines";
+import { Properties } from "./Properties";
+import { term } from "./query";
+import { columnsOf, findRow, propertiesOf, rowKey as keyOf, severityOf, timeOfKey } from "./row";
+import { Severity } from "./RowList";
+
+const AROUND_ROWS = 40;
+const AROUND_NANOS = 3_600_000_000_000n;
+const SAME_TIME_ROWS_MAX = 10_000;
+
+interface Props extends FieldActions {
+  scope: api.Scope;
+  rowKey: string;
+  /** The row, if it is among those loaded. A link may name one that is not. */
+  loaded?: api.Row;
+}
+
+export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
+  const { params } = useRoute();
+  const zone = timeZone.use();
+  const time = loaded ? undefined : timeOfKey(rowKey);
+  const lookup = useQuery({
+    queryKey: ["row", scope, time],
+    queryFn: time
+      ? ({ signal }) =>
+          api.search({ ...scope, from: time, to: fromNanos(toNanos(time) + 1n), limit: SAME_TIME_ROWS_MAX }, signal)
+      : skipToken,
+  });
+  const row = loaded ?? lookup.data?.rows[findRow(lookup.data.rows, rowKey)];
+  const trace = row?.trace_id ? traceRoute(row.trace_id, row.span_id) : undefined;
+  useShortcuts({ Enter: trace && (() => navigate(trace)) });
+
+  const tabs: [string | undefined, string][] = [
+    [undefined, "Fields"],
+    ["around", "Around it"],
+  ];
+  if (trace) tabs.push(["trace", "Trace"]);
+  const tab = tabs.find(([name]) => name === params.tab)?.[0];
+  return (
+    <aside className="side-panel" aria-label="Record">
+      <header className="bar">
+        {row && <Severity of={severityOf(row)} />}
+        <span className="grow clip mono muted">
+          {row && fullTime(Date.parse(row.time), zone) + row.time.slice(23, 29)}
+        </span>
+        {trace && (
+          <Link className="button small" title="Open trace (Enter)" to={trace}>
+            <Icon name="trace" />
+            Open trace
+          </Link>
+        )}
+        {row && <CopyButton label="Copy as JSON" text={() => JSON.stringify(row, null, 2)} />}
+        <IconButton
+          className="quiet small"
+          icon="close"
+          label="Close"
+          shortcut="Esc"
+          onClick={() => amend({ row: undefined })}
+        />
+      </header>
+      {row ? (
+        <>
+          <pre className="body">
+            {row.duration_ns === undefined ? row.body : `${row.name}  ·  ${duration(row.duration_ns)}`}
+          </pre>
+          <Choice look="tabs" label="Details" value={tab} options={tabs} onChange={(tab) => amend({ tab })} />
+          {tab === "around" && <Around signal={scope.signal} row={row} />}
+          {tab === "trace" && <TracePreview traceId={row.trace_id!} spanId={row.span_id} />}
+          {!tab && (
+            <div className="scrolls">
+              <Properties title="Record" properties={columnsOf(row)} {...actions} />
+              <Properties title="Attributes" properties={propertiesOf("attributes", row.attributes)} {...actions} />
+              <Properties title="Resource" properties={propertiesOf("resource", row.resource)} {...actions} />
+            </div>
+          )}
+        </>
+      ) : lookup.error ? (
+        <Failure error={lookup.error} retry={lookup.refetch} />
+      ) : lookup.isFetching ? (
+        <Loading>Finding the record</Loading>
+      ) : (
+        <Notice title="This record was not found">It does not match this search, or it has expired.</Notice>
+      )}
+    </aside>
+  );
+}
+
+/** What the same process wrote just before and after, whatever the search. */
+function Around({ signal, row }: { signal: api.Signal; row: api.Row }) {
+  const query = `${term("service", row.service)} ${row.host === null ? "-host:*" : term("host", row.host)}`;
+  const { data, error, refetch } = useQuery({
+    queryKey: ["around", signal, query, row.time],
+    async queryFn({ signal: stop }) {
+      const [scope, nanos] = [{ signal, query, limit: AROUND_ROWS }, toNanos(row.time)];
+      const answers = await Promise.all([
+        api.search({ ...scope, from: fromNanos(nanos - AROUND_NANOS), to: row.time }, stop),
+        api.search({ ...scope, from: row.time, to: fromNanos(nanos + AROUND_NANOS), order: "oldest" }, stop),
+      ]);
+      return { answers, rows: [...answers[0].rows.toReversed(), ...answers[1].rows] };
+    },
+  });
+  if (error) return <Failure error={error} retry={refetch} />;
+  if (!data) return <Loading>Reading the lines around it</Loading>;
+  return (
+    <>
+      <p className="aside clip">
+        From {row.service}
+        {row.host && ` on ${row.host}`}, within an hour, oldest first.
+      </p>
+      <Caveats answers={data.answers} />
+      <div className="scrolls">
+        <Lines rows={data.rows} current={findRow(data.rows, keyOf([row], 0))} />
+      </div>
+    </>
+  );
+}

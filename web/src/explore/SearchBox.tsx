@@ -1,0 +1,155 @@
+import { skipToken, useQuery } from "@tanstack/react-query";
+import { useEffect, useLayoutEffect, useRef, useState, type KeyboardEvent } from "react";
+import * as api from "../api/search";
+import { Icon } from "../ui/Icon";
+import { compact } from "../ui/numbers";
+import { useShortcuts } from "../ui/shortcuts";
+import { draftAt, spellValue, type Draft } from "./query";
+
+const SUGGESTIONS_MAX = 10;
+/** Listing values is a query, so it waits for a pause in the typing. */
+const PAUSE_MS = 200;
+const EXAMPLES = {
+  logs: 'Search logs:  service:checkout level:error "card declined"  or a trace id',
+  spans: "Search spans:  service:checkout status:error duration>200ms  or a trace id",
+};
+
+interface Suggestion {
+  label: string;
+  detail: string;
+  insert: string;
+}
+
+interface Props {
+  scope: api.Scope;
+  fields: api.Field[];
+  isBusy: boolean;
+  onSubmit(text: string): void;
+}
+
+export function SearchBox({ scope, fields, isBusy, onSubmit }: Props) {
+  const input = useRef<HTMLInputElement>(null);
+  const [text, setText] = useState(scope.query);
+  const [draft, setDraft] = useState<Draft>();
+  const [chosen, setChosen] = useState(-1);
+  const suggestions = useSuggestions(scope, fields, draft);
+  useEffect(() => setText(scope.query), [scope.query]);
+  useShortcuts({ "/": () => input.current!.focus() });
+
+  const caretToSet = useRef<number>(null);
+  useLayoutEffect(() => {
+    if (caretToSet.current !== null) input.current!.setSelectionRange(caretToSet.current, caretToSet.current);
+    caretToSet.current = null;
+  });
+
+  const edit = (next: string, caret: number) => {
+    setText(next);
+    setDraft(draftAt(next, caret));
+    setChosen(-1);
+  };
+  const accept = ({ insert }: Suggestion) => {
+    const head = text.slice(0, draft!.start) + insert;
+    caretToSet.current = head.length;
+    edit(head + text.slice(draft!.end).replace(insert.endsWith(" ") ? /^ / : /^/, ""), head.length);
+  };
+  const onKeyDown = (event: KeyboardEvent) => {
+    if (event.nativeEvent.isComposing) return;
+    const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+    const isStarted = Boolean(draft?.prefix || draft?.field);
+    const suggestion = suggestions[event.key === "Tab" && isStarted && !event.shiftKey ? Math.max(chosen, 0) : chosen];
+    if (step && suggestions.length > 0) setChosen(Math.max(-1, Math.min(chosen + step, suggestions.length - 1)));
+    else if (suggestion && (event.key === "Tab" || event.key === "Enter")) accept(suggestion);
+    else if (event.key === "Enter") {
+      onSubmit(text.trim());
+      input.current!.blur();
+    } else if (event.key === "Escape") input.current!.blur();
+    else return setDraft(/^(Arrow(Left|Right)|Home|End)$/.test(event.key) ? undefined : draft);
+    event.preventDefault();
+  };
+
+  return (
+    <div className="search-box">
+      {isBusy ? <span className="spinner" /> : <Icon name="search" />}
+      <input
+        ref={input}
+        className="mono"
+        role="combobox"
+        aria-label="Search"
+        aria-expanded={suggestions.length > 0}
+        aria-controls="suggestions"
+        aria-activedescendant={chosen < 0 ? undefined : `suggestion-${chosen}`}
+        placeholder={EXAMPLES[scope.signal]}
+        spellCheck={false}
+        autoComplete="off"
+        value={text}
+        onChange={({ target }) => edit(target.value, target.selectionStart!)}
+        onClick={() => edit(text, input.current!.selectionStart!)}
+        onBlur={() => setDraft(undefined)}
+        onKeyDown={onKeyDown}
+      />
+      <kbd>{text.trim() === scope.query ? "/" : "Enter"}</kbd>
+      {suggestions.length > 0 && (
+        <div className="popover" id="suggestions" role="listbox" onMouseDown={(event) => event.preventDefault()}>
+          {suggestions.map((suggestion, index) => (
+            <div
+              key={suggestion.label}
+              id={`suggestion-${index}`}
+              className="list-row"
+              role="option"
+              aria-selected={index === chosen}
+              onClick={() => accept(suggestion)}
+            >
+              <span className="mono">{suggestion.label}</span>
+              <span className="grow clip number muted">{suggestion.detail}</span>
+            </div>
+          ))}
+          <p className="muted">
+            <kbd>Tab</kbd> completes, <kbd>Enter</kbd> searches
+          </p>
+        </div>
+      )}
+    </div>
+  );
+}
+
+function useSuggestions(scope: api.Scope, fields: api.Field[], draft?: Draft): Suggestion[] {
+  const request = draft?.field && {
+    ...scope,
+    query: draft.others,
+    field: draft.field,
+    prefix: draft.prefix,
+    limit: SUGGESTIONS_MAX,
+  };
+  const values = useQuery({
+    queryKey: ["completions", request],
+    queryFn: request
+      ? async ({ signal }) => {
+          await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+          return api.values(request, signal);
+        }
+      : skipToken,
+    retry: false,
+  });
+  if (!draft) return [];
+  const prefix = draft.prefix.toLowerCase();
+  if (draft.field) {
+    const sampled = fields
+      .find(({ name }) => name === draft.field)
+      ?.values.filter(({ value }) => value.toLowerCase().startsWith(prefix));
+    return (values.data?.values ?? sampled ?? []).map(({ value, count }) => ({
+      label: value,
+      detail: values.data ? compact(count) : "",
+      insert: `${spellValue(value)} `,
+    }));
+  }
+  const place = ({ name }: api.Field) => name.toLowerCase().indexOf(prefix);
+  return fields
+    .filter((field) => place(field) >= 0)
+    .sort((a, b) => Math.sign(place(a)) - Math.sign(place(b)))
+    .slice(0, SUGGESTIONS_MAX)
+    .map(({ name, values }) => ({
+      label: name,
+      detail: values.map(({ value }) => value).join(", "),
+      insert: `${name}:`,
+    }));
+}

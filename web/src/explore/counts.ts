@@ -1,0 +1,65 @@
+// Arithmetic on a histogram.
+
+import type { Counts, Row } from "../api/search";
+import type { Interval } from "../time/range";
+import { severityOf } from "./row";
+
+type Bucket = Counts["buckets"][number];
+
+/** From the bottom of a bar up. Errors stand on the axis, where small changes are easiest to see. */
+export const SEVERITIES = ["FATAL", "ERROR", "WARN", "INFO", "OK", "UNSET", "DEBUG", "TRACE", "NONE"];
+
+export function severityColor(severity: string): string {
+  const borrowed: Record<string, string> = { OK: "series-1", UNSET: "info", TRACE: "debug" };
+  return `--${borrowed[severity] ?? severity.toLowerCase()}`;
+}
+
+export const sum = (values: number[]) => values.reduce((total, value) => total + value, 0);
+export const totalOf = (bucket: Bucket) => sum(Object.values(bucket.counts));
+export const errorsOf = ({ counts }: Bucket) => (counts.ERROR ?? 0) + (counts.FATAL ?? 0);
+
+/** The stretch most above the average: in errors if that is more than chance, else in all records. */
+export function findSpike({ buckets, step_ms }: Counts): Interval | undefined {
+  const errors = highestRun(buckets.map(errorsOf));
+  const run = errors && errors.excess > 4 * Math.sqrt(errors.expected) ? errors : highestRun(buckets.map(totalOf));
+  return run && { fromMs: Date.parse(buckets[run.first]!.time), toMs: Date.parse(buckets[run.last]!.time) + step_ms };
+}
+
+function highestRun(values: number[]) {
+  const mean = sum(values) / values.length;
+  let best: { first: number; last: number; excess: number; expected: number } | undefined;
+  let [first, excess] = [0, 0];
+  for (const [last, value] of values.entries()) {
+    if (excess <= 0) [first, excess] = [last, 0];
+    excess += value - mean;
+    if (excess > (best?.excess ?? 0)) best = { first, last, excess, expected: mean * (last - first + 1) };
+  }
+  return best;
+}
+
+/** Rows of a live tail, counted by the start of their bucket and then by severity. */
+export type Arrivals = Map<number, Record<string, number>>;
+
+export function tally(arrivals: Arrivals, rows: Row[], stepMs: number): Arrivals {
+  const next = new Map(arrivals);
+  for (const row of rows) {
+    const start = Math.floor(Date.parse(row.time) / stepMs) * stepMs;
+    const [counts, severity] = [next.get(start), severityOf(row)];
+    next.set(start, { ...counts, [severity]: (counts?.[severity] ?? 0) + 1 });
+  }
+  return next;
+}
+
+/** Adds a live tail's rows, and slides the buckets along so that the last one holds `nowMs`. */
+export function advance({ buckets, step_ms }: Counts, arrivals: Arrivals, nowMs: number): Counts {
+  const firstMs = Date.parse(buckets[0]!.time);
+  const slide = Math.max(0, Math.floor((nowMs - firstMs) / step_ms) - (buckets.length - 1));
+  const moved = buckets.map((_, index) => {
+    const start = firstMs + (index + slide) * step_ms;
+    const counts = { ...buckets[index + slide]?.counts };
+    for (const [severity, count] of Object.entries(arrivals.get(start) ?? {}))
+      counts[severity] = (counts[severity] ?? 0) + count;
+    return { time: new Date(start).toISOString(), counts };
+  });
+  return { step_ms, buckets: moved, total: sum(moved.map(totalOf)) };
+}

@@ -1,0 +1,66 @@
+// Everything that Explore shows for one search. The first page of rows fixes the snapshot and the range, and all
+// else is asked of those, so the numbers agree.
+
+import { keepPreviousData, skipToken, useInfiniteQuery, useQuery } from "@tanstack/react-query";
+import { useMemo } from "react";
+import * as api from "../api/search";
+import { refreshes } from "../url/route";
+import { advance } from "./counts";
+import { useTail } from "./tail";
+
+const FIRST_PAGE_ROWS = 300;
+const PAGE_ROWS_MAX = 5_000;
+/** What a tab holds comfortably. */
+export const ROWS_MAX = 100_000;
+const BUCKETS = 130;
+
+export type Results = ReturnType<typeof useResults>;
+
+export function useResults(asked: api.Scope, isLive: boolean) {
+  // A tail brings only what is stored later, so its first rows must include any that are stamped in the future.
+  const scope = isLive ? { ...asked, to: undefined } : asked;
+  const round = refreshes.use();
+  const pages = useInfiniteQuery({
+    queryKey: ["rows", scope, round],
+    queryFn: ({ pageParam, signal }) => api.search({ ...scope, ...pageParam }, signal),
+    initialPageParam: { limit: FIRST_PAGE_ROWS } as { limit: number; cursor?: string },
+    getNextPageParam(last, all) {
+      // Each page doubles what is there, so the further someone scrolls the less often they wait.
+      const loaded = all.reduce((count, page) => count + page.rows.length, 0);
+      const limit = Math.min(loaded, PAGE_ROWS_MAX, ROWS_MAX - loaded);
+      return last.next && limit > 0 ? { cursor: last.next, limit } : undefined;
+    },
+    placeholderData: keepPreviousData,
+  });
+  const first = pages.isPlaceholderData ? undefined : pages.data?.pages[0];
+  const pinned = useMemo(() => first && api.pin(scope, first), [first]);
+
+  const histogram = useQuery({
+    queryKey: ["histogram", pinned],
+    queryFn: pinned ? ({ signal }) => api.histogram({ ...pinned, buckets: BUCKETS }, signal) : skipToken,
+    placeholderData: keepPreviousData,
+  });
+  const fields = useQuery({
+    queryKey: ["fields", pinned],
+    queryFn: pinned ? ({ signal }) => api.fields(pinned, signal) : skipToken,
+    placeholderData: keepPreviousData,
+  });
+
+  const counted = histogram.isPlaceholderData ? undefined : histogram.data;
+  const tail = useTail(isLive ? pinned : undefined, counted?.step_ms);
+  const counts = useMemo(
+    () => (counted && tail.last ? advance(counted, tail.arrivals, Date.now()) : histogram.data),
+    [histogram.data, tail.arrivals],
+  );
+
+  // Once the tail has let rows go, the rows from before it would follow a gap.
+  const showsHistory = tail.received === tail.rows.length;
+  const rows = useMemo(
+    () => tail.rows.concat(...(showsHistory ? (pages.data?.pages ?? []) : []).map((page) => page.rows)),
+    [tail.rows, pages.data],
+  );
+  const answers = first
+    ? [...pages.data!.pages, counted, fields.isPlaceholderData ? undefined : fields.data, tail.last]
+    : [];
+  return { pages, first, pinned, rows, showsHistory, histogram, counts, fields, tail, answers };
+}

@@ -1,0 +1,81 @@
+// A row's fields by the names that a search uses, and a name for the row itself.
+
+import type { Row } from "../api/search";
+import { absolute } from "../time/range";
+import type { Route } from "../url/route";
+import { spellName, term, unquote } from "./query";
+
+const COLUMNS = [
+  "service",
+  "host",
+  "level",
+  "name",
+  "kind",
+  "status",
+  "trace_id",
+  "span_id",
+  "parent_span_id",
+] as const;
+const RESERVED = new Set<string>([...COLUMNS, "body", "duration", "duration_ns"]);
+
+export interface Property {
+  key: string;
+  value: string;
+  /** What a search calls it. */
+  name: string;
+}
+
+export function columnsOf(row: Partial<Row>): Property[] {
+  return COLUMNS.flatMap((key) => (row[key] ? [{ key, name: key, value: row[key] }] : []));
+}
+
+export function propertiesOf(source: "attributes" | "resource", values: Record<string, string>): Property[] {
+  const needsSource = (key: string) => RESERVED.has(key) || /^(attributes|resource)\./.test(key);
+  return Object.entries(values)
+    .map(([key, value]) => ({ key, value, name: spellName(needsSource(key) ? `${source}.${key}` : key) }))
+    .sort((a, b) => a.key.localeCompare(b.key));
+}
+
+export function valueOf(row: Row, spelt: string): string | undefined {
+  const own = (values: object, key: string) =>
+    Object.hasOwn(values, key) ? (values as Record<string, string>)[key] : undefined;
+  const name = unquote(spelt);
+  const [, source, key] = /^(attributes|resource)\.(.*)/s.exec(name) ?? [];
+  if (source) return own(source === "resource" ? row.resource : row.attributes, key!);
+  return (RESERVED.has(name) ? own(row, name) : undefined) ?? own(row.attributes, name) ?? own(row.resource, name);
+}
+
+export const severityOf = (row: Row) => row.level ?? row.status ?? "NONE";
+
+/** FNV-1a. It only has to tell apart the rows of one nanosecond. */
+export function fingerprint(row: Row): string {
+  let hash = 0x811c9dc5;
+  for (const character of JSON.stringify(row)) hash = Math.imul(hash ^ character.codePointAt(0)!, 0x01000193);
+  return (hash >>> 0).toString(36);
+}
+
+/** Rows have no ids, so a link names one by its time, its content and how many of its twins come before it. */
+export function rowKey(rows: Row[], index: number): string {
+  const row = rows[index]!;
+  const print = fingerprint(row);
+  const twins = rows.filter(
+    (other, at) => at < index && other.time === row.time && fingerprint(other) === print,
+  ).length;
+  return [row.time, print, ...(twins ? [twins] : [])].join("_");
+}
+
+export function findRow(rows: Row[], key: string): number {
+  const [time, print, twins] = key.split("_");
+  let skip = Number(twins ?? 0);
+  return rows.findIndex((row) => row.time === time && fingerprint(row) === print && skip-- === 0);
+}
+
+export const timeOfKey = (key: string) => /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{9}Z/.exec(key)?.[0];
+
+/** Explore with this row open, among what its service wrote in the minutes around it. */
+export function rowRoute(row: Row): Route {
+  const ms = Date.parse(row.time);
+  const range = absolute({ fromMs: ms - 300_000, toMs: ms + 60_000 });
+  const view = row.duration_ns === undefined ? "logs" : "spans";
+  return { view, params: { q: term("service", row.service), ...range, row: rowKey([row], 0) } };
+}

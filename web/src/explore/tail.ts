@@ -1,0 +1,68 @@
+// A live tail. The server's cursor is what makes it neither skip nor repeat: it moves only when an answer has arrived.
+
+import { useEffect, useState } from "react";
+import { ApiError, type Answer } from "../api/request";
+import { tail, type Row, type Scope } from "../api/search";
+import { tally, type Arrivals } from "./counts";
+
+const ROWS_MAX = 50_000;
+const BATCH_ROWS = 2_000;
+/** Faster than this cannot be read, and would only load the server. */
+const PAUSE_MS = 500;
+const RETRY_MS = 2_000;
+
+export interface Tail {
+  /** The last to arrive comes first, so that a late record is seen too. */
+  rows: Row[];
+  /** More than `rows.length` once the oldest have been let go. */
+  received: number;
+  arrivals: Arrivals;
+  last?: Answer & { behind: boolean; to: string | null };
+  /** The tail carries on by itself if this is retryable. */
+  error?: ApiError;
+}
+
+const NOTHING: Tail = { rows: [], received: 0, arrivals: new Map() };
+
+/** Follows what is stored after the scope's snapshot. `scope` must be the same object from one render to the next. */
+export function useTail(scope: Scope | undefined, stepMs: number | undefined): Tail {
+  const [state, setState] = useState({ scope, tail: NOTHING });
+  useEffect(() => {
+    if (!scope || !stepMs) return;
+    const stop = new AbortController();
+    void follow(scope, stepMs, stop.signal, (tail) => setState({ scope, tail }));
+    return () => stop.abort();
+  }, [scope, stepMs]);
+  return state.scope === scope ? state.tail : NOTHING;
+}
+
+async function follow(
+  { signal, query, snapshot }: Scope,
+  stepMs: number,
+  stop: AbortSignal,
+  show: (tail: Tail) => void,
+) {
+  let state = NOTHING;
+  let position: { after?: number; cursor?: string } = { after: snapshot };
+  while (!stop.aborted) {
+    let pauseMs;
+    try {
+      const { rows, next, ...last } = await tail({ signal, query, ...position, limit: BATCH_ROWS }, stop);
+      position = { cursor: next };
+      state = {
+        rows: rows.toReversed().concat(state.rows).slice(0, ROWS_MAX),
+        received: state.received + rows.length,
+        arrivals: tally(state.arrivals, rows, stepMs),
+        last,
+      };
+      show(state);
+      pauseMs = last.behind ? 0 : PAUSE_MS;
+    } catch (error) {
+      if (!(error instanceof ApiError)) return;
+      show({ ...state, error });
+      if (!error.retryable) return;
+      pauseMs = RETRY_MS;
+    }
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+  }
+}

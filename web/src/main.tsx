@@ -1,0 +1,31 @@
+import "uplot/dist/uPlot.min.css";
+import "./ui/theme.css";
+import "./ui/controls.css";
+import { QueryClient, QueryClientProvider } from "@tanstack/react-query";
+import { StrictMode } from "react";
+import { createRoot } from "react-dom/client";
+import { ApiError } from "./api/request";
+import { App } from "./shell/App";
+
+const client = new QueryClient({
+  defaultOptions: {
+    queries: {
+      // An answer never changes under its reader, and is dropped (or its request cancelled) when nothing shows it.
+      staleTime: Infinity,
+      gcTime: 0,
+      structuralSharing: false,
+      // The server may well be reachable when the internet is not.
+      networkMode: "always",
+      // A query that ran out of time would only do so again, at the cluster's expense.
+      retry: (failures, error) => failures < 2 && error instanceof ApiError && error.retryable && error.status !== 504,
+    },
+  },
+});
+
+createRoot(document.getElementById("root")!).render(
+  <StrictMode>
+    <QueryClientProvider client={client}>
+      <App />
+    </QueryClientProvider>
+  </StrictMode>,
+);

@@ -1,0 +1,81 @@
+// The SQL behind Services, and its order. Counts and percentiles are asked apart, because counts are far cheaper.
+
+import type { Scope } from "../api/search";
+import { sqlText } from "../api/sql";
+
+export interface Health {
+  service: string;
+  total: number;
+  errors: number;
+  p95?: number;
+}
+
+export type Order = "worst" | "name" | "rate" | "errors" | "p95";
+
+/** Each query gives `service`, then the bucket's start if there is a step, then its own columns. */
+export function healthSql(
+  { signal, from, to }: Scope,
+  measure: "counts" | "p95",
+  over?: { stepMs: number; services: string[] },
+): string {
+  const keys = ["service", ...(over ? [`date_bin(INTERVAL '${over.stepMs} milliseconds', time)`] : [])];
+  const groups = measure === "counts" ? [...keys, signal === "logs" ? "level" : "status"] : keys;
+  const value = measure === "counts" ? "count(*)" : "approx_percentile_cont(duration_ns, 0.95)";
+  const conditions = [`time >= ${sqlText(from!)}`, `time < ${sqlText(to!)}`];
+  if (over) conditions.push(`service IN (${over.services.map(sqlText).join(", ")})`);
+  const positions = groups.map((_, index) => index + 1);
+  return `SELECT ${groups.join(", ")}, ${value} FROM ${signal} WHERE ${conditions.join(" AND ")} GROUP BY ${positions.join(", ")}`;
+}
+
+const isError = (severity: unknown) => severity === "ERROR" || severity === "FATAL";
+
+export function summarise(counts: unknown[][], percentiles: unknown[][] = []): Health[] {
+  const p95s = new Map(percentiles as [string, number][]);
+  const all = new Map<string, Health>();
+  for (const [service, severity, count] of counts as [string, string, number][]) {
+    const { total = 0, errors = 0 } = all.get(service) ?? {};
+    all.set(service, {
+      service,
+      total: total + count,
+      errors: errors + (isError(severity) ? count : 0),
+      p95: p95s.get(service),
+    });
+  }
+  return [...all.values()];
+}
+
+/** Errors times their share: neither a giant's usual 1% nor a tiny service's only failure outranks a real outage. */
+const harm = ({ errors, total }: Health) => (errors * errors) / total;
+
+export function rank(services: Health[], order: Order): Health[] {
+  const score = (it: Health) =>
+    ({ worst: harm(it), name: 0, rate: it.total, errors: it.errors / it.total, p95: it.p95 ?? 0 })[order];
+  return services.toSorted(
+    (a, b) => score(b) - score(a) || (order === "name" ? 0 : b.total - a.total) || a.service.localeCompare(b.service),
+  );
+}
+
+export interface Trend {
+  total: number[];
+  errors: number[];
+  /** Null where there was no span. */
+  p95: (number | null)[];
+}
+
+/** `starts` are the buckets' times, in milliseconds. */
+export function trends(starts: number[], counts: unknown[][] = [], percentiles: unknown[][] = []): Map<string, Trend> {
+  const all = new Map<string, Trend>();
+  const of = (service: string) => {
+    if (!all.has(service))
+      all.set(service, { total: starts.map(() => 0), errors: starts.map(() => 0), p95: starts.map(() => null) });
+    return all.get(service)!;
+  };
+  for (const [service, time, severity, count] of counts as [string, string, string, number][]) {
+    const [trend, index] = [of(service), starts.indexOf(Date.parse(time))];
+    trend.total[index]! += count;
+    if (isError(severity)) trend.errors[index]! += count;
+  }
+  for (const [service, time, p95] of percentiles as [string, string, number][])
+    of(service).p95[starts.indexOf(Date.parse(time))] = p95;
+  return all;
+}

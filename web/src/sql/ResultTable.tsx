@@ -1,0 +1,58 @@
+import { useMemo } from "react";
+import type { Table } from "../api/sql";
+import { fullTime, timeZone } from "../time/format";
+import { VirtualList } from "../ui/VirtualList";
+import { Link } from "../url/navigation";
+import { asTraceId, traceRoute } from "../url/route";
+import { cellText, isNumeric } from "./table";
+
+const MEASURED_ROWS = 500;
+const COLUMN_CHARACTERS_MAX = 140;
+const TOOLTIP_CHARACTERS_MAX = 2_000;
+const TIME_CHARACTERS = 23;
+
+export function ResultTable({ table }: { table: Table }) {
+  const { columns, types, rows } = table;
+  const zone = timeZone.use();
+  const styles = useMemo(
+    () =>
+      columns.map((name, index) => {
+        const lengths = rows
+          .slice(0, MEASURED_ROWS)
+          .map((row) => (types[index] === "timestamp" ? TIME_CHARACTERS : cellText(row[index]).length));
+        const characters = Math.min(Math.max(4, name.length, ...lengths), COLUMN_CHARACTERS_MAX);
+        return { width: `${characters + 1}ch`, textAlign: isNumeric(types[index]) ? ("right" as const) : undefined };
+      }),
+    [table],
+  );
+  const show = (cell: unknown, text: string, index: number) => {
+    if (cell === null) return <span className="muted">NULL</span>;
+    if (types[index] === "timestamp" && Date.parse(text)) return fullTime(Date.parse(text), zone);
+    return columns[index]!.endsWith("trace_id") && asTraceId(text) ? <Link to={traceRoute(text)}>{text}</Link> : text;
+  };
+  return (
+    <div className="pane sql-table mono">
+      <VirtualList
+        label="Result"
+        count={rows.length}
+        header={columns.map((name, index) => (
+          <span key={index} className="clip" role="columnheader" title={types[index]} style={styles[index]}>
+            {name}
+          </span>
+        ))}
+        row={(at) => (
+          <div key={at} className="list-row" role="row">
+            {rows[at]!.map((cell, index) => {
+              const text = cellText(cell).slice(0, TOOLTIP_CHARACTERS_MAX);
+              return (
+                <span key={index} className="clip" role="cell" title={text} style={styles[index]}>
+                  {show(cell, text, index)}
+                </span>
+              );
+            })}
+          </div>
+        )}
+      />
+    </div>
+  );
+}

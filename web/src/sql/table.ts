@@ -1,0 +1,73 @@
+// A result as text, as CSV and as a chart.
+
+import type { Table } from "../api/sql";
+
+/** More lines than colours cannot be told apart. */
+const LINES_MAX = 10;
+const BARS_MAX = 200;
+
+export const isNumeric = (type?: string) => type === "integer" || type === "float" || type === "decimal";
+
+export const cellText = (cell: unknown) =>
+  typeof cell === "object" && cell !== null ? JSON.stringify(cell) : String(cell ?? "");
+
+export function toCsv({ columns, types, rows }: Table): string {
+  const field = (cell: unknown, type?: string) => {
+    // A spreadsheet would run such a text as a formula, and logs hold whatever an attacker sent.
+    const text = cellText(cell).replace(isNumeric(type) ? /(?!)/ : /^[=+\-@\t\r]/, "'$&");
+    return /[",\r\n]/.test(text) || cell === "" ? `"${text.replaceAll('"', '""')}"` : text;
+  };
+  const lines = [
+    columns.map((name) => field(name)),
+    ...rows.map((row) => row.map((cell, index) => field(cell, types[index]))),
+  ];
+  return lines.map((line) => `${line.join(",")}\r\n`).join("");
+}
+
+export type Chart =
+  | { kind: "lines"; times: number[]; lines: { name: string; values: (number | null)[] }[]; omitted: number }
+  | { kind: "bars"; measure: string; bars: { name: string; value: number }[]; omitted: number };
+
+/** Numbers are drawn over the first time column if there is one, and the other columns name the lines or bars. */
+export function toChart({ columns, types, rows }: Table): Chart | undefined {
+  const indexes = columns.map((_, index) => index);
+  const time = types.findIndex((type) => type === "timestamp" || type === "date");
+  let measures = indexes.filter((index) => isNumeric(types[index]));
+  if (time < 0) measures = measures.length === columns.length ? measures.slice(-1) : measures.slice(0, 1);
+  if (measures[0] === undefined) return undefined;
+  const labels = indexes.filter(
+    (index) => index !== time && !measures.includes(index) && (!isNumeric(types[index]) || index < measures[0]!),
+  );
+  const label = (row: unknown[]) => labels.map((index) => cellText(row[index] ?? "NULL"));
+  const number = (cell: unknown) => (cell !== null && Number.isFinite(Number(cell)) ? Number(cell) : null);
+
+  if (time < 0) {
+    const bars = rows
+      .slice(0, BARS_MAX)
+      .map((row) => ({ name: label(row).join(" · "), value: number(row[measures[0]!]) ?? 0 }));
+    return { kind: "bars", measure: columns[measures[0]]!, bars, omitted: rows.length - bars.length };
+  }
+
+  const points = new Map<string, Map<number, number | null>>();
+  const timeOf = (row: unknown[]) => Date.parse(String(row[time]));
+  const timed = rows.filter((row) => !Number.isNaN(timeOf(row)));
+  for (const row of timed) {
+    for (const measure of measures) {
+      const name = [...label(row), ...(measures.length > 1 || labels.length === 0 ? [columns[measure]] : [])].join(
+        " · ",
+      );
+      points.set(name, (points.get(name) ?? new Map()).set(timeOf(row), number(row[measure])));
+    }
+  }
+  const times = [...new Set(timed.map(timeOf))].sort((a, b) => a - b);
+  const lines = [...points]
+    .map(([name, values]) => ({
+      name,
+      values,
+      size: [...values.values()].reduce((sum: number, value) => sum + Math.abs(value ?? 0), 0),
+    }))
+    .sort((a, b) => b.size - a.size)
+    .slice(0, LINES_MAX)
+    .map(({ name, values }) => ({ name, values: times.map((ms) => values.get(ms) ?? null) }));
+  return { kind: "lines", times, lines, omitted: points.size - lines.length };
+}

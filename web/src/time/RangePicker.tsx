@@ -1,0 +1,111 @@
+import "./range-picker.css";
+import { useState } from "react";
+import { Icon, IconButton } from "../ui/Icon";
+import { useShortcuts } from "../ui/shortcuts";
+import { fullTime, timeZone } from "./format";
+import { describe, move, parseEnd, resolve, type Range } from "./range";
+
+const PRESETS = ["5m", "15m", "1h", "3h", "6h", "24h", "3d", "7d", "14d", "30d"];
+
+interface Props {
+  range: Range;
+  onChange(range: Range): void;
+}
+
+export function RangePicker({ range, onChange }: Props) {
+  const zone = timeZone.use();
+  const [isOpen, setOpen] = useState(false);
+  const mover = (fromShare: number, toShare: number) => () => onChange(move(range, fromShare, toShare, Date.now()));
+  const [earlier, later, zoomOut] = [mover(-0.5, -0.5), mover(0.5, 0.5), mover(-0.5, 0.5)];
+  useShortcuts({ t: () => setOpen(true), "[": earlier, "]": later, "-": zoomOut });
+
+  const choose = (chosen: Range) => {
+    setOpen(false);
+    onChange(chosen);
+  };
+  return (
+    <div className="range-picker">
+      <div className="joined">
+        <IconButton icon="left" label="Earlier" shortcut="[" onClick={earlier} />
+        <button aria-expanded={isOpen} title="Time range (t)" onClick={() => setOpen(!isOpen)}>
+          <Icon name="clock" />
+          {describe(range, zone)}
+        </button>
+        <IconButton icon="right" label="Later" shortcut="]" disabled={range.to === "now"} onClick={later} />
+        <IconButton icon="zoomOut" label="Zoom out" shortcut="-" onClick={zoomOut} />
+      </div>
+      {isOpen && (
+        <>
+          <div className="click-away" onClick={() => setOpen(false)} />
+          <div
+            className="popover"
+            role="dialog"
+            aria-label="Time range"
+            onKeyDown={(event) => {
+              event.stopPropagation();
+              if (event.key === "Escape") setOpen(false);
+            }}
+          >
+            <div className="presets">
+              {PRESETS.map((ago, index) => {
+                const preset = { from: `now-${ago}`, to: "now" };
+                const isCurrent = preset.from === range.from && range.to === "now";
+                return (
+                  <button
+                    key={ago}
+                    className="quiet"
+                    autoFocus={index === 0}
+                    aria-pressed={isCurrent}
+                    onClick={() => choose(preset)}
+                  >
+                    {describe(preset, zone)}
+                  </button>
+                );
+              })}
+            </div>
+            <ExactRange range={range} onChange={choose} />
+          </div>
+        </>
+      )}
+    </div>
+  );
+}
+
+function ExactRange({ range, onChange }: Props) {
+  const zone = timeZone.use();
+  const editable = (end: string) =>
+    Date.parse(end) && !end.startsWith("now") ? fullTime(Date.parse(end), zone).replace(".000", "") : end;
+  const [texts, setTexts] = useState({ from: editable(range.from), to: editable(range.to) });
+  const [from, to] = [parseEnd(texts.from, zone), parseEnd(texts.to, zone)];
+  const interval = from && to && resolve({ from, to }, Date.now());
+  const isBackwards = interval && interval.fromMs >= interval.toMs;
+  const input = (end: keyof Range, label: string, isValid: boolean) => (
+    <label>
+      {label}
+      <input
+        value={texts[end]}
+        aria-invalid={!isValid}
+        onChange={(event) => setTexts({ ...texts, [end]: event.target.value })}
+      />
+    </label>
+  );
+  return (
+    <form
+      onSubmit={(event) => {
+        event.preventDefault();
+        if (from && to) onChange({ from, to });
+      }}
+    >
+      {input("from", "From", Boolean(from))}
+      {input("to", "To", Boolean(to) && !isBackwards)}
+      <p className="muted">
+        {isBackwards
+          ? "The end must come after the start."
+          : `Such as now-90m or ${fullTime(Date.now(), zone).slice(0, 16)}, in ${zone === "utc" ? "UTC" : "local time"}.`}
+      </p>
+      <button className="primary" disabled={!interval || Boolean(isBackwards)}>
+        Apply
+      </button>
+    </form>
+  );
+}

@@ -1,0 +1,61 @@
+// Times and durations as people read them.
+
+import { createSavedStore } from "../store";
+
+export type Zone = "utc" | "local";
+export const timeZone = createSavedStore<Zone>("zone", "local");
+
+const MONTHS = ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
+
+/** `2027-01-31 04:05:06.789`, which the other forms are cut from. */
+export function fullTime(ms: number, zone: Zone): string {
+  const offsetMs = zone === "utc" ? 0 : new Date(ms).getTimezoneOffset() * 60_000;
+  return new Date(ms - offsetMs).toISOString().slice(0, 23).replace("T", " ");
+}
+
+export function day(ms: number, zone: Zone): string {
+  const text = fullTime(ms, zone);
+  return `${MONTHS[Number(text.slice(5, 7)) - 1]} ${text.slice(8, 10)}`;
+}
+
+/** The time of day, as finely as times `stepMs` apart need. */
+export function clock(ms: number, zone: Zone, stepMs = 1): string {
+  return fullTime(ms, zone).slice(11, stepMs % 60_000 === 0 ? 16 : stepMs % 1000 === 0 ? 19 : 23);
+}
+
+export function period(fromMs: number, toMs: number, zone: Zone): string {
+  const stepMs = toMs - fromMs < 2000 ? 1 : fromMs % 60_000 === 0 && toMs % 60_000 === 0 ? 60_000 : 1000;
+  const endDay = day(toMs, zone) === day(fromMs, zone) ? "" : `${day(toMs, zone)} `;
+  return `${day(fromMs, zone)} ${clock(fromMs, zone, stepMs)} – ${endDay}${clock(toMs, zone, stepMs)}`;
+}
+
+/** Reads what `fullTime` writes, with or without its later parts, or RFC 3339. NaN if it is neither. */
+export function parseTime(text: string, zone: Zone): number {
+  const match = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))?(Z|[+-]\d\d:\d\d)?$/.exec(text.trim());
+  return match ? Date.parse(`${match[1]}T${match[2] ?? "00:00"}${match[3] ?? (zone === "utc" ? "Z" : "")}`) : NaN;
+}
+
+export const isoTime = (ms: number) => new Date(ms).toISOString().replace(".000Z", "Z");
+
+/** From the server's form, which has nine decimals. */
+export const toNanos = (time: string) =>
+  BigInt(Date.parse(`${time.slice(0, 19)}Z`)) * 1_000_000n + BigInt(time.slice(20, 29));
+
+export function fromNanos(nanos: bigint): string {
+  const seconds = new Date(Number(nanos / 1_000_000n)).toISOString().slice(0, 19);
+  return `${seconds}.${String(nanos % 1_000_000_000n).padStart(9, "0")}Z`;
+}
+
+const DURATION_UNITS = [
+  ["d", 86_400e9],
+  ["h", 3_600e9],
+  ["min", 60e9],
+  ["s", 1e9],
+  ["ms", 1e6],
+  ["µs", 1e3],
+] as const;
+
+export function duration(nanos: number, digits = 3): string {
+  const [unit, size] = DURATION_UNITS.find(([, size]) => Math.abs(nanos) >= size) ?? ["ns", 1];
+  return nanos === 0 ? "0" : `${Number((nanos / size).toPrecision(digits))} ${unit}`;
+}

@@ -1,0 +1,65 @@
+// A range as the address and the API write it: each end is `now`, `now-15m` or RFC 3339.
+
+import { isoTime, parseTime, period, type Zone } from "./format";
+
+export type Range = { from: string; to: string };
+
+export interface Interval {
+  fromMs: number;
+  toMs: number;
+}
+
+const UNITS: Record<string, [name: string, ms: number]> = {
+  s: ["second", 1000],
+  m: ["minute", 60_000],
+  h: ["hour", 3_600_000],
+  d: ["day", 86_400_000],
+};
+const AGO = /^now-(\d{1,5})([smhd])$/;
+
+export function rangeOf(params: { from?: string; to?: string }): Range {
+  return { from: params.from ?? "now-1h", to: params.to ?? "now" };
+}
+
+function instant(end: string, nowMs: number): number {
+  const ago = AGO.exec(end);
+  if (ago) return nowMs - Number(ago[1]) * UNITS[ago[2]!]![1];
+  return end === "now" ? nowMs : parseTime(end, "utc");
+}
+
+export function resolve(range: Range, nowMs: number): Interval {
+  return { fromMs: instant(range.from, nowMs), toMs: instant(range.to, nowMs) };
+}
+
+export function absolute({ fromMs, toMs }: Interval): Range {
+  return { from: isoTime(Math.floor(fromMs)), to: isoTime(Math.ceil(toMs)) };
+}
+
+export function describe(range: Range, zone: Zone): string {
+  const ago = AGO.exec(range.from);
+  if (ago && range.to === "now") {
+    const [unit] = UNITS[ago[2]!]!;
+    return ago[1] === "1" ? `Last ${unit}` : `Last ${ago[1]} ${unit}s`;
+  }
+  const { fromMs, toMs } = resolve(range, Date.now());
+  if (!(fromMs < toMs)) return `${range.from} – ${range.to}`;
+  const text = period(fromMs, toMs, zone);
+  return range.to === "now" ? text.replace(/– .*/, "– now") : text;
+}
+
+/** One end as a person typed it, in the range's own form. */
+export function parseEnd(text: string, zone: Zone): string | undefined {
+  const end = text.trim().replace(/^(?=\d+[smhd]$)/, "now-");
+  if (end === "now" || AGO.test(end)) return end;
+  const ms = parseTime(end, zone);
+  return Number.isNaN(ms) ? undefined : isoTime(ms);
+}
+
+/** Moves each end by a share of the range's width. It stops at the present, and keeps its new width. */
+export function move(range: Range, fromShare: number, toShare: number, nowMs: number): Range {
+  const { fromMs, toMs } = resolve(range, nowMs);
+  const width = toMs - fromMs;
+  if (!(width > 0)) return range;
+  const excess = Math.max(0, toMs + toShare * width - Math.max(nowMs, toMs));
+  return absolute({ fromMs: fromMs + fromShare * width - excess, toMs: toMs + toShare * width - excess });
+}

@@ -1,0 +1,42 @@
+import { ApiError } from "../api/request";
+import { duration } from "../time/format";
+import { Caveats } from "../ui/Cost";
+import { Failure, Loading, Notice } from "../ui/Notice";
+import { plural } from "../ui/numbers";
+import { navigate } from "../url/navigation";
+import { refresh, traceRoute } from "../url/route";
+import { useTrace } from "./queries";
+import { Waterfall } from "./Waterfall";
+
+/** The waterfall alone, for a side panel. */
+export function TracePreview({ traceId, spanId }: { traceId: string; spanId: string | null }) {
+  const { data, error } = useTrace(traceId);
+  if (!data) return <NoTrace error={error} />;
+  const { trace, answer } = data;
+  return (
+    <>
+      <p className="aside">
+        {duration(trace.duration)} · {plural(trace.spans.length, "span")} · {plural(trace.failures, "error")}
+      </p>
+      <Caveats answers={[answer]} />
+      <Waterfall
+        trace={trace}
+        spans={trace.spans}
+        zoom={[0, trace.duration]}
+        selected={trace.spans.find((span) => span.id === spanId)}
+        onSelect={(span) => navigate(traceRoute(traceId, span.id))}
+      />
+    </>
+  );
+}
+
+export function NoTrace({ error }: { error: Error | null }) {
+  if (!error) return <Loading>Reading the trace</Loading>;
+  if (!(error instanceof ApiError && error.status === 404)) return <Failure error={error} />;
+  return (
+    <Notice title="No span of this trace is stored">
+      <p>Spans are sent when they end, so it may still be running. Or it was not sampled, or has expired.</p>
+      <button onClick={refresh}>Look again</button>
+    </Notice>
+  );
+}

@@ -1,0 +1,48 @@
+// What answers say about themselves: what they cost, and whether they can be trusted.
+
+import type { Answer } from "../api/request";
+import { useStatus } from "../api/status";
+import { duration } from "../time/format";
+import { Icon } from "./Icon";
+import { bytes, plural } from "./numbers";
+
+/** The answers behind one result. Those still on their way are undefined. */
+type Props = { answers: (Answer | undefined)[] };
+
+export function Cost({ answers }: Props) {
+  const storeBytes = useStatus()?.bytes ?? 0;
+  const known = answers.filter((answer) => answer !== undefined);
+  if (!known[0]) return null;
+  const sum = (key: "elapsed_ms" | "bytes_read" | "requests") =>
+    known.reduce((total, { stats }) => total + stats[key], 0);
+  const totalBytes = Math.max(...known.map(({ stats }) => stats.bytes_total ?? storeBytes));
+  const detail = `Snapshot ${known[0].snapshot}. ${plural(sum("requests"), "request")} to the bucket; what the cache held is not counted.`;
+  return (
+    <span className="cost" title={detail}>
+      {known.some((answer) => answer.partial) && <b className="flag partial">Partial</b>}
+      {known.some((answer) => answer.stale) && <b className="flag stale">Stale</b>}
+      {duration(Math.max(1, Math.round(sum("elapsed_ms"))) * 1e6)} · read {bytes(sum("bytes_read"))} of{" "}
+      {bytes(totalBytes)}
+    </span>
+  );
+}
+
+export function Caveats({ answers }: Props) {
+  return (
+    <>
+      {answers.some((answer) => answer?.partial) && (
+        <div className="caveat partial" role="alert">
+          <Icon name="warning" />
+          <b>Partial result.</b> Some data could not be read, so records are missing and counts are too low.
+        </div>
+      )}
+      {answers.some((answer) => answer?.stale) && (
+        <div className="caveat stale" role="alert">
+          <Icon name="warning" />
+          <b>Stale result.</b> This node is cut off from the others, so the newest records may be missing. Try another
+          node.
+        </div>
+      )}
+    </>
+  );
+}

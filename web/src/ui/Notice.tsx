@@ -1,0 +1,56 @@
+// What stands in for a result. Each state says what to do next.
+
+import type { ReactNode } from "react";
+import { ApiError, keyRefusal } from "../api/request";
+import { update, useRoute } from "../url/navigation";
+import { refresh } from "../url/route";
+
+export function Notice({ title, children }: { title: string; children?: ReactNode }) {
+  return (
+    <div className="notice">
+      <h2>{title}</h2>
+      {children}
+    </div>
+  );
+}
+
+export function Loading({ children }: { children: ReactNode }) {
+  return (
+    <div className="loading" role="status">
+      <span className="spinner" />
+      {children}
+    </div>
+  );
+}
+
+const ADVICE: Record<number, [title: string, advice: string]> = {
+  0: ["Stratum cannot be reached", "Check your connection, or open this page on another node."],
+  400: ["This cannot be run as it stands", ""],
+  401: ["A key is needed", ""],
+  403: ["This key may not read", "Ask whoever runs Stratum for a key with the read scope."],
+  410: ["These results are too old to continue", "Ask again to read the store as it is now."],
+  429: ["Stratum is busy", "Try again in a moment. A shorter range or one service asks less of it."],
+  503: ["Stratum cannot answer in full", "A node or the bucket is out of reach. It usually recovers by itself."],
+  504: ["This took too long", "Choose a shorter range, or name a service."],
+};
+
+export function Failure({ error, retry = refresh }: { error: Error; retry?: () => void }) {
+  const { view, params } = useRoute();
+  const status = error instanceof ApiError ? error.status : -1;
+  const [title, advice] = ADVICE[status] ?? ["Something went wrong", "This is a bug in Stratum. Please report it."];
+  const needsKey = status === 401 || status === 403;
+  return (
+    <div className="notice failure" role="alert">
+      <h2>{title}</h2>
+      <pre>{error.message}</pre>
+      {advice && <p>{advice}</p>}
+      <div className="actions">
+        {needsKey && <button onClick={() => keyRefusal.set(error.message)}>Enter a key</button>}
+        {!needsKey && status !== 400 && <button onClick={() => retry()}>Try again</button>}
+        {status === 503 && view !== "trace" && !params.partial && (
+          <button onClick={() => update({ partial: "1" })}>Accept a partial answer</button>
+        )}
+      </div>
+    </div>
+  );
+}

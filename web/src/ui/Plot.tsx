@@ -1,0 +1,89 @@
+// uPlot with a time axis, in the page's colours and time zone, and a tip that follows the pointer.
+
+import { useEffect, useEffectEvent, useRef, useState, type ReactNode } from "react";
+import uPlot from "uplot";
+import { clock, day, timeZone } from "../time/format";
+import { paint, useTheme } from "./colors";
+import { compact } from "./numbers";
+
+interface Props {
+  label: string;
+  data: uPlot.AlignedData;
+  /** Called again whenever the data or the theme changes, and whenever `variant` does. */
+  options(): Pick<uPlot.Options, "series" | "scales" | "hooks" | "cursor">;
+  variant?: string;
+  tip(timeMs: number, nearestIndex: number): ReactNode;
+}
+
+export function Plot({ label, data, options, variant, tip }: Props) {
+  const box = useRef<HTMLDivElement>(null);
+  const [theme, zone] = [useTheme(), timeZone.use()];
+  const [pointer, setPointer] = useState<{ x: number; isLeft: boolean; timeMs: number; index: number }>();
+
+  const create = useEffectEvent((width: number, height: number) => {
+    const axis = { stroke: paint("--muted"), font: `11px ${paint("--sans")}`, ticks: { show: false } };
+    const tick = (ms: number, stepMs: number) =>
+      /^00:00(:00(.000)?)?$/.test(clock(ms, zone, stepMs)) ? day(ms, zone) : clock(ms, zone, stepMs);
+    const follow = (plot: uPlot) => {
+      const { left = -1, idx } = plot.cursor;
+      const place = { x: left + plot.over.offsetLeft, isLeft: left < plot.width / 2 };
+      setPointer(left < 0 ? undefined : { ...place, timeMs: plot.posToVal(left, "x"), index: idx ?? 0 });
+    };
+    const all: uPlot.Options = {
+      width,
+      height,
+      ms: 1,
+      padding: [8, 16, 0, 0],
+      legend: { show: false },
+      tzDate: (ms) => (zone === "utc" ? uPlot.tzDate(new Date(ms), "Etc/UTC") : new Date(ms)),
+      axes: [
+        {
+          ...axis,
+          size: 24,
+          space: 90,
+          grid: { show: false },
+          values: (_, ticks, _axis, _space, stepMs) => ticks.map((ms) => tick(ms, stepMs)),
+        },
+        {
+          ...axis,
+          size: 48,
+          space: 28,
+          grid: { stroke: paint("--line"), width: 1 },
+          values: (_, ticks) => ticks.map(compact),
+        },
+      ],
+      plugins: [{ hooks: { setCursor: follow } }],
+      ...options(),
+    };
+    return new uPlot(all, data, box.current!);
+  });
+
+  useEffect(() => {
+    const element = box.current!;
+    const plot = create(element.clientWidth, element.clientHeight);
+    const observer = new ResizeObserver(() =>
+      plot.setSize({ width: element.clientWidth, height: element.clientHeight }),
+    );
+    observer.observe(element);
+    return () => {
+      observer.disconnect();
+      plot.destroy();
+    };
+  }, [data, variant, theme, zone]);
+
+  const content = pointer && tip(pointer.timeMs, pointer.index);
+  return (
+    <div className="plot" role="img" aria-label={label} onMouseLeave={() => setPointer(undefined)}>
+      <div className="plot-canvas" ref={box} />
+      {content && (
+        <div className="tip" style={{ left: pointer.x, translate: pointer.isLeft ? "14px" : "calc(-100% - 14px)" }}>
+          {content}
+        </div>
+      )}
+    </div>
+  );
+}
+
+export function Swatch({ color }: { color: string }) {
+  return <i className="swatch" style={{ background: `var(${color})` }} />;
+}

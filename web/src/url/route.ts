@@ -1,0 +1,48 @@
+// The address is the page's state: the path names the view, and the query string holds the rest.
+
+import { createStore } from "../store";
+
+/** `crates/page` serves the page at each of these paths. */
+export const VIEWS = ["logs", "spans", "services", "trace", "sql"] as const;
+export type View = (typeof VIEWS)[number];
+
+/** An empty or undefined value removes the parameter. */
+export type Params = Record<string, string | undefined>;
+
+export interface Route {
+  view: View;
+  traceId?: string;
+  params: Params;
+}
+
+export function parseRoute(address: string): Route {
+  const url = new URL(address, "http://stratum");
+  const [, view, traceId] = url.pathname.split("/");
+  return {
+    view: VIEWS.find((known) => known === view) ?? "logs",
+    traceId,
+    params: Object.fromEntries(url.searchParams),
+  };
+}
+
+export function href({ view, traceId, params }: Route): string {
+  const pairs = Object.entries(params).filter((pair): pair is [string, string] => Boolean(pair[1]));
+  // Colons are legal here, and searches and times are full of them.
+  const query = new URLSearchParams(pairs).toString().replaceAll("%3A", ":");
+  return `/${view}${traceId ? `/${traceId}` : ""}${query && `?${query}`}`;
+}
+
+export const traceRoute = (traceId: string, span?: string | null): Route => ({
+  view: "trace",
+  traceId,
+  params: { span: span ?? undefined },
+});
+
+/** The id in lower case, if the text is nothing but a trace id. */
+export function asTraceId(text: string): string | undefined {
+  return /^[0-9a-f]{32}$/i.test(text.trim()) ? text.trim().toLowerCase() : undefined;
+}
+
+/** Counts requests to ask again, which the address cannot show. Queries have it in their keys. */
+export const refreshes = createStore(0);
+export const refresh = () => refreshes.set(refreshes.get() + 1);
