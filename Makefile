@@ -2,20 +2,28 @@
 
 RUST_VERSION := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 REQUIREMENTS := crates/stratum/tests/e2e/python/requirements.txt
+PAGE := web/dist/page/index.html
+PACKAGES := web/node_modules/.package-lock.json
 # Where rustup puts cargo, for a shell that has not been restarted since.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build test demo toolchain linters
+.PHONY: build page test test-page demo toolchain linters node chromium
 
 build: toolchain
+	@$(MAKE) --no-print-directory page || rm -rf $(dir $(PAGE))
 	cargo build --release --locked --workspace
+	@test -f $(PAGE) || echo "The server is built, but its web page is left out. Run 'make page' to see why." >&2
 
-test: linters .venv/installed
+test: linters .venv/installed page chromium
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace --no-fail-fast
+	@$(MAKE) --no-print-directory test-page
+
+test-page: page chromium build
+	cd web && npm run --silent check && npm run --silent e2e
 
 demo: build
 	target/release/stratum-lab demo $(DEMO_FLAGS)
@@ -37,3 +45,21 @@ linters: toolchain
 	python3 -m venv --clear .venv
 	.venv/bin/pip install --quiet --disable-pip-version-check --requirement $<
 	touch $@
+
+page: $(PAGE)
+
+# Folders are listed too, so that deleting a file counts as a change.
+$(PAGE): $(PACKAGES) web/index.html web/vite.config.ts $(shell find web/src) | node
+	cd web && npm run --silent build
+
+$(PACKAGES): web/package-lock.json | node
+	cd web && npm ci --ignore-scripts
+
+node:
+	@node --version 2>/dev/null | awk '{ print "20.19"; print substr($$1, 2) } END { if (!NR) print "1\n0" }' \
+		| sort -C -t. -k1,1n -k2,2n && npm --version >/dev/null 2>&1 \
+		|| $(call missing,Node.js 20.19 or newer and npm for the web page. See https://nodejs.org)
+
+chromium:
+	@command -v "$${CHROMIUM:-chromium}" >/dev/null \
+		|| $(call missing,Chromium for the page's tests. On Debian: apt-get install chromium. Or set CHROMIUM to its path)

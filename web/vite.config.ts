@@ -4,7 +4,13 @@ const MINUTE_MS = 60_000;
 
 export default defineConfig({
   // One flat folder, which `crates/page` embeds. Nothing is inlined, because the page's policy forbids `data:`.
-  build: { outDir: "dist/page", assetsDir: "", assetsInlineLimit: 0 },
+  build: {
+    outDir: "dist/page",
+    assetsDir: "",
+    assetsInlineLimit: 0,
+    // Libraries' "use client" marks mean nothing in a page that is all client.
+    rolldownOptions: { checks: { moduleLevelDirective: false } },
+  },
   experimental: { renderBuiltUrl: (file) => `/assets/${file}` },
   server: { proxy: { "/api": process.env.STRATUM_URL ?? "http://127.0.0.1:4318" } },
   test: {

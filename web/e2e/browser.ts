@@ -1,0 +1,61 @@
+// A cluster and a Chromium for a file of tests, and a fresh tab for each test.
+
+import { execFileSync } from "node:child_process";
+import { chromium, type Browser, type Page } from "playwright-core";
+import { afterAll, beforeAll, expect, onTestFinished } from "vitest";
+import { Cluster } from "./cluster";
+
+const WAIT_MAX_MS = 120_000;
+const QUIET_FLAGS = [
+  "--disable-gpu",
+  "--disable-quic",
+  "--disable-background-networking",
+  "--disable-component-update",
+];
+
+export function setUp() {
+  const cluster = new Cluster();
+  let browser: Browser | undefined;
+  beforeAll(async () => {
+    const executablePath = execFileSync("sh", ["-c", 'command -v "${CHROMIUM:-chromium}"'], {
+      encoding: "utf8",
+    }).trim();
+    browser = await chromium.launch({ executablePath, args: QUIET_FLAGS, timeout: WAIT_MAX_MS });
+    await cluster.start();
+  });
+  afterAll(() => Promise.all([browser?.close(), cluster.stop()]));
+
+  /** The test fails if the tab throws, breaks the page's policy or asks another origin for anything. */
+  async function open(path: string, prepare?: (page: Page) => Promise<unknown>): Promise<Page> {
+    const page = await browser!.newPage({ viewport: { width: 1440, height: 900 }, timezoneId: "Asia/Kolkata" });
+    const faults: string[] = [];
+    page.setDefaultTimeout(WAIT_MAX_MS);
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on(
+      "console",
+      (message) => /Content.Security.Policy|Trusted/i.test(message.text()) && faults.push(message.text()),
+    );
+    page.on("request", (request) => request.url().startsWith(cluster.pageUrl) || faults.push(request.url()));
+    onTestFinished(async ({ task }) => {
+      if (task.result?.state === "fail") console.error(`${page.url()} showed:\n${await page.innerText("body")}`);
+      await page.close();
+      expect(faults).toEqual([]);
+    });
+    await prepare?.(page);
+    await page.goto(cluster.pageUrl + path);
+    return page;
+  }
+  return { cluster, open };
+}
+
+/** The rows of Explore that are drawn. */
+export const results = (page: Page) => page.getByRole("table", { name: "Results" }).locator(".list-row");
+
+/** The histogram's count. */
+export const expectTotal = (page: Page, text: string) =>
+  expect.poll(() => page.getByTestId("total").innerText()).toBe(text);
+
+export async function search(page: Page, query: string) {
+  await page.getByRole("combobox", { name: "Search" }).fill(query);
+  await page.keyboard.press("Enter");
+}

@@ -1,0 +1,68 @@
+// Two real nodes on the lab's stand-in for S3. Records go to one, and the browser talks to the other.
+
+import { spawn, type ChildProcess } from "node:child_process";
+import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { stripVTControlCharacters } from "node:util";
+
+const BINARIES = fileURLToPath(new URL("../../target/release/", import.meta.url));
+const ANY_PORT = "127.0.0.1:0";
+
+export class Cluster {
+  private readonly children: ChildProcess[] = [];
+  private ingestUrl = "";
+  pageUrl = "";
+
+  async start() {
+    const banner = await this.run("stratum-lab", ["s3", "--fast", "--listen", ANY_PORT], {}, /AWS_REGION=.*\n/);
+    const variables = Object.fromEntries(
+      [...banner.matchAll(/export (\w+)=(.*)/g)].map(([, name, value]) => [name, value]),
+    );
+    this.ingestUrl = await this.node(variables);
+    this.pageUrl = await this.node(variables);
+  }
+
+  async stop() {
+    const alive = this.children.filter((child) => child.exitCode === null && child.kill("SIGKILL"));
+    await Promise.all(alive.map((child) => once(child, "exit")));
+  }
+
+  /** As an OTLP client does: the same bytes again until they are acknowledged. */
+  async send(path: "/v1/logs" | "/v1/traces", request: object) {
+    const init = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(request) };
+    for (;;) {
+      const response = await fetch(this.ingestUrl + path, init);
+      const reply = await response.text();
+      if (response.ok && !reply.includes("rejected")) return;
+      if (![429, 503].includes(response.status)) throw new Error(`${path}: ${response.status} ${reply}`);
+      await sleep(1000);
+    }
+  }
+
+  private async node(variables: Record<string, string>): Promise<string> {
+    const flags = ["--store", "s3://page/test", "--memory", "2GiB", "--cache-size", "256MiB"];
+    const ports = ["--http", ANY_PORT, "--grpc", ANY_PORT, "--peer", ANY_PORT];
+    const log = await this.run("stratum", ["serve", ...flags, ...ports], variables, /http=\S+ /);
+    const url = `http://${/http=(\S+)/.exec(log)![1]}`;
+    while (!(await fetch(`${url}/ready`)).ok) await sleep(100);
+    return url;
+  }
+
+  /** Starts a program, and gives its output once that matches `awaited`. */
+  private run(program: string, args: string[], variables: Record<string, string>, awaited: RegExp) {
+    const child = spawn(BINARIES + program, args, { env: variables });
+    this.children.push(child);
+    return new Promise<string>((resolve, reject) => {
+      let output = "";
+      const read = (chunk: Buffer) => {
+        output = (output + stripVTControlCharacters(chunk.toString())).slice(-10_000);
+        if (awaited.test(output)) resolve(output);
+      };
+      child.stdout.on("data", read);
+      child.stderr.on("data", read);
+      child.on("error", () => reject(new Error(`${program} cannot be started: run make build`)));
+      child.on("exit", () => reject(new Error(`${program} ended:\n${output}`)));
+    });
+  }
+}

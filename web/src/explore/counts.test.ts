@@ -1,0 +1,25 @@
+import { expect, test } from "vitest";
+import type { Counts, Row } from "../api/search";
+import { advance, findSpike, tally, totalOf } from "./counts";
+
+const histogram = (info: number[], errors: number[]): Counts => ({
+  step_ms: 1000,
+  total: 0,
+  buckets: info.map((INFO, index) => ({
+    time: new Date(index * 1000).toISOString(),
+    counts: { INFO, ERROR: errors[index]! },
+  })),
+});
+
+test.each([
+  ["errors come before traffic", [900, 99, 99, 99, 99], [1, 1, 80, 90, 1], { fromMs: 2000, toMs: 4000 }],
+  ["a stray error does not", [900, 99, 99, 99, 99], [1, 1, 3, 1, 1], { fromMs: 0, toMs: 1000 }],
+  ["a dip does not split a spike", [0, 0, 0, 0, 0, 0], [0, 200, 50, 200, 0, 0], { fromMs: 1000, toMs: 4000 }],
+  ["a flat line has none", [5, 5], [0, 0], undefined],
+])("finding the spike: %s", (_, info, errors, spike) => expect(findSpike(histogram(info, errors))).toEqual(spike));
+
+test("a tail's rows are added to their own buckets, and the window slides", () => {
+  const rows = [500, 1500, 3100, 3200].map((ms) => ({ time: new Date(ms).toISOString(), level: "INFO" }) as Row);
+  const moved = advance(histogram([10, 20, 30], [0, 0, 0]), tally(new Map(), rows, 1000), 3500);
+  expect([moved.buckets.map(totalOf), moved.total]).toEqual([[21, 30, 2], 53]);
+});

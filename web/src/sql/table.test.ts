@@ -1,0 +1,35 @@
+import { expect, test } from "vitest";
+import { toChart, toCsv } from "./table";
+
+test("CSV quotes what it must, tells NULL from empty, and disarms formulas", () => {
+  const rows = [
+    ['a,"b"\n', -1],
+    ["", null],
+    ["=1+1", 2],
+  ];
+  expect(toCsv({ columns: ["s", "n"], types: ["text", "integer"], rows })).toBe(
+    's,n\r\n"a,""b""\n",-1\r\n"",\r\n\'=1+1,2\r\n',
+  );
+});
+
+test("a time column gives a line for each label, the largest first", () => {
+  const rows = [
+    ["1970-01-01T00:00:02Z", "a", 1],
+    ["1970-01-01T00:00:01Z", "a", 2],
+    ["1970-01-01T00:00:01Z", "b", 7],
+  ];
+  expect(toChart({ columns: ["t", "k", "n"], types: ["timestamp", "text", "integer"], rows })).toMatchObject({
+    times: [1000, 2000],
+    lines: [
+      { name: "b", values: [7, null] },
+      { name: "a", values: [2, 1] },
+    ],
+  });
+});
+
+test("without a time there are bars, and without a number no chart", () => {
+  expect(toChart({ columns: ["code", "n"], types: ["integer", "integer"], rows: [[500, 3]] })).toMatchObject({
+    bars: [{ name: "500", value: 3 }],
+  });
+  expect(toChart({ columns: ["k"], types: ["text"], rows: [["a"]] })).toBeUndefined();
+});
