@@ -246,8 +246,7 @@ function ServiceRow({
         </td>
       )}
       <td className="onward">
-        <Link to={explore("logs")}>Logs</Link>
-        <Link to={explore("spans")}>Spans</Link>
+        <Link to={explore("logs")}>Logs</Link> <Link to={explore("spans")}>Spans</Link>
       </td>
     </tr>
   );
