@@ -17,7 +17,7 @@ use crate::{
     directories::Directories,
     error::{QueryError, Result},
     execution::{Execution, Resources, Stats},
-    sql::{Planner, Table},
+    sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
 };
 
@@ -123,6 +123,18 @@ impl Engine {
         let SqlRequest { sql, timeout, allow_partial, snapshot } = request;
         let terms = Terms { kind: "sql", timeout, allow_partial, snapshot, arrived_after };
         self.answer(tenant, terms, |query| async move { self.0.planner.sql(&query, &sql, self.now()).await }).await
+    }
+
+    /// For answers too large to hold: `consume` reads the rows at its own pace, for as long as any query may run. They
+    /// are never partial, since nothing could mark rows that have already left.
+    pub async fn stream_sql<T, F: Future<Output = Result<T>>>(
+        &self,
+        tenant: &Tenant,
+        sql: &str,
+        consume: impl FnOnce(Batches) -> F,
+    ) -> Result<Answer<T>> {
+        let work = |query| async move { consume(self.0.planner.start(&query, sql, self.now()).await?).await };
+        self.answer(tenant, Terms { timeout: Duration::MAX, ..Terms::of("sql_stream") }, work).await
     }
 
     pub async fn trace(&self, tenant: &Tenant, id: TraceId) -> Result<Answer<Option<Trace>>> {

@@ -17,5 +17,6 @@ mod traces;
 pub use engine::{Answer, Config, Engine, SqlRequest};
 pub use error::QueryError;
 pub use execution::Stats;
-pub use sql::Table;
+pub use sql::{Batches, Table};
+pub use table::schema as table_schema;
 pub use traces::{Trace, TraceSearch};

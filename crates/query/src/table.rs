@@ -12,7 +12,7 @@ use datafusion::logical_expr::Expr;
 use stratum_format::{Bag, Column, Fixed, Storage};
 use stratum_model::Signal;
 
-pub(crate) fn schema(signal: Signal) -> Schema {
+pub fn schema(signal: Signal) -> Schema {
     Schema::new(columns(signal).map(|column| field(&column)).collect::<Fields>())
 }
 

@@ -24,7 +24,7 @@ use datafusion::{
     logical_expr::{LogicalPlan, LogicalPlanBuilder, ScalarUDF},
     physical_plan::execute_stream,
 };
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use stratum_model::Signal;
 
 pub(crate) use self::has_token::HasToken;
@@ -46,6 +46,12 @@ const ROWS_PER_PARTITION: u64 = 4_000_000;
 pub struct Table {
     pub schema: SchemaRef,
     pub batches: Vec<RecordBatch>,
+}
+
+/// An answer that is made as it is read. It is whole only if the stream ends without an error.
+pub struct Batches {
+    pub schema: SchemaRef,
+    pub stream: BoxStream<'static, Result<RecordBatch>>,
 }
 
 pub(crate) struct Planner {
@@ -72,6 +78,10 @@ impl Planner {
     }
 
     pub async fn sql(&self, query: &Arc<Execution>, sql: &str, now: DateTime<Utc>) -> Result<Table> {
+        collect(query, self.start(query, sql, now).await?).await
+    }
+
+    pub async fn start(&self, query: &Arc<Execution>, sql: &str, now: DateTime<Utc>) -> Result<Batches> {
         if sql.len() > SQL_BYTES_MAX {
             return Err(QueryError::Invalid(format!("the SQL is longer than {SQL_BYTES_MAX} bytes")));
         }
@@ -85,11 +95,11 @@ impl Planner {
     }
 
     pub async fn run(&self, query: &Arc<Execution>, plan: LogicalPlan) -> Result<Table> {
-        execute(self.state.clone(), query, &plan).await
+        collect(query, execute(self.state.clone(), query, &plan).await?).await
     }
 }
 
-async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &LogicalPlan) -> Result<Table> {
+async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &LogicalPlan) -> Result<Batches> {
     let optimized = state.optimize(plan).or_else(|_| {
         // This young rule fails on some valid plans. Without it they only read more.
         state.config_mut().options_mut().optimizer.enable_leaf_expression_pushdown = false;
@@ -100,16 +110,19 @@ async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &Logical
     state.config_mut().options_mut().execution.target_partitions = partitions as usize;
     let lowered = interrupt::check_deadline_in_joins(lowered, query.deadline)?;
     let physical = interrupt::yield_after_joins(state.query_planner().create_physical_plan(&lowered, &state).await?)?;
+    let schema = physical.schema();
+    Ok(Batches { schema, stream: execute_stream(physical, state.task_ctx())?.err_into().boxed() })
+}
 
-    let mut table = Table { schema: physical.schema(), batches: Vec::new() };
+async fn collect(query: &Execution, Batches { schema, mut stream }: Batches) -> Result<Table> {
+    let mut table = Table { schema, batches: Vec::new() };
     let memory = query.reserve("answer");
     // An answer that could never fit must not be called an overload, which a client would retry for ever.
     let bytes_max = match query.resources.memory.memory_limit() {
         MemoryLimit::Finite(pool_bytes) => RESULT_BYTES_MAX.min(pool_bytes / 2),
         MemoryLimit::Infinite | MemoryLimit::Unknown => RESULT_BYTES_MAX,
     };
-    let mut batches = execute_stream(physical, state.task_ctx())?;
-    while let Some(batch) = batches.try_next().await? {
+    while let Some(batch) = stream.try_next().await? {
         let batch = compacted(&batch)?;
         let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
         let bytes = sizes.sum::<Result<usize, _>>()?;
