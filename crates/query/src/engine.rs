@@ -1,6 +1,6 @@
 //! The way in: every query is admitted, given one snapshot and a deadline, and accounted for here.
 
-use std::{num::NonZero, panic::AssertUnwindSafe, path::PathBuf, sync::Arc, time::Duration};
+use std::{panic::AssertUnwindSafe, path::PathBuf, sync::Arc, time::Duration};
 
 use chrono::{DateTime, Utc};
 use datafusion::execution::{memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder};
@@ -31,6 +31,8 @@ const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug)]
 pub struct Config {
     pub memory_bytes: usize,
+    /// The threads that run queries. A scan keeps two decoded row groups ready for each.
+    pub cores: usize,
     pub spill_dir: PathBuf,
 }
 
@@ -93,7 +95,7 @@ impl Engine {
             directories: Directories::new(store.clone(), directory_bytes),
             store,
             memory: runtime.memory_pool.clone(),
-            cores: std::thread::available_parallelism().map_or(1, NonZero::get),
+            cores: config.cores,
         };
         Self(Arc::new(Inner {
             catalog,

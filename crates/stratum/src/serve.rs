@@ -183,7 +183,7 @@ impl Server {
         let cache =
             CacheConfig { dir: dir.clone(), bytes: self.flags.cache_size.as_u64(), memory_bytes_max: shares.cache };
         let store = store.clone().with_cache(cache).await?;
-        let config = stratum_query::Config { memory_bytes: shares.query as usize, spill_dir: dir };
+        let config = stratum_query::Config { memory_bytes: shares.query as usize, cores: self.cores, spill_dir: dir };
         let engine = Engine::new(catalog.clone(), store, config);
         Ok(Queries::new(engine, self.query_runtime.clone(), shares.replies as usize))
     }

@@ -36,7 +36,7 @@ impl Fixture {
     pub async fn new(seed: u64) -> Self {
         let store = Store::in_memory();
         let catalog = Catalog::for_tests(store.clone()).await;
-        let config = Config { memory_bytes: 4 << 30, spill_dir: std::env::temp_dir() };
+        let config = Config { memory_bytes: 4 << 30, cores: 4, spill_dir: std::env::temp_dir() };
         Self {
             engine: Engine::new(catalog.clone(), store.clone(), config),
             start: TimeRange::window(catalog.clock().unwrap().now, DAY).min - DAY,
