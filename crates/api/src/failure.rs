@@ -55,6 +55,21 @@ impl IntoResponse for Failure {
     }
 }
 
+/// For queries. OTLP has codes of its own, chosen for what its clients retry.
+impl From<Failure> for tonic::Status {
+    fn from(failure: Failure) -> Self {
+        let code = match failure.status {
+            StatusCode::TOO_MANY_REQUESTS => tonic::Code::ResourceExhausted,
+            StatusCode::GATEWAY_TIMEOUT => tonic::Code::DeadlineExceeded,
+            StatusCode::SERVICE_UNAVAILABLE if failure.retryable => tonic::Code::Unavailable,
+            StatusCode::SERVICE_UNAVAILABLE => tonic::Code::DataLoss,
+            status if status.is_client_error() => tonic::Code::InvalidArgument,
+            _ => tonic::Code::Internal,
+        };
+        Self::new(code, failure.message)
+    }
+}
+
 impl From<WriteError> for Failure {
     fn from(error: WriteError) -> Self {
         let status = match error {

@@ -8,6 +8,7 @@ mod admin;
 mod body;
 mod distinct;
 mod failure;
+mod flight;
 mod jaeger;
 mod lazy;
 mod listen;

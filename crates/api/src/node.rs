@@ -9,10 +9,14 @@ use http::StatusCode;
 use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
 use stratum_query::Engine;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{body::ReplyBudget, failure::Failure};
+
+/// A stream whose reader stalls holds a queue of decoded row groups, which no budget counts. The queue grows with the
+/// node's threads, and those with its memory, up to an eighth of it. So this bound need not.
+const LARGE_STREAMS_MAX: usize = 3;
 
 #[derive(Clone)]
 pub struct Node(Arc<Shared>);
@@ -34,6 +38,7 @@ pub struct Parts {
 pub struct Queries {
     pub(crate) engine: Engine,
     pub(crate) replies: ReplyBudget,
+    pub(crate) large_streams: Arc<Semaphore>,
     runtime: Handle,
 }
 
@@ -41,7 +46,12 @@ impl Queries {
     /// Queries run on `runtime`, where they cannot delay an ack or a lease. Their replies, until they are sent, hold no
     /// more than `reply_bytes` together.
     pub fn new(engine: Engine, runtime: Handle, reply_bytes: usize) -> Self {
-        Self { engine, replies: ReplyBudget::new(reply_bytes), runtime }
+        Self {
+            engine,
+            replies: ReplyBudget::new(reply_bytes),
+            large_streams: Arc::new(Semaphore::new(LARGE_STREAMS_MAX)),
+            runtime,
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use http::StatusCode;
 use stratum_model::Signal;
 use tower_http::catch_panic::CatchPanicLayer;
 
-use crate::{Node, admin, failure::Failure, jaeger, otlp, search, sql};
+use crate::{Node, admin, failure::Failure, flight, jaeger, otlp, search, sql};
 
 pub fn http_routes(node: Node) -> Router {
     let export = |signal: Signal| post(otlp::http::handle).layer(Extension(signal));
@@ -32,7 +32,11 @@ pub fn http_routes(node: Node) -> Router {
         .route("/api/operations", get(jaeger::operations))
         .route("/api/traces", get(jaeger::search))
         .route("/api/traces/{id}", get(jaeger::trace))
-        .route("/api/v3/traces/{id}", get(jaeger::trace_as_otlp))
+        .route("/api/dependencies", get(jaeger::dependencies))
+        .route("/api/v3/services", get(jaeger::v3::services))
+        .route("/api/v3/operations", get(jaeger::v3::operations))
+        .route("/api/v3/traces", get(jaeger::v3::search))
+        .route("/api/v3/traces/{id}", get(jaeger::v3::trace))
         .route("/api/v1/status", get(admin::status))
         .route("/api/v1/retention", get(admin::retention).put(admin::set_retention))
         .route("/ready", get(admin::ready))
@@ -48,6 +52,7 @@ pub fn grpc_routes(node: Node) -> Router {
     Router::new()
         .route("/opentelemetry.proto.collector.logs.v1.LogsService/Export", export(Signal::Logs))
         .route("/opentelemetry.proto.collector.trace.v1.TraceService/Export", export(Signal::Spans))
+        .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
         .route_layer(middleware::from_fn(measure))
         .fallback(async || otlp::grpc::refuse(Failure::new(StatusCode::NOT_FOUND, "Stratum takes logs and traces")))
         .layer(CatchPanicLayer::custom(|_| otlp::grpc::refuse(panicked())))

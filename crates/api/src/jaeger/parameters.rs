@@ -1,15 +1,17 @@
-//! The query string of a Jaeger search.
+//! The query strings of Jaeger's API.
 
 use std::{collections::BTreeMap, fmt::Display, str::FromStr};
 
+use chrono::{DateTime, Utc};
 use stratum_model::{DAY, Nanos, TimeRange, TraceId};
 use stratum_query::TraceSearch;
 
 use crate::failure::Failure;
 
-// Both are Jaeger's.
+// These are Jaeger's.
 const LIMIT_DEFAULT: usize = 100;
 const LOOKBACK_DEFAULT: Nanos = 2 * DAY;
+const DEPENDENCY_LOOKBACK_DEFAULT: Nanos = DAY;
 /// Each is a look-up of its own. Jaeger's page asks for two, to compare them.
 const TRACE_IDS_MAX: usize = 32;
 
@@ -25,6 +27,10 @@ impl Parameters {
         self.all(name).next()
     }
 
+    pub fn required(&self, name: &'static str) -> Result<&str, Failure> {
+        self.get(name).ok_or_else(|| Failure::invalid(format!("parameter '{name}' is required")))
+    }
+
     pub fn trace_ids(&self) -> Result<Vec<TraceId>, Failure> {
         if self.all("traceID").count() > TRACE_IDS_MAX {
             return Err(Failure::invalid(format!("ask for at most {TRACE_IDS_MAX} traces by id at once")));
@@ -34,27 +40,56 @@ impl Parameters {
 
     /// `now` is asked only if neither end of the range is given.
     pub fn search(&self, now: impl FnOnce() -> Result<Nanos, Failure>) -> Result<TraceSearch, Failure> {
-        let (duration_min_ns, duration_max_ns) = (self.duration("minDuration")?, self.duration("maxDuration")?);
+        let names = ["service", "operation", "minDuration", "maxDuration", "limit"];
+        Ok(TraceSearch { tags: self.tags()?, ..self.search_by(names, self.range(now)?)? })
+    }
+
+    pub fn search_v3(&self) -> Result<TraceSearch, Failure> {
+        let time = |name| {
+            let time: DateTime<Utc> = self.required(name)?.parse().map_err(|error| malformed(name, error))?;
+            let extreme = if time.timestamp() < 0 { Nanos::MIN } else { Nanos::MAX };
+            Ok::<_, Failure>(time.timestamp_nanos_opt().unwrap_or(extreme))
+        };
+        let names = [
+            "query.service_name",
+            "query.operation_name",
+            "query.duration_min",
+            "query.duration_max",
+            "query.num_traces",
+        ];
+        self.search_by(names, TimeRange { min: time("query.start_time_min")?, max: time("query.start_time_max")? })
+    }
+
+    /// `endTs` and `lookback` are milliseconds.
+    pub fn dependency_range(&self, now: impl FnOnce() -> Result<Nanos, Failure>) -> Result<TimeRange, Failure> {
+        let (end, lookback) = (self.nanos("endTs", 1_000_000)?, self.nanos("lookback", 1_000_000)?);
+        let min = end.map_or_else(now, Ok)?.saturating_sub(lookback.unwrap_or(DEPENDENCY_LOOKBACK_DEFAULT));
+        Ok(TimeRange { min: min.max(0), max: end.unwrap_or(Nanos::MAX).max(0) })
+    }
+
+    /// What the two versions of the search have in common, under other names.
+    fn search_by(&self, names: [&'static str; 5], start: TimeRange) -> Result<TraceSearch, Failure> {
+        let [service, operation, min, max, limit] = names;
         // As in Jaeger, a bound or a limit of zero is none.
-        let duration_max_ns = duration_max_ns.filter(|&max| max > 0);
+        let [duration_min_ns, duration_max_ns] =
+            [self.duration(min)?, self.duration(max)?].map(|bound| bound.filter(|&nanos| nanos > 0));
         if duration_max_ns.is_some_and(|max| duration_min_ns > Some(max)) {
-            return Err(Failure::invalid("'maxDuration' should be greater than 'minDuration'"));
+            return Err(Failure::invalid(format!("'{max}' should be greater than '{min}'")));
         }
         Ok(TraceSearch {
-            service: self.get("service").map(str::to_owned),
-            operation: self.get("operation").map(str::to_owned),
-            tags: self.tags()?,
-            start: self.range(now)?,
-            duration_min_ns: duration_min_ns.filter(|&min| min > 0),
+            service: self.get(service).map(str::to_owned),
+            operation: self.get(operation).map(str::to_owned),
+            tags: Vec::new(),
+            start,
+            duration_min_ns,
             duration_max_ns,
-            limit: self.parsed("limit")?.filter(|&limit| limit > 0).unwrap_or(LIMIT_DEFAULT),
+            limit: self.parsed(limit)?.filter(|&limit| limit > 0).unwrap_or(LIMIT_DEFAULT),
         })
     }
 
     /// `start` and `end` are microseconds, both included.
     fn range(&self, now: impl FnOnce() -> Result<Nanos, Failure>) -> Result<TimeRange, Failure> {
-        let nanos = |name| Ok::<_, Failure>(self.parsed::<i64>(name)?.map(|micros| micros.saturating_mul(1000)));
-        let (start, end) = (nanos("start")?, nanos("end")?);
+        let (start, end) = (self.nanos("start", 1000)?, self.nanos("end", 1000)?);
         let min = match start {
             Some(start) => start,
             None => end.map_or_else(now, Ok)?.saturating_sub(self.duration("lookback")?.unwrap_or(LOOKBACK_DEFAULT)),
@@ -76,6 +111,10 @@ impl Parameters {
             tags.extend(object.into_iter().map(|(key, value)| (key, text(value))));
         }
         Ok(tags)
+    }
+
+    fn nanos(&self, name: &'static str, unit: Nanos) -> Result<Option<Nanos>, Failure> {
+        Ok(self.parsed::<i64>(name)?.map(|count| count.saturating_mul(unit)))
     }
 
     fn duration(&self, name: &'static str) -> Result<Option<Nanos>, Failure> {

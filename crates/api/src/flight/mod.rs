@@ -1,0 +1,27 @@
+//! Arrow Flight SQL, for notebooks and BI tools, and for answers too large for JSON.
+//!
+//! Nothing is kept between calls: a ticket or a prepared statement's handle is the SQL itself. So each call may go to
+//! another node, and each is checked against its own caller.
+
+mod metadata;
+mod portable;
+mod session;
+mod statement;
+
+use arrow_flight::flight_service_server::FlightServiceServer;
+use axum::{
+    extract::{Request, State},
+    response::{IntoResponse, Response},
+};
+use tower::ServiceExt;
+
+use self::session::Session;
+use crate::{Node, access::Caller};
+
+/// Twice the longest SQL.
+const REQUEST_BYTES_MAX: usize = 512 << 10;
+
+pub async fn call(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
+    let service = FlightServiceServer::new(Session { node, tenant }).max_decoding_message_size(REQUEST_BYTES_MAX);
+    service.oneshot(request).await.into_response()
+}

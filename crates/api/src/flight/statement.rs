@@ -1,0 +1,70 @@
+//! Runs SQL no faster than the client reads its answer.
+//!
+//! Invariant: the stream ends without an error only after the engine has said that every row was sent.
+
+use arrow::datatypes::SchemaRef;
+use arrow_flight::{FlightData, encode::FlightDataEncoderBuilder, error::FlightError};
+use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
+use stratum_model::Tenant;
+use stratum_query::{Batches, QueryError};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::portable;
+use crate::{Node, failure::Failure};
+
+/// An answer up to this size cannot hold much, so any number may be under way.
+const SMALL_BYTES_MAX: usize = 1 << 20;
+
+/// Plans the query, but reads no rows.
+pub async fn describe(node: &Node, tenant: Tenant, sql: String) -> Result<SchemaRef, Failure> {
+    node.query(async move |queries| {
+        let schema = |batches: Batches| ready(Ok(portable::schema(&batches.schema)));
+        Ok(queries.engine.stream_sql(&tenant, &sql, schema).await?.value)
+    })
+    .await
+}
+
+/// Dropping the stream stops the query.
+pub fn run(node: Node, tenant: Tenant, sql: String) -> impl Stream<Item = Result<FlightData, Failure>> {
+    // One message waits while the next is made.
+    let (sender, mut receiver) = mpsc::channel(1);
+    let outcome = async move {
+        let query = node.query(async move |queries| {
+            Ok(queries
+                .engine
+                .stream_sql(&tenant, &sql, |batches| send(batches, sender, &queries.large_streams))
+                .await?)
+        });
+        query.await.err().map(Err)
+    };
+    let messages = stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
+    stream::select(messages, stream::once(outcome).filter_map(ready))
+}
+
+async fn send(
+    Batches { schema, stream }: Batches,
+    sender: mpsc::Sender<FlightData>,
+    large_streams: &Semaphore,
+) -> Result<(), QueryError> {
+    let schema = portable::schema(&schema);
+    // The encoder would cut a batch into equal numbers of rows, whatever their sizes.
+    let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone()).with_max_flight_data_size(usize::MAX);
+    let pieces = stream
+        .map_err(|error| FlightError::ExternalError(error.into()))
+        .map_ok(move |batch| stream::iter(portable::pieces(batch, schema.clone())).err_into())
+        .try_flatten();
+    let mut messages = encoder.build(pieces).map_err(|error| match &error {
+        FlightError::ExternalError(ours) if let Some(ours) = ours.downcast_ref::<QueryError>() => ours.clone(),
+        other => QueryError::Invalid(format!("cannot send this result over Flight: {other}")),
+    });
+    let (mut bytes, mut place) = (0, None);
+    while let Some(message) = messages.try_next().await? {
+        bytes += message.data_body.len();
+        if bytes > SMALL_BYTES_MAX && place.is_none() {
+            let busy = |_| QueryError::Overloaded("too many large results are being streamed: try again".to_owned());
+            place = Some(large_streams.try_acquire().map_err(busy)?);
+        }
+        sender.send(message).await.map_err(|_| QueryError::Unavailable("the client has gone".to_owned()))?;
+    }
+    Ok(())
+}

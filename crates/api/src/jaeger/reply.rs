@@ -1,0 +1,93 @@
+//! What surrounds an answer: Jaeger's envelope, and our headers.
+
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use http::{HeaderValue, StatusCode};
+use schemars::JsonSchema;
+use serde::Serialize;
+use stratum_model::TraceId;
+use stratum_query::Answer;
+
+use super::trace_json::short_hex;
+use crate::{Queries, failure::Failure};
+
+const NOT_FOUND: &str = "trace not found";
+
+pub type Reply = Result<Response, JaegerFailure>;
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(inline)]
+pub struct Envelope<T> {
+    data: T,
+    /// The number of names. As in Jaeger, 0 for anything else.
+    total: usize,
+    limit: usize,
+    offset: usize,
+    errors: Option<Vec<JaegerError>>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct JaegerError {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<u16>,
+    msg: String,
+    #[serde(rename = "traceID", skip_serializing_if = "Option::is_none")]
+    trace_id: Option<String>,
+}
+
+impl<T> Envelope<T> {
+    pub fn new(data: T, total: usize) -> Self {
+        Self { data, total, limit: 0, offset: 0, errors: None }
+    }
+
+    pub fn lacking(self, unknown: impl Iterator<Item = TraceId>) -> Self {
+        let error = |id| JaegerError { code: None, msg: NOT_FOUND.to_owned(), trace_id: Some(short_hex(id)) };
+        Self { errors: Some(Vec::from_iter(unknown.map(error))).filter(|errors| !errors.is_empty()), ..self }
+    }
+}
+
+/// A failure with the fields of ours and of Jaeger's, so that clients of either find theirs.
+pub struct JaegerFailure(Failure);
+
+impl From<Failure> for JaegerFailure {
+    fn from(failure: Failure) -> Self {
+        Self(failure)
+    }
+}
+
+impl IntoResponse for JaegerFailure {
+    fn into_response(self) -> Response {
+        #[derive(Serialize)]
+        struct Both {
+            #[serde(flatten)]
+            jaegers: Envelope<()>,
+            #[serde(flatten)]
+            ours: serde_json::Value,
+        }
+        let Self(failure) = self;
+        let error = JaegerError { code: Some(failure.status.as_u16()), msg: failure.message.clone(), trace_id: None };
+        let jaegers = Envelope { errors: Some(vec![error]), ..Envelope::new((), 0) };
+        failure.respond_with(Json(Both { jaegers, ours: failure.to_json() }))
+    }
+}
+
+pub fn respond<T>(queries: &Queries, answer: &Answer<T>, body: &impl Serialize) -> Result<Response, Failure> {
+    Ok(with_costs(answer, queries.replies.respond(body)?))
+}
+
+pub fn not_found<T>(answer: &Answer<T>) -> Response {
+    with_costs(answer, JaegerFailure(Failure::new(StatusCode::NOT_FOUND, NOT_FOUND)).into_response())
+}
+
+fn with_costs<T>(answer: &Answer<T>, mut response: Response) -> Response {
+    let headers = response.headers_mut();
+    headers.insert("stratum-snapshot", answer.snapshot.0.into());
+    headers.insert("stratum-requests", answer.stats.requests.into());
+    headers.insert("stratum-bytes-read", answer.stats.bytes_read.into());
+    if answer.stale {
+        headers.insert("stratum-stale", HeaderValue::from_static("true"));
+    }
+    response
+}
