@@ -2,6 +2,8 @@
 
 RUST_VERSION := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 REQUIREMENTS := crates/stratum/tests/e2e/python/requirements.txt
+GO_MODULES := crates/stratum/tests/e2e/go
+GO_VERSION := $(shell sed -n 's/^go //p' $(GO_MODULES)/*/go.mod | sort -V | tail -n 1)
 PAGE := web/dist/page/index.html
 PACKAGES := web/node_modules/.package-lock.json
 # Where rustup puts cargo, for a shell that has not been restarted since.
@@ -9,14 +11,14 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build page test test-page demo toolchain linters node chromium
+.PHONY: build page test test-page tools demo toolchain linters go node chromium
 
 build: toolchain
 	@$(MAKE) --no-print-directory page || rm -rf $(dir $(PAGE))
 	cargo build --release --locked --workspace
 	@test -f $(PAGE) || echo "The server is built, but its web page is left out. Run 'make page' to see why." >&2
 
-test: linters .venv/installed page chromium
+test: linters tools page chromium
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace --no-fail-fast
@@ -38,7 +40,18 @@ linters: toolchain
 	@{ cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1 || rustup component add rustfmt clippy \
 		|| $(call missing,rustfmt and clippy for this Rust toolchain)
 
-# The OpenTelemetry SDK and DuckDB, which the end-to-end tests use as independent clients.
+# Other people's programs, which the end-to-end tests use as clients and references.
+tools: go .venv/installed .tools/collector .tools/jaeger .tools/telemetrygen
+
+go:
+	@go version 2>/dev/null | awk '{ print "$(basename $(GO_VERSION))"; print substr($$3, 3) } END { if (!NR) print "1\n0" }' \
+		| sort -C -t. -k1,1n -k2,2n || $(call missing,Go $(basename $(GO_VERSION)) or newer for the tests. See https://go.dev/dl)
+
+# A module either is the program or names it as a tool.
+.tools/collector: $(GO_MODULES)/collector/main.go
+.tools/%: $(GO_MODULES)/%/go.mod $(GO_MODULES)/%/go.sum | go
+	cd $(<D) && CGO_ENABLED=0 go build -buildvcs=false -ldflags='-s -w' -o $(abspath $@) $(if $(wildcard $(<D)/*.go),.,tool)
+
 .venv/installed: $(REQUIREMENTS)
 	@python3 -c 'import sys, ensurepip; sys.exit(sys.version_info < (3, 11))' 2>/dev/null \
 		|| $(call missing,Python 3.11 or newer with venv. On Debian: apt-get install python3-venv)

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 pub use node::{Node, NodeSpec};
 pub use port::Port;
-pub use process::Usage;
+pub use process::{Process, Usage};
 pub use store::Store;
 
 use crate::client::Fleet;

@@ -33,7 +33,8 @@ impl Usage {
     }
 }
 
-pub(super) struct Process {
+/// Dropping it is a `kill -9`.
+pub struct Process {
     child: Child,
     /// Once set, the id may be another process's.
     exit: Option<ExitStatus>,

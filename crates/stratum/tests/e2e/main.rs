@@ -11,6 +11,7 @@ mod deployment;
 mod durability;
 mod faults;
 mod fidelity;
+mod go;
 mod jaeger;
 mod overload;
 mod python;

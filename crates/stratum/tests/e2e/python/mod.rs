@@ -1,4 +1,6 @@
-//! Clients that we did not write: the OpenTelemetry SDK writes to Stratum, and DuckDB reads its files.
+//! Clients that we did not write: the OpenTelemetry SDK writes to Stratum, ADBC asks it, and DuckDB reads its files.
+
+mod flight;
 
 use std::path::Path;
 use std::process::Command;

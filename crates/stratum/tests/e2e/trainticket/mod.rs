@@ -1,6 +1,6 @@
 //! Real logs and traces come back exactly, repeated rows included.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::PathBuf;
 
@@ -106,6 +106,19 @@ fn read<Row: DeserializeOwned>(name: &str) -> Vec<Row> {
     csv::Reader::from_reader(csv).into_deserialize().map(Result::unwrap).collect()
 }
 
+fn span_exports(spans: &[SpanRow]) -> impl Iterator<Item = Export> {
+    spans.chunks(200).map(|rows| {
+        Export::traces(&ExportTraceServiceRequest { resource_spans: rows.iter().map(SpanRow::otlp).collect() })
+    })
+}
+
+/// The spans without their repeats, and the ids of their traces.
+pub fn traces() -> (Vec<Export>, BTreeSet<String>) {
+    let (mut spans, mut seen) = (read::<SpanRow>("spans.csv.zst"), BTreeSet::new());
+    spans.retain(|span| seen.insert(span.expected().to_string()));
+    (span_exports(&spans).collect(), spans.iter().map(|span| span.trace_id.clone()).collect())
+}
+
 async fn assert_rows(bed: &Bed, select: &str, expected: impl Iterator<Item = Value>) {
     let mut surplus = BTreeMap::<String, i64>::new();
     expected.for_each(|row| *surplus.entry(row.to_string()).or_default() -= 1);
@@ -128,11 +141,9 @@ async fn trainticket_comes_back_exactly() {
     let log_exports = logs
         .chunks(200)
         .map(|rows| Export::logs(&ExportLogsServiceRequest { resource_logs: rows.iter().map(LogRow::otlp).collect() }));
-    let span_exports = spans.chunks(200).map(|rows| {
-        Export::traces(&ExportTraceServiceRequest { resource_spans: rows.iter().map(SpanRow::otlp).collect() })
-    });
     let fleet = bed.cluster.fleet("ingest");
-    let acks = stream::iter(log_exports.chain(span_exports)).map(async |export| fleet.send(&export).await.unwrap());
+    let acks =
+        stream::iter(log_exports.chain(span_exports(&spans))).map(async |export| fleet.send(&export).await.unwrap());
     let rejected = acks.buffer_unordered(4).fold(0, async |sum, ack| sum + ack.rejected).await;
     let storable = || logs.iter().filter(|log| log.time_unix_nano > 0);
     assert_eq!(rejected as usize, logs.len() - storable().count());
