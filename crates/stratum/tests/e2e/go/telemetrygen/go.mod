@@ -1,6 +1,6 @@
 module telemetrygen
 
-go 1.26.8
+go 1.26.0
 
 tool github.com/open-telemetry/opentelemetry-collector-contrib/cmd/telemetrygen
 
