@@ -11,14 +11,13 @@ mod failure;
 mod flight;
 mod jaeger;
 mod lazy;
-mod listen;
 mod node;
 mod otlp;
 mod routes;
 mod search;
 mod sql;
 
-pub use listen::serve;
+pub use access::{Gate, InvalidKeys, Key, Keys, Scope};
 pub use node::{Node, Parts, Queries};
 pub use routes::{grpc_routes, http_routes};
 

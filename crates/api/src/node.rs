@@ -12,7 +12,7 @@ use stratum_query::Engine;
 use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{body::ReplyBudget, failure::Failure};
+use crate::{access::Gate, body::ReplyBudget, failure::Failure};
 
 /// A stream whose reader stalls holds a queue of decoded row groups, which no budget counts. The queue grows with the
 /// node's threads, and those with its memory, up to an eighth of it. So this bound need not.
@@ -22,6 +22,7 @@ const LARGE_STREAMS_MAX: usize = 3;
 pub struct Node(Arc<Shared>);
 
 struct Shared {
+    gate: Gate,
     parts: OnceLock<Parts>,
     leaving: AtomicBool,
     render_metrics: Box<dyn Fn() -> String + Send + Sync>,
@@ -56,9 +57,9 @@ impl Queries {
 }
 
 impl Node {
-    pub fn new(render_metrics: impl Fn() -> String + Send + Sync + 'static) -> Self {
+    pub fn new(gate: Gate, render_metrics: impl Fn() -> String + Send + Sync + 'static) -> Self {
         let render_metrics = Box::new(render_metrics);
-        Self(Arc::new(Shared { parts: OnceLock::new(), leaving: AtomicBool::new(false), render_metrics }))
+        Self(Arc::new(Shared { gate, parts: OnceLock::new(), leaving: AtomicBool::new(false), render_metrics }))
     }
 
     /// Only the first call counts.
@@ -79,6 +80,10 @@ impl Node {
         } else {
             Ok(())
         }
+    }
+
+    pub(crate) fn gate(&self) -> Gate {
+        self.0.gate.clone()
     }
 
     pub(crate) fn metrics(&self) -> String {

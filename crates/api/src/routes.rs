@@ -1,4 +1,4 @@
-//! Every path that a node answers.
+//! Every path that a node answers. `access::policy` says what each needs.
 
 use std::time::Instant;
 
@@ -9,14 +9,21 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 use stratum_model::Signal;
 use tower_http::catch_panic::CatchPanicLayer;
 
-use crate::{Node, admin, failure::Failure, flight, jaeger, otlp, search, sql};
+use crate::{
+    Node,
+    access::guard::{self, Guard},
+    admin,
+    failure::Failure,
+    flight, jaeger, otlp, search, sql,
+};
 
 pub fn http_routes(node: Node) -> Router {
     let export = |signal: Signal| post(otlp::http::handle).layer(Extension(signal));
+    let guard = Guard { gate: node.gate(), refuse: refuse_over_http };
     Router::new()
         .route("/v1/logs", export(Signal::Logs))
         .route("/v1/traces", export(Signal::Spans))
@@ -41,6 +48,7 @@ pub fn http_routes(node: Node) -> Router {
         .route("/api/v1/retention", get(admin::retention).put(admin::set_retention))
         .route("/ready", get(admin::ready))
         .route("/metrics", get(admin::metrics))
+        .route_layer(middleware::from_fn_with_state(guard, guard::check))
         .route_layer(middleware::from_fn(measure))
         .fallback(async || Failure::new(StatusCode::NOT_FOUND, "no such path"))
         .layer(CatchPanicLayer::custom(|_| panicked().into_response()))
@@ -49,14 +57,20 @@ pub fn http_routes(node: Node) -> Router {
 
 pub fn grpc_routes(node: Node) -> Router {
     let export = |signal: Signal| post(otlp::grpc::call).layer(Extension(signal));
+    let guard = Guard { gate: node.gate(), refuse: |failure, _, _| otlp::grpc::refuse(failure) };
     Router::new()
         .route("/opentelemetry.proto.collector.logs.v1.LogsService/Export", export(Signal::Logs))
         .route("/opentelemetry.proto.collector.trace.v1.TraceService/Export", export(Signal::Spans))
         .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
+        .route_layer(middleware::from_fn_with_state(guard, guard::check))
         .route_layer(middleware::from_fn(measure))
         .fallback(async || otlp::grpc::refuse(Failure::new(StatusCode::NOT_FOUND, "Stratum takes logs and traces")))
         .layer(CatchPanicLayer::custom(|_| otlp::grpc::refuse(panicked())))
         .with_state(node)
+}
+
+fn refuse_over_http(failure: Failure, route: &str, headers: &HeaderMap) -> Response {
+    if route.starts_with("/v1/") { otlp::http::refuse(failure, headers) } else { failure.into_response() }
 }
 
 /// Not a 500: the data may be good, and the client should keep it.

@@ -26,7 +26,7 @@ const PROTOBUF: (&str, &str) = ("content-type", "application/x-protobuf");
 const JSON: (&str, &str) = ("content-type", "application/json; charset=utf-8");
 
 async fn ready_node() -> Node {
-    let (node, store, memory_bytes) = (Node::new(String::new), Store::in_memory(), 256 << 20);
+    let (node, store, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), Store::in_memory(), 256 << 20);
     let catalog = Catalog::for_tests(store.clone()).await;
     let ingest =
         stratum_ingest::Config { flush_interval: Duration::ZERO, memory_bytes, peak_memory_bytes: 0, cores: 2 };
@@ -147,9 +147,9 @@ async fn bad_requests_get_their_status_and_store_nothing() {
 
 #[tokio::test]
 async fn a_node_that_cannot_serve_asks_for_a_retry() {
-    let roleless = Node::new(String::new);
+    let roleless = Node::new(Gate::for_this_machine(), String::new);
     roleless.open(Parts { catalog: Catalog::for_tests(Store::in_memory()).await, ingester: None, queries: None });
-    for (node, ready) in [(Node::new(String::new), 503), (roleless, 200)] {
+    for (node, ready) in [(Node::new(Gate::for_this_machine(), String::new), 503), (roleless, 200)] {
         assert_eq!(send(&node, "GET /ready", &[], "").await.status, ready);
         for line in ["POST /v1/logs", "POST /api/v1/sql", "GET /api/services"] {
             let reply = send(&node, line, &[JSON], r#"{"sql": "SELECT 1"}"#).await;

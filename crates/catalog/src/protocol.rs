@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use stratum_model::{Entry, Nanos, ObjectName, RequestId, Version};
+use stratum_model::{Entry, Nanos, ObjectName, RequestId, Tenant, Version};
 
 use crate::state::{Cursor, Page, Totals};
 
@@ -35,6 +35,7 @@ pub enum Request {
         id: u64,
     },
     Claimed,
+    Totals(Tenant),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +54,7 @@ pub enum Reply {
     Overloaded,
     /// Ask whoever leads now. An operation may have been applied all the same.
     NotLeader,
+    Totals(Totals),
 }
 
 /// A member of the cluster.

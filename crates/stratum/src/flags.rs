@@ -2,6 +2,7 @@
 
 use std::{
     net::{SocketAddr, ToSocketAddrs},
+    num::NonZero,
     path::PathBuf,
     time::Duration,
 };
@@ -78,9 +79,24 @@ pub struct Flags {
     /// For a new store: how long a node that cannot reach the catalog still answers
     #[arg(long, env = "STRATUM_STALE_LIMIT", value_parser = parse_duration, default_value = "45s")]
     pub stale_limit: Duration,
+    /// The file that `stratum key new` writes. Read again whenever it changes
+    #[arg(long, env = "STRATUM_KEYS", value_name = "FILE")]
+    pub keys: Option<PathBuf>,
     /// Lets anyone who can reach this node read and write, from beyond this machine too
     #[arg(long, env = "STRATUM_NO_AUTH", value_parser = BoolishValueParser::new())]
     pub no_auth: bool,
+    /// Serves --http and --grpc over TLS, with this chain in PEM. Read again whenever it changes
+    #[arg(long, env = "STRATUM_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, env = "STRATUM_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+    /// How long a client may stay silent. Keep it above that of your load balancer, so that it closes first
+    #[arg(long, env = "STRATUM_IDLE_TIMEOUT", value_parser = parse_duration, default_value = "2m")]
+    pub idle_timeout: Duration,
+    /// On each of --http and --grpc. Idle ones make room for new ones [default: 4096 for each GiB of --memory]
+    #[arg(long, env = "STRATUM_CONNECTIONS_MAX", value_name = "COUNT")]
+    pub connections_max: Option<NonZero<usize>>,
 }
 
 impl Flags {
@@ -89,11 +105,13 @@ impl Flags {
     }
 
     pub fn check_exposure(&self) -> anyhow::Result<()> {
+        ensure!(!(self.no_auth && self.keys.is_some()), "--keys and --no-auth contradict each other: drop one");
         for (flag, address) in [("--http", self.http), ("--grpc", self.grpc), ("--peer", self.peer)] {
             ensure!(
-                self.no_auth || address.ip().to_canonical().is_loopback(),
+                self.no_auth || self.keys.is_some() || address.ip().to_canonical().is_loopback(),
                 "{flag} {address} can be reached from other machines, and this node has no keys: listen on a loopback \
-                 address such as 127.0.0.1, or pass --no-auth to let anyone in"
+                 address such as 127.0.0.1, pass --keys with a file from `stratum key new`, or pass --no-auth to let \
+                 anyone in"
             );
         }
         Ok(())
@@ -132,5 +150,7 @@ mod tests {
         check("--grpc [::]:1", false);
         check("--peer 10.0.0.1:1", false);
         check("--http 0.0.0.0:1 --no-auth", true);
+        check("--http 0.0.0.0:1 --keys file", true);
+        check("--no-auth --keys file", false);
     }
 }

@@ -1,8 +1,11 @@
 //! The `stratum` command: flags, and the wiring of a node.
 
+mod access;
 mod allocator;
 mod flags;
+mod key;
 mod machine;
+mod reload;
 mod retention;
 mod scratch;
 mod serve;
@@ -21,6 +24,9 @@ enum Command {
     Serve(Box<flags::Flags>),
     /// Changes how long an existing store keeps records. What has expired does not come back.
     Retention(retention::Args),
+    /// Manages the file of --keys.
+    #[command(subcommand)]
+    Key(key::Command),
     #[command(flatten)]
     Client(Box<stratum_cli::Command>),
     /// Prints a script that completes commands and flags, as in: source <(stratum completion bash)
@@ -33,6 +39,7 @@ fn main() -> ExitCode {
             start_logging("warn,stratum=info");
             serve::run(*flags)
         }
+        Command::Key(command) => key::run(command),
         Command::Retention(args) => {
             start_logging("error");
             retention::run(args)

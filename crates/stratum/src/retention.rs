@@ -25,13 +25,16 @@ pub struct Args {
     /// Asks a running node instead, such as http://127.0.0.1:4318
     #[arg(long, env = "STRATUM_URL")]
     url: Option<String>,
+    /// For --url, if the node has keys: one with the scope admin
+    #[arg(long, env = "STRATUM_KEY", hide_env_values = true)]
+    key: Option<String>,
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let change = async {
         match &args.url {
-            Some(url) => through_node(url, args.duration).await,
+            Some(url) => through_node(url, args.key.as_deref(), args.duration).await,
             None => through_store(&args.store, *args.duration).await,
         }
     };
@@ -41,8 +44,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn through_node(url: &str, retention: humantime::Duration) -> anyhow::Result<()> {
+async fn through_node(url: &str, key: Option<&str>, retention: humantime::Duration) -> anyhow::Result<()> {
     let request = reqwest::Client::new().put(format!("{}/api/v1/retention", url.trim_end_matches('/')));
+    let request = key.into_iter().fold(request, reqwest::RequestBuilder::bearer_auth);
     let response = request.json(&json!({ "retention": retention.to_string() })).send().await;
     let response = response.with_context(|| format!("cannot reach a node at {url}"))?;
     if !response.status().is_success() {

@@ -20,7 +20,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    allocator,
+    access, allocator,
     flags::{Flags, Role},
     machine,
     scratch::Scratch,
@@ -89,16 +89,18 @@ impl Server {
     async fn live(&self) -> anyhow::Result<()> {
         let flags = &self.flags;
         let leaving = on_signal()?;
+        let render_metrics = install_metrics()?;
+        let (gate, listening) = (access::gate(flags)?, access::listening(flags, self.memory_bytes)?);
         let (http, grpc) = (listen("--http", flags.http)?, listen("--grpc", flags.grpc)?);
         let peer = listen("--peer", flags.peer)?;
         let memory = ByteSize(self.memory_bytes);
         tracing::info!(http = %http.local_addr()?, grpc = %grpc.local_addr()?, store = flags.store, %memory, "listening");
 
-        let node = Node::new(install_metrics()?);
+        let node = Node::new(gate, render_metrics);
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
         let routes = stratum_api::http_routes(node.clone()).merge(stratum_page::routes());
-        listeners.spawn(stratum_api::serve(http, routes, closing.clone()));
-        listeners.spawn(stratum_api::serve(grpc, stratum_api::grpc_routes(node.clone()), closing.clone()));
+        listeners.spawn(listening.clone().serve(http, routes, closing.clone()));
+        listeners.spawn(listening.serve(grpc, stratum_api::grpc_routes(node.clone()), closing.clone()));
         listeners.close();
 
         let Some(running) = leaving.run_until_cancelled(self.take_up_roles(&node, peer)).await.transpose()? else {
@@ -133,7 +135,7 @@ impl Server {
         let join = || Catalog::start(store.clone(), self.catalog_config(advertise.clone()), CancellationToken::new());
         let catalog = outlast_outage(join, CatalogError::is_retryable).await?;
         // Until the process ends, since a leader that is leaving still has peers to answer.
-        tokio::spawn(stratum_api::serve(peer, catalog.peer_routes(), CancellationToken::new()));
+        tokio::spawn(catalog.peers().serve(peer, catalog.peer_routes()));
 
         let ingest = stratum_ingest::Config {
             flush_interval: flags.flush_interval,

@@ -1,6 +1,6 @@
 //! What an export is over either transport: admit, read, decode, store, and tell of the records left out.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::Bytes;
@@ -17,13 +17,12 @@ use super::{
     json,
     protobuf::{self, Decoded},
 };
-use crate::{Node, failure::Failure};
+use crate::{Node, access::Allowance, body::discard, failure::Failure};
 
 /// Compression makes random bytes a little longer, and gRPC adds a prefix.
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
 /// No OTLP client waits longer for a whole attempt. A stalled one must not hold memory for ever.
 const BODY_TIME_MAX: Duration = Duration::from_secs(60);
-const DISCARD_TIME_MAX: Duration = Duration::from_secs(10);
 /// `Content-Length` is only a claim, so no more than this is set aside on its word.
 const PREALLOCATION_BYTES_MAX: u64 = 4 << 20;
 
@@ -67,6 +66,7 @@ pub fn compression(headers: &HeaderMap, header_name: &str) -> Result<Compression
 pub async fn export(
     node: &Node,
     envelope: Envelope,
+    allowance: Allowance,
     packing: Result<Packing, Failure>,
     body: Body,
 ) -> Result<Ack, Failure> {
@@ -77,6 +77,7 @@ pub async fn export(
         if claimed_bytes > BODY_BYTES_MAX as u64 {
             return Err(over_the_limit().into());
         }
+        allowance.admit_write(Instant::now())?;
         let mut memory = ingester.admit()?;
         let reading = timeout(BODY_TIME_MAX, read(&mut body, claimed_bytes, packing.growth(), &mut memory));
         let bytes = reading.await.map_err(|_| WriteError::unavailable("the body did not arrive in time"))??;
@@ -85,13 +86,12 @@ pub async fn export(
     let (packing, ingester, memory, bytes) = match received.await {
         Ok(received) => received,
         Err(failure) => {
-            // Closing a connection with bytes unread resets it, and the client would see that instead of the status.
-            let _ = timeout(DISCARD_TIME_MAX, async { while let Some(Ok(_)) = body.next().await {} }).await;
+            discard(body).await;
             return Err(failure);
         }
     };
     let signal = envelope.signal;
-    Ok(ingester.write(memory, envelope, move |intake| decode(signal, packing, bytes, intake)).await?)
+    Ok(ingester.write(memory, envelope, move |intake| decode(signal, packing, bytes, &allowance, intake)).await?)
 }
 
 async fn read(
@@ -114,10 +114,17 @@ async fn read(
     Ok(bytes.into())
 }
 
-fn decode(signal: Signal, packing: Packing, body: Bytes, intake: &mut Intake) -> Result<(), WriteError> {
+fn decode(
+    signal: Signal,
+    packing: Packing,
+    body: Bytes,
+    allowance: &Allowance,
+    intake: &mut Intake,
+) -> Result<(), WriteError> {
     let body_bytes = body.len();
     let (message, compression) = (packing.unframe)(body, packing.compression)?;
     let mut request = compression.undo(message, |bytes| intake.hold_buffers(body_bytes + bytes))?;
+    allowance.charge_write(request.len(), Instant::now());
     intake.identify(&request);
     if packing.encoding == Encoding::Json {
         intake.hold_buffers(request.len() + json::protobuf_bytes_max(request.len()))?;
@@ -152,6 +159,8 @@ pub fn code(failure: &Failure) -> tonic::Code {
         _ if failure.retryable => tonic::Code::Unavailable,
         // Without `RetryInfo`, which tells a client not to try again.
         StatusCode::PAYLOAD_TOO_LARGE => tonic::Code::ResourceExhausted,
+        StatusCode::UNAUTHORIZED => tonic::Code::Unauthenticated,
+        StatusCode::FORBIDDEN => tonic::Code::PermissionDenied,
         StatusCode::NOT_FOUND | StatusCode::UNSUPPORTED_MEDIA_TYPE => tonic::Code::Unimplemented,
         _ => tonic::Code::InvalidArgument,
     }

@@ -25,20 +25,20 @@ use super::{
 };
 use crate::{
     Node,
-    access::Caller,
+    access::Grant,
     failure::{Failure, RETRY_AFTER_SECONDS},
 };
 
 pub async fn call(
     State(node): State<Node>,
     Extension(signal): Extension<Signal>,
-    Caller(tenant): Caller,
+    Grant { tenant, allowance, .. }: Grant,
     request: Request,
 ) -> Response {
     let (head, body) = request.into_parts();
     let compression = export::compression(&head.headers, "grpc-encoding");
     let packing = compression.map(|compression| Packing { encoding: Encoding::Protobuf, compression, unframe });
-    let answer = export::export(&node, export::envelope(tenant, signal, &head.headers), packing, body).await;
+    let answer = export::export(&node, export::envelope(tenant, signal, &head.headers), allowance, packing, body).await;
     let mut response = answer.map_or_else(refuse, |ack| reply(&export::protobuf_response(ack)));
     response.headers_mut().insert("grpc-accept-encoding", HeaderValue::from_static("gzip,zstd,identity"));
     response

@@ -12,14 +12,14 @@ use stratum_ingest::Ack;
 use stratum_model::Signal;
 
 use super::export::{self, Encoding, Packing};
-use crate::{Node, access::Caller, failure::Failure};
+use crate::{Node, access::Grant, failure::Failure};
 
 const PROTOBUF: &str = "application/x-protobuf";
 
 pub async fn handle(
     State(node): State<Node>,
     Extension(signal): Extension<Signal>,
-    Caller(tenant): Caller,
+    Grant { tenant, allowance, .. }: Grant,
     request: Request,
 ) -> Response {
     let (head, body) = request.into_parts();
@@ -28,11 +28,11 @@ pub async fn handle(
         let compression = export::compression(&head.headers, "content-encoding")?;
         Ok(Packing { encoding, compression, unframe: |body, compression| Ok((body, compression)) })
     });
-    let answer = export::export(&node, export::envelope(tenant, signal, &head.headers), packing, body).await;
+    let answer = export::export(&node, export::envelope(tenant, signal, &head.headers), allowance, packing, body).await;
     match (answer, encoding.unwrap_or(Encoding::Json)) {
         (Ok(ack), Encoding::Protobuf) => ([(CONTENT_TYPE, PROTOBUF)], export::protobuf_response(ack)).into_response(),
         (Ok(ack), Encoding::Json) => Json(json_response(signal, ack)).into_response(),
-        (Err(failure), encoding) => refuse(failure, encoding),
+        (Err(failure), _) => refuse(failure, &head.headers),
     }
 }
 
@@ -61,9 +61,9 @@ fn json_response(signal: Signal, ack: Ack) -> serde_json::Value {
 }
 
 /// The body is a `google.rpc.Status`.
-fn refuse(failure: Failure, encoding: Encoding) -> Response {
+pub fn refuse(failure: Failure, headers: &HeaderMap) -> Response {
     let (code, message) = (export::code(&failure) as i32, failure.message.clone());
-    match encoding {
+    match encoding(headers).unwrap_or(Encoding::Json) {
         Encoding::Json => failure.respond_with(Json(json!({ "code": code, "message": message }))),
         Encoding::Protobuf => {
             let status = tonic_types::Status { code, message, details: Vec::new() };

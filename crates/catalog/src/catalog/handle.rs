@@ -3,6 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use stratum_model::{Nanos, Version};
+use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -22,7 +23,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Catalog {
     pub(crate) link: Arc<Link>,
-    secret: Arc<str>,
+    peers: Peers,
     pub(super) stop: CancellationToken,
     stopped: CancellationToken,
 }
@@ -41,9 +42,10 @@ impl Catalog {
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
         let bucket = Arc::new(StoreBucket(store));
         let Charter { secret, settings, .. } = Charter::load(&*bucket, config.new_store).await?;
-        let host = Arc::new(Process::new(&secret)?);
+        let peers = Peers::new(&secret);
+        let host = Arc::new(Process::new(peers.clone()));
         let around = Surroundings { host, bucket, replica: Arc::default(), config: Arc::new(config), settings };
-        Ok(Self::start_in(around, &secret, &cancel))
+        Ok(Self::start_in(around, peers, &cancel))
     }
 
     /// A lone leader with the default settings, ready for use. It runs until its runtime ends.
@@ -54,10 +56,9 @@ impl Catalog {
         catalog
     }
 
-    pub(crate) fn start_in(around: Surroundings, secret: &str, cancel: &CancellationToken) -> Self {
+    pub(crate) fn start_in(around: Surroundings, peers: Peers, cancel: &CancellationToken) -> Self {
         let (host, link) = (around.host.clone(), Arc::new(Link::new(around)));
-        let catalog =
-            Self { link, secret: secret.into(), stop: cancel.child_token(), stopped: CancellationToken::new() };
+        let catalog = Self { link, peers, stop: cancel.child_token(), stopped: CancellationToken::new() };
         let Self { link, stop, .. } = catalog.clone();
         host.spawn(Box::pin(async move { stop.run_until_cancelled(node::follow(&link)).await.unwrap_or_default() }));
         let Self { link, stop, stopped, .. } = catalog.clone();
@@ -74,9 +75,14 @@ impl Catalog {
         self.stopped.cancelled().await;
     }
 
-    /// To be served at the advertised address. Only nodes that can read the bucket are answered.
+    /// Calls and serves the other nodes, which are whoever can read the bucket.
+    pub fn peers(&self) -> Peers {
+        self.peers.clone()
+    }
+
+    /// For [`Peers::serve`], at the advertised address. They check nobody themselves.
     pub fn peer_routes(&self) -> axum::Router {
-        system::routes(self.link.clone(), &self.secret)
+        system::routes(self.link.clone())
     }
 
     /// Whether the node has found a leader and, if it holds the files, has loaded them. Once true, it stays so.

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use stratum_model::Version;
+use stratum_model::{Tenant, Version};
 use tokio::time::timeout;
 
 use super::handle::Catalog;
 use crate::{
+    error::Result,
+    node::Link,
     protocol::{Node, Reply, Request},
     state::Totals,
 };
@@ -26,6 +28,16 @@ pub struct Status {
 }
 
 impl Catalog {
+    pub async fn totals_of(&self, tenant: &Tenant) -> Result<Totals> {
+        if self.link.holds_files() {
+            return Ok(self.snapshot(None).await?.totals(tenant));
+        }
+        match self.link.call(&Request::Totals(tenant.clone()), PATIENCE).await? {
+            Reply::Totals(totals) => Ok(totals),
+            _ => Err(Link::misunderstood()),
+        }
+    }
+
     pub async fn status(&self) -> Status {
         let (link, around) = (&self.link, &self.link.around);
         let mut status = Status { nodes: vec![link.node()], ..Status::default() };

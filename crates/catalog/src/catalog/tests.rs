@@ -16,7 +16,7 @@ async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = Config { advertise: listener.local_addr().unwrap().to_string(), ..config };
     let catalog = Catalog::start(store.clone(), config, CancellationToken::new()).await.unwrap();
-    tokio::spawn(axum::serve(listener, catalog.peer_routes()).into_future());
+    tokio::spawn(catalog.peers().serve(listener, catalog.peer_routes()));
     catalog.ready().await;
     catalog
 }
@@ -223,7 +223,5 @@ async fn refuses_a_store_that_is_too_new() {
 #[tokio::test]
 async fn peers_need_the_secret() {
     let leader = join(&Store::in_memory(), Config::default()).await.status().await.leader.unwrap();
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-    let guess = client.post(format!("http://{leader}/peer/catalog/v1")).bearer_auth("guess").body(vec![1]);
-    assert_eq!(guess.send().await.unwrap().status(), 401);
+    assert!(stratum_net::Peers::new("guess").post(&leader, "/peer/catalog/v1").send().await.is_err());
 }

@@ -90,6 +90,7 @@ impl Leader {
             }
             Request::Release { id } => Reply::Done(self.claims.lock().release(id)),
             Request::Claimed => Reply::Claimed(self.claims.lock().claimed(now)),
+            Request::Totals(tenant) => Reply::Totals(self.state().snapshot().totals(&tenant)),
         }
     }
 

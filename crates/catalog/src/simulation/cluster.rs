@@ -1,8 +1,13 @@
 //! Starts, finds and stops simulated nodes.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
+use stratum_net::Peers;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -13,6 +18,9 @@ use super::{
     workload::{Clients, Worker},
 };
 use crate::{Catalog, Config, Settings, leader::Surroundings, world::Host};
+
+/// Simulated nodes call each other through their host.
+static UNUSED_PEERS: LazyLock<Peers> = LazyLock::new(|| Peers::new(""));
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -57,7 +65,7 @@ impl Cluster {
             config: Arc::new(Config { advertise: node.to_string(), may_lead, holds_files, ..Config::default() }),
             settings: self.settings,
         };
-        let catalog = Catalog::start_in(around, "", &CancellationToken::new());
+        let catalog = Catalog::start_in(around, UNUSED_PEERS.clone(), &CancellationToken::new());
         self.listeners.lock().insert(node, Arc::downgrade(&catalog.link));
         let worker = Worker { universe: self.universe.clone(), clients: self.clients.clone(), catalog, bucket };
         let member = Member { role, process, worker };

@@ -2,9 +2,10 @@
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
+use stratum_net::Peers;
 use tokio::{runtime::Handle, time::Instant};
 
-use super::peers::Peers;
+use super::peers;
 use crate::{
     error::Result,
     protocol::{Reply, Request},
@@ -18,8 +19,8 @@ pub struct Process {
 
 impl Process {
     /// Tasks run on the runtime that this is called on.
-    pub fn new(secret: &str) -> Result<Self> {
-        Ok(Self { runtime: Handle::current(), peers: Peers::new(secret)? })
+    pub fn new(peers: Peers) -> Self {
+        Self { runtime: Handle::current(), peers }
     }
 }
 
@@ -38,6 +39,6 @@ impl Host for Process {
     }
 
     async fn call(&self, address: &str, request: &Request) -> Result<Reply> {
-        self.peers.call(address, request).await
+        peers::call(&self.peers, address, request).await
     }
 }

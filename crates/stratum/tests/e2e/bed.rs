@@ -66,6 +66,12 @@ impl Bed {
         self.rows(&format!("SELECT count(*) FROM {from}")).await[0][0].as_u64().unwrap()
     }
 
+    /// What the nodes of this store know each other by.
+    pub async fn secret(&self) -> String {
+        let charter = self.bucket.read(&format!("{}cluster/charter.json", Store::S3_PREFIX)).await.unwrap();
+        serde_json::from_slice::<Value>(&charter).unwrap()["secret"].as_str().unwrap().to_owned()
+    }
+
     pub async fn objects(&self, families: &[Family]) -> Vec<ObjectInfo> {
         let all = self.bucket.objects(Store::S3_PREFIX).await.unwrap();
         all.into_iter().filter(|object| families.contains(&object.family)).collect()

@@ -2,6 +2,7 @@
 //!
 //! Tests wait by polling, with deadlines that only a broken server meets, and assert no timings.
 
+mod access;
 mod bad_input;
 mod bed;
 mod cli;

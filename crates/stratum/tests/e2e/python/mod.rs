@@ -16,10 +16,14 @@ use crate::records::{attributes, log, now, resource_logs, span, spans_of, trace_
 
 /// Runs a script of this folder, and returns what it printed.
 fn python(script: &str, arguments: &[&str]) -> String {
+    python_with(&[], script, arguments)
+}
+
+pub fn python_with(env: &[(&str, &str)], script: &str, arguments: &[&str]) -> String {
     let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut command = Command::new(package.join("../../.venv/bin/python"));
     command.arg(package.join("tests/e2e/python").join(script)).args(arguments).env("no_proxy", "127.0.0.1");
-    let output = command.output().expect("no Python environment: run `make .venv/installed`");
+    let output = command.envs(env.iter().copied()).output().expect("no Python environment: run `make .venv/installed`");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap().trim().to_owned()
 }

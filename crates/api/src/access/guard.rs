@@ -1,0 +1,68 @@
+//! The layer that every route stands behind.
+
+use axum::{
+    body::{Body, HttpBody},
+    extract::{MatchedPath, Request, State},
+    middleware::Next,
+    response::Response,
+};
+use http::{
+    HeaderMap, HeaderValue, StatusCode,
+    header::{AUTHORIZATION, WWW_AUTHENTICATE},
+};
+use http_body_util::BodyExt;
+
+use super::{
+    gate::Gate,
+    limits::RunningQuery,
+    policy::{self, Need},
+};
+use crate::{body::discard, failure::Failure};
+
+#[derive(Clone)]
+pub struct Guard {
+    pub gate: Gate,
+    /// Words a refusal for the clients of a route.
+    pub refuse: fn(Failure, &str, &HeaderMap) -> Response,
+}
+
+pub async fn check(State(guard): State<Guard>, route: MatchedPath, mut request: Request, next: Next) -> Response {
+    match admit(&guard.gate, route.as_str(), &mut request) {
+        Ok(None) => next.run(request).await,
+        Ok(Some(query)) => next.run(request).await.map(|body| hold_while_streaming(body, query)),
+        Err(failure) => {
+            let mut response = (guard.refuse)(failure, route.as_str(), request.headers());
+            if response.status() == StatusCode::UNAUTHORIZED {
+                response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+            }
+            discard(request.into_body().into_data_stream()).await;
+            response
+        }
+    }
+}
+
+fn admit(gate: &Gate, route: &str, request: &mut Request) -> Result<Option<RunningQuery>, Failure> {
+    let need = policy::need(request.method(), route);
+    if need == Need::Nothing {
+        return Ok(None);
+    }
+    let grant = gate.admit(request.headers(), need.scopes())?;
+    let query = (need == Need::Query).then(|| grant.allowance.admit_query()).transpose()?;
+    // What a handler never sees, it cannot log or pass on.
+    request.headers_mut().remove(AUTHORIZATION);
+    request.extensions_mut().insert(grant);
+    Ok(query)
+}
+
+/// A body of unknown length is a query that is still running.
+fn hold_while_streaming(body: Body, query: RunningQuery) -> Body {
+    if body.size_hint().exact().is_some() {
+        return body;
+    }
+    let mut query = Some(query);
+    Body::new(body.map_frame(move |frame| {
+        // Before the client can see the end, and ask again.
+        query.take_if(|_| frame.is_trailers());
+        frame
+    }))
+}

@@ -1,0 +1,144 @@
+//! The file of keys. It holds only their hashes: a key is 256 random bits, so a fast hash without salt is enough.
+
+use std::{collections::HashMap, fmt, str::FromStr};
+
+use serde::{Deserialize, de::IntoDeserializer};
+use sha2::{Digest, Sha256};
+use stratum_model::Tenant;
+
+use super::limits::Limits;
+
+/// None implies another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Scope {
+    Write,
+    Read,
+    /// For operators: it reaches what all tenants share, such as the retention.
+    Admin,
+    /// For Prometheus, which should not be trusted with `admin`.
+    Metrics,
+}
+
+impl FromStr for Scope {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.into_deserializer())
+    }
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Key {
+    sha256: String,
+    pub tenant: Tenant,
+    pub scopes: Vec<Scope>,
+}
+
+impl Key {
+    /// The secret for the client, and what the file holds of it.
+    pub fn generate(tenant: Tenant, scopes: Vec<Scope>) -> (String, Self) {
+        // The prefix lets scanners find a key that has leaked.
+        let secret = format!("stratum_{}", hex::encode(rand::random::<[u8; 32]>()));
+        let sha256 = hex::encode(Sha256::digest(&secret));
+        (secret, Self { sha256, tenant, scopes })
+    }
+
+    pub fn to_toml(&self) -> String {
+        let scopes: Vec<_> = self.scopes.iter().map(Scope::to_string).collect();
+        format!("[[key]]\nsha256 = \"{}\"\ntenant = \"{}\"\nscopes = {scopes:?}\n", self.sha256, self.tenant)
+    }
+}
+
+/// Never quotes a line of the file, into which someone may have pasted a key by mistake.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidKeys(String);
+
+/// The default lets nobody in.
+#[derive(Default)]
+pub struct Keys {
+    by_hash: HashMap<[u8; 32], Key>,
+    limits: HashMap<Tenant, Limits>,
+}
+
+impl Keys {
+    pub fn count(&self) -> usize {
+        self.by_hash.len()
+    }
+
+    /// The time that this takes can tell only of the hash, which leads to no key.
+    pub(super) fn find(&self, secret: &[u8]) -> Option<&Key> {
+        self.by_hash.get(&Sha256::digest(secret)[..])
+    }
+
+    pub(super) fn limits(&self, tenant: &Tenant) -> Limits {
+        self.limits.get(tenant).copied().unwrap_or_default()
+    }
+}
+
+impl FromStr for Keys {
+    type Err = InvalidKeys;
+
+    fn from_str(text: &str) -> Result<Self, InvalidKeys> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct File {
+            #[serde(default)]
+            key: Vec<Key>,
+            #[serde(default)]
+            limits: HashMap<Tenant, Limits>,
+        }
+        let file: File = toml::from_str(text).map_err(|error| {
+            let line = text.bytes().take(error.span().unwrap_or_default().start).filter(|&byte| byte == b'\n').count();
+            InvalidKeys(format!("line {}: {}", line + 1, without_keys(error.message())))
+        })?;
+        let mut by_hash = HashMap::new();
+        for (number, key) in (1..).zip(file.key) {
+            let invalid = |problem| InvalidKeys(format!("[[key]] number {number}: {problem}"));
+            let mut hash = [0; 32];
+            hex::decode_to_slice(&key.sha256, &mut hash).map_err(|_| {
+                invalid("sha256 must be 64 hex digits, the hash of the key; `stratum key new` writes it")
+            })?;
+            if by_hash.insert(hash, key).is_some() {
+                return Err(invalid("an earlier one has the same sha256; remove one of them"));
+            }
+        }
+        Ok(Self { by_hash, limits: file.limits })
+    }
+}
+
+/// The parser's messages name the value that they object to.
+fn without_keys(message: &str) -> String {
+    let words = message.split_whitespace().map(|word| if word.len() > 32 { "[hidden]" } else { word });
+    words.collect::<Vec<_>>().join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mistake_is_placed_but_not_quoted() {
+        let (secret, key) = Key::generate(Tenant::default(), vec![Scope::Read]);
+        let good = key.to_toml();
+        assert!(good.parse::<Keys>().unwrap().find(secret.as_bytes()).is_some());
+        let check = |text: String, expected: &str| {
+            let error = text.parse::<Keys>().err().unwrap().to_string();
+            assert!(error.contains(expected) && !error.contains(&secret), "{error}");
+        };
+        check(good.replace(&key.sha256, &secret), "number 1: sha256 must be");
+        check(good.replace("read", &secret), "line 4: unknown variant");
+        check(good.replace("default", &secret), "line 3");
+        check(format!("{good}{secret}"), "line 5");
+        check(good.replace("[[key]]", "[[keys]]"), "unknown field `keys`");
+        check(good.repeat(2), "number 2: an earlier one");
+        check(format!("{good}[limits.default]\nqueries = 1"), "line 6: unknown field `queries`");
+    }
+}

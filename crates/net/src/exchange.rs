@@ -1,0 +1,126 @@
+//! The requests under way on one connection, from their headers until the last byte of their replies has been taken.
+//!
+//! A reply holds memory until then, so each large piece of one has a deadline. It is watched here and not on the
+//! socket, because an HTTP/2 client can keep a socket lively while it takes nothing.
+
+use std::{
+    convert::Infallible,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use axum::{body::Body, response::Response};
+use bytes::Bytes;
+use hyper::body::{Body as HttpBody, Frame, SizeHint};
+use tokio::{select, sync::watch, time::sleep};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+/// Smaller pieces hold no more than the connection's own buffers do.
+const WATCHED_BYTES_MIN: usize = 64 << 10;
+/// On top of the patience. The largest reply then has about six minutes.
+const BYTES_PER_SECOND_MIN: f64 = (1 << 20) as f64;
+
+pub struct Exchanges {
+    under_way: watch::Sender<usize>,
+    overdue: CancellationToken,
+    patience: Duration,
+}
+
+impl Exchanges {
+    pub fn new(patience: Duration) -> Arc<Self> {
+        Arc::new(Self { under_way: watch::Sender::new(0), overdue: CancellationToken::new(), patience })
+    }
+
+    pub fn watch<F>(self: &Arc<Self>, answer: F) -> impl Future<Output = Result<Response<Reply>, Infallible>> + use<F>
+    where
+        F: Future<Output = Result<Response, Infallible>>,
+    {
+        let exchange = Exchange::begin(self);
+        async move { Ok(answer.await?.map(|body| Reply { body, exchange })) }
+    }
+
+    /// Ends when the client has been too slow to take a reply.
+    pub async fn overdue(&self) {
+        self.overdue.cancelled().await;
+    }
+
+    /// Starts `wait` anew each time that the connection falls idle, and ends when it ends before the next request.
+    /// `wait` is told whether there has been no request so far.
+    pub async fn while_idle<F: Future>(&self, wait: impl Fn(bool) -> F) -> F::Output {
+        let (mut under_way, mut is_new) = (self.under_way.subscribe(), true);
+        loop {
+            let is_idle = *under_way.borrow_and_update() == 0;
+            select! {
+                biased;
+                _ = under_way.changed() => is_new = false,
+                outcome = async { wait(is_new).await }, if is_idle => return outcome,
+            }
+        }
+    }
+}
+
+struct Exchange(Arc<Exchanges>);
+
+impl Exchange {
+    fn begin(exchanges: &Arc<Exchanges>) -> Self {
+        exchanges.under_way.send_modify(|count| *count += 1);
+        Self(exchanges.clone())
+    }
+
+    /// The same bytes, which the protocol drops once it has written them all.
+    fn with_deadline(&self, bytes: Bytes) -> Bytes {
+        if bytes.len() < WATCHED_BYTES_MIN {
+            return bytes;
+        }
+        let allowed = self.0.patience + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND_MIN);
+        let exchange = Self::begin(&self.0);
+        let alarm = tokio::spawn(async move {
+            sleep(allowed).await;
+            exchange.0.overdue.cancel();
+            drop(exchange);
+        });
+        Bytes::from_owner(Unsent { bytes, _alarm: AbortOnDropHandle::new(alarm) })
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        self.0.under_way.send_modify(|count| *count -= 1);
+    }
+}
+
+struct Unsent {
+    bytes: Bytes,
+    _alarm: AbortOnDropHandle<()>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+pub struct Reply {
+    body: Body,
+    exchange: Exchange,
+}
+
+impl HttpBody for Reply {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = Pin::new(&mut self.body).poll_frame(context);
+        frame.map_ok(|frame| frame.map_data(|bytes| self.exchange.with_deadline(bytes)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}

@@ -1,0 +1,10 @@
+//! Connections: accepting them, TLS for clients, and calls between nodes. Nothing here knows what a request means.
+
+mod certificate;
+mod exchange;
+mod listen;
+mod peers;
+
+pub use certificate::{Certificate, InvalidCertificate};
+pub use listen::Listening;
+pub use peers::Peers;

@@ -1,0 +1,55 @@
+//! A tenant at its limit is told to retry, and the others carry on.
+
+use futures::future::select_all;
+use serde_json::json;
+use stratum_lab::client::{Failure, Query};
+
+use super::{KeyFile, client};
+use crate::bed::{Bed, eventually, status_of};
+use crate::records::{CENSUS, census_of, now, numbered};
+
+#[tokio::test]
+async fn writes_beyond_the_rate_wait_for_it() {
+    let keys = KeyFile::new();
+    let secrets = ["acme", "globex"].map(|tenant| keys.add(tenant, "read,write"));
+    let unlimited = std::fs::read(keys.path()).unwrap();
+    keys.append("[limits.acme]\nwrite_bytes_per_second = '100B'");
+    let bed = Bed::start([keys.node("all")]).await;
+    let [acme, globex] = secrets.map(|key| client(&bed, 0, &key));
+    let [first, second] = [numbered(now(), 0..5000).gzip(), numbered(now(), 5000..5001)];
+
+    acme.send(&first).await.unwrap();
+    let refusal = acme.send(&second).await.unwrap_err();
+    assert!(matches!(&refusal, Failure::Refused { status: 429, retry_after: Some(_), .. }), "{refusal}");
+    assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(5000));
+    for export in [&first, &second] {
+        globex.send(export).await.unwrap();
+    }
+
+    std::fs::write(keys.path(), unlimited).unwrap();
+    eventually("the limit is lifted", async || acme.send(&second).await, Result::is_ok).await.unwrap();
+    assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(5001));
+}
+
+#[tokio::test]
+async fn queries_beyond_the_limit_are_refused_until_one_ends() {
+    let keys = KeyFile::new();
+    let secrets = ["acme", "globex"].map(|tenant| keys.add(tenant, "read,write"));
+    keys.append("[limits.acme]\nconcurrent_queries = 2");
+    let bed = Bed::start([keys.node("all")]).await;
+    let [acme, globex] = secrets.map(|key| client(&bed, 0, &key));
+    acme.send(&numbered(now(), 0..10)).await.unwrap();
+    for _ in 0..10 {
+        acme.query(&Query::new("SELECT 1")).await.unwrap();
+    }
+
+    // A tail waits for new rows, and none come.
+    let tail = || Box::pin(super::status(acme.post("/api/v1/search/tail").json(&json!({ "wait_ms": 30_000 }))));
+    let (refused, _, running) = select_all([tail(), tail(), tail()]).await;
+    assert_eq!(refused, 429);
+    assert_eq!((status_of(acme.sql("SELECT 1").await), status_of(acme.services().await)), (429, 429));
+    assert_eq!((status_of(globex.sql("SELECT 1").await), status_of(acme.status().await)), (200, 200));
+
+    drop(running);
+    eventually("those who hung up have left", async || acme.sql("SELECT 1").await, Result::is_ok).await.unwrap();
+}

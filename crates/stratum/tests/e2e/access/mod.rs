@@ -1,0 +1,55 @@
+//! Who gets in, and what they can see and take.
+
+mod browsers;
+mod connections;
+mod keys;
+mod limits;
+mod tenants;
+mod tls;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::Command;
+
+use stratum_lab::client::Client;
+use stratum_lab::cluster::NodeSpec;
+use tempfile::TempDir;
+
+use crate::bed::{BINARY, Bed, node};
+
+/// A file of keys, made as an operator would.
+pub struct KeyFile(TempDir);
+
+impl KeyFile {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.0.path().join("keys.toml")
+    }
+
+    pub fn add(&self, tenant: &str, scopes: &str) -> String {
+        let mut command = Command::new(BINARY);
+        command.args(["key", "new", "--tenant", tenant, "--scopes", scopes, "--keys"]).arg(self.path());
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    }
+
+    pub fn append(&self, text: &str) {
+        writeln!(std::fs::File::options().append(true).open(self.path()).unwrap(), "{text}").unwrap();
+    }
+
+    pub fn node(&self, roles: &str) -> NodeSpec {
+        node(roles).flag("keys", self.path().display())
+    }
+}
+
+fn client(bed: &Bed, node: usize, key: &str) -> Client {
+    bed.client(node).clone().with_key(key)
+}
+
+async fn status(request: reqwest::RequestBuilder) -> u16 {
+    request.send().await.unwrap().status().as_u16()
+}

@@ -1,0 +1,77 @@
+//! TLS towards clients, and between nodes.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::{Value, json};
+use stratum_lab::cluster::{Cluster, Store};
+
+use super::{KeyFile, status};
+use crate::bed::{BINARY, Bed, eventually, node};
+use crate::python::python_with;
+use crate::records::{now, numbered};
+
+/// Writes a new certificate for 127.0.0.1 and its key, and returns a client that trusts no other.
+fn issue([certificate, key]: &[PathBuf; 2]) -> reqwest::Client {
+    let mut command = Command::new("openssl");
+    command.args("req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=stratum".split(' '));
+    command.args("-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE".split(' '));
+    let output = command.arg("-out").arg(certificate).arg("-keyout").arg(key).output().expect("openssl is missing");
+    assert!(output.status.success(), "{output:?}");
+    let trusted = reqwest::Certificate::from_pem(&std::fs::read(certificate).unwrap()).unwrap();
+    reqwest::Client::builder().no_proxy().tls_certs_only([trusted]).build().unwrap()
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+#[tokio::test]
+async fn the_sdk_exports_with_a_key_over_tls_and_a_renewed_certificate_is_taken_up() {
+    let (dir, keys) = (tempfile::tempdir().unwrap(), KeyFile::new());
+    let files = ["certificate.pem", "key.pem"].map(|name| dir.path().join(name));
+    let (client, key) = (issue(&files), keys.add("acme", "read,write"));
+    let mut cluster = Cluster::new(BINARY, Store::folder(dir.path().join("store"))).unwrap();
+    let node =
+        cluster.add(keys.node("all").flag("tls-cert", text(&files[0])).flag("tls-key", text(&files[1]))).unwrap();
+    node.start().unwrap();
+    let is_ready = async |client: &reqwest::Client| {
+        client.get(format!("https://{}/ready", node.http())).send().await.is_ok_and(|reply| reply.status() == 200)
+    };
+    eventually("it is ready", async || is_ready(&client).await, |ready| *ready).await;
+    assert!(!node.client().is_ready().await, "plain HTTP is answered");
+
+    let header = format!("authorization=Bearer%20{key}");
+    // `requests` prefers its own variable, if the machine sets it.
+    let env = [
+        ("REQUESTS_CA_BUNDLE", text(&files[0])),
+        ("OTEL_EXPORTER_OTLP_CERTIFICATE", text(&files[0])),
+        ("OTEL_EXPORTER_OTLP_HEADERS", &header),
+    ];
+    for (protocol, address) in [("grpc", node.grpc()), ("http", node.http())] {
+        python_with(&env, "export.py", &[protocol, &format!("https://{address}")]);
+    }
+    let query = client.post(format!("https://{}/api/v1/sql", node.http())).bearer_auth(&key);
+    let answer = query.json(&json!({ "sql": "SELECT service FROM logs ORDER BY 1" })).send().await.unwrap();
+    assert_eq!(answer.json::<Value>().await.unwrap()["rows"], json!([["python-grpc"], ["python-http"]]));
+
+    let renewed = issue(&files);
+    eventually("the new certificate is shown", async || is_ready(&renewed).await, |ready| *ready).await;
+}
+
+#[tokio::test]
+async fn the_peer_port_answers_only_the_nodes_of_its_store() {
+    let (bed, other) = tokio::join!(Bed::start([node("catalog"), node("ingest,query")]), Bed::single());
+    bed.store(&numbered(now(), 0..10)).await;
+    assert_eq!(bed.count("logs").await, 10);
+
+    let address = bed.cluster.nodes[0].peer().to_string();
+    let call = |peers: stratum_net::Peers| peers.post(&address, "/peer/catalog/v1");
+    assert_eq!(status(call(stratum_net::Peers::new(&bed.secret().await))).await, 400);
+    assert!(call(stratum_net::Peers::new(&other.secret().await)).send().await.is_err());
+    let outsider = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true).build().unwrap();
+    for scheme in ["http", "https"] {
+        let call = outsider.post(format!("{scheme}://{address}/peer/catalog/v1")).bearer_auth(bed.secret().await);
+        assert!(call.send().await.is_err(), "{scheme}");
+    }
+}
