@@ -2,14 +2,16 @@
 
 use axum::{Json, body::Body, extract::State, response::IntoResponse};
 use http::header::CONTENT_TYPE;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::{
     Node,
     access::{Caller, Grant},
     body::read_json,
     failure::Failure,
+    openapi::Operation,
 };
 
 pub async fn ready(State(node): State<Node>) -> Result<&'static str, Failure> {
@@ -20,7 +22,38 @@ pub async fn metrics(State(node): State<Node>) -> impl IntoResponse {
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], node.metrics())
 }
 
-pub async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Value>, Failure> {
+#[derive(Serialize, JsonSchema)]
+pub struct Status {
+    /// The current version of the store.
+    snapshot: u64,
+    /// Of the key's tenant.
+    #[serde(flatten)]
+    own: Holdings,
+    /// Only for a key with the scope `admin`.
+    all_tenants: Option<Holdings>,
+    /// Files that compaction would work on now, or is working on.
+    compaction_backlog: usize,
+    nodes: Vec<Member>,
+    /// The address of the node that leads the catalog.
+    leader: Option<String>,
+    /// Of this node's program.
+    version: &'static str,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct Holdings {
+    files: u64,
+    bytes: u64,
+    rows: u64,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct Member {
+    address: String,
+    roles: Vec<String>,
+}
+
+pub async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Status>, Failure> {
     let catalog = node.catalog()?;
     if !catalog.is_ready() {
         // Zeros would read as an empty store.
@@ -29,22 +62,19 @@ pub async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Value
     let status = catalog.status().await;
     let all = status.totals;
     let own = if grant.has_key { catalog.totals_of(&grant.tenant).await? } else { all };
-    let nodes: Vec<_> =
-        status.nodes.iter().map(|node| json!({ "address": node.address, "roles": node.roles })).collect();
-    Ok(Json(json!({
-        "snapshot": status.version,
-        "files": own.files,
-        "bytes": own.bytes,
-        "rows": own.rows,
-        "all_tenants": grant.is_admin.then(|| json!({ "files": all.files, "bytes": all.bytes, "rows": all.rows })),
-        "compaction_backlog": status.backlog,
-        "nodes": nodes,
-        "leader": status.leader,
-        "version": env!("CARGO_PKG_VERSION"),
-    })))
+    let [own, all] = [own, all].map(|totals| Holdings { files: totals.files, bytes: totals.bytes, rows: totals.rows });
+    Ok(Json(Status {
+        snapshot: status.version.0,
+        own,
+        all_tenants: grant.is_admin.then_some(all),
+        compaction_backlog: status.backlog,
+        nodes: status.nodes.into_iter().map(|node| Member { address: node.address, roles: node.roles }).collect(),
+        leader: status.leader,
+        version: env!("CARGO_PKG_VERSION"),
+    }))
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 pub struct Retention {
     /// Such as `30d`.
     retention: String,
@@ -60,4 +90,26 @@ pub async fn set_retention(State(node): State<Node>, _: Caller, body: Body) -> R
     let retention = humantime::parse_duration(&request.retention).map_err(Failure::invalid)?;
     node.catalog()?.set_retention(retention).await?;
     Ok(Json(request))
+}
+
+pub fn about_ready(it: &mut Operation) {
+    it.summary("Succeeds while this node can do its roles").gives_text();
+}
+
+pub fn about_metrics(it: &mut Operation) {
+    it.summary("This node's metrics, for Prometheus").gives_text();
+}
+
+pub fn about_status(it: &mut Operation) {
+    it.summary("The cluster's nodes, and how much it holds").gives::<Status>();
+}
+
+pub fn about_retention(it: &mut Operation) {
+    it.summary("How long records are kept").gives::<Retention>();
+}
+
+pub fn about_set_retention(it: &mut Operation) {
+    it.summary("Changes how long records are kept, for all tenants. What has expired does not come back")
+        .takes::<Retention>(json!({ "retention": "30d" }))
+        .gives::<Retention>();
 }

@@ -7,7 +7,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
-use serde_json::json;
+use schemars::JsonSchema;
+use serde::Serialize;
 use stratum_catalog::CatalogError;
 use stratum_ingest::WriteError;
 use stratum_query::QueryError;
@@ -20,6 +21,18 @@ pub struct Failure {
     pub status: StatusCode,
     pub message: String,
     pub retryable: bool,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Failure")]
+pub struct FailureBody {
+    /// What went wrong, and what to do.
+    error: String,
+    /// Whether the same request could succeed later, or on another node.
+    retryable: bool,
+    /// Where a search's `query` has its mistake, in code points.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at: Option<std::ops::Range<usize>>,
 }
 
 impl Failure {
@@ -35,8 +48,8 @@ impl Failure {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
     }
 
-    pub fn to_json(&self) -> serde_json::Value {
-        json!({ "error": self.message, "retryable": self.retryable })
+    pub fn body(&self) -> FailureBody {
+        FailureBody { error: self.message.clone(), retryable: self.retryable, at: None }
     }
 
     /// The status and headers, around a body in whichever form the client expects.
@@ -51,7 +64,7 @@ impl Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        self.respond_with(Json(self.to_json()))
+        self.respond_with(Json(self.body()))
     }
 }
 

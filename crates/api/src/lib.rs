@@ -12,6 +12,7 @@ mod flight;
 mod jaeger;
 mod lazy;
 mod node;
+mod openapi;
 mod otlp;
 mod routes;
 mod search;

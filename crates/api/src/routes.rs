@@ -5,9 +5,10 @@ use std::time::Instant;
 use axum::{
     Extension, Router,
     extract::{MatchedPath, Request},
+    handler::Handler,
     middleware::{self, Next},
     response::{IntoResponse, Response},
-    routing::{get, post},
+    routing::post,
 };
 use http::{HeaderMap, StatusCode};
 use stratum_model::Signal;
@@ -18,36 +19,40 @@ use crate::{
     access::guard::{self, Guard},
     admin,
     failure::Failure,
-    flight, jaeger, otlp, search, sql,
+    flight, jaeger,
+    openapi::DescribedRouter,
+    otlp, search, sql,
 };
 
 pub fn http_routes(node: Node) -> Router {
-    let export = |signal: Signal| post(otlp::http::handle).layer(Extension(signal));
+    let export = |signal: Signal| otlp::http::handle.layer(Extension(signal));
     let guard = Guard { gate: node.gate(), refuse: refuse_over_http };
-    Router::new()
-        .route("/v1/logs", export(Signal::Logs))
-        .route("/v1/traces", export(Signal::Spans))
-        .route("/api/v1/sql", post(sql::run))
-        .route("/api/v1/search", post(search::rows::page))
-        .route("/api/v1/search/tail", post(search::rows::tail))
-        .route("/api/v1/search/histogram", post(search::counts::histogram))
-        .route("/api/v1/search/values", post(search::counts::values))
-        .route("/api/v1/search/fields", post(search::samples::fields))
-        .route("/api/v1/search/difference", post(search::samples::difference))
-        .route("/api/services", get(jaeger::services))
-        .route("/api/services/{service}/operations", get(jaeger::operation_names))
-        .route("/api/operations", get(jaeger::operations))
-        .route("/api/traces", get(jaeger::search))
-        .route("/api/traces/{id}", get(jaeger::trace))
-        .route("/api/dependencies", get(jaeger::dependencies))
-        .route("/api/v3/services", get(jaeger::v3::services))
-        .route("/api/v3/operations", get(jaeger::v3::operations))
-        .route("/api/v3/traces", get(jaeger::v3::search))
-        .route("/api/v3/traces/{id}", get(jaeger::v3::trace))
-        .route("/api/v1/status", get(admin::status))
-        .route("/api/v1/retention", get(admin::retention).put(admin::set_retention))
-        .route("/ready", get(admin::ready))
-        .route("/metrics", get(admin::metrics))
+    DescribedRouter::default()
+        .post("/v1/logs", export(Signal::Logs), otlp::http::about_logs)
+        .post("/v1/traces", export(Signal::Spans), otlp::http::about_spans)
+        .post("/api/v1/sql", sql::run, sql::about)
+        .post("/api/v1/search", search::rows::page, search::rows::about_page)
+        .post("/api/v1/search/tail", search::rows::tail, search::rows::about_tail)
+        .post("/api/v1/search/histogram", search::counts::histogram, search::counts::about_histogram)
+        .post("/api/v1/search/values", search::counts::values, search::counts::about_values)
+        .post("/api/v1/search/fields", search::samples::fields, search::samples::about_fields)
+        .post("/api/v1/search/difference", search::samples::difference, search::samples::about_difference)
+        .get("/api/services", jaeger::services, jaeger::about::services)
+        .get("/api/services/{service}/operations", jaeger::operation_names, jaeger::about::operation_names)
+        .get("/api/operations", jaeger::operations, jaeger::about::operations)
+        .get("/api/traces", jaeger::search, jaeger::about::search)
+        .get("/api/traces/{id}", jaeger::trace, jaeger::about::trace)
+        .get("/api/dependencies", jaeger::dependencies, jaeger::about::dependencies)
+        .get("/api/v3/services", jaeger::v3::services, jaeger::about::services_v3)
+        .get("/api/v3/operations", jaeger::v3::operations, jaeger::about::operations_v3)
+        .get("/api/v3/traces", jaeger::v3::search, jaeger::about::search_v3)
+        .get("/api/v3/traces/{id}", jaeger::v3::trace, jaeger::about::trace_v3)
+        .get("/api/v1/status", admin::status, admin::about_status)
+        .get("/api/v1/retention", admin::retention, admin::about_retention)
+        .put("/api/v1/retention", admin::set_retention, admin::about_set_retention)
+        .get("/ready", admin::ready, admin::about_ready)
+        .get("/metrics", admin::metrics, admin::about_metrics)
+        .finish()
         .route_layer(middleware::from_fn_with_state(guard, guard::check))
         .route_layer(middleware::from_fn(measure))
         .fallback(async || Failure::new(StatusCode::NOT_FOUND, "no such path"))

@@ -1,6 +1,6 @@
 //! Requests through the routes of a whole node in memory.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use axum::{Router, body::Body};
 use bytes::Bytes;
@@ -177,4 +177,22 @@ async fn a_trace_is_found_by_every_route() {
     check("GET /api/v3/traces/1", "/result/resourceSpans/0/scopeSpans/0/spans/0/spanId", "0202020202020202").await;
     check("GET /api/services", "/data/0", "unknown_service").await;
     check("GET /api/traces/9", "/errors/0/msg", "trace not found").await;
+}
+
+#[tokio::test]
+async fn every_route_is_described() {
+    let node = ready_node().await;
+    let description = send(&node, "GET /api/v1/openapi.json", &[], "").await.json();
+    let described = description["paths"].as_object().unwrap();
+    // A router cannot list its paths, but it prints them. The ones of its fallback are private.
+    let printed = format!("{:?}", http_routes(node.clone()));
+    let routed = printed.split('"').filter(|text| text.starts_with('/') && *text != "/" && !text.contains("__private"));
+    assert_eq!(BTreeSet::from_iter(routed), described.keys().map(String::as_str).collect());
+
+    for (path, operations) in described {
+        let refusal = send(&node, &format!("TRACE {path}"), &[], "").await;
+        let allowed = refusal.headers["allow"].to_str().unwrap().to_lowercase();
+        let allowed: BTreeSet<_> = allowed.split(',').filter(|method| *method != "head").collect();
+        assert_eq!(allowed, operations.as_object().unwrap().keys().map(String::as_str).collect(), "{path}");
+    }
 }

@@ -7,10 +7,11 @@
 use std::{fmt, str::FromStr};
 
 use itertools::Itertools;
+use schemars::JsonSchema;
 use serde::Deserialize;
 use stratum_model::{Nanos, TimeRange, Version};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Order {
     #[default]

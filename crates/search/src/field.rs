@@ -1,12 +1,13 @@
 //! What a name in a query stands for.
 
+use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Signal;
 
 use crate::{literal, parser::is_plain_name};
 
 /// Where a row keeps a value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Source {
     Column,

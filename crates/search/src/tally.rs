@@ -6,6 +6,7 @@ use std::{
 };
 
 use itertools::Itertools;
+use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Signal;
 
@@ -26,7 +27,7 @@ pub struct Tally<'a> {
     fields: BTreeMap<(Source, &'a str), HashMap<&'a str, u64>>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, JsonSchema)]
 pub struct FieldSummary<'a> {
     pub name: String,
     pub source: Source,
@@ -35,14 +36,14 @@ pub struct FieldSummary<'a> {
     pub values: Vec<ValueCount<'a>>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, JsonSchema)]
 pub struct ValueCount<'a> {
     pub value: &'a str,
     pub count: u64,
 }
 
 /// A value, and the share of each sample that has it.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, JsonSchema)]
 pub struct Difference<'a> {
     pub field: String,
     pub value: &'a str,

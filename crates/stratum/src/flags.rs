@@ -46,7 +46,7 @@ pub struct Flags {
     /// For OTLP/HTTP and every HTTP API
     #[arg(long, env = "STRATUM_HTTP", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4318")]
     pub http: SocketAddr,
-    /// For OTLP/gRPC
+    /// For OTLP/gRPC and Arrow Flight SQL
     #[arg(long, env = "STRATUM_GRPC", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4317")]
     pub grpc: SocketAddr,
     /// Where this node listens for other nodes

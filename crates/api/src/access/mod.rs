@@ -8,7 +8,7 @@ mod gate;
 pub mod guard;
 mod keys;
 mod limits;
-mod policy;
+pub mod policy;
 
 use axum::extract::FromRequestParts;
 use http::{StatusCode, request::Parts};

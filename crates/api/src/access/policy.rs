@@ -16,7 +16,7 @@ pub enum Need {
 pub fn need(method: &Method, route: &str) -> Need {
     let is_get = [Method::GET, Method::HEAD].contains(method);
     match route {
-        "/ready" => Need::Nothing,
+        "/ready" | "/api/v1/openapi.json" => Need::Nothing,
         "/metrics" => Need::AnyOf(&[Metrics, Admin]),
         "/api/v1/status" | "/api/v1/retention" if is_get => Need::AnyOf(&[Read, Admin]),
         "/v1/logs" | "/v1/traces" => Need::AnyOf(&[Write]),

@@ -1,5 +1,6 @@
 //! Jaeger's query API, for the tools that have a Jaeger data source.
 
+pub mod about;
 mod dependencies;
 mod operation;
 mod parameters;

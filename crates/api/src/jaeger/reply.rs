@@ -11,7 +11,10 @@ use stratum_model::TraceId;
 use stratum_query::Answer;
 
 use super::trace_json::short_hex;
-use crate::{Queries, failure::Failure};
+use crate::{
+    Queries,
+    failure::{Failure, FailureBody},
+};
 
 const NOT_FOUND: &str = "trace not found";
 
@@ -51,6 +54,15 @@ impl<T> Envelope<T> {
 /// A failure with the fields of ours and of Jaeger's, so that clients of either find theirs.
 pub struct JaegerFailure(Failure);
 
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "JaegerFailure")]
+pub struct JaegerFailureBody {
+    #[serde(flatten)]
+    jaegers: Envelope<()>,
+    #[serde(flatten)]
+    ours: FailureBody,
+}
+
 impl From<Failure> for JaegerFailure {
     fn from(failure: Failure) -> Self {
         Self(failure)
@@ -59,17 +71,10 @@ impl From<Failure> for JaegerFailure {
 
 impl IntoResponse for JaegerFailure {
     fn into_response(self) -> Response {
-        #[derive(Serialize)]
-        struct Both {
-            #[serde(flatten)]
-            jaegers: Envelope<()>,
-            #[serde(flatten)]
-            ours: serde_json::Value,
-        }
         let Self(failure) = self;
         let error = JaegerError { code: Some(failure.status.as_u16()), msg: failure.message.clone(), trace_id: None };
         let jaegers = Envelope { errors: Some(vec![error]), ..Envelope::new((), 0) };
-        failure.respond_with(Json(Both { jaegers, ours: failure.to_json() }))
+        failure.respond_with(Json(JaegerFailureBody { jaegers, ours: failure.body() }))
     }
 }
 

@@ -7,14 +7,51 @@ use axum::{
 };
 use http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use prost::Message;
-use serde_json::json;
+use schemars::JsonSchema;
+use serde::Serialize;
+use serde_json::{Map, Value, json};
 use stratum_ingest::Ack;
 use stratum_model::Signal;
 
 use super::export::{self, Encoding, Packing};
-use crate::{Node, access::Grant, failure::Failure};
+use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
 
 const PROTOBUF: &str = "application/x-protobuf";
+
+#[derive(Serialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+struct Exported {
+    /// Counts the records that can never be stored, and says why. The others are stored.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<Map<String, Value>>")]
+    partial_success: Option<Value>,
+}
+
+/// A `google.rpc.Status`.
+#[derive(Serialize, JsonSchema)]
+struct OtlpFailure {
+    code: i32,
+    message: String,
+}
+
+pub fn about_logs(it: &mut Operation) {
+    let record = json!({ "severityText": "ERROR", "body": { "stringValue": "timeout from the bank" } });
+    let example = json!({ "resourceLogs": [{ "scopeLogs": [{ "logRecords": [record] }] }] });
+    about(it.summary("Stores logs: OTLP's `ExportLogsServiceRequest`"), example);
+}
+
+pub fn about_spans(it: &mut Operation) {
+    about(it.summary("Stores spans: OTLP's `ExportTraceServiceRequest`"), json!({ "resourceSpans": [] }));
+}
+
+fn about(it: &mut Operation, example: Value) {
+    it.header("Content-Encoding", "`gzip` or `zstd`.")
+        .header("Idempotency-Key", "Tells equal requests apart, and lets one without timestamps be known as a retry.")
+        .takes::<Map<String, Value>>(example)
+        .gives::<Exported>()
+        .fails_with::<OtlpFailure>()
+        .or_as(PROTOBUF);
+}
 
 pub async fn handle(
     State(node): State<Node>,
@@ -48,23 +85,20 @@ fn encoding(headers: &HeaderMap) -> Result<Encoding, Failure> {
     }
 }
 
-fn json_response(signal: Signal, ack: Ack) -> serde_json::Value {
+fn json_response(signal: Signal, ack: Ack) -> Exported {
     let rejections = ack.rejections();
     let counted = match signal {
         Signal::Logs => "rejectedLogRecords",
         Signal::Spans => "rejectedSpans",
     };
-    match rejections.total() {
-        0 => json!({}),
-        total => json!({ "partialSuccess": { counted: total.to_string(), "errorMessage": rejections.to_string() } }),
-    }
+    let partial = || json!({ counted: rejections.total().to_string(), "errorMessage": rejections.to_string() });
+    Exported { partial_success: (rejections.total() > 0).then(partial) }
 }
 
-/// The body is a `google.rpc.Status`.
 pub fn refuse(failure: Failure, headers: &HeaderMap) -> Response {
     let (code, message) = (export::code(&failure) as i32, failure.message.clone());
     match encoding(headers).unwrap_or(Encoding::Json) {
-        Encoding::Json => failure.respond_with(Json(json!({ "code": code, "message": message }))),
+        Encoding::Json => failure.respond_with(Json(OtlpFailure { code, message })),
         Encoding::Protobuf => {
             let status = tonic_types::Status { code, message, details: Vec::new() };
             failure.respond_with(([(CONTENT_TYPE, PROTOBUF)], status.encode_to_vec()))

@@ -7,45 +7,64 @@ use arrow::{
     datatypes::{DataType, Int64Type, UInt64Type},
 };
 use axum::{body::Body, extract::State, response::Response};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use stratum_model::{Nanos, TimeRange};
 use stratum_search::{Steps, ValueCount, format_time};
 
-use super::inquiry::{Inquiry, cast_to, handle};
-use crate::{Node, access::Caller, failure::Failure};
+use super::inquiry::{Inquiry, about, cast_to, handle};
+use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
 
 const BUCKETS_MAX: usize = 1000;
 const VALUES_MAX: usize = 1000;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct HistogramRequest {
+    /// At most. The default is 60, and the most 1,000.
     buckets: Option<usize>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct ValuesRequest {
     field: String,
+    /// Only values that start so, in any case.
     prefix: Option<String>,
+    /// The default is 10, and the most 1,000.
     limit: Option<usize>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct HistogramReply {
     step_ms: i64,
     total: u64,
     buckets: Vec<Bucket>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct Bucket {
     time: String,
+    /// By level or status. `NONE` is for logs without a level.
     counts: BTreeMap<String, u64>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct ValuesReply<'t> {
     values: Vec<ValueCount<'t>>,
+    /// There are further values.
     more: bool,
+}
+
+pub fn about_histogram(it: &mut Operation) {
+    about::<HistogramRequest, HistogramReply>(it, "Exact counts over time", json!({ "from": "now-15m" }));
+}
+
+pub fn about_values(it: &mut Operation) {
+    about::<ValuesRequest, ValuesReply>(
+        it,
+        "A field's commonest values, with exact counts",
+        json!({ "field": "service" }),
+    );
 }
 
 pub async fn histogram(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {

@@ -13,23 +13,30 @@ use arrow::{
 use axum::{Json, body::Body, response::Response};
 use chrono::Utc;
 use futures::future::try_join_all;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::json;
+use serde_json::Value;
 use stratum_catalog::Catalog;
 use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
 use stratum_query::{Answer, QueryError, SqlRequest, Stats, Table};
 use stratum_search::{Mistake, Search, format_time, parse_time};
 use tokio::time::Instant;
 
-use crate::{Node, Queries, body::read_json, failure::Failure, sql};
+use crate::{Node, Queries, body::read_json, failure::Failure, openapi::Operation, sql};
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct Request<T> {
+    /// In the search language, such as `service:checkout level:error "card declined"`. Empty matches everything.
     #[serde(default)]
     query: String,
+    /// `logs`, the default, or `spans`.
     signal: Option<String>,
+    /// RFC 3339, or such as `now-15m`. The default is `now-1h`.
     from: Option<String>,
+    /// Not included. The default is no end, or `now` where the range is divided.
     to: Option<String>,
+    /// Reads the `snapshot` of an earlier answer again.
+    #[schemars(with = "Option<u64>")]
     snapshot: Option<Version>,
     timeout_ms: Option<u64>,
     allow_partial: Option<bool>,
@@ -37,18 +44,22 @@ struct Request<T> {
     particulars: T,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct Reply<'t, T> {
     #[serde(flatten)]
     particulars: T,
+    #[schemars(with = "Option<u64>")]
     snapshot: Option<Version>,
     partial: bool,
     stale: bool,
-    stats: serde_json::Value,
+    stats: sql::Costs,
     from: Option<String>,
     to: Option<String>,
+    /// The query alone, as SQL.
     predicate: &'t str,
+    /// A statement that finds the same rows.
     sql: String,
+    /// Set if the query is nothing but a trace id.
     trace_id: Option<String>,
 }
 
@@ -69,6 +80,11 @@ pub struct Inquiry {
     partial: bool,
     stale: bool,
     stats: Stats,
+}
+
+/// Describes a route by the particulars of its request and of its reply.
+pub fn about<Asked: JsonSchema, Given: JsonSchema>(it: &mut Operation, summary: &str, example: Value) {
+    it.summary(summary).takes::<Request<Asked>>(example).gives::<Reply<Given>>();
 }
 
 /// Reads a request with its `particulars`, and has `answer` answer it unless its query has a mistake.
@@ -118,8 +134,8 @@ where
 
 fn point_at(mistake: Mistake) -> Response {
     let failure = Failure::invalid(mistake.message);
-    let mut body = failure.to_json();
-    body["at"] = json!(mistake.at);
+    let mut body = failure.body();
+    body.at = Some(mistake.at);
     failure.respond_with(Json(body))
 }
 
@@ -199,7 +215,7 @@ impl Inquiry {
             snapshot: self.snapshot,
             partial: self.partial,
             stale: self.stale,
-            stats: sql::stats_json(&self.stats),
+            stats: (&self.stats).into(),
             from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),
             to: self.times.max.checked_add(1).map(format_time),
             predicate: self.search.predicate(),

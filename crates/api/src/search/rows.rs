@@ -7,14 +7,16 @@ use arrow::{
     datatypes::TimestampNanosecondType,
 };
 use axum::{body::Body, extract::State, response::Response};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
 use stratum_model::{TimeRange, Version};
 use stratum_query::QueryError;
 use stratum_search::{Cursor, Order, TailCursor};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::inquiry::{Inquiry, handle};
-use crate::{Node, access::Caller, failure::Failure, sql::Cells};
+use super::inquiry::{Inquiry, about, handle};
+use crate::{Node, access::Caller, failure::Failure, openapi::Operation, sql::Cells};
 
 const ROWS_MAX: usize = 10_000;
 /// Proxies commonly give up on a quiet request after a minute.
@@ -22,27 +24,47 @@ const WAIT_MAX: Duration = Duration::from_secs(30);
 /// Between a tail's looks. A busy catalog has many versions a second, and each look is a query.
 const PAUSE: Duration = Duration::from_millis(200);
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct PageRequest {
+    /// The default is 100, and the most 10,000.
     limit: Option<usize>,
     order: Option<Order>,
+    /// The `next` of the page before. It holds the snapshot and the range.
     cursor: Option<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct TailRequest {
+    /// The default is 1,000, and the most 10,000.
     limit: Option<usize>,
+    /// Starts after this snapshot. The default is the current one.
+    #[schemars(with = "Option<u64>")]
     after: Option<Version>,
+    /// The `next` of the answer before.
     cursor: Option<String>,
+    /// How long to wait for a row. The default is 10 seconds, and the most 30.
     wait_ms: Option<u64>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct Reply<'t> {
+    /// Each has the main columns of its table, with `attributes` and `resource` as objects.
+    #[schemars(with = "Vec<Map<String, Value>>")]
     rows: Cells<'t>,
+    /// The cursor for what follows. Null after the last page.
     next: Option<String>,
+    /// Only of a tail: more rows are already waiting.
     #[serde(skip_serializing_if = "Option::is_none")]
     behind: Option<bool>,
+}
+
+pub fn about_page(it: &mut Operation) {
+    about::<PageRequest, Reply>(it, "A page of the matching rows", json!({ "query": "timeout", "limit": 20 }));
+}
+
+pub fn about_tail(it: &mut Operation) {
+    let summary = "Waits for matching rows to be stored, and gives each once, whatever its time";
+    about::<TailRequest, Reply>(it, summary, json!({ "query": "timeout", "wait_ms": 100 }));
 }
 
 pub async fn page(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {

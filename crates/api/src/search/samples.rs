@@ -6,15 +6,17 @@ use arrow::{
     datatypes::DataType,
 };
 use axum::{body::Body, extract::State, response::Response};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use stratum_model::{Signal, TimeRange};
 use stratum_search::{Difference, FieldSummary, Source, Steps, Tally};
 
 use super::{
     counts::count_by_step,
-    inquiry::{Inquiry, cast_to, handle},
+    inquiry::{Inquiry, about, cast_to, handle},
 };
-use crate::{Node, access::Caller, failure::Failure};
+use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
 
 /// A key that one row in 200 has is then missed less than once in 100 times, if such rows come at random.
 const FIELDS_ROWS: usize = 1000;
@@ -25,23 +27,24 @@ const SLICES_MAX: usize = 12;
 /// How far the baseline reaches on each side, in widths of the selection.
 const REACH_DEFAULT: i64 = 3;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct FieldsRequest {}
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct DifferenceRequest {
+    /// With `around_to`, the range of the baseline. The default reaches three times the selection to each side.
     around_from: Option<String>,
     around_to: Option<String>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct FieldsReply<'t> {
     fields: Vec<FieldSummary<'t>>,
     rows: usize,
     sampled: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct DifferenceReply<'t> {
     differences: Vec<Difference<'t>>,
     selection: Coverage,
@@ -50,10 +53,23 @@ struct DifferenceReply<'t> {
 }
 
 /// How many rows match, and how many of them were looked at.
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct Coverage {
     total: u64,
     rows: usize,
+}
+
+pub fn about_fields(it: &mut Operation) {
+    about::<FieldsRequest, FieldsReply>(
+        it,
+        "The fields of the newest 1,000 matching rows",
+        json!({ "signal": "spans" }),
+    );
+}
+
+pub fn about_difference(it: &mut Operation) {
+    let summary = "The values that are commoner in the range than around it, by samples";
+    about::<DifferenceRequest, DifferenceReply>(it, summary, json!({ "from": "now-5m" }));
 }
 
 pub async fn fields(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {

@@ -5,33 +5,62 @@ mod cells;
 use std::time::Duration;
 
 use axum::{body::Body, extract::State, response::Response};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_model::Version;
 use stratum_query::{Answer, SqlRequest, Stats, Table};
 
 pub use self::cells::Cells;
-use crate::{Node, access::Caller, body::read_json, failure::Failure};
+use crate::{Node, access::Caller, body::read_json, failure::Failure, openapi::Operation};
 
 pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct Request {
+    /// One SELECT, in Apache DataFusion's dialect.
     sql: String,
+    /// The default is 30 seconds. The store's --query-timeout-max caps it.
     timeout_ms: Option<u64>,
+    /// Answer without the files that cannot be read in time, and say so, rather than fail.
     allow_partial: Option<bool>,
+    /// Reads the `snapshot` of an earlier answer again.
+    #[schemars(with = "Option<u64>")]
     snapshot: Option<Version>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct Reply<'t> {
     columns: Vec<&'t str>,
+    /// Such as `text`, `integer`, `float` or `timestamp`.
     types: Vec<&'static str>,
+    #[schemars(with = "Vec<Vec<serde_json::Value>>")]
     rows: cells::Rows<'t>,
+    /// The version of the store that was read.
+    #[schemars(with = "u64")]
     snapshot: Version,
+    /// Rows may be missing. Only with `allow_partial`.
     partial: bool,
+    /// The node could not confirm that its snapshot is the newest.
     stale: bool,
-    stats: serde_json::Value,
+    stats: Costs,
+}
+
+#[derive(Serialize, JsonSchema)]
+pub struct Costs {
+    elapsed_ms: u64,
+    files_total: u64,
+    files_read: u64,
+    bytes_total: u64,
+    /// From the bucket. What the cache had is not counted.
+    bytes_read: u64,
+    /// To the bucket.
+    requests: u64,
+}
+
+pub fn about(it: &mut Operation) {
+    let example = json!({ "sql": "SELECT service, count(*) FROM logs WHERE has_token(body, 'timeout') GROUP BY 1" });
+    it.summary("Runs SQL on the tables `logs` and `spans`").takes::<Request>(example).gives::<Reply>();
 }
 
 pub async fn run(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
@@ -58,17 +87,13 @@ fn reply(answer: &Answer<Table>) -> Reply<'_> {
         snapshot: answer.snapshot,
         partial: answer.partial,
         stale: answer.stale,
-        stats: stats_json(&answer.stats),
+        stats: Costs::from(&answer.stats),
     }
 }
 
-pub fn stats_json(stats: &Stats) -> serde_json::Value {
-    json!({
-        "elapsed_ms": stats.elapsed.as_millis() as u64,
-        "files_total": stats.files_total,
-        "files_read": stats.files_read,
-        "bytes_total": stats.bytes_total,
-        "bytes_read": stats.bytes_read,
-        "requests": stats.requests,
-    })
+impl From<&Stats> for Costs {
+    fn from(stats: &Stats) -> Self {
+        let Stats { elapsed, files_total, files_read, bytes_total, bytes_read, requests } = *stats;
+        Self { elapsed_ms: elapsed.as_millis() as u64, files_total, files_read, bytes_total, bytes_read, requests }
+    }
 }

@@ -11,7 +11,7 @@ use crate::records::{now, numbered};
 fn routes_in(function: &str) -> Vec<String> {
     let source = include_str!("../../../../api/src/routes.rs");
     let body = source.split_once(function).unwrap().1.split_once("\n}\n").unwrap().0;
-    let paths = body.split(".route(").skip(1).map(|call| call.split('"').nth(1).unwrap());
+    let paths = body.split('"').filter(|text| text.starts_with('/'));
     paths.map(|path| path.replace(['{', '}'], "")).collect()
 }
 

@@ -8,6 +8,7 @@ use stratum_lab::cluster::{Cluster, Store};
 
 use super::{KeyFile, status};
 use crate::bed::{BINARY, Bed, eventually, node};
+use crate::go::Collector;
 use crate::python::python_with;
 use crate::records::{now, numbered};
 
@@ -57,6 +58,41 @@ async fn the_sdk_exports_with_a_key_over_tls_and_a_renewed_certificate_is_taken_
 
     let renewed = issue(&files);
     eventually("the new certificate is shown", async || is_ready(&renewed).await, |ready| *ready).await;
+}
+
+#[tokio::test]
+async fn the_collector_writes_and_adbc_reads_with_keys_over_tls() {
+    let (dir, keys) = (tempfile::tempdir().unwrap(), KeyFile::new());
+    let files = ["certificate.pem", "key.pem"].map(|name| dir.path().join(name));
+    let (client, [own, stranger]) = (issue(&files), ["acme", "other"].map(|tenant| keys.add(tenant, "read,write")));
+    let mut cluster = Cluster::new(BINARY, Store::folder(dir.path().join("store"))).unwrap();
+    let spec = keys.node("all").flag("tls-cert", text(&files[0])).flag("tls-key", text(&files[1]));
+    let node = cluster.add(spec).unwrap();
+    node.start().unwrap();
+
+    let _running = [("otlp_grpc", node.grpc()), ("otlp_http", node.http())].map(|(exporter, address)| {
+        let mut collector = Collector::new(exporter, json!({}));
+        collector.append("app", &format!("{exporter}\n"));
+        collector.start(&format!("https://{address}"), &[("STRATUM_KEY", &own), ("SSL_CERT_FILE", text(&files[0]))]);
+        collector
+    });
+    let rows = async || {
+        let status = client.get(format!("https://{}/api/v1/status", node.http())).bearer_auth(&own).send().await;
+        status.ok()?.json::<Value>().await.ok()?["rows"].as_u64()
+    };
+    eventually("both lines are stored", rows, |rows| *rows == Some(2)).await;
+
+    let read = |key: &str, arguments: [&str; 3]| {
+        let options = json!({
+            "adbc.flight.sql.authorization_header": format!("Bearer {key}"),
+            "adbc.flight.sql.client_option.tls_root_certs": std::fs::read_to_string(&files[0]).unwrap(),
+        });
+        let url = format!("grpc+tls://{}", node.grpc());
+        python_with(&[("OPTIONS", &options.to_string())], "flight.py", &[&[url.as_str()][..], &arguments].concat())
+    };
+    let bodies = ["frame", "SELECT body FROM logs", "sorted(frame.body)"];
+    assert_eq!([read(&own, bodies), read(&stranger, bodies)], [r#"["otlp_grpc", "otlp_http"]"#, "[]"]);
+    assert!(read("guess", ["stream", "SELECT 1", "0"]).contains("UNAUTHENTICATED"));
 }
 
 #[tokio::test]

@@ -10,6 +10,8 @@ use std::process::Command;
 
 use stratum_lab::cluster::Process;
 
+pub use self::collector::Collector;
+
 fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }

@@ -3,9 +3,11 @@
 Usage: flight.py URL tables
        flight.py URL frame SQL SUMMARY, where SUMMARY is an expression over the pandas `frame`
        flight.py URL stream SQL PAUSE, which waits PAUSE seconds after the first batch
+OPTIONS in the environment is a JSON object of the driver's options.
 """
 
 import json
+import os
 import sys
 import time
 import warnings
@@ -51,6 +53,6 @@ def stream(connection, sql, pause):
 
 
 url, action, *arguments = sys.argv[1:]
-with dbapi.connect(url) as connection:
+with dbapi.connect(url, db_kwargs=json.loads(os.environ.get("OPTIONS", "{}"))) as connection:
     answer = {"tables": tables, "frame": frame, "stream": stream}[action](connection, *arguments)
 print(json.dumps(answer, default=lambda number: number.item()))

@@ -7,12 +7,13 @@ use std::process::Command;
 
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use opentelemetry_proto::tonic::trace::v1::{Span, span::Event};
 use serde_json::{Value, json};
 use stratum_lab::client::Export;
 use stratum_lab::s3::Family;
 
 use crate::bed::{Bed, node};
-use crate::records::{attributes, log, now, resource_logs, span, spans_of, trace_id};
+use crate::records::{SECOND, attributes, log, logs_of, now, resource_logs, span, spans_of, trace_id};
 
 /// Runs a script of this folder, and returns what it printed.
 fn python(script: &str, arguments: &[&str]) -> String {
@@ -45,6 +46,19 @@ async fn the_sdk_exports_over_grpc_and_http() {
             json!([["charge", "ERROR", "card declined", r#"["visa","amex"]"#]])
         );
     }
+}
+
+#[tokio::test]
+async fn the_openapi_description_is_valid_and_answers_keep_to_it() {
+    // The trace and the service of its examples, with enough in them to fill every part of an answer.
+    const TRACE: u128 = 0x4bf9_2f35_77b3_4da6_a3ce_929d_0e0e_4736;
+    let bed = Bed::single().await;
+    let events = vec![Event { name: "retry".into(), ..Event::default() }];
+    let child = Span { parent_span_id: 1_u64.to_be_bytes().into(), kind: 3, events, ..span(TRACE, 2, "charge", now()) };
+    bed.store(&spans_of("checkout", [child, span(TRACE, 1, "pay", now())])).await;
+    bed.store(&logs_of("bank", (0..100).map(|n| log(now() - 600 * SECOND + n, "fine")))).await;
+    bed.store(&logs_of("checkout", (0..100).map(|n| log(now() + n, "timeout")))).await;
+    assert!(python("openapi.py", &[bed.client(0).url()]).parse::<usize>().unwrap() > 20);
 }
 
 /// Stores `export` as the only file of a new store, and puts each query to DuckDB.

@@ -1,18 +1,14 @@
 //! The OpenTelemetry Collector with the configuration that we recommend, tailing files of numbered lines.
 
 mod balancer;
-
-use std::fs::{self, File};
-use std::io::Write;
+mod program;
 
 use serde_json::{Value, json};
-use stratum_lab::client::{Client, Fleet};
-use stratum_lab::cluster::{Node, NodeSpec, Port};
+use stratum_lab::cluster::{Node, NodeSpec};
 use stratum_lab::s3;
-use tempfile::TempDir;
 
 use self::balancer::Balancer;
-use super::{Daemon, repository, tool};
+pub use self::program::Collector;
 use crate::bed::{Bed, eventually};
 use crate::records::{CENSUS, census_of, now, span, spans_of};
 
@@ -24,17 +20,13 @@ const NUMBERED: &str = "WHERE body <> 'marker'";
 const INGESTERS: [usize; 2] = [1, 2];
 
 struct Rig {
-    collector: Option<Daemon>,
+    collector: Collector,
     bed: Bed,
     balancer: Balancer,
-    folder: TempDir,
-    /// For OTLP/gRPC, OTLP/HTTP and the Collector's own metrics.
-    ports: [Port; 3],
     lines: u64,
 }
 
 impl Rig {
-    /// `queue` is added to the exporter's `sending_queue`.
     async fn start(exporter: &str, queue: Value) -> Self {
         // With the usual flush interval and S3's latency, so that many requests are open whenever a fault strikes.
         let node = |roles| NodeSpec::new(roles).flag("memory", "1GiB").flag("cache-size", "64MiB");
@@ -43,23 +35,7 @@ impl Rig {
         let port = if exporter == "otlp_grpc" { Node::grpc } else { Node::http };
         let balancer = Balancer::start(INGESTERS.map(|index| port(&bed.cluster.nodes[index])).into()).await;
 
-        let (folder, ports) = (TempDir::new().unwrap(), [(); 3].map(|()| Port::reserve().unwrap()));
-        let [grpc, http, metrics] = ports.each_ref().map(Port::address);
-        let prometheus = json!({ "host": metrics.ip(), "port": metrics.port() });
-        let changes = json!({
-            "extensions": { "file_storage": { "directory": folder.path().join("state") } },
-            "receivers": {
-                "otlp": { "protocols": { "grpc": { "endpoint": grpc }, "http": { "endpoint": http } } },
-                "file_log": { "include": [folder.path().join("*.log")] },
-            },
-            "exporters": { exporter: { "sending_queue": queue } },
-            "service": {
-                "pipelines": { "logs": { "exporters": [exporter] }, "traces": { "exporters": [exporter] } },
-                "telemetry": { "metrics": { "readers": [{ "pull": { "exporter": { "prometheus": prometheus } } }] } },
-            },
-        });
-        fs::write(folder.path().join("changes.yaml"), changes.to_string()).unwrap();
-        let mut rig = Self { collector: None, bed, balancer, folder, ports, lines: 0 };
+        let mut rig = Self { collector: Collector::new(exporter, queue), bed, balancer, lines: 0 };
         rig.start_collector();
         rig.write_wave();
         rig.drain().await;
@@ -67,23 +43,14 @@ impl Rig {
     }
 
     fn start_collector(&mut self) {
-        let mut command = tool("collector");
-        for config in [repository().join("deploy/collector.yaml"), self.folder.path().join("changes.yaml")] {
-            command.arg("--config").arg(config);
-        }
-        command.arg("--feature-gates=stanza.synchronousLogEmitter");
-        command.envs(
-            ["STRATUM_GRPC_URL", "STRATUM_HTTP_URL"].map(|url| (url, format!("http://{}", self.balancer.address))),
-        );
-        self.collector = Some(Daemon::start(command, self.folder.path()));
+        self.collector.start(&format!("http://{}", self.balancer.address), &[]);
     }
 
     fn write_wave(&mut self) {
         for file in 0..FILES {
             let numbers = (self.lines + file..self.lines + WAVE).step_by(FILES as usize);
             let text: String = numbers.map(|number| format!("{number}\n")).collect();
-            let file = File::options().create(true).append(true).open(self.folder.path().join(format!("{file}.log")));
-            file.unwrap().write_all(text.as_bytes()).unwrap();
+            self.collector.append(&file.to_string(), &text);
         }
         self.lines += WAVE;
     }
@@ -91,30 +58,16 @@ impl Rig {
     /// Waits until all but `missing` of the lines are stored, once or more.
     async fn stored(&mut self, missing: u64) {
         let look = async || {
-            self.collector.as_mut().unwrap().assert_running();
+            self.collector.assert_running();
             self.bed.count(&format!("(SELECT DISTINCT body FROM logs {NUMBERED})")).await
         };
         eventually("the lines are stored", look, |stored| stored + missing >= self.lines).await;
     }
 
-    /// The sum of one of the Collector's own metrics, once it has any.
-    async fn metric(&self, name: &str) -> Option<u64> {
-        let text = Client::new(&format!("http://{}", self.ports[2].address())).metrics().await.ok()?;
-        let values = text.lines().filter(|line| line.starts_with(name));
-        values
-            .map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64)
-            .reduce(|sum, next| sum + next)
-    }
-
-    /// Requests that are waiting or open.
-    async fn queued(&self) -> Option<u64> {
-        self.metric("otelcol_exporter_queue_size").await
-    }
-
     /// Waits until the Collector has nothing left to send again.
     async fn drain(&mut self) {
         self.stored(0).await;
-        eventually("the queue is empty", async || self.queued().await, |queued| *queued == Some(0)).await;
+        eventually("the queue is empty", async || self.collector.queued().await, |queued| *queued == Some(0)).await;
     }
 
     /// Leaves the Collector with requests that Stratum has stored, and that it must send again.
@@ -122,7 +75,7 @@ impl Rig {
         self.balancer.lose_replies();
         self.write_wave();
         self.stored(0).await;
-        assert!(self.queued().await > Some(0));
+        assert!(self.collector.queued().await > Some(0));
     }
 
     async fn assert_each_line_once(&mut self) {
@@ -151,9 +104,8 @@ async fn lines_arrive_once_through_faults(exporter: &str) {
         rig.bed.cluster.start_stopped().await.unwrap();
     }
 
-    let receiver = Fleet::new([Client::new(&format!("http://{}", rig.ports[1].address()))]);
     rig.balancer.lose_replies();
-    receiver.send(&spans_of("shop", (1..=100).map(|id| span(1, id, "pay", now())))).await.unwrap();
+    rig.collector.receiver().send(&spans_of("shop", (1..=100).map(|id| span(1, id, "pay", now())))).await.unwrap();
     eventually("the spans are stored", async || rig.bed.count("spans").await, |count| *count > 0).await;
     rig.balancer.heal();
     rig.drain().await;
@@ -176,10 +128,10 @@ async fn restart_with_a_full_queue(rig: &mut Rig) {
     rig.store_unacknowledged_wave().await;
     // A file's position is saved at the end of a poll. To die before that is to read lines again, as new records, which
     // no store could recognise. A line from a new file proves that the poll which read the others has ended.
-    fs::write(rig.folder.path().join("marker.log"), "marker\n").unwrap();
+    rig.collector.append("marker", "marker\n");
     let markers = async || rig.bed.count("logs WHERE body = 'marker'").await;
     eventually("the marker is stored", markers, |count| *count > 0).await;
-    rig.collector = None;
+    rig.collector.kill();
     rig.balancer.heal();
     rig.write_wave();
     rig.start_collector();
