@@ -99,6 +99,7 @@ impl Client {
             400 => Failure::Mistake(message),
             401 | 403 => Failure::Denied(message),
             404 if json["errors"].is_array() => Failure::NothingFound(message),
+            410 => Failure::Other("its place has expired: run it again, --since the last line's time".into()),
             429 | 502..=504 if json["retryable"] != false => Failure::Unavailable(message),
             _ => Failure::Other(message),
         })

@@ -26,7 +26,7 @@ pub struct Args {
     /// Words, "phrases", field:value, field>=500, duration>200ms, -excluded, OR, brackets, * and /regex/; or a trace id
     #[arg(default_value = "", hide_default_value = true, allow_hyphen_values = true, value_parser = query)]
     query: String,
-    /// An age such as 15m or 7d, or a time such as 2027-01-01T04:00:00Z [default: 1h]
+    /// An age such as 15m or 7d, or a time such as 2027-01-01T04:00:00Z [default: an hour before the end]
     #[arg(short, long, value_name = "WHEN", value_parser = moment)]
     since: Option<String>,
     /// The end, in the same forms
@@ -153,7 +153,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if count == 0 && !has_trace {
         let advice =
-            if args.since.is_none() && last.trace_id.is_none() { " in the last hour; try --since 1d" } else { "" };
+            if args.since.is_none() && last.trace_id.is_none() { " within an hour; try --since 1d" } else { "" };
         return Err(Failure::NothingFound(format!("nothing matches{advice}")));
     }
     let rows = output::counted(count as u64, if args.spans { "span" } else { "line" });
@@ -193,19 +193,21 @@ async fn follow(client: &Client, args: &Args, mut request: Value) -> Result<()> 
 
 impl Args {
     fn print<'r>(&self, rows: impl Iterator<Item = &'r Box<RawValue>>) -> io::Result<()> {
-        let mut out = output::stdout();
+        let (mut out, is_terminal) = (output::stdout(), output::is_terminal());
         for row in rows {
             if self.json {
                 writeln!(out, "{row}")?;
             } else {
-                writeln!(out, "{}", line(&serde_json::from_str(row.get())?, self.verbose))?;
+                writeln!(out, "{}", line(&serde_json::from_str(row.get())?, self.verbose, is_terminal))?;
             }
         }
         out.flush()
     }
 }
 
-fn line(row: &Row, is_verbose: bool) -> String {
+/// In a pipe it is always one line. On a terminal a stack trace keeps its shape.
+fn line(row: &Row, is_verbose: bool, is_terminal: bool) -> String {
+    let (line_break, tab) = if is_terminal { ("\n  │ ", "  ") } else { ("\\n", "\t") };
     let level = row.level.as_deref().unwrap_or("-");
     let colour = match level {
         "ERROR" | "FATAL" => Style::new().red().bold(),
@@ -218,7 +220,12 @@ fn line(row: &Row, is_verbose: bool) -> String {
         style(to_the_millisecond).dim().to_string(),
         format!("{:5}", colour.apply_to(level)),
         style(inert(&row.service)).cyan().to_string(),
-        inert(row.body.as_deref().unwrap_or_default()),
+        row.body
+            .as_deref()
+            .unwrap_or_default()
+            .split('\n')
+            .map(|line| inert(&line.replace('\t', tab)))
+            .join(line_break),
     ];
     words.extend(row.duration_ns.map(output::duration));
     let mut details = vec![("trace_id", &row.trace_id)];

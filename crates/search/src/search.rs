@@ -54,9 +54,16 @@ impl Search {
         )
     }
 
-    /// The newest rows, without their times.
-    pub fn sample_sql(&self, times: TimeRange, limit: usize) -> String {
-        format!("SELECT {} FROM {} ORDER BY time DESC LIMIT {limit}", self.columns(), self.matches(times))
+    /// The newest rows, without their times, of a `share` of all. A hash picks that share, so that the same search
+    /// gets the same sample.
+    pub fn sample_sql(&self, times: TimeRange, share: f64, limit: usize) -> String {
+        let mut matches = self.matches(times);
+        if share < 1.0 {
+            let own = if self.signal == Signal::Logs { "body" } else { "span_id" };
+            let threshold = (share * f64::from(u32::MAX)) as u32;
+            matches += &format!(" AND md5(concat(CAST(time AS BIGINT), host, {own})) < '{threshold:08x}'");
+        }
+        format!("SELECT {} FROM {matches} ORDER BY time DESC LIMIT {limit}", self.columns())
     }
 
     /// A step's start, a level or status, and a count.

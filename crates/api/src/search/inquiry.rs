@@ -108,12 +108,13 @@ where
             Err(mistake) => return Ok(point_at(mistake)),
         };
         let (started, now) = (Instant::now(), Utc::now().timestamp_nanos_opt().unwrap_or_default());
+        let end = request.to.as_ref().and_then(|to| parse_time(to, now)).unwrap_or(now);
         // Whoever has a trace's id should not need its time too.
-        let from = if search.trace_id().is_some() { catalog.clock()?.oldest_accepted.max(0) } else { now - HOUR };
+        let from = if search.trace_id().is_some() { catalog.clock()?.oldest_accepted } else { end - HOUR };
         let timeout = request.timeout_ms.map_or(sql::TIMEOUT_DEFAULT, Duration::from_millis);
         let inquiry = Inquiry {
             search,
-            times: read_range(&request.from, &request.to, TimeRange::since(from), now)?,
+            times: read_range(&request.from, &request.to, TimeRange::since(from.max(0)), now)?,
             snapshot: request.snapshot,
             arrived_after: None,
             allow_partial: request.allow_partial.unwrap_or(false),

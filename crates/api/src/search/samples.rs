@@ -21,7 +21,9 @@ use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
 /// A key that one row in 200 has is then missed less than once in 100 times, if such rows come at random.
 const FIELDS_ROWS: usize = 1000;
 /// Of the selection, and as many of the baseline.
-const DIFFERENCE_ROWS: u64 = 2000;
+const DIFFERENCE_ROWS: u64 = 5000;
+/// Rows that are drawn lie up to 50 apart. Neighbours share a trace or a host, which would pass for a difference.
+const SHARE_MIN: f64 = 0.02;
 /// Each slice of a range is one query.
 const SLICES_MAX: usize = 12;
 /// How far the baseline reaches on each side, in widths of the selection.
@@ -74,7 +76,7 @@ pub fn about_difference(it: &mut Operation) {
 
 pub async fn fields(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
     handle(node, tenant, body, async |mut inquiry: Inquiry, FieldsRequest {}| {
-        let found = inquiry.ask(inquiry.search.sample_sql(inquiry.times, FIELDS_ROWS + 1)).await?;
+        let found = inquiry.ask(inquiry.search.sample_sql(inquiry.times, 1.0, FIELDS_ROWS + 1)).await?;
         let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
         let (fields, sampled) = (sample.tally(inquiry.search.signal()).summaries(), found.num_rows() > FIELDS_ROWS);
         inquiry.respond(FieldsReply { fields, rows: sample.rows, sampled })
@@ -103,8 +105,8 @@ pub async fn difference(State(node): State<Node>, Caller(tenant): Caller, body: 
     .await
 }
 
-/// The newest rows of each slice of time, in proportion to how many it has, and the number of all rows. A sample drawn
-/// at random would have to read every attribute of every row.
+/// Rows from each slice of time, in proportion to how many it has, and the number of all rows. Only the end of a large
+/// slice is drawn from, which bounds the rows that are read.
 async fn draw(inquiry: &mut Inquiry, ranges: &[TimeRange]) -> Result<(Sample, u64), Failure> {
     let mut slices = Vec::new();
     for &times in ranges.iter().filter(|times| !times.is_empty()) {
@@ -114,8 +116,9 @@ async fn draw(inquiry: &mut Inquiry, ranges: &[TimeRange]) -> Result<(Sample, u6
         }
     }
     let total = slices.iter().map(|(_, count)| count).sum();
+    let share = (DIFFERENCE_ROWS as f64 / total as f64).max(SHARE_MIN);
     let statements = slices.into_iter().filter(|&(_, count)| count > 0).map(|(times, count)| {
-        inquiry.search.sample_sql(times, (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize)
+        inquiry.search.sample_sql(times, share, (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize)
     });
     Ok((Sample::of(&inquiry.ask_all(statements.collect()).await?)?, total))
 }

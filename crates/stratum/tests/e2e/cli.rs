@@ -89,7 +89,7 @@ async fn search_prints_plain_lines_in_a_pipe_and_colour_on_a_terminal() {
     assert_eq!(shell.piped(&["search", "declined"]).await, line);
     assert_eq!(shell.piped(&["search", "-service:service-0"]).await, line);
     assert_eq!(shell.piped(&["search", "declined", "--since", "2d"]).await.lines().count(), 2);
-    assert!(shell.piped(&["search", "-s", "2d", "--until", "1h"]).await.ends_with(" pay declined long ago\n"));
+    assert!(shell.piped(&["search", "--until", "23h30m"]).await.ends_with(" pay declined long ago\n"));
     let row: Value = serde_json::from_str(&shell.piped(&["search", "--json", "declined"]).await).unwrap();
     assert_eq!((&row["time"], &row["body"]), (&json!(rfc3339(time)), &json!("declined\n\x1b[2Jforged")));
     let sql = shell.piped(&["search", "level:error", "--show-sql"]).await;
@@ -102,7 +102,8 @@ async fn search_prints_plain_lines_in_a_pipe_and_colour_on_a_terminal() {
 
     let shown = shell.on_terminal(&["search"]).await;
     assert!(shown.contains("\x1b[31m\x1b[1mERROR") && !shown.contains("\x1b[2J"), "{shown}");
-    assert!(shown.contains("The newest 100 lines") && shown.lines().count() == 101, "{shown}");
+    assert!(shown.contains("The newest 100 lines") && shown.lines().count() == 102, "{shown}");
+    assert!(shown.contains("declined\n  │ "), "{shown}");
 }
 
 #[tokio::test]

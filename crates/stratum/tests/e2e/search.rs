@@ -136,7 +136,25 @@ async fn a_spike_is_counted_and_explained() {
     let found = Value::from_iter(differences.map(|it| json!([it["field"], it["value"], it["baseline"]])));
     assert_eq!(found, json!([["version", "2.0", 0.0], ["level", "ERROR", 0.0]]));
     let totals = json!([answer["selection"]["total"], answer["baseline"]["total"], answer["sampled"]]);
-    assert_eq!(totals, json!([3600, 3600, true]));
+    assert_eq!(totals, json!([3600, 3600, false]));
+}
+
+#[tokio::test]
+async fn rows_that_come_in_runs_are_not_taken_for_a_difference() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    // 1,000 rows a second, in runs of 50 from one job. Only the canary is new in the middle minute.
+    let row = |n: u64| {
+        let is_canary = n / 60_000 == 1 && n.is_multiple_of(10);
+        let pairs = [("job", &*(n / 50).to_string()), ("track", if is_canary { "canary" } else { "stable" })];
+        line(start + n * 1_000_000, "", "same", &pairs)
+    };
+    bed.store(&logs_of("pay", (0..120_000).map(row))).await;
+    let request = json!({ "from": rfc3339(start + 60 * SECOND), "to": rfc3339(start + 120 * SECOND) });
+    let answer = ask(&bed, "/difference", request.clone()).await;
+    let [only] = &answer["differences"].as_array().unwrap()[..] else { panic!("{answer}") };
+    assert_eq!((&only["value"], &answer["sampled"]), (&json!("canary"), &json!(true)));
+    assert!((0.07..0.13).contains(&only["selection"].as_f64().unwrap()), "{only}");
+    assert_eq!(ask(&bed, "/difference", request).await["differences"], answer["differences"]);
 }
 
 #[tokio::test]
