@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
+use crate::access::KeyFile;
 use crate::bed::{BINARY, Bed, eventually};
 use crate::records::*;
 
@@ -74,6 +75,12 @@ fn lines_of(numbers: Range<u64>) -> String {
     numbers.map(|number| format!("{number}\n")).collect()
 }
 
+fn gzipped(text: &str) -> Vec<u8> {
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+    gzip.write_all(text.as_bytes()).unwrap();
+    gzip.finish().unwrap()
+}
+
 fn last_words(lines: &str) -> String {
     lines.lines().map(|line| format!("{}\n", line.rsplit(' ').next().unwrap())).collect()
 }
@@ -125,6 +132,21 @@ async fn exit_codes_tell_failures_apart() {
     check(&["ingest", "absent.log"], 5, "absent.log").await;
     shell.append("old.log", "2001-01-01T00:00:00Z up\n");
     check(&["ingest", "old.log"], 5, "older than the retention").await;
+}
+
+#[tokio::test]
+async fn a_key_is_taken_from_its_flag_or_the_environment() {
+    let keys = KeyFile::new();
+    let (writer, reader) = (keys.add("acme", "write"), keys.add("acme", "read"));
+    let shell = Shell { bed: Bed::start([keys.node("all")]).await, folder: TempDir::new().unwrap() };
+    shell.append("app.log", "hello\n");
+    for refused in [&["search"][..], &["trace", "1"], &["ingest", "app.log", "--key", &reader]] {
+        assert_eq!(shell.run(refused).await.code, 4, "{refused:?}");
+    }
+    shell.piped(&["ingest", "app.log", "--key", &writer]).await;
+    let mut search = shell.command(BINARY, &["search"]);
+    search.env("STRATUM_KEY", reader);
+    assert!(finish(search).await.out.ends_with(" app hello\n"));
 }
 
 #[tokio::test]
@@ -195,9 +217,7 @@ async fn ingest_finds_times_levels_and_fields() {
     shell.append("shop.log", format!("{stamp} ERROR z\r\n\tat b\n\n{stamp} [warn] a"));
     let object =
         json!({ "ts": time / SECOND + 1, "level": "info", "msg": "paid", "service": "pay", "http": { "status": 201 } });
-    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), Default::default());
-    writeln!(gzip, "{object}").unwrap();
-    shell.append("events.json.gz", gzip.finish().unwrap());
+    shell.append("events.json.gz", gzipped(&format!("{object}\n")));
     let outcome = shell.run(&["ingest", "shop.log", "events.json.gz", "--host", "web-1"]).await;
     assert_eq!((outcome.code, &*outcome.err), (0, "4 lines stored, now or by an earlier run\n"));
     let columns = "time, service, level, body, attributes['http.status']";
@@ -234,8 +254,8 @@ async fn ingest_stores_each_line_once_though_it_is_killed_and_its_file_grows() {
         shell.piped(&["ingest", "app.log"]).await;
         assert_eq!(shell.bed.rows(CENSUS).await, census_of(count));
     }
-    fs::rename(shell.folder.path().join("app.log"), shell.folder.path().join("app.log.1")).unwrap();
-    shell.piped(&["ingest", "app.log.1"]).await;
+    shell.append("app.log.1.gz", gzipped(&lines_of(0..130_000)));
+    shell.piped(&["ingest", "app.log.1.gz"]).await;
     assert_eq!(shell.bed.rows(CENSUS).await, census_of(130_000));
 }
 

@@ -1,5 +1,7 @@
 //! The search API: the language's meaning, pages, counts, samples and the tail.
 
+use std::cell::Cell;
+
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use opentelemetry_proto::tonic::trace::v1::Span;
 use serde_json::{Value, json};
@@ -169,19 +171,21 @@ async fn a_tail_gives_each_record_once_late_or_merged_from_any_node() {
     let files = async || bed.client(0).status().await.unwrap().files;
     eventually("the first files are merged away", files, |&files| files < 10).await;
 
-    let mut numbers = Vec::new();
+    let (mut numbers, is_written) = (Vec::new(), Cell::new(false));
     let write = async {
         for batch in 20..50 {
             store(batch).await;
         }
+        is_written.set(true);
     };
     let follow = async {
         for turn in 0..2000 {
+            let was_written = is_written.get();
             let (_, answer) = post(&bed, turn % 2, "/tail", request.clone()).await;
             let bodies = cells(&answer, "/body");
             numbers.extend(bodies.iter().map(|body| body.parse::<u64>().unwrap()));
             request["cursor"] = answer["next"].clone();
-            if numbers.len() >= 1000 && bodies.is_empty() {
+            if was_written && bodies.is_empty() {
                 break;
             }
         }
