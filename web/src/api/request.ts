@@ -32,6 +32,11 @@ export interface Answer {
   stats: { elapsed_ms: number; bytes_read: number; requests: number; bytes_total?: number };
 }
 
+/** A query that typing sets off waits this long first, so that the next key cancels it before it costs anything. */
+export const TYPING_PAUSE_MS = 200;
+
+export const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+
 /** A GET, or with a body a POST. Any failure but cancellation is an `ApiError`. */
 export async function request(path: string, signal: AbortSignal, body?: object) {
   const headers = new Headers(body && { "content-type": "application/json" });

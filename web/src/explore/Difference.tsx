@@ -1,5 +1,8 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
+import { errorsOf, sum } from "../overview/counts";
+import { setRange } from "../overview/RangeTools";
+import { term } from "../records/query";
 import { period, timeZone } from "../time/format";
 import { absolute, type Interval } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
@@ -7,9 +10,6 @@ import { IconButton } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { cssShare, percent, whole } from "../ui/numbers";
 import { Swatch } from "../ui/Plot";
-import { errorsOf, sum } from "./counts";
-import { term } from "./query";
-import { setRange } from "./RangeTools";
 
 interface Props {
   /** The whole chart, which less the spike is the baseline. Undefined until its snapshot is known. */
@@ -100,6 +100,7 @@ function Findings({ answer, onNarrow }: { answer: api.Differences; onNarrow(term
       </Notice>
     );
   }
+  const peak = Math.max(...answer.differences.map(({ selection }) => selection));
   return answer.differences.map(({ field, value, selection, baseline }) => (
     <div className="finding" key={term(field, value)}>
       <button className="quiet grow" title={`Only ${term(field, value)}`} onClick={() => onNarrow(term(field, value))}>
@@ -109,9 +110,9 @@ function Findings({ answer, onNarrow }: { answer: api.Differences; onNarrow(term
         </span>
         <span className="shares">
           <b>{percent(selection)}</b>
-          <i style={{ width: cssShare(selection) }} />
+          <i style={{ width: cssShare(selection / peak) }} />
           <span className="muted">{percent(baseline)}</span>
-          <i style={{ width: cssShare(baseline) }} />
+          <i style={{ width: cssShare(baseline / peak) }} />
         </span>
       </button>
       <IconButton

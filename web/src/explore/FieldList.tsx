@@ -1,22 +1,17 @@
 import { skipToken, useQuery, type UseQueryResult } from "@tanstack/react-query";
 import { useState } from "react";
 import * as api from "../api/search";
+import type { FieldActions } from "../records/Properties";
+import { term } from "../records/query";
 import { Icon, IconButton } from "../ui/Icon";
 import { Failure } from "../ui/Notice";
 import { compact, cssShare, percent, whole } from "../ui/numbers";
-import { term } from "./query";
 
 const FIELDS_SHOWN_MAX = 100;
 const EXACT_VALUES = 20;
 /** Nearly every row has its own value of these, or they repeat another field. */
 const UNHELPFUL = new Set(["body", "trace_id", "span_id", "parent_span_id", "duration", "duration_ns"]);
 const OPEN_AT_FIRST = ["service", "level", "status", "name"];
-
-export interface FieldActions {
-  columns: string[];
-  onNarrow(term: string): void;
-  onToggleColumn(name: string): void;
-}
 
 interface Props extends FieldActions {
   scope?: api.Scope;
@@ -28,6 +23,8 @@ export function FieldList({ scope, fields, ...actions }: Props) {
   const { data, error } = fields;
   const shown =
     data?.fields.filter(({ name }) => !UNHELPFUL.has(name) && name.toLowerCase().includes(filter.toLowerCase())) ?? [];
+  const place = ({ name }: api.Field) => OPEN_AT_FIRST.indexOf(name) + 1 || Infinity;
+  shown.sort((a, b) => place(a) - place(b) || 0);
   return (
     <aside className="field-list" aria-label="Fields">
       <input

@@ -1,12 +1,13 @@
 import { memo, useMemo } from "react";
 import type { Row, Signal } from "../api/search";
+import { highlighter } from "../records/query";
+import { severityOf, valueOf } from "../records/row";
+import { Severity } from "../records/Severity";
 import { clock, day, duration, timeZone, type Zone } from "../time/format";
 import { Failure } from "../ui/Notice";
 import { cssShare, whole } from "../ui/numbers";
 import { VirtualList } from "../ui/VirtualList";
-import { highlighter } from "./query";
 import { ROWS_MAX, type Results } from "./results";
-import { severityOf, valueOf } from "./row";
 
 /** More than the widest screen shows. A body may be a megabyte. */
 const TEXT_SHOWN_MAX = 600;
@@ -108,11 +109,3 @@ const Cells = memo(function Cells(props: {
 
 /** From 0 at 100 µs to 1 at 10 s. A fixed scale, so that bars do not change as more rows load. */
 const slowness = (nanos: number) => Math.max(0, Math.min((Math.log10(nanos) - 5) / 5, 1));
-
-export function Severity({ of }: { of: string }) {
-  return (
-    <span className="severity" data-severity={of}>
-      {of === "NONE" || of === "UNSET" ? "–" : of}
-    </span>
-  );
-}

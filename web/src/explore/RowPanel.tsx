@@ -1,5 +1,10 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
+import { Lines } from "../records/Lines";
+import { Properties, type FieldActions } from "../records/Properties";
+import { term } from "../records/query";
+import { columnsOf, findRow, propertiesOf, rowKey as keyOf, severityOf, timeOfKey } from "../records/row";
+import { Severity } from "../records/Severity";
 import { duration, fromNanos, fullTime, timeZone, toNanos } from "../time/format";
 import { TracePreview } from "../trace/TracePreview";
 import { Choice } from "../ui/Choice";
@@ -10,12 +15,6 @@ import { Failure, Loading, Notice } from "../ui/Notice";
 import { useShortcuts } from "../ui/shortcuts";
 import { amend, Link, navigate, useRoute } from "../url/navigation";
 import { traceRoute } from "../url/route";
-import type { FieldActions } from "./FieldList";
-import { Lines } from "./Lines";
-import { Properties } from "./Properties";
-import { term } from "./query";
-import { columnsOf, findRow, propertiesOf, rowKey as keyOf, severityOf, timeOfKey } from "./row";
-import { Severity } from "./RowList";
 
 const AROUND_ROWS = 40;
 const AROUND_NANOS = 3_600_000_000_000n;
@@ -73,7 +72,7 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
       </header>
       {row ? (
         <>
-          <pre className="body">
+          <pre className={/\n\s/.test(row.body ?? "") ? "body stack-trace" : "body"}>
             {row.duration_ns === undefined ? row.body : `${row.name}  ·  ${duration(row.duration_ns)}`}
           </pre>
           <Choice look="tabs" label="Details" value={tab} options={tabs} onChange={(tab) => amend({ tab })} />
@@ -116,7 +115,7 @@ function Around({ signal, row }: { signal: api.Signal; row: api.Row }) {
   if (!data) return <Loading>Reading the lines around it</Loading>;
   return (
     <>
-      <p className="aside clip">
+      <p className="aside">
         From {row.service}
         {row.host && ` on ${row.host}`}, within an hour, oldest first.
       </p>

@@ -1,14 +1,13 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import { useEffect, useLayoutEffect, useRef, useState, type KeyboardEvent } from "react";
+import { pause, TYPING_PAUSE_MS } from "../api/request";
 import * as api from "../api/search";
+import { draftAt, spellValue, type Draft } from "../records/query";
 import { Icon } from "../ui/Icon";
 import { compact } from "../ui/numbers";
 import { useShortcuts } from "../ui/shortcuts";
-import { draftAt, spellValue, type Draft } from "./query";
 
 const SUGGESTIONS_MAX = 10;
-/** Listing values is a query, so it waits for a pause in the typing. */
-const PAUSE_MS = 200;
 const EXAMPLES = {
   logs: 'Search logs:  service:checkout level:error "card declined"  or a trace id',
   spans: "Search spans:  service:checkout status:error duration>200ms  or a trace id",
@@ -124,7 +123,7 @@ function useSuggestions(scope: api.Scope, fields: api.Field[], draft?: Draft): S
     queryKey: ["completions", request],
     queryFn: request
       ? async ({ signal }) => {
-          await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+          await pause(TYPING_PAUSE_MS);
           return api.values(request, signal);
         }
       : skipToken,

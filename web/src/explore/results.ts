@@ -4,8 +4,8 @@
 import { keepPreviousData, skipToken, useInfiniteQuery, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
 import * as api from "../api/search";
+import { advance } from "../overview/counts";
 import { refreshes } from "../url/route";
-import { advance } from "./counts";
 import { useTail } from "./tail";
 
 const FIRST_PAGE_ROWS = 300;
@@ -48,8 +48,10 @@ export function useResults(asked: api.Scope, isLive: boolean) {
 
   const counted = histogram.isPlaceholderData ? undefined : histogram.data;
   const tail = useTail(isLive ? pinned : undefined, counted?.step_ms);
+  // The browser's clock may be wrong, so it is trusted only for how much time has passed.
+  const nowMs = Date.parse(counted?.to ?? "") + Date.now() - histogram.dataUpdatedAt;
   const counts = useMemo(
-    () => (counted && tail.last ? advance(counted, tail.arrivals, Date.now()) : histogram.data),
+    () => (counted && tail.last ? advance(counted, tail.arrivals, nowMs) : histogram.data),
     [histogram.data, tail.arrivals],
   );
 

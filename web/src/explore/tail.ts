@@ -1,9 +1,9 @@
 // A live tail. The server's cursor is what makes it neither skip nor repeat: it moves only when an answer has arrived.
 
 import { useEffect, useState } from "react";
-import { ApiError, type Answer } from "../api/request";
+import { ApiError, pause, type Answer } from "../api/request";
 import { tail, type Row, type Scope } from "../api/search";
-import { tally, type Arrivals } from "./counts";
+import { tally, type Arrivals } from "../overview/counts";
 
 const ROWS_MAX = 50_000;
 const BATCH_ROWS = 2_000;
@@ -63,6 +63,6 @@ async function follow(
       if (!error.retryable) return;
       pauseMs = RETRY_MS;
     }
-    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+    await pause(pauseMs);
   }
 }

@@ -1,13 +1,11 @@
 import "./services.css";
-import { keepPreviousData, skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo, useRef } from "react";
-import * as api from "../api/search";
-import { runSql } from "../api/sql";
+import type * as api from "../api/search";
 import { useStatus } from "../api/status";
-import { NoMatches, Welcome } from "../explore/Empty";
-import { Histogram, Legend } from "../explore/Histogram";
-import { term } from "../explore/query";
-import { RangeTools } from "../explore/RangeTools";
+import { NoMatches, Welcome } from "../overview/Empty";
+import { Histogram, Legend } from "../overview/Histogram";
+import { RangeTools } from "../overview/RangeTools";
+import { term } from "../records/query";
 import { duration } from "../time/format";
 import { rangeOf } from "../time/range";
 import { Choice } from "../ui/Choice";
@@ -17,13 +15,13 @@ import { Failure, Loading, Notice } from "../ui/Notice";
 import { compact, percent, plural, rate, whole } from "../ui/numbers";
 import { useShortcuts } from "../ui/shortcuts";
 import { amend, Link, update, useRoute } from "../url/navigation";
-import { refreshes, type Route } from "../url/route";
-import { healthSql, rank, summarise, trends, type Health, type Order, type Trend } from "./health";
+import { type Route } from "../url/route";
+import { rank, type Health, type Order, type Trend } from "./health";
+import { useHealth, useTrends } from "./queries";
 import { Sparkline } from "./Sparkline";
 
 /** Only the services in view get sparklines, which bounds what is asked when there are thousands. */
 const PAGE_SERVICES = 40;
-const BUCKETS = 64;
 /** Above this share of errors a service is shown in red. */
 const ERROR_SHARE_BAD = 0.05;
 
@@ -32,49 +30,26 @@ export function Services() {
   const signal = params.of === "logs" ? "logs" : "spans";
   const [range, filter, page] = [rangeOf(params), params.find ?? "", Number(params.page) || 0];
   const order = (["name", "rate", "errors", "p95"] as const).find((known) => known === params.order) ?? "worst";
-  const asked: api.Scope = { signal, query: "", ...range, allow_partial: Boolean(params.partial) };
-
-  const overview = useQuery({
-    queryKey: ["overview", asked, refreshes.use()],
-    queryFn: ({ signal }) => api.histogram({ ...asked, buckets: BUCKETS }, signal),
-  });
-  const scope = overview.data && api.pin(asked, overview.data);
-  const counts = useSql(scope, scope && healthSql(scope, "counts"));
-  const p95s = useSql(scope, counts.data && signal === "spans" ? healthSql(scope!, "p95") : undefined);
-
-  const all = useMemo(() => summarise(counts.data?.rows ?? [], p95s.data?.rows), [counts.data, p95s.data]);
-  const matching = useMemo(
-    () =>
-      rank(
-        all.filter(({ service }) => service.toLowerCase().includes(filter.toLowerCase())),
-        order,
-      ),
-    [all, filter, order],
-  );
+  const health = useHealth({ signal, query: "", ...range, allow_partial: Boolean(params.partial) });
+  const { overview, scope, counts, p95s, services } = health;
+  const matching = useMemo(() => {
+    const named = services?.filter(({ service }) => service.toLowerCase().includes(filter.toLowerCase()));
+    return rank(named ?? [], order);
+  }, [services, filter, order]);
   const shown = matching.slice(page * PAGE_SERVICES, (page + 1) * PAGE_SERVICES);
-
-  const over =
-    overview.data && shown.length > 0
-      ? { stepMs: overview.data.step_ms, services: shown.map(({ service }) => service).sort() }
-      : undefined;
-  const countTrends = useSql(scope, over && healthSql(scope!, "counts", over), keepPreviousData);
-  const p95Trends = useSql(scope, over && p95s.data && healthSql(scope!, "p95", over), keepPreviousData);
-  const starts = overview.data?.buckets.map(({ time }) => Date.parse(time)) ?? [];
-  const isCurrent = (table?: { scope: api.Scope }) => JSON.stringify(table?.scope) === JSON.stringify(scope);
-  const lines = trends(
-    starts,
-    isCurrent(countTrends.data) ? countTrends.data?.rows : [],
-    isCurrent(p95Trends.data) ? p95Trends.data?.rows : [],
+  const trends = useTrends(
+    health,
+    shown.map(({ service }) => service),
   );
 
   const finder = useRef<HTMLInputElement>(null);
   useShortcuts({ "/": () => finder.current!.focus() });
   const isStoreEmpty = useStatus()?.rows === 0;
-  const answers = [overview.data, counts.data, p95s.data, countTrends.data, p95Trends.data];
+  const answers = [overview.data, counts.data, p95s.data, ...trends.answers];
   const error = overview.error ?? counts.error;
-  const lateError = p95s.error ?? countTrends.error ?? p95Trends.error;
-  const heading = (name: string, by: Order, className?: string) => (
-    <th className={className} aria-sort={order === by ? "descending" : undefined}>
+  const lateError = p95s.error ?? trends.error;
+  const heading = (name: string, by: Order) => (
+    <th aria-sort={order === by ? "descending" : undefined}>
       <button className="quiet small" onClick={() => amend({ order: order === by ? undefined : by, page: undefined })}>
         {name} {order === by && <Icon name="down" />}
       </button>
@@ -108,9 +83,9 @@ export function Services() {
       <Caveats answers={answers} />
       {error ? (
         <Failure error={error} />
-      ) : !counts.data || !overview.data ? (
+      ) : !services || !overview.data ? (
         <Loading>Counting</Loading>
-      ) : all.length === 0 ? (
+      ) : services.length === 0 ? (
         isStoreEmpty ? (
           <Welcome />
         ) : (
@@ -141,7 +116,7 @@ export function Services() {
                   <ServiceRow
                     key={health.service}
                     health={health}
-                    trend={lines.get(health.service)}
+                    trend={trends.lines?.get(health.service)}
                     scope={scope!}
                     range={range}
                   />
@@ -180,20 +155,6 @@ export function Services() {
       </footer>
     </>
   );
-}
-
-function useSql(scope: api.Scope | undefined, sql: string | undefined, placeholderData?: typeof keepPreviousData) {
-  return useQuery({
-    queryKey: ["health", scope, sql],
-    queryFn:
-      scope && sql
-        ? async ({ signal }) => ({
-            scope,
-            ...(await runSql({ sql, snapshot: scope.snapshot, allow_partial: scope.allow_partial }, signal)),
-          })
-        : skipToken,
-    placeholderData,
-  });
 }
 
 function ServiceRow({

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { healthSql, rank, summarise } from "./health";
+import { healthSql, rank, summarise, trends } from "./health";
 
 test("an outage outranks a giant's everyday errors and a tiny service's only one", () => {
   const counts = [
@@ -19,4 +19,9 @@ test("a service's name cannot break out of the SQL", () => {
     services: ["x') OR ('"],
   });
   expect(sql).toContain("service IN ('x'') OR (''')");
+});
+
+test("a steady rate is drawn flat to both ends of the range", () => {
+  const counts = [1, 10, 5].map((count, index) => ["shop", new Date(index * 1000).toISOString(), "ERROR", count]);
+  expect(trends({ fromMs: 900, toMs: 2500 }, 1000, counts).get("shop")!.errors).toEqual([null, 10, 10]);
 });

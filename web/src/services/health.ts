@@ -2,6 +2,7 @@
 
 import type { Scope } from "../api/search";
 import { sqlText } from "../api/sql";
+import type { Interval } from "../time/range";
 
 export interface Health {
   service: string;
@@ -55,27 +56,37 @@ export function rank(services: Health[], order: Order): Health[] {
   );
 }
 
-export interface Trend {
-  total: number[];
-  errors: number[];
-  /** Null where there was no span. */
-  p95: (number | null)[];
-}
+/** A value for each bucket, or null where none is known. */
+export type Trend = Record<"total" | "errors" | "p95", (number | null)[]>;
 
-/** `starts` are the buckets' times, in milliseconds. */
-export function trends(starts: number[], counts: unknown[][] = [], percentiles: unknown[][] = []): Map<string, Trend> {
+/** Scaling up less of a bucket than this would only show noise. */
+const COVERED_MIN = 0.25;
+
+/** Counts in a bucket that sticks out of the range are scaled up, or every outage would seem to be ending. */
+export function trends(
+  { fromMs, toMs }: Interval,
+  stepMs: number,
+  counts: unknown[][] = [],
+  percentiles: unknown[][] = [],
+): Map<string, Trend> {
+  const firstStep = Math.floor(fromMs / stepMs);
+  const covered = Array.from({ length: Math.ceil(toMs / stepMs) - firstStep }, (_, index) => {
+    const start = (firstStep + index) * stepMs;
+    return (Math.min(start + stepMs, toMs) - Math.max(start, fromMs)) / stepMs;
+  });
+  const indexOf = (time: string) => Date.parse(time) / stepMs - firstStep;
+  const zeros = () => covered.map((share) => (share < COVERED_MIN ? null : 0));
   const all = new Map<string, Trend>();
   const of = (service: string) => {
-    if (!all.has(service))
-      all.set(service, { total: starts.map(() => 0), errors: starts.map(() => 0), p95: starts.map(() => null) });
+    if (!all.has(service)) all.set(service, { total: zeros(), errors: zeros(), p95: covered.map(() => null) });
     return all.get(service)!;
   };
   for (const [service, time, severity, count] of counts as [string, string, string, number][]) {
-    const [trend, index] = [of(service), starts.indexOf(Date.parse(time))];
-    trend.total[index]! += count;
-    if (isError(severity)) trend.errors[index]! += count;
+    const [trend, index] = [of(service), indexOf(time)];
+    if (trend.total[index] == null) continue;
+    trend.total[index] += count / covered[index]!;
+    if (isError(severity)) trend.errors[index]! += count / covered[index]!;
   }
-  for (const [service, time, p95] of percentiles as [string, string, number][])
-    of(service).p95[starts.indexOf(Date.parse(time))] = p95;
+  for (const [service, time, p95] of percentiles as [string, string, number][]) of(service).p95[indexOf(time)] = p95;
   return all;
 }

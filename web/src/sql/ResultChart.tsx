@@ -1,6 +1,7 @@
 import { Fragment, useMemo } from "react";
 import type uPlot from "uplot";
 import type { Table } from "../api/sql";
+import { SEVERITIES, severityColor } from "../overview/counts";
 import { fullTime, timeZone } from "../time/format";
 import { paint, seriesColor } from "../ui/colors";
 import { Notice } from "../ui/Notice";
@@ -25,13 +26,15 @@ export function ResultChart({ table }: { table: Table }) {
 function LineChart({ chart }: { chart: Chart & { kind: "lines" } }) {
   const { times, lines, omitted } = chart;
   const zone = timeZone.use();
+  const areSeverities = lines.every(({ name }) => SEVERITIES.includes(name));
+  const colors = lines.map(({ name }, index) => (areSeverities ? severityColor(name) : seriesColor(index)));
   const data = useMemo((): uPlot.AlignedData => [times, ...lines.map(({ values }) => values)], [chart]);
   const tip = (_: number, at: number) => (
     <>
       <p className="muted">{fullTime(times[at] ?? 0, zone)}</p>
       {lines.map(({ name, values }, index) => (
         <p key={name}>
-          <Swatch color={seriesColor(index)} />
+          <Swatch color={colors[index]!} />
           {name}
           <b>{values[at] == null ? "–" : whole(values[at])}</b>
         </p>
@@ -43,7 +46,7 @@ function LineChart({ chart }: { chart: Chart & { kind: "lines" } }) {
       <div className="legend">
         {lines.map(({ name }, index) => (
           <span key={name}>
-            <Swatch color={seriesColor(index)} />
+            <Swatch color={colors[index]!} />
             {name}
           </span>
         ))}
@@ -57,7 +60,7 @@ function LineChart({ chart }: { chart: Chart & { kind: "lines" } }) {
           series: [
             {},
             ...lines.map((_, index) => ({
-              stroke: paint(seriesColor(index)),
+              stroke: paint(colors[index]!),
               width: 1.5,
               spanGaps: true,
               points: { size: 3, show: times.length < 100 },

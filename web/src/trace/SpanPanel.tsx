@@ -1,9 +1,9 @@
 import type { Row } from "../api/search";
 import { attributeTexts, type KeyValue } from "../api/trace";
-import { Lines } from "../explore/Lines";
-import { Properties } from "../explore/Properties";
-import { term } from "../explore/query";
-import { propertiesOf } from "../explore/row";
+import { Lines } from "../records/Lines";
+import { Properties } from "../records/Properties";
+import { term } from "../records/query";
+import { propertiesOf } from "../records/row";
 import { duration } from "../time/format";
 import { absolute } from "../time/range";
 import { Caveats } from "../ui/Cost";

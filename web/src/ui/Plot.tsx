@@ -10,7 +10,7 @@ interface Props {
   label: string;
   data: uPlot.AlignedData;
   /** Called again whenever the data or the theme changes, and whenever `variant` does. */
-  options(): Pick<uPlot.Options, "series" | "scales" | "hooks" | "cursor">;
+  options(): Pick<uPlot.Options, "series" | "scales" | "hooks" | "cursor" | "padding">;
   variant?: string;
   tip(timeMs: number, nearestIndex: number): ReactNode;
 }
@@ -33,7 +33,7 @@ export function Plot({ label, data, options, variant, tip }: Props) {
       width,
       height,
       ms: 1,
-      padding: [8, 16, 0, 0],
+      padding: [8, 20, 0, 0],
       legend: { show: false },
       tzDate: (ms) => (zone === "utc" ? uPlot.tzDate(new Date(ms), "Etc/UTC") : new Date(ms)),
       axes: [
@@ -46,7 +46,7 @@ export function Plot({ label, data, options, variant, tip }: Props) {
         },
         {
           ...axis,
-          size: 48,
+          size: 52,
           space: 28,
           grid: { stroke: paint("--line"), width: 1 },
           values: (_, ticks) => ticks.map(compact),

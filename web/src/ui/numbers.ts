@@ -19,11 +19,9 @@ export function bytes(count: number): string {
   return `${Number(value.toFixed(value < 10 ? 1 : 0))} ${units[power]}`;
 }
 
-/** Per second, or per minute or hour if that would be under one. */
 export function rate(count: number, overMs: number): string {
   const perSecond = (count / overMs) * 1000;
-  const [unit, seconds] = perSecond >= 1 ? ["s", 1] : perSecond * 60 >= 1 ? ["min", 60] : ["h", 3600];
-  return `${compact(perSecond * seconds)}/${unit}`;
+  return `${compact(perSecond < 1 ? Number(perSecond.toPrecision(2)) : perSecond)}/s`;
 }
 
 /** A share as a CSS length. */

@@ -3,7 +3,7 @@ import type { Row } from "../api/search";
 import { clock, timeZone } from "../time/format";
 import { Link } from "../url/navigation";
 import { rowRoute, severityOf } from "./row";
-import { Severity } from "./RowList";
+import { Severity } from "./Severity";
 
 const TEXT_SHOWN_MAX = 1_000;
 

@@ -1,3 +1,4 @@
+import "./overview.css";
 import { useEffect, useMemo, useRef } from "react";
 import uPlot from "uplot";
 import type { Counts, Signal } from "../api/search";
@@ -6,11 +7,14 @@ import { absolute, type Interval } from "../time/range";
 import { paint } from "../ui/colors";
 import { compact, whole } from "../ui/numbers";
 import { Plot, Swatch } from "../ui/Plot";
-import { SEVERITIES, severityColor, sum, totalOf } from "./counts";
+import { errorsOf, SEVERITIES, severityColor, sum, totalOf } from "./counts";
 import { setRange } from "./RangeTools";
 
 /** A shorter drag is taken for a click that slipped. */
 const DRAG_MIN_PX = 4;
+/** Errors are often 1% of a bar, where tripling cannot be seen. So they also get a lane above, on a scale of their own. */
+const LANE_PX = 22;
+const LANE_GAP_PX = 10;
 
 interface Props {
   counts: Counts;
@@ -28,6 +32,8 @@ export function Histogram({ counts, marked, onCompare }: Props) {
   );
   const startMs = data[0][0] ?? 0;
   const indexAt = (ms: number) => Math.max(0, Math.min(Math.floor((ms - startMs) / stepMs), buckets.length - 1));
+
+  const hasLane = data[1].some((total, index) => total > errorsOf(buckets[index]!)) && buckets.some(errorsOf);
 
   const compare = useRef(onCompare);
   useEffect(() => void (compare.current = onCompare));
@@ -65,19 +71,20 @@ export function Histogram({ counts, marked, onCompare }: Props) {
       variant={JSON.stringify(marked)}
       tip={tip}
       options={() => ({
+        padding: [hasLane ? LANE_PX + LANE_GAP_PX : 8, 20, 0, 0],
         series: [{}, { paths: () => null, points: { show: false } }],
         scales: {
           x: { range: () => [startMs, startMs + buckets.length * stepMs] },
           y: { range: (_, _min, max) => [0, Math.max(max, 4)] },
         },
         cursor: { y: false, points: { show: false }, drag: { x: true, setScale: false } },
-        hooks: { draw: [(plot) => drawBars(plot, counts, marked)], setSelect: [finishDrag] },
+        hooks: { draw: [(plot) => drawBars(plot, counts, hasLane, marked)], setSelect: [finishDrag] },
       })}
     />
   );
 }
 
-function drawBars(plot: uPlot, { buckets, step_ms: stepMs }: Counts, marked?: Interval) {
+function drawBars(plot: uPlot, { buckets, step_ms: stepMs }: Counts, hasLane: boolean, marked?: Interval) {
   const { ctx: canvas, bbox } = plot;
   const x = (ms: number) =>
     Math.round(Math.max(bbox.left, Math.min(plot.valToPos(ms, "x", true), bbox.left + bbox.width)));
@@ -89,9 +96,25 @@ function drawBars(plot: uPlot, { buckets, step_ms: stepMs }: Counts, marked?: In
     canvas.fillStyle = paint("--chosen");
     canvas.fillRect(x(marked.fromMs), 0, x(marked.toMs) - x(marked.fromMs), bbox.top + bbox.height);
   }
-  for (const { time, counts } of buckets) {
+  const [laneHeight, errorsPeak] = [LANE_PX * uPlot.pxRatio, Math.max(...buckets.map(errorsOf))];
+  if (hasLane) {
+    Object.assign(canvas, {
+      fillStyle: paint("--muted"),
+      font: `${11 * uPlot.pxRatio}px ${paint("--sans")}`,
+      textAlign: "right",
+      textBaseline: "bottom",
+    });
+    canvas.fillText("errors", bbox.left - 5 * uPlot.pxRatio, laneHeight);
+  }
+  for (const bucket of buckets) {
+    const { time, counts } = bucket;
     const ms = Date.parse(time);
     canvas.globalAlpha = marked && (ms + stepMs <= marked.fromMs || ms >= marked.toMs) ? 0.45 : 1;
+    const [left, width] = [x(ms), Math.max(1, x(ms + stepMs) - x(ms) - gap)];
+    if (hasLane) {
+      canvas.fillStyle = colors[SEVERITIES.indexOf("ERROR")]!;
+      canvas.fillRect(left, laneHeight, width, -Math.ceil((laneHeight * errorsOf(bucket)) / errorsPeak));
+    }
     let [stacked, bottom] = [0, y(0)];
     for (const [index, severity] of SEVERITIES.entries()) {
       if (!counts[severity]) continue;
@@ -99,7 +122,7 @@ function drawBars(plot: uPlot, { buckets, step_ms: stepMs }: Counts, marked?: In
       // One error among a million lines still gets a pixel.
       const top = Math.min(y(stacked), bottom - gap);
       canvas.fillStyle = colors[index]!;
-      canvas.fillRect(x(ms), top, Math.max(1, x(ms + stepMs) - x(ms) - gap), bottom - top);
+      canvas.fillRect(left, top, width, bottom - top);
       bottom = top;
     }
   }

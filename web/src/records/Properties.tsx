@@ -1,8 +1,14 @@
+import "./records.css";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
-import type { FieldActions } from "./FieldList";
 import { term } from "./query";
 import type { Property } from "./row";
+
+export interface FieldActions {
+  columns: string[];
+  onNarrow(term: string): void;
+  onToggleColumn(name: string): void;
+}
 
 interface Props extends Partial<FieldActions> {
   title?: string;
@@ -16,9 +22,9 @@ export function Properties({ title, properties, columns, onNarrow, onToggleColum
       {title && <h3>{title}</h3>}
       <dl className="properties mono">
         {properties.map(({ key, name, value }) => (
-          <div key={key}>
+          <div key={key} className={value.includes("\n") ? "multiline" : undefined}>
             <dt>{key}</dt>
-            <dd>{value}</dd>
+            <dd>{value.replace(/^\n/, "")}</dd>
             <dd className="on-hover">
               {onNarrow && (
                 <IconButton

@@ -1,8 +1,8 @@
 // Arithmetic on a histogram.
 
 import type { Counts, Row } from "../api/search";
+import { severityOf } from "../records/row";
 import type { Interval } from "../time/range";
-import { severityOf } from "./row";
 
 type Bucket = Counts["buckets"][number];
 

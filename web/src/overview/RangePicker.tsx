@@ -1,9 +1,9 @@
 import "./range-picker.css";
 import { useState } from "react";
+import { fullTime, timeZone } from "../time/format";
+import { describe, move, parseEnd, resolve, type Range } from "../time/range";
 import { Icon, IconButton } from "../ui/Icon";
 import { useShortcuts } from "../ui/shortcuts";
-import { fullTime, timeZone } from "./format";
-import { describe, move, parseEnd, resolve, type Range } from "./range";
 
 const PRESETS = ["5m", "15m", "1h", "3h", "6h", "24h", "3d", "7d", "14d", "30d"];
 

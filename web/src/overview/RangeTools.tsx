@@ -1,10 +1,10 @@
 import type { ReactNode } from "react";
 import type { Range } from "../time/range";
-import { RangePicker } from "../time/RangePicker";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
 import { changed, update } from "../url/navigation";
 import { href, refresh } from "../url/route";
+import { RangePicker } from "./RangePicker";
 
 export function setRange({ from, to }: Range) {
   update({ from, to: to === "now" ? undefined : to, spike: undefined, ...(to !== "now" && { live: undefined }) });

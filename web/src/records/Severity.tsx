@@ -1,0 +1,9 @@
+import "./records.css";
+
+export function Severity({ of }: { of: string }) {
+  return (
+    <span className="severity" data-severity={of}>
+      {of === "NONE" || of === "UNSET" ? "–" : of}
+    </span>
+  );
+}
