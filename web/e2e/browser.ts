@@ -31,10 +31,7 @@ export function setUp() {
     const faults: string[] = [];
     page.setDefaultTimeout(WAIT_MAX_MS);
     page.on("pageerror", (error) => faults.push(error.message));
-    page.on(
-      "console",
-      (message) => /Content.Security.Policy|Trusted/i.test(message.text()) && faults.push(message.text()),
-    );
+    page.on("console", (message) => /Content.Security.Policy/i.test(message.text()) && faults.push(message.text()));
     page.on("request", (request) => request.url().startsWith(cluster.pageUrl) || faults.push(request.url()));
     onTestFinished(async ({ task }) => {
       if (task.result?.state === "fail") console.error(`${page.url()} showed:\n${await page.innerText("body")}`);

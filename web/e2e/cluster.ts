@@ -32,7 +32,7 @@ export class Cluster {
   async send(path: "/v1/logs" | "/v1/traces", request: object) {
     const init = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(request) };
     for (;;) {
-      const response = await fetch(this.ingestUrl + path, init);
+      const response = await fetch(this.ingestUrl + path, init).catch(() => new Response(null, { status: 503 }));
       const reply = await response.text();
       if (response.ok && !reply.includes("rejected")) return;
       if (![429, 503].includes(response.status)) throw new Error(`${path}: ${response.status} ${reply}`);

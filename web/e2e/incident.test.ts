@@ -18,7 +18,7 @@ const ORDERS = Array.from({ length: 2400 }, (_, number) => ({
   isBad: number >= 1500 && number < 1800 && number % 2 === 0,
 }));
 
-function sendShop() {
+async function sendShop() {
   const [storefront, catalog] = [{ "service.name": "storefront" }, { "service.name": "catalog" }];
   const lines = (resource: Record<string, string>, body: string) =>
     cluster.send(
@@ -28,6 +28,8 @@ function sendShop() {
         ORDERS.map(({ number, ids }) => ({ ...ids, spanId: spanId(0), body, level: number % 60 ? "INFO" : "ERROR" })),
       ),
     );
+  // Logs first: the page looks again only once, when the store stops being empty.
+  await lines(storefront, "order received");
   const payments = [false, true].flatMap((isBad) => {
     const resource = { "service.name": "payments", "host.name": "pay-1", "service.version": isBad ? "2.4.1" : "2.4.0" };
     const orders = ORDERS.filter((order) => order.isBad === isBad).map(({ number, ids }) => ({
@@ -73,7 +75,6 @@ function sendShop() {
     failed: number % 60 === 0,
   }));
   return Promise.all([
-    lines(storefront, "order received"),
     lines(catalog, "stock checked"),
     ...payments,
     cluster.send("/v1/traces", spans(storefront, roots)),

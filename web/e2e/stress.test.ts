@@ -38,6 +38,21 @@ test("100,000 rows scroll by, from one snapshot, with only a screenful drawn", a
   expect(await page.getByRole("complementary", { name: "Record" }).locator(".body").innerText()).toBe("line 0");
 });
 
+test("the histogram counts the rows that are shown, whatever is stored in between", async () => {
+  await sendLines("raced", [{ ms: START_MS, body: "first" }]);
+  const page = await open("/logs?q=service:raced&from=now-24h", (page) =>
+    page.route("**/search/histogram", async (route) => {
+      await sendLines("raced", [{ ms: START_MS + 1, body: "second" }]);
+      await route.continue();
+    }),
+  );
+  await expectTotal(page, "1 log");
+  expect(await bodies(page)).toEqual(["first"]);
+  await page.keyboard.press("r");
+  await expectTotal(page, "2 logs");
+  expect(await bodies(page)).toEqual(["second", "first"]);
+});
+
 test("a trace of 30,000 spans opens, and one key finds its only failure", async () => {
   const all = numbers(0, 30_000).map((number) => ({
     traceId: traceId(0),
@@ -104,8 +119,7 @@ test("markup in a record is only ever text", async () => {
   expect(await bodies(page)).toEqual([markup]);
 
   // Even a bug could not turn it into markup.
-  const strict = await page.context().request.get(page.url());
-  expect(strict.headers()["content-security-policy"]).toContain("require-trusted-types-for 'script'");
+  await expect(page.evaluate(() => void (document.body.innerHTML = "<b>"))).rejects.toThrow("TrustedHTML");
 });
 
 test("a search that is replaced is cancelled", async () => {

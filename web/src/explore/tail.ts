@@ -9,6 +9,7 @@ const ROWS_MAX = 50_000;
 const BATCH_ROWS = 2_000;
 /** Faster than this cannot be read, and would only load the server. */
 const PAUSE_MS = 500;
+const CATCH_UP_PAUSE_MS = 100;
 const RETRY_MS = 2_000;
 
 export interface Tail {
@@ -56,7 +57,7 @@ async function follow(
         last,
       };
       show(state);
-      pauseMs = last.behind ? 0 : PAUSE_MS;
+      pauseMs = last.behind ? CATCH_UP_PAUSE_MS : PAUSE_MS;
     } catch (error) {
       if (!(error instanceof ApiError)) return;
       show({ ...state, error });

@@ -7,10 +7,10 @@ import { tags } from "@lezer/highlight";
 import { useEffect, useEffectEvent, useRef } from "react";
 import { useShortcuts } from "../ui/shortcuts";
 
-const SHARED = ["time", "service", "host", "trace_id", "span_id", "attributes", "resource"];
+const SHARED = ["time", "service", "host", "trace_id", "span_id", "attributes", "resource", "scope_name"];
 const SCHEMA = {
-  logs: [...SHARED, "level", "body"],
-  spans: [...SHARED, "name", "kind", "status", "duration_ns", "parent_span_id", "events", "links"],
+  logs: [...SHARED, "level", "body", "severity_text", "event_name", "observed_time"],
+  spans: [...SHARED, "name", "kind", "status", "status_message", "duration_ns", "parent_span_id", "events", "links"],
 };
 const FUNCTIONS = "has_token date_bin approx_percentile_cont regexp_like try_cast count sum avg min max now coalesce";
 // PostgreSQL's own list would colour half of the columns as keywords.

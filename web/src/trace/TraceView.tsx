@@ -77,19 +77,25 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
 
   const folded = useMemo(() => new Set(params.folded?.split("_")), [params.folded]);
   const [find, only] = [useDeferredValue(params.find?.toLowerCase()), params.only];
+  const [from = NaN, to = NaN] = params.zoom?.split("_").map(Number) ?? [];
+  const zoom: Zoom = from < to ? [from, to] : [0, trace.duration];
   const spans = useMemo(() => {
     const isKind = (span: Span) => (only === "errors" ? span.failed : only !== "critical" || span.critical.length > 0);
+    const isInZoom = (span: Span) => span.end >= zoom[0] && span.start <= zoom[1];
     return visibleSpans(
       trace.spans,
       folded,
-      find || only ? (span) => isKind(span) && (!find || mentions(span, find)) : undefined,
+      (span) => isKind(span) && isInZoom(span) && (!find || mentions(span, find)),
     );
-  }, [trace, folded, find, only]);
-  const [from = NaN, to = NaN] = params.zoom?.split("_").map(Number) ?? [];
-  const zoom: Zoom = from < to ? [from, to] : [0, trace.duration];
+  }, [trace, folded, find, only, ...zoom]);
+  const showAll = () => amend({ find: undefined, only: undefined, zoom: undefined, folded: undefined });
 
   const selected = trace.spans.find((span) => span.id === params.span);
   const select = (span?: Span) => span && amend({ span: span.id });
+  const reveal = (span: Span) => {
+    if (!spans.includes(span)) showAll();
+    select(span);
+  };
   const setFolded = (span: Span | undefined, isFolded: boolean) => {
     const others = [...folded].filter((id) => id !== span?.id);
     amend({ folded: (isFolded && span?.children.length ? [...others, span.id] : others).join("_") });
@@ -164,10 +170,10 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
               </span>
             </span>
           </div>
-          <Minimap trace={trace} zoom={zoom} onZoom={(zoom) => amend({ zoom: zoom.join("_") })} onSelect={select} />
+          <Minimap trace={trace} zoom={zoom} onZoom={(zoom) => amend({ zoom: zoom.join("_") })} onSelect={reveal} />
           {spans.length === 0 ? (
             <Notice title="No span matches">
-              <button onClick={() => amend({ find: undefined, only: undefined })}>Show all spans</button>
+              <button onClick={showAll}>Show all spans</button>
             </Notice>
           ) : (
             <Waterfall

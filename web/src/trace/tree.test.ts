@@ -63,6 +63,6 @@ test("a chain of 30,000 spans does not overflow the stack", () => {
 
 test("folding hides what is below, and a filter keeps what is above", () => {
   const { spans } = build(...TREE);
-  expect(outline(visibleSpans(spans, new Set(["a"])))).toBe("r .a .c .d");
+  expect(outline(visibleSpans(spans, new Set(["a"]), () => true))).toBe("r .a .c .d");
   expect(outline(visibleSpans(spans, new Set(), ({ id }) => id === "b"))).toBe("r .a ..b");
 });

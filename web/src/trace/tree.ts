@@ -118,16 +118,16 @@ function markCriticalPath(root: Span) {
 }
 
 /** The spans that are `wanted`, with their ancestors, less those below a folded one. */
-export function visibleSpans(spans: Span[], folded: Set<string>, wanted?: (span: Span) => boolean): Span[] {
+export function visibleSpans(spans: Span[], folded: Set<string>, wanted: (span: Span) => boolean): Span[] {
   const kept = new Set<Span>();
-  for (const span of wanted ? spans.filter(wanted) : []) {
+  for (const span of spans.filter(wanted)) {
     for (let up: Span | undefined = span; up && !kept.has(up); up = up.parent) kept.add(up);
   }
   let foldDepth = Infinity;
   return spans.filter((span) => {
     if (span.depth > foldDepth) return false;
     foldDepth = folded.has(span.id) ? span.depth : Infinity;
-    return !wanted || kept.has(span);
+    return kept.has(span);
   });
 }
 

@@ -20,6 +20,13 @@ export function Plot({ label, data, options, variant, tip }: Props) {
   const [theme, zone] = [useTheme(), timeZone.use()];
   const [pointer, setPointer] = useState<{ x: number; isLeft: boolean; timeMs: number; index: number }>();
 
+  // New data rebuilds the plot, which would end a drag. So it waits for the button to be released.
+  const [held, setHeld] = useState<uPlot.AlignedData>();
+  const hold = () => {
+    setHeld(data);
+    addEventListener("mouseup", () => setHeld(undefined), { once: true });
+  };
+
   const create = useEffectEvent((width: number, height: number) => {
     const axis = { stroke: paint("--muted"), font: `11px ${paint("--sans")}`, ticks: { show: false } };
     const tick = (ms: number, stepMs: number) =>
@@ -69,11 +76,17 @@ export function Plot({ label, data, options, variant, tip }: Props) {
       observer.disconnect();
       plot.destroy();
     };
-  }, [data, variant, theme, zone]);
+  }, [held ?? data, variant, theme, zone]);
 
   const content = pointer && tip(pointer.timeMs, pointer.index);
   return (
-    <div className="plot" role="img" aria-label={label} onMouseLeave={() => setPointer(undefined)}>
+    <div
+      className="plot"
+      role="img"
+      aria-label={label}
+      onMouseDownCapture={hold}
+      onMouseLeave={() => setPointer(undefined)}
+    >
       <div className="plot-canvas" ref={box} />
       {content && (
         <div className="tip" style={{ left: pointer.x, translate: pointer.isLeft ? "14px" : "calc(-100% - 14px)" }}>

@@ -52,6 +52,11 @@ export function VirtualList({ label, count, row, header, footer, active, prepend
     <div className="list" ref={scroller} role="table" aria-label={label} aria-rowcount={count} tabIndex={0}>
       <div className="list-header" role="row">
         {header}
+        {prepended > 0 && list.scrollOffset! > 0 && (
+          <button className="primary small to-top" onClick={() => scroller.current!.scrollTo(0, 0)}>
+            Back to the newest
+          </button>
+        )}
       </div>
       <div style={{ height: list.getTotalSize(), paddingTop: items[0]?.start }}>
         {items.map(({ index }) => row(index))}
