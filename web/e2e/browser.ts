@@ -13,8 +13,8 @@ const QUIET_FLAGS = [
   "--disable-component-update",
 ];
 
-export function setUp() {
-  const cluster = new Cluster();
+export function setUp(nodeFlags: string[] = []) {
+  const cluster = new Cluster(nodeFlags);
   let browser: Browser | undefined;
   beforeAll(async () => {
     const executablePath = execFileSync("sh", ["-c", 'command -v "${CHROMIUM:-chromium}"'], {

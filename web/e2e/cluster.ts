@@ -14,6 +14,8 @@ export class Cluster {
   private ingestUrl = "";
   pageUrl = "";
 
+  constructor(private readonly flags: string[]) {}
+
   async start() {
     const banner = await this.run("stratum-lab", ["s3", "--fast", "--listen", ANY_PORT], {}, /AWS_REGION=.*\n/);
     const variables = Object.fromEntries(
@@ -29,8 +31,9 @@ export class Cluster {
   }
 
   /** As an OTLP client does: the same bytes again until they are acknowledged. */
-  async send(path: "/v1/logs" | "/v1/traces", request: object) {
-    const init = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(request) };
+  async send(path: "/v1/logs" | "/v1/traces", request: object, key?: string) {
+    const headers = { "content-type": "application/json", ...(key && { authorization: `Bearer ${key}` }) };
+    const init = { method: "POST", headers, body: JSON.stringify(request) };
     for (;;) {
       const response = await fetch(this.ingestUrl + path, init).catch(() => new Response(null, { status: 503 }));
       const reply = await response.text();
@@ -43,7 +46,7 @@ export class Cluster {
   private async node(variables: Record<string, string>): Promise<string> {
     const flags = ["--store", "s3://page/test", "--memory", "2GiB", "--cache-size", "256MiB"];
     const ports = ["--http", ANY_PORT, "--grpc", ANY_PORT, "--peer", ANY_PORT];
-    const log = await this.run("stratum", ["serve", ...flags, ...ports], variables, /http=\S+ /);
+    const log = await this.run("stratum", ["serve", ...flags, ...ports, ...this.flags], variables, /http=\S+ /);
     const url = `http://${/http=(\S+)/.exec(log)![1]}`;
     while (!(await fetch(`${url}/ready`)).ok) await sleep(100);
     return url;

@@ -149,25 +149,3 @@ test("an outage offers a partial answer, which like a stale one says so", async 
   await page.getByRole("alert").getByText("Partial result.").waitFor();
   await page.getByRole("alert").getByText("Stale result.").waitFor();
 });
-
-test("a 401 asks for a key, which is kept out of the address", async () => {
-  await sendLines("guarded", [{ ms: Date.now() - 1000, body: "secret" }]);
-  const page = await open("/logs?q=service:guarded", (page) =>
-    page.route("**/api/**", (route) =>
-      route.request().headers().authorization === "Bearer sesame"
-        ? route.continue()
-        : route.fulfill({ status: 401, json: { error: "unknown key", retryable: false } }),
-    ),
-  );
-  const enter = async (key: string) => {
-    await page.getByRole("dialog").getByLabel("Key", { exact: true }).fill(key);
-    await page.keyboard.press("Enter");
-  };
-  await enter("wrong");
-  await page.getByText("Your key was refused").waitFor();
-  await enter("sesame");
-  await expectTotal(page, "1 log");
-  await page.reload();
-  await expectTotal(page, "1 log");
-  expect(page.url()).not.toContain("sesame");
-});

@@ -1,3 +1,4 @@
+import { apiKey } from "../api/request";
 import type { Signal } from "../api/search";
 import { timeZone } from "../time/format";
 import { describe, resolve, type Range } from "../time/range";
@@ -39,7 +40,15 @@ export function Welcome() {
   };
   return (
     <Notice title="Nothing is stored yet">
-      <p>Send something, and it will appear here by itself.</p>
+      <p>
+        Send something, and it will appear here by itself.
+        {apiKey.get() && (
+          <>
+            {" "}
+            Each of these also needs a key with the write scope, sent as <code>Authorization: Bearer KEY</code>.
+          </>
+        )}
+      </p>
       {Object.entries(ways).map(([title, command]) => (
         <section className="way" key={title}>
           <h3>{title}</h3>
