@@ -66,8 +66,8 @@ pixel while 11,900 arrived above it.
 
 React escapes text, but one mistake would be enough. The policy requires Trusted Types and allows none to be made, so assigning
 to `innerHTML` throws; a test does so. CodeMirror adds a `<style>` element, which usually forces `unsafe-inline`. In a shadow
-root it uses a constructed style sheet, so it lives in one. It is 379 of the page's 801 kB of script, and loads only with SQL. For
-the same reason the search box is a plain input. In CSV, text that a spreadsheet would run as a formula gets a leading quote.
+root it uses a constructed style sheet, so it lives in one. It is 379 of the page's 801 kB of script, and loads only with SQL.
+The search box is a plain input, to keep the first load small. In CSV, text that a spreadsheet would run as a formula gets a leading quote.
 
 ## Do the tests bite?
 
