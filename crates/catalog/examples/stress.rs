@@ -17,7 +17,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_catalog::{Catalog, CommitOutcome, Config, Result};
-use stratum_model::{DAY, Entry, Kind, MINUTE, Nanos, RequestId, ServiceRange, Signal, Tenant, TimeRange};
+use stratum_model::{DAY, Entry, Kind, MINUTE, Nanos, Part, RequestId, ServiceRange, Signal, Tenant, TimeRange};
 use stratum_store::Store;
 use tokio_util::sync::CancellationToken;
 
@@ -50,7 +50,9 @@ fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
         rows: 16 << 20,
         times: TimeRange::window(catalog.clock()?.now - age, 5 * MINUTE).into(),
         services: ServiceRange::new(&service(), &service()),
+        part: Part::WHOLE,
         merges: u8::MAX,
+        covered: false,
         directory: Default::default(),
     })
 }

@@ -1,4 +1,4 @@
-//! Merges small files into large ones, while writes and queries go on.
+//! Merges small files into large ones, and indexes and rolls up their rows, while writes and queries go on.
 //!
 //! `policy` decides what to merge, `slots` what there is room for, `merge` does one job, and `compactor` is the loop.
 //! Any number of compactors may run: each plans alike from its own snapshot, and claims keep them off each other's work.
@@ -37,10 +37,12 @@ impl Config {
     }
 }
 
-/// The data files of each tenant and signal.
+/// The objects of each tenant and signal.
 fn streams(snapshot: &Snapshot) -> impl Iterator<Item = Vec<Arc<Entry>>> {
     snapshot.tenants().flat_map(move |tenant| {
-        Signal::ALL.map(|signal| snapshot.entries(tenant, signal, Kind::Data, TimeRange::ALL).collect())
+        Signal::ALL.map(|signal| {
+            Kind::ALL.into_iter().flat_map(|kind| snapshot.entries(tenant, signal, kind, TimeRange::ALL)).collect()
+        })
     })
 }
 

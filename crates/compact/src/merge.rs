@@ -7,11 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
-use stratum_format::{EncodedFile, FormatError, MergeOptions, merge_files, sample_times};
+use stratum_format::{EncodedFile, FormatError, MergeOptions, merge_files, merge_indexes, merge_rollups, sample_times};
 use stratum_model::{Entry, Kind, Nanos, ObjectName};
 use stratum_store::{Store, StoreError};
 
-use crate::policy::{Cuts, Job, Limits, Step};
+use crate::policy::{Cuts, Job, Limits, Step, should_cut};
 
 /// Enough to fetch a first merge in a round trip or two, and few enough to leave the network to queries.
 const TRANSFERS_IN_FLIGHT_MAX: usize = 64;
@@ -56,8 +56,19 @@ pub(crate) struct Merger {
 }
 
 impl Merger {
-    /// Losing the job to another compactor is no error.
+    /// Losing the job to another compactor is no error. Nor is a damaged index or rollup, which can be made again.
     pub async fn merge(&self, job: &Job, keep_since: Nanos) -> Result<(), MergeError> {
+        let outcome = self.rewrite_and_swap(job, keep_since).await;
+        let culprit =
+            outcome.as_ref().err().filter(|error| !matches!(error, MergeError::Format(FormatError::TooNew { .. })));
+        let culprit = culprit.and_then(MergeError::culprit);
+        match job.inputs.iter().find(|input| job.step == Step::Derived && Some(&input.object) == culprit) {
+            Some(damaged) => Ok(self.catalog.uncover(damaged).await?),
+            None => outcome,
+        }
+    }
+
+    async fn rewrite_and_swap(&self, job: &Job, keep_since: Nanos) -> Result<(), MergeError> {
         let Some(_claim) = self.catalog.claim(job.inputs.clone()).await else {
             return Ok(());
         };
@@ -65,7 +76,9 @@ impl Merger {
         let (limits, owned_job) = (self.limits, job.clone());
         let outputs = in_background(job.step, move || rewrite(&owned_job, &inputs, keep_since, limits)).await??;
         let outputs = self.put(job, outputs).await?;
-        check_rows(job, &outputs, keep_since)?;
+        if job.step != Step::Derived {
+            check_rows(job, &outputs, keep_since)?;
+        }
 
         let (files, bytes) = (outputs.len(), outputs.iter().map(|output| output.bytes).sum());
         let outcome = match self.catalog.swap(job.inputs.clone(), outputs).await? {
@@ -95,9 +108,9 @@ impl Merger {
         // The policy knows the outputs of one merge by their common `began`.
         let began = self.catalog.new_object(tenant, Kind::Data)?.began;
         let put = |output: EncodedFile| async move {
-            let object = ObjectName { began, ..self.catalog.new_object(tenant, Kind::Data)? };
+            let object = ObjectName { began, ..self.catalog.new_object(tenant, output.kind)? };
             self.store.put(&object, output.bytes.clone()).await?;
-            Ok(Entry { merges, ..output.entry(object) })
+            Ok(Entry { merges, covered: output.kind == Kind::Data, ..output.entry(object) })
         };
         let in_flight = transfers_in_flight(job.bytes() / outputs.len().max(1) as u64);
         stream::iter(outputs).map(put).buffer_unordered(in_flight).try_collect().await
@@ -114,6 +127,11 @@ fn rewrite(
     keep_since: Nanos,
     limits: Limits,
 ) -> Result<Vec<EncodedFile>, FormatError> {
+    match job.inputs[0].object.kind {
+        Kind::Index => return merge_indexes(inputs, should_cut(job, limits)),
+        Kind::Rollup => return merge_rollups(inputs, should_cut(job, limits)),
+        Kind::Data => {}
+    }
     let cuts = Cuts::new(job, sample_times(inputs, TIMES_SAMPLED)?, limits);
     let window_of = &|time| cuts.window_of(time);
     merge_files(inputs, &MergeOptions { keep_since, window_of, file_bytes_max: cuts.file_bytes_max })
@@ -122,7 +140,7 @@ fn rewrite(
 /// The last defence against a merge that loses or repeats rows.
 fn check_rows(job: &Job, outputs: &[Entry], keep_since: Nanos) -> Result<(), MergeError> {
     let unexpired = job.inputs.iter().filter(|input| input.times.hull().min >= keep_since);
-    let written = outputs.iter().map(|output| output.rows).sum();
+    let written = outputs.iter().filter(|output| output.object.kind == Kind::Data).map(|output| output.rows).sum();
     if (unexpired.map(|input| input.rows).sum()..=job.rows()).contains(&written) {
         return Ok(());
     }

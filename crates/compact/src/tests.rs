@@ -66,7 +66,7 @@ impl Cluster {
     /// The times in each merged file, after noon.
     async fn merged(&self, snapshot: &Snapshot) -> BTreeSet<Vec<Nanos>> {
         let mut files = BTreeSet::new();
-        for entry in streams(snapshot).flatten().filter(|entry| entry.merges > 0) {
+        for entry in streams(snapshot).flatten().filter(|entry| entry.covered) {
             let bytes = self.store.get(&entry.object, entry.bytes).await.unwrap();
             let times = sample_times(&[(entry, bytes)], u64::MAX).unwrap();
             assert!(files.insert(times.iter().map(|time| time - self.noon).collect()));
@@ -87,7 +87,7 @@ async fn racing_compactors_leave_a_file_a_day_with_every_row_once() {
     }
     let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 0).await;
     assert_eq!(cluster.merged(&settled).await, [(0..60).collect(), (-DAY..60 - DAY).collect()].into());
-    assert_eq!(settled.totals_of_all().files, 2);
+    assert_eq!(settled.totals_of_all().files, 4, "a file and a rollup for each day; these rows have no keys to index");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -118,5 +118,5 @@ async fn unreadable_files_stay_and_hold_up_no_others() {
     let _compactor = cluster.start_compactor();
     let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 2).await;
     assert_eq!(cluster.merged(&settled).await, [vec![0, 2, 4]].into());
-    assert_eq!((settled.totals_of_all().files, settled.totals_of_all().rows), (3, 5));
+    assert_eq!((settled.totals_of_all().files, settled.totals_of_all().rows), (4, 5));
 }

@@ -1,33 +1,81 @@
-//! The envelope of every directory: a format version, then a compressed value.
+//! How our own structures become bytes: directories, and the columns of numbers in blocks.
 
-use serde::{Serialize, de::DeserializeOwned};
-use stratum_model::ObjectName;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use stratum_model::Entry;
 
 use crate::{FormatError, error::Damage};
 
-/// Raised when old nodes could no longer read what new ones write.
-const VERSION: u8 = 1;
+/// The first byte of every directory. Raised when old nodes could no longer read what new ones write.
+const VERSION: u8 = 2;
 
-/// Far above any directory that we write, so that a damaged one cannot ask for all the memory.
+/// Above what we ever write, so that damaged bytes cannot ask for all the memory.
 const OPENED_BYTES_MAX: u64 = 64 << 20;
+/// A directory names the services, and every row may have its own.
+const OPENED_BYTES_PER_ROW_MAX: u64 = 300;
 
-pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
-    let plain = postcard::to_stdvec(value).expect("directories are plain data");
-    let mut sealed = vec![VERSION];
-    sealed.extend(zstd::bulk::compress(&plain, 3).expect("compressing in memory cannot fail"));
-    sealed
+pub(crate) fn seal(directory: &impl Serialize) -> Vec<u8> {
+    [&[VERSION][..], &compress(directory)].concat()
 }
 
-pub(crate) fn open<T: DeserializeOwned>(object: &ObjectName, sealed: &[u8]) -> Result<T, FormatError> {
+pub(crate) fn open<T: DeserializeOwned>(entry: &Entry, sealed: &[u8]) -> Result<T, FormatError> {
     match sealed.split_first() {
-        Some((&VERSION, compressed)) => decode(compressed).map_err(|damage| damage.of(object)),
-        Some((&version, _)) if version > VERSION => Err(FormatError::TooNew { object: object.clone(), version }),
-        _ => Err(Damage::new("no format version").of(object)),
+        Some((&VERSION, compressed)) => decompress(compressed, entry.rows).map_err(|damage| damage.of(&entry.object)),
+        Some((&version, _)) if version > VERSION => Err(FormatError::TooNew { object: entry.object.clone(), version }),
+        _ => Err(Damage::new("no known format version").of(&entry.object)),
     }
 }
 
-fn decode<T: DeserializeOwned>(compressed: &[u8]) -> Result<T, Damage> {
+pub(crate) fn compress(value: &impl Serialize) -> Vec<u8> {
+    zstd_compress(&postcard::to_stdvec(value).expect("it is plain data"))
+}
+
+pub(crate) fn decompress<T: DeserializeOwned>(compressed: &[u8], rows: u64) -> Result<T, Damage> {
+    let bytes_max = OPENED_BYTES_MAX.saturating_add(rows.saturating_mul(OPENED_BYTES_PER_ROW_MAX));
+    Ok(postcard::from_bytes(&zstd_decompress(compressed, bytes_max)?)?)
+}
+
+thread_local! {
+    // Making a context takes longer than a small block does.
+    static COMPRESSOR: std::cell::RefCell<zstd::bulk::Compressor<'static>> = zstd::bulk::Compressor::new(1).expect("1 is a level").into();
+    static DECOMPRESSOR: std::cell::RefCell<zstd::bulk::Decompressor<'static>> = Default::default();
+}
+
+fn zstd_compress(plain: &[u8]) -> Vec<u8> {
+    COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain)).expect("compressing in memory cannot fail")
+}
+
+fn zstd_decompress(compressed: &[u8], bytes_max: u64) -> Result<Vec<u8>, Damage> {
     let length = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten();
-    let length = length.filter(|&length| length <= OPENED_BYTES_MAX).ok_or(Damage::new("no sensible length"))?;
-    Ok(postcard::from_bytes(&zstd::bulk::decompress(compressed, length as usize)?)?)
+    let length = length.filter(|&length| length <= bytes_max).ok_or(Damage::new("no sensible length"))?;
+    Ok(DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, length as usize))?)
+}
+
+/// Numbers, as all their lowest bytes, then all their next bytes, and so on, each compressed by itself.
+///
+/// The low bytes are often random and the high ones nearly constant. Apart, each costs about its entropy.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Packed(Vec<Bytes>);
+
+impl Packed {
+    const NUMBERS_MAX: u64 = 8 << 20;
+
+    pub fn new(numbers: impl Iterator<Item = u64>) -> Self {
+        let numbers: Vec<_> = numbers.collect();
+        let width = numbers.iter().fold(1, |all, number| all | number).ilog2() / 8 + 1;
+        let plane = |byte| numbers.iter().map(|number| (number >> (8 * byte)) as u8).collect::<Vec<_>>();
+        Self((0..width).map(|byte| zstd_compress(&plane(byte)).into()).collect())
+    }
+
+    pub fn unpack(&self) -> Result<Vec<u64>, Damage> {
+        Damage::check((1..=8).contains(&self.0.len()), "numbers of an absurd width")?;
+        let mut numbers = Vec::new();
+        for (byte, plane) in self.0.iter().enumerate() {
+            let plane = zstd_decompress(plane, Self::NUMBERS_MAX)?;
+            Damage::check(byte == 0 || plane.len() == numbers.len(), "the bytes of some numbers are missing")?;
+            numbers.resize(plane.len(), 0);
+            numbers.iter_mut().zip(plane).for_each(|(number, part)| *number |= u64::from(part) << (8 * byte));
+        }
+        Ok(numbers)
+    }
 }

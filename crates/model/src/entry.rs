@@ -11,13 +11,49 @@ pub struct Entry {
     pub object: ObjectName,
     pub signal: Signal,
     pub bytes: u64,
+    /// For an index its postings, and for a rollup its cells.
     pub rows: u64,
     pub times: TimeRanges,
+    /// For data.
     pub services: ServiceRange,
+    /// For an index or a rollup.
+    pub part: Part,
     /// How many merges lie behind it: 0 for a file that an ingester flushed.
     pub merges: u8,
+    /// For data: whether its rows are in the indexes and rollups of the same snapshot. Those hold no other rows.
+    pub covered: bool,
     /// Where the object's table of contents is.
     pub directory: Extent,
+}
+
+impl Entry {
+    /// Whether all of `extents` lie within the object.
+    pub fn holds(&self, mut extents: impl Iterator<Item = Extent>) -> bool {
+        extents.all(|extent| extent.range().end <= self.bytes)
+    }
+}
+
+/// Which share of an index or a rollup an object holds, once one object is too small for all: a range of the index's
+/// keys, or of the rollup's grains. Both bounds are included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Part {
+    pub min: u32,
+    pub max: u32,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { min: 0, max: u32::MAX };
+
+    pub fn contains(self, position: u32) -> bool {
+        self.min <= position && position <= self.max
+    }
+
+    /// Up to `count` parts of equal size, in order.
+    pub fn divide(self, count: u32) -> impl Iterator<Item = Self> {
+        let size = u64::from(self.max - self.min) / u64::from(count) + 1;
+        let part = move |min: u64| Self { min: min as u32, max: (min + size - 1).min(self.max.into()) as u32 };
+        (u64::from(self.min)..=u64::from(self.max)).step_by(size as usize).map(part)
+    }
 }
 
 /// Bounds on service names, both included, in byte order.

@@ -10,7 +10,7 @@ mod time;
 pub mod token;
 mod value;
 
-pub use entry::{Entry, ServiceRange};
+pub use entry::{Entry, Part, ServiceRange};
 pub use ids::{InvalidTenant, RequestId, SpanId, Tenant, TraceId, Version};
 pub use object::{Extent, Kind, ObjectName, checksum};
 pub use record::{

@@ -59,6 +59,15 @@ impl TimeRange {
         Self { min: self.min.max(other.min), max: self.max.min(other.max) }
     }
 
+    /// What is left before `hole` and after it. Either may be empty.
+    pub fn without(self, hole: Self) -> [Self; 2] {
+        if hole.is_empty() {
+            return [self, Self::EMPTY];
+        }
+        let sides = [hole.min.checked_sub(1).map(Self::until), hole.max.checked_add(1).map(Self::since)];
+        sides.map(|side| side.map_or(Self::EMPTY, |side| side.intersection(self)))
+    }
+
     pub fn hull(self, other: Self) -> Self {
         Self { min: self.min.min(other.min), max: self.max.max(other.max) }
     }

@@ -1,33 +1,72 @@
-//! The directories of recently read files, kept parsed. Opening a file costs a round trip only once.
+//! The directories of recently read objects, kept parsed. Opening an object costs a round trip only once.
 
-use std::sync::Arc;
+use std::{any::Any, sync::Arc};
 
 use foyer::{Cache, CacheBuilder};
-use stratum_format::Directory;
-use stratum_model::{Entry, ObjectName};
+use stratum_format::{Bloom, Directory, FormatError, IndexDirectory, RollupDirectory};
+use stratum_model::{Entry, Extent, ObjectName};
 use stratum_store::{Reads, Store};
 
 use crate::error::Result;
 
+/// A value of any of the kinds below, and its bytes in memory.
+type Parsed = (Arc<dyn Any + Send + Sync>, usize);
+
 #[derive(Clone)]
 pub(crate) struct Directories {
     store: Store,
-    parsed: Cache<ObjectName, Arc<Directory>>,
+    parsed: Cache<(ObjectName, u64), Parsed>,
 }
 
 impl Directories {
     pub fn new(store: Store, memory_bytes: usize) -> Self {
-        let weigh = |_: &ObjectName, directory: &Arc<Directory>| directory.memory_bytes();
-        Self { store, parsed: CacheBuilder::new(memory_bytes).with_weighter(weigh).build() }
+        let parsed = CacheBuilder::new(memory_bytes).with_weighter(|_: &_, parsed: &Parsed| parsed.1).build();
+        Self { store, parsed }
     }
 
-    pub async fn open(&self, entry: &Entry, reads: &Reads) -> Result<Arc<Directory>> {
-        if let Some(cached) = self.parsed.get(&entry.object) {
-            return Ok(cached.value().clone());
+    pub async fn data(&self, entry: &Entry, reads: &Reads) -> Result<Arc<Directory>> {
+        self.open(entry, entry.directory, reads, Directory::decode, Directory::memory_bytes).await
+    }
+
+    pub async fn index(&self, entry: &Entry, reads: &Reads) -> Result<Arc<IndexDirectory>> {
+        self.open(entry, entry.directory, reads, IndexDirectory::decode, IndexDirectory::memory_bytes).await
+    }
+
+    pub async fn rollup(&self, entry: &Entry, reads: &Reads) -> Result<Arc<RollupDirectory>> {
+        self.open(entry, entry.directory, reads, RollupDirectory::decode, RollupDirectory::memory_bytes).await
+    }
+
+    /// The filter that some indexes have as a second part of their directory.
+    pub async fn bloom(&self, entry: &Entry, extent: Extent, reads: &Reads) -> Result<Arc<Bloom>> {
+        self.open(entry, extent, reads, |_, bytes| Ok(Bloom::decode(bytes)), |_| extent.length as usize).await
+    }
+
+    pub fn bloom_if_held(&self, entry: &Entry, extent: Extent) -> Option<Arc<Bloom>> {
+        self.held(entry, extent)
+    }
+
+    fn held<T: Any + Send + Sync>(&self, entry: &Entry, extent: Extent) -> Option<Arc<T>> {
+        self.parsed.get(&(entry.object.clone(), extent.offset))?.value().0.clone().downcast().ok()
+    }
+
+    async fn open<T: Any + Send + Sync>(
+        &self,
+        entry: &Entry,
+        extent: Extent,
+        reads: &Reads,
+        decode: impl FnOnce(&Entry, &[u8]) -> Result<T, FormatError>,
+        memory_bytes: impl FnOnce(&T) -> usize,
+    ) -> Result<Arc<T>> {
+        if let Some(held) = self.held(entry, extent) {
+            return Ok(held);
         }
-        let bytes = self.store.read_uncached(&entry.object, &[entry.directory], reads).await?;
-        let directory = Arc::new(Directory::decode(entry, &bytes[0])?);
-        self.parsed.insert(entry.object.clone(), directory.clone());
-        Ok(directory)
+        let bytes = self.store.read_uncached(&entry.object, &[extent], reads).await?;
+        // Those who shared the read need not all parse it.
+        if let Some(held) = self.held(entry, extent) {
+            return Ok(held);
+        }
+        let parsed = Arc::new(decode(entry, &bytes[0])?);
+        self.parsed.insert((entry.object.clone(), extent.offset), (parsed.clone(), memory_bytes(&parsed)));
+        Ok(parsed)
     }
 }

@@ -14,11 +14,14 @@ use tokio::{
 };
 
 use crate::{
+    aggregate::Memory,
     directories::Directories,
     error::{QueryError, Result},
     execution::{Execution, Resources, Stats},
+    repairs::Repairs,
     sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
+    turns::Turns,
 };
 
 /// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
@@ -33,6 +36,8 @@ pub struct Config {
     pub memory_bytes: usize,
     /// The threads that run queries. A scan keeps two decoded row groups ready for each.
     pub cores: usize,
+    /// For partial results, beside `memory_bytes`. 0 turns their cache off.
+    pub cache_bytes: usize,
     pub spill_dir: PathBuf,
 }
 
@@ -81,7 +86,8 @@ impl Terms {
 impl Engine {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         // The rest is slack for what the pool cannot see: batches in passing, and answers being written.
-        let (pool_bytes, directory_bytes) = (config.memory_bytes / 2, config.memory_bytes / 8);
+        let [pool_bytes, read_ahead_bytes, directory_bytes] =
+            [7, 3, 2].map(|sixteenths| config.memory_bytes / 16 * sixteenths);
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(GreedyMemoryPool::new(pool_bytes)))
             .with_temp_file_path(config.spill_dir)
@@ -91,10 +97,15 @@ impl Engine {
                 RuntimeEnvBuilder::new().with_memory_pool(Arc::new(GreedyMemoryPool::new(pool_bytes))).build_arc()
             })
             .expect("the system's temporary folder is not touched before the first spill");
+
         let resources = Resources {
             directories: Directories::new(store.clone(), directory_bytes),
             store,
             memory: runtime.memory_pool.clone(),
+            read_ahead: Arc::new(GreedyMemoryPool::new(read_ahead_bytes)),
+            partials: Memory::new(config.cache_bytes),
+            repairs: Repairs::new(catalog.clone()),
+            turns: Turns::new(config.cores),
             cores: config.cores,
         };
         Self(Arc::new(Inner {

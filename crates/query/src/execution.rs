@@ -18,8 +18,11 @@ use stratum_store::{Reads, Store};
 use tokio::time::Instant;
 
 use crate::{
+    aggregate::Memory,
     directories::Directories,
     error::{QueryError, Result},
+    repairs::Repairs,
+    turns::{Account, Turn, Turns},
 };
 
 /// What all of a node's queries share.
@@ -27,6 +30,12 @@ pub(crate) struct Resources {
     pub store: Store,
     pub directories: Directories,
     pub memory: Arc<dyn MemoryPool>,
+    /// For bytes fetched and not yet decoded. Scans take all that they can of it, so it is apart from what others need.
+    pub read_ahead: Arc<dyn MemoryPool>,
+    /// `None` if caching is off.
+    pub partials: Option<Memory>,
+    pub repairs: Repairs,
+    pub turns: Arc<Turns>,
     pub cores: usize,
 }
 
@@ -48,6 +57,7 @@ pub(crate) struct Execution {
     pub deadline: Instant,
     /// When scans give up and leave time to finish with what they have. `None` unless a partial answer is allowed.
     pub partial_at: Option<Instant>,
+    account: Account,
     is_partial: AtomicBool,
     files_read: Mutex<HashSet<ObjectName>>,
 }
@@ -61,7 +71,8 @@ impl Execution {
         partial_at: Option<Instant>,
     ) -> Self {
         let (reads, is_partial, files_read) = Default::default();
-        Self { resources, tenant, snapshot, reads, deadline, partial_at, is_partial, files_read }
+        let account = resources.turns.open_account();
+        Self { resources, tenant, snapshot, reads, deadline, partial_at, account, is_partial, files_read }
     }
 
     /// The only way to go on without some rows: it marks the answer, or gives the error back.
@@ -76,6 +87,11 @@ impl Execution {
 
     pub fn is_partial(&self) -> bool {
         self.is_partial.load(Relaxed)
+    }
+
+    /// Waits for a core.
+    pub async fn turn(&self) -> Turn {
+        self.account.turn().await
     }
 
     /// An empty share of the node's memory for queries.

@@ -1,18 +1,23 @@
 //! Answers SQL and trace look-ups from one snapshot.
 //!
 //! DataFusion plans and runs SQL, down to the tables. There `sql` hands filters, projections and "newest first" to our
-//! own `scan`, which decides what not to read, and has everything else in flight at once.
+//! own `scan`, which decides what not to read, and has everything else in flight at once. It hands the first half of
+//! each `GROUP BY` to `aggregate`, which reads rollups, or nothing, where it can.
 
+mod aggregate;
 mod directories;
 mod engine;
 mod error;
 mod execution;
+mod producer;
+mod repairs;
 mod scan;
 mod sql;
 mod table;
 #[cfg(test)]
 mod tests;
 mod traces;
+mod turns;
 
 pub use engine::{Answer, Config, Engine, SqlRequest};
 pub use error::QueryError;

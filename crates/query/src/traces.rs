@@ -14,11 +14,12 @@ use datafusion::{
 use futures::TryStreamExt;
 use stratum_format::{Column, Directory};
 use stratum_model::{Origin, Signal, Span, SpanKind, TimeRange, TraceId};
+use tokio::sync::mpsc;
 
 use crate::{
     error::{QueryError, Result},
     execution::Execution,
-    scan::{Filter, Output, Scan, Selected},
+    scan::{Filter, Output, Run, Scan},
     sql::{Planner, Table},
 };
 
@@ -53,8 +54,8 @@ impl Output for WholeSpans {
         &self.0
     }
 
-    fn produce(&self, rows: &mut Selected) -> Result<Self::Item> {
-        Ok(rows.reader().spans()?)
+    async fn deliver(&self, run: Run, results: &mpsc::Sender<Self::Item>) -> Result<()> {
+        run.send_each(&self.0, results, |rows| Ok(rows.reader().spans()?)).await
     }
 }
 
@@ -65,12 +66,12 @@ pub(crate) async fn fetch(query: &Arc<Execution>, ids: &[TraceId]) -> Result<Vec
     }
     let wanted = col("trace_id").in_list(ids.iter().map(|id| text(&id.to_string())).collect(), false);
     let filter = Filter::new(Signal::Spans, &[wanted], &Default::default())?;
-    let scan = Scan::new(query.clone(), filter, None, WholeSpans(Directory::all_columns(Signal::Spans)));
 
     let mut by_trace: HashMap<TraceId, Vec<_>> = HashMap::new();
     let mut count = 0;
     let memory = query.reserve("traces");
-    let mut found = Arc::new(scan).run();
+    let mut found =
+        Scan::new(query.clone(), filter, None).run(Arc::new(WholeSpans(Directory::all_columns(Signal::Spans))));
     while let Some(spans) = found.try_next().await? {
         count += spans.len();
         if count > SPANS_MAX {

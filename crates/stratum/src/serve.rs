@@ -182,10 +182,20 @@ impl Server {
 
     async fn queries(&self, catalog: &Catalog, store: &Store, shares: Shares) -> anyhow::Result<Queries> {
         let dir = self.scratch_dir.clone();
-        let cache =
-            CacheConfig { dir: dir.clone(), bytes: self.flags.cache_size.as_u64(), memory_bytes_max: shares.cache };
+        // Partial results are small and save far more than their bytes, but a quarter is enough for them.
+        let results = self.flags.cache_size.as_u64().min(shares.cache) / 4;
+        let cache = CacheConfig {
+            dir: dir.clone(),
+            bytes: self.flags.cache_size.as_u64() - results,
+            memory_bytes_max: shares.cache - results,
+        };
         let store = store.clone().with_cache(cache).await?;
-        let config = stratum_query::Config { memory_bytes: shares.query as usize, cores: self.cores, spill_dir: dir };
+        let config = stratum_query::Config {
+            memory_bytes: shares.query as usize,
+            cores: self.cores,
+            cache_bytes: results as usize,
+            spill_dir: dir,
+        };
         let engine = Engine::new(catalog.clone(), store, config);
         Ok(Queries::new(engine, self.query_runtime.clone(), shares.replies as usize))
     }

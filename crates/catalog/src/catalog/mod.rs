@@ -5,6 +5,7 @@ mod handle;
 mod status;
 #[cfg(test)]
 mod tests;
+mod uncovering;
 mod writing;
 
 pub use claiming::Claim;

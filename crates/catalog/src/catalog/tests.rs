@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
 use object_store::ObjectStoreExt;
-use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, RequestId, Signal, Tenant, TimeRange, Version};
+use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, Part, RequestId, Signal, Tenant, TimeRange, Version};
 use stratum_store::Store;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -29,7 +29,9 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         rows: 10,
         times: TimeRange::at(catalog.clock().unwrap().now - age).into(),
         services: Default::default(),
+        part: Part::WHOLE,
         merges: 0,
+        covered: false,
         directory: Default::default(),
     }
 }

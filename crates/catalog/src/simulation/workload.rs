@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use stratum_model::{Entry, Kind, Nanos, RequestId, SECOND, Signal, Tenant, TimeRange, TimeRanges, Version};
+use stratum_model::{Entry, Kind, Nanos, Part, RequestId, SECOND, Signal, Tenant, TimeRange, TimeRanges, Version};
 use tokio::time::{Instant, sleep};
 
 use super::{bucket::SimulatedBucket, oracle::Row, universe::Universe};
@@ -155,7 +155,9 @@ impl Worker {
             rows: rows.len() as u64,
             times: TimeRanges::covering(rows.iter().map(|row| TimeRange::at(row.time))),
             services: Default::default(),
+            part: Part::WHOLE,
             merges,
+            covered: merges > 0,
             directory: Default::default(),
         };
         self.dawdle().await;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, SECOND, Signal, Tenant, TimeRange, TimeRanges, Version};
+use stratum_model::{
+    DAY, Entry, Kind, Nanos, ObjectName, Part, SECOND, Signal, Tenant, TimeRange, TimeRanges, Version,
+};
 
 use super::{Position, shelves::Shelves};
 
@@ -23,7 +25,9 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
         rows: 1,
         times: TimeRanges::covering(times),
         services: Default::default(),
+        part: Part::WHOLE,
         merges: 0,
+        covered: false,
         directory: Default::default(),
     })
 }

@@ -2,12 +2,18 @@
 
 use std::sync::Arc;
 
-use stratum_model::Entry;
+use stratum_model::{Entry, Kind};
 
 /// About 7M rows, which one core merges in 15 s. Larger files would keep a burst of writes from settling in half a minute.
 const FILE_BYTES_MAX: u64 = 256 << 20;
-/// Each input is a GET, and a key in the swap that the catalog commits at once.
-const INPUTS_MAX: usize = 256;
+/// Either takes a few seconds to merge.
+const POSTINGS_MAX: u64 = 48_000_000;
+const CELLS_MAX: u64 = 12_000_000;
+/// An index is merged a block at a time, and a rollup all at once.
+const MEMORY_PER_POSTING: u64 = 12;
+const MEMORY_PER_CELL: u64 = 64;
+/// For the postings and cells of a row, while its first merge runs.
+const MEMORY_TO_COVER_A_ROW: u64 = 96;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -17,6 +23,8 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
+    /// Each input is a GET, and a key in the swap that the catalog commits at once.
+    pub const INPUTS_MAX: usize = 256;
     /// For a compactor with this much memory. The largest merge leaves room for small ones beside it.
     pub fn within(memory_bytes: u64) -> Self {
         let job_memory_bytes = memory_bytes / 8 * 5;
@@ -26,6 +34,14 @@ impl Limits {
     /// Queries read the flushed files for as long as their merge takes, so it is kept short.
     pub fn first_merge_bytes(self) -> u64 {
         self.file_bytes / 4
+    }
+
+    /// The most postings, or cells, that one merge of indexes or rollups takes.
+    pub fn derived_rows(self, kind: Kind) -> u64 {
+        match kind {
+            Kind::Index => POSTINGS_MAX.min(self.job_memory_bytes / MEMORY_PER_POSTING),
+            Kind::Rollup | Kind::Data => CELLS_MAX.min(self.job_memory_bytes / MEMORY_PER_CELL),
+        }
     }
 
     /// Whether a file is large enough to be left alone, in a pool that cannot become one file anyway.
@@ -38,7 +54,7 @@ impl Limits {
         let mut groups = Vec::new();
         while !files.is_empty() {
             let (mut bytes, mut memory) = (0, 0);
-            let fitting = files.iter().take(INPUTS_MAX).take_while(|file| {
+            let fitting = files.iter().take(Self::INPUTS_MAX).take_while(|file| {
                 bytes += file.bytes;
                 memory += memory_to_merge(file);
                 bytes <= bytes_max && memory <= self.job_memory_bytes
@@ -51,7 +67,14 @@ impl Limits {
 
 /// What one input adds to a merge's memory: its bytes, as many of output, and one decoded row group.
 pub(super) fn memory_to_merge(file: &Entry) -> u64 {
-    2 * file.bytes + row_group_memory(file.rows)
+    match file.object.kind {
+        Kind::Index => file.rows * MEMORY_PER_POSTING,
+        Kind::Rollup => file.rows * MEMORY_PER_CELL,
+        Kind::Data => {
+            let to_cover = if file.covered { 0 } else { file.rows * MEMORY_TO_COVER_A_ROW };
+            2 * file.bytes + row_group_memory(file.rows) + to_cover
+        }
+    }
 }
 
 /// A decoded row is about 420 bytes. The rest is for sorting it, and for what the allocator holds back.

@@ -9,11 +9,13 @@
 //!    full size in fewer such steps, so it is rewritten less often (`tiers`).
 //! 4. When they stop coming, the pool *settles* into as few files as is worth it.
 //!
+//! Indexes and rollups merge by rules of their own (`derived`).
 //! `simulation` plays workloads against it, and journal/compaction.md has the numbers.
 //!
 //! Invariant: merging ends. A first merge leaves fewer flushed files, and every other merge leaves fewer files.
 
 mod cuts;
+mod derived;
 mod limits;
 mod pools;
 #[cfg(test)]
@@ -24,8 +26,9 @@ mod tiers;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use cuts::Cuts;
+pub(crate) use derived::should_cut;
 pub(crate) use limits::Limits;
-use stratum_model::{DAY, Entry, Nanos, SECOND};
+use stratum_model::{DAY, Entry, Kind, Nanos, SECOND};
 
 type Files<'a> = Vec<&'a Arc<Entry>>;
 
@@ -46,8 +49,10 @@ struct Waits {
 /// Why files are merged, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Step {
-    /// Of files that ingesters flushed. Every row passes through exactly one.
+    /// Of files that are not covered, as those are that ingesters flushed. It indexes their rows and rolls them up.
     First,
+    /// Of indexes, or of rollups.
+    Derived,
     /// In a pool that is still growing. A later merge will read the outputs.
     Grow,
     /// Into files that should never be rewritten.
@@ -58,6 +63,7 @@ impl Step {
     pub fn name(self) -> &'static str {
         match self {
             Step::First => "first",
+            Step::Derived => "derived",
             Step::Grow => "grow",
             Step::Settle => "settle",
         }
@@ -67,7 +73,7 @@ impl Step {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Job {
     pub step: Step,
-    /// Of one tenant and signal, and either all flushed or all merged.
+    /// Of one tenant and signal, and of one kind. Data files are either all covered, or none is.
     pub inputs: Vec<Arc<Entry>>,
 }
 
@@ -98,12 +104,14 @@ pub(crate) trait Observer {
     fn age(&mut self, file: &Entry) -> Nanos;
 }
 
-/// The merges to start now among the data files of one tenant and signal. No file is in two of them.
+/// The merges to start now among the objects of one tenant and signal. No file is in two of them.
 pub(crate) fn plan(files: &[Arc<Entry>], now: Nanos, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
-    let mut flushed = Vec::new();
+    let (mut flushed, mut derived) = (Vec::new(), Vec::new());
     let mut days = BTreeMap::<_, Vec<_>>::new();
     for file in files {
-        if file.merges > 0 {
+        if file.object.kind != Kind::Data {
+            derived.push(file);
+        } else if file.covered {
             days.entry(file.times.hull().min.div_euclid(DAY)).or_default().push(file);
         } else if !observer.is_taken(file) {
             flushed.push(file);
@@ -111,6 +119,7 @@ pub(crate) fn plan(files: &[Arc<Entry>], now: Nanos, limits: Limits, observer: &
     }
     let is_writing = files.iter().any(|file| file.merges == 0);
     let mut jobs = first_merges(flushed, limits, observer);
+    jobs.extend(derived::plan(derived, limits, is_writing, observer));
     for (day, files) in days {
         for pool in pools::of_day(files, limits) {
             let free = pool.iter().copied().filter(|file| !observer.is_taken(file)).collect();
@@ -167,7 +176,7 @@ fn bytes<'a>(files: impl IntoIterator<Item = &'a Arc<Entry>>) -> u64 {
 /// A flushed file without rows, for tests to fill in.
 #[cfg(test)]
 pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
-    use stratum_model::{Kind, ObjectName, Signal, Version};
+    use stratum_model::{ObjectName, Part, Signal, Version};
     Entry {
         object: ObjectName { tenant: Default::default(), kind: Kind::Data, began: Version(unique), unique },
         signal: Signal::Logs,
@@ -175,7 +184,9 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         rows: 0,
         times: Default::default(),
         services: Default::default(),
+        part: Part::WHOLE,
         merges: 0,
+        covered: false,
         directory: Default::default(),
     }
 }

@@ -116,6 +116,7 @@ impl World {
             rows,
             times: TimeRanges::of_times(grains.iter().map(|grain| grain.time)),
             services: ServiceRange::new(&name(services().min().unwrap()), &name(services().max().unwrap())),
+            covered: merges > 0,
             merges,
             ..made_up_file(unique, rows * ROW_BYTES)
         };

@@ -50,7 +50,7 @@ pub(super) fn to_merge_while_growing(pool: Files, limits: Limits) -> (Step, File
 }
 
 /// The length of the longest start of ascending `sizes` whose count, total and largest size `accept` takes.
-fn longest_prefix(sizes: impl Iterator<Item = u64>, accept: impl Fn(usize, u64, u64) -> bool) -> usize {
+pub(super) fn longest_prefix(sizes: impl Iterator<Item = u64>, accept: impl Fn(usize, u64, u64) -> bool) -> usize {
     let mut total = 0;
     let accepted = (1..).zip(sizes).filter(|&(count, size)| {
         total += size;

@@ -1,13 +1,15 @@
-//! A data file's table of contents: what each row group may hold, and where its bytes are.
+//! A data file's table of contents: what each row group holds, and where its bytes are.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
-use parquet::bloom_filter::Sbbf;
 use serde::{Deserialize, Serialize};
-use stratum_model::{Entry, Extent, ObjectName, Signal, TimeRanges, TraceId};
+use stratum_model::{Entry, Extent, ObjectName, Signal, TimeRange, TimeRanges};
 
 use super::layout::Layout;
-use crate::{Bag, Column, Fixed, FormatError, error::Damage, sealed};
+use crate::{Bag, Column, Fixed, FormatError, KeyClass, Outcomes, error::Damage, names::Names, sealed};
 
 #[derive(Debug)]
 pub struct Directory {
@@ -20,22 +22,51 @@ pub(super) struct Contents {
     pub layout: Layout,
     /// By bag: the most frequent keys, with the number of rows that have each.
     pub key_counts: [Vec<(Arc<str>, u64)>; 2],
+    /// In order.
+    pub services: Names,
+    pub filters: Filters,
     pub groups: Vec<Group>,
+}
+
+/// What the row groups' bloom filters hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Filters {
+    /// Traces and ids, in a flushed file, which no index covers yet.
+    Ids,
+    Words,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Group {
     pub rows: u32,
     pub times: TimeRanges,
-    pub services: RangeInclusive<Box<str>>,
-    /// The values of [`Fixed::outcome`] that occur.
-    pub outcomes: Vec<Option<Box<str>>>,
     /// For spans.
     pub durations: Option<RangeInclusive<i64>>,
-    /// Where its [`TraceFilter`] is. `None` if no row has a trace id.
-    pub trace_filter: Option<Extent>,
+    /// In the order of the rows.
+    pub(super) stretches: Vec<StoredStretch>,
+    pub(super) filter: Option<Extent>,
     /// By Parquet leaf. `None` where no row has a value, which saves the read.
     pub(super) chunks: Vec<Option<Chunk>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct StoredStretch {
+    pub service: u32,
+    /// The row after its last.
+    pub end: u32,
+    pub outcomes: Outcomes,
+    /// Which 256ths of the group's time its first and last rows are in.
+    pub times: [u8; 2],
+}
+
+/// The rows of a row group that are of one service, and either all errors or all not. They are in order of time.
+#[derive(Clone, Debug)]
+pub struct Stretch<'a> {
+    pub service: &'a str,
+    pub rows: Range<u32>,
+    pub outcomes: Outcomes,
+    /// Holds all their times, and perhaps a little more.
+    pub times: TimeRange,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,10 +81,15 @@ impl Group {
     pub const ROWS_MAX: usize = 16_384;
 }
 
+/// The length of each of the 256 slices of `times`.
+pub(super) fn slice_length(times: TimeRange) -> u64 {
+    times.max.abs_diff(times.min) / 256 + 1
+}
+
 impl Directory {
     /// `bytes` are those at `entry.directory`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let contents: Contents = sealed::open(&entry.object, bytes)?;
+        let contents: Contents = sealed::open(entry, bytes)?;
         contents.check(entry).map_err(|damage| damage.of(&entry.object))?;
         Ok(Self { object: entry.object.clone(), contents })
     }
@@ -71,15 +107,65 @@ impl Directory {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let group_bytes = |group: &Group| 256 + size_of_val(&group.chunks[..]);
+        let group_bytes = |group: &Group| 192 + size_of_val(&group.chunks[..]) + size_of_val(&group.stretches[..]);
         let keys: usize = self.contents.key_counts.iter().map(Vec::len).sum();
-        512 + keys * 96 + self.groups().iter().map(group_bytes).sum::<usize>()
+        512 + keys * 96 + self.contents.services.memory_bytes() + self.groups().iter().map(group_bytes).sum::<usize>()
+    }
+
+    /// Every stretch, in order, with the number of its row group.
+    pub fn stretches(&self) -> impl Iterator<Item = (usize, Stretch<'_>)> {
+        self.stretches_in(0..u32::MAX)
+    }
+
+    pub fn stretches_of(&self, service: &str) -> impl Iterator<Item = (usize, Stretch<'_>)> + use<'_> {
+        self.stretches_in(self.contents.services.find(service).map_or(0..0, |number| number..number + 1))
+    }
+
+    fn stretches_in(&self, services: Range<u32>) -> impl Iterator<Item = (usize, Stretch<'_>)> {
+        let Range { start, end } = services;
+        let groups = self.groups();
+        let first = groups.partition_point(|group| group.stretches.last().is_some_and(|last| last.service < start));
+        let within =
+            groups.iter().enumerate().skip(first).take_while(move |(_, group)| group.stretches[0].service < end);
+        within.flat_map(move |(number, group)| {
+            let position = |service| group.stretches.partition_point(|stretch| stretch.service < service);
+            let hull = group.times.hull();
+            (position(start)..position(end)).map(move |position| (number, self.stretch(group, hull, position)))
+        })
+    }
+
+    fn stretch(&self, group: &Group, hull: TimeRange, position: usize) -> Stretch<'_> {
+        let StoredStretch { service, end, outcomes, times: [first, last] } = group.stretches[position];
+        let start_of = |slice: u64| hull.min.saturating_add_unsigned(slice.saturating_mul(slice_length(hull)));
+        let max =
+            if last == u8::MAX { hull.max } else { (start_of(u64::from(last) + 1).saturating_sub(1)).min(hull.max) };
+        Stretch {
+            service: self.contents.services.get(service),
+            rows: position.checked_sub(1).map_or(0, |before| group.stretches[before].end)..end,
+            outcomes,
+            times: TimeRange { min: start_of(first.into()), max },
+        }
+    }
+
+    /// Whether the row groups have bloom filters that hold every key of this class.
+    pub fn filters(&self, class: KeyClass) -> bool {
+        match self.contents.filters {
+            Filters::Ids => matches!(class, KeyClass::Trace | KeyClass::Id),
+            Filters::Words => class == KeyClass::Word && self.signal() == Signal::Logs,
+        }
+    }
+
+    /// Where a row group's [`Bloom`](crate::Bloom) is. `None` if it would be empty.
+    pub fn filter(&self, group: usize) -> Option<Extent> {
+        self.groups()[group].filter
     }
 
     /// What must be fetched to read `columns` of a row group, in the order of the file. Empty if all are NULL there.
     pub fn extents<'a>(&self, group: usize, columns: impl IntoIterator<Item = &'a Column>) -> Vec<Extent> {
         let chunks = &self.groups()[group].chunks;
-        let leaves = columns.into_iter().flat_map(|column| self.leaves(column));
+        // The directory has the services.
+        let stored = columns.into_iter().filter(|&column| *column != Column::Fixed(Fixed::Service));
+        let leaves = stored.flat_map(|column| self.leaves(column));
         let mut extents: Vec<_> = leaves.filter_map(|leaf| chunks[leaf]).map(|chunk| chunk.extent).collect();
         extents.sort_unstable();
         extents.dedup();
@@ -120,23 +206,14 @@ impl Contents {
         for group in &self.groups {
             Damage::check((1..=Group::ROWS_MAX).contains(&(group.rows as usize)), "a row group's size is absurd")?;
             Damage::check(group.chunks.len() == self.layout.leaf_count(), "a row group has the wrong columns")?;
-            let mut extents = group.chunks.iter().flatten().map(|chunk| chunk.extent).chain(group.trace_filter);
-            Damage::check(extents.all(|extent| extent.range().end <= entry.bytes), "a chunk lies beyond its end")?;
+            let extents = group.chunks.iter().flatten().map(|chunk| chunk.extent).chain(group.filter);
+            Damage::check(entry.holds(extents), "a chunk lies beyond its end")?;
+            let is_tiled = group.stretches.is_sorted_by(|a, b| a.end < b.end && a.service <= b.service)
+                && group.stretches.first().is_some_and(|first| first.end > 0)
+                && (group.stretches.last())
+                    .is_some_and(|last| last.end == group.rows && (last.service as usize) < self.services.len());
+            Damage::check(is_tiled, "a row group's services do not match its rows")?;
         }
         Ok(())
-    }
-}
-
-/// Parquet's bloom filter over the trace ids of one row group.
-pub struct TraceFilter(Option<Sbbf>);
-
-impl TraceFilter {
-    /// A filter that cannot be read rules nothing out.
-    pub fn decode(bytes: &[u8]) -> Self {
-        Self(Sbbf::from_bytes(bytes).ok().filter(|filter| filter.num_blocks() > 0))
-    }
-
-    pub fn may_contain(&self, id: TraceId) -> bool {
-        self.0.as_ref().is_none_or(|filter| filter.check(&id.0[..]))
     }
 }

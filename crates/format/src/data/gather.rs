@@ -9,34 +9,9 @@ use arrow::{
 
 use super::layout::{KeyCounts, Layout, stored_type};
 use crate::{
-    Bag, Fixed, Rows, Storage,
-    rows::{Place, Table},
+    Bag, Fixed, Storage,
+    rows::{Place, Source, Table},
 };
-
-/// Rows, with what a layout makes of their keys.
-pub(super) struct Source {
-    rows: Rows,
-    /// By bag and key number: the key's slot, if it is promoted.
-    slots: [Vec<Option<u16>>; 2],
-    weights: Vec<u32>,
-}
-
-impl Source {
-    pub fn new(rows: Rows, layout: &Layout) -> Self {
-        let table = rows.table();
-        let slot = |bag, key| layout.slot(bag, table.str(key)).map(|slot| slot as u16);
-        let slots = Bag::ALL.map(|bag| table.bag(bag).keys.iter().map(|&key| slot(bag, key)).collect());
-        Self { slots, weights: table.row_weights(), rows }
-    }
-
-    pub fn table(&self) -> &Table {
-        self.rows.table()
-    }
-
-    pub fn weight(&self, row: u32) -> usize {
-        self.weights[row as usize] as usize
-    }
-}
 
 pub(super) fn count_keys(table: &Table, counts: &mut KeyCounts) {
     for bag in Bag::ALL {
@@ -85,6 +60,15 @@ impl GroupBuilder {
         };
         let fixed = layout.fixed().iter().map(|&column| (column, builder(column))).collect();
         Self { rows: 0, weight: 0, fixed, bags: Bag::ALL.map(bag_builder) }
+    }
+
+    pub fn last_service(&self) -> Option<&str> {
+        let (_, FixedBuilder::Texts(services)) = self.fixed.iter().find(|(column, _)| *column == Fixed::Service)?
+        else {
+            return None;
+        };
+        let start = *services.offsets_slice().iter().nth_back(1)?;
+        str::from_utf8(&services.values_slice()[start as usize..]).ok()
     }
 
     pub fn append(&mut self, sources: &[&Source], places: &[Place]) {

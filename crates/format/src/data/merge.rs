@@ -7,34 +7,33 @@ use std::{
 
 use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
 use bytes::Bytes;
-use stratum_model::{Entry, Extent, Nanos, TimeRange};
+use stratum_model::{Entry, Nanos, TimeRange};
 
 use super::{
-    Directory, EncodedFile, GroupReader,
-    gather::{Source, count_keys},
+    Directory, GroupReader,
+    cover::Cover,
+    gather::count_keys,
     layout::{KeyCounts, Layout},
-    writer::FileWriter,
+    writer::{FileWriter, Purpose},
 };
 use crate::{
-    Bag, Column, Fixed, FormatError, Rows,
-    error::Damage,
-    rows::{Place, SortKey, sorted},
+    Bag, Column, EncodedFile, Fixed, FormatError, Rows,
+    encoded::verified,
+    names::first_where,
+    rows::{Place, SortKey, Source, sorted},
 };
-
-/// Flushed files live for seconds, so the time to write them matters more than their size.
-const FLUSH_ZSTD_LEVEL: i32 = 1;
-const MERGE_ZSTD_LEVEL: i32 = 3;
 
 /// One sorted file of all of `batches`, which must be of one signal and hold at least one row.
 pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
     let mut counts = KeyCounts::default();
     batches.iter().for_each(|rows| count_keys(rows.table(), &mut counts));
     let layout = Layout::choose(batches[0].signal(), &counts);
-    let sources: Vec<_> = batches.iter().map(|rows| Source::new(rows.clone(), &layout)).collect();
+    let sources: Vec<_> =
+        batches.iter().map(|rows| Source::new(rows.clone(), |bag, key| layout.slot(bag, key))).collect();
     let sources: Vec<_> = sources.iter().collect();
     let places = sorted(&batches.iter().map(|rows| (rows.table(), 0..rows.len())).collect::<Vec<_>>());
 
-    let mut writer = FileWriter::new(layout, FLUSH_ZSTD_LEVEL)?;
+    let mut writer = FileWriter::new(layout, Purpose::Flush)?;
     let mut rest = &places[..];
     while !rest.is_empty() {
         rest = writer.append(&sources, rest)?;
@@ -45,13 +44,15 @@ pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
 pub struct MergeOptions<'a> {
     /// Older rows have expired, and are left out.
     pub keep_since: Nanos,
-    /// The window that holds a time. No output has rows of two windows.
+    /// The window that holds a time. No output has rows of two windows, and no window may cross a UTC day.
     pub window_of: &'a dyn Fn(Nanos) -> TimeRange,
     /// A file ends with the row group that passes this, and the window goes on in another.
     pub file_bytes_max: u64,
 }
 
 /// Merges whole files of one signal, holding one row group of each in memory at a time.
+///
+/// Either all the inputs are covered, or none is. If none is, the outputs include the indexes and rollups that cover them.
 pub fn merge_files(inputs: &[(Arc<Entry>, Bytes)], options: &MergeOptions) -> Result<Vec<EncodedFile>, FormatError> {
     let Some((first, _)) = inputs.first() else { return Ok(Vec::new()) };
     let files = inputs.iter().map(|(entry, bytes)| WholeFile::open(entry, bytes)).collect::<Result<Vec<_>, _>>()?;
@@ -63,7 +64,8 @@ pub fn merge_files(inputs: &[(Arc<Entry>, Bytes)], options: &MergeOptions) -> Re
     }
     let layout = Layout::choose(first.signal, &counts);
 
-    let mut outputs = Outputs { layout: &layout, options, open: BTreeMap::new(), finished: Vec::new() };
+    let cover = (!first.covered).then(Cover::default);
+    let mut outputs = Outputs { layout: &layout, options, cover, open: BTreeMap::new(), finished: Vec::new() };
     let mut cursors = Vec::new();
     for file in &files {
         cursors.extend(Cursor::at(file, 0, &layout)?);
@@ -105,7 +107,7 @@ struct WholeFile<'a> {
 
 impl<'a> WholeFile<'a> {
     fn open(entry: &Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
-        let directory = verified(bytes, entry.directory).map_err(|damage| damage.of(&entry.object))?;
+        let directory = verified(&entry.object, bytes, entry.directory)?;
         Ok(Self { directory: Directory::decode(entry, &directory)?.into(), bytes })
     }
 
@@ -114,19 +116,13 @@ impl<'a> WholeFile<'a> {
     }
 
     fn reader(&self, group: usize, columns: &[Column]) -> Result<GroupReader, FormatError> {
-        let extents = self.directory.extents(group, columns);
-        let fetched: Result<Vec<_>, Damage> =
-            extents.into_iter().map(|extent| Ok((extent, verified(self.bytes, extent)?))).collect();
+        let fetch = |extent| Ok((extent, verified(self.directory.object(), self.bytes, extent)?));
+        let fetched: Result<Vec<_>, FormatError> =
+            self.directory.extents(group, columns).into_iter().map(fetch).collect();
         let mut reader = GroupReader::new(self.directory.clone(), group);
-        reader.supply(fetched.map_err(|damage| damage.of(self.directory.object()))?);
+        reader.supply(fetched?);
         Ok(reader)
     }
-}
-
-fn verified(file: &Bytes, extent: Extent) -> Result<Bytes, Damage> {
-    let range = extent.range();
-    let bytes = file.get(range.start as usize..range.end as usize).filter(|bytes| extent.matches(bytes));
-    Ok(file.slice_ref(bytes.ok_or(Damage::new("a checksum does not match"))?))
 }
 
 /// The next unmerged row of an input.
@@ -142,7 +138,7 @@ impl<'a> Cursor<'a> {
         if group == file.directory.groups().len() {
             return Ok(None);
         }
-        Ok(Some(Self { file, group, source: Source::new(file.rows(group)?, layout), row: 0 }))
+        Ok(Some(Self { file, group, source: Source::new(file.rows(group)?, |bag, key| layout.slot(bag, key)), row: 0 }))
     }
 
     fn last_key(&self) -> SortKey<'_> {
@@ -151,15 +147,11 @@ impl<'a> Cursor<'a> {
 
     /// The first row that sorts after `bound`.
     fn end(&self, bound: SortKey) -> usize {
-        let (mut low, mut high) = (self.row, self.source.table().len());
+        let table = self.source.table();
         if self.last_key() <= bound {
-            return high;
+            return table.len();
         }
-        while low < high {
-            let middle = low.midpoint(high);
-            if SortKey::of(self.source.table(), middle) <= bound { low = middle + 1 } else { high = middle }
-        }
-        low
+        first_where(self.row..table.len(), |row| SortKey::of(table, row) > bound)
     }
 
     fn advance(self, row: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
@@ -174,6 +166,7 @@ impl<'a> Cursor<'a> {
 struct Outputs<'a> {
     layout: &'a Layout,
     options: &'a MergeOptions<'a>,
+    cover: Option<Cover>,
     open: BTreeMap<TimeRange, FileWriter>,
     finished: Vec<EncodedFile>,
 }
@@ -193,10 +186,11 @@ impl Outputs<'_> {
     }
 
     fn append_to(&mut self, window: TimeRange, sources: &[&Source], mut places: &[Place]) -> Result<(), FormatError> {
+        self.cover.iter_mut().for_each(|cover| cover.add(sources, places));
         while !places.is_empty() {
             let mut writer = match self.open.entry(window) {
                 btree_map::Entry::Occupied(open) => open,
-                vacant => vacant.insert_entry(FileWriter::new(self.layout.clone(), MERGE_ZSTD_LEVEL)?),
+                vacant => vacant.insert_entry(FileWriter::new(self.layout.clone(), Purpose::Merge)?),
             };
             places = writer.get_mut().append(sources, places)?;
             if writer.get().bytes_written() >= self.options.file_bytes_max {
@@ -210,6 +204,8 @@ impl Outputs<'_> {
         for writer in self.open.into_values() {
             self.finished.push(writer.finish()?);
         }
+        let derived = self.cover.map(|cover| cover.finish(self.layout.signal, &self.finished));
+        self.finished.extend(derived.into_iter().flatten());
         Ok(self.finished)
     }
 }

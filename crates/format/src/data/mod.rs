@@ -1,9 +1,10 @@
-//! Data files: plain Parquet, sorted by service and time, in row groups small enough to be fetched whole.
+//! Data files: plain Parquet, sorted by service and time with errors apart, in row groups small enough to be fetched whole.
 //!
 //! Between the last row group and Parquet's footer lies our own [`Directory`]. Other readers never see it, and we never
 //! read their footer: the directory is a tenth of the size, and carries a checksum for every column chunk.
 
 mod chunk;
+mod cover;
 mod directory;
 mod gather;
 mod layout;
@@ -13,8 +14,7 @@ mod reader;
 mod tests;
 mod writer;
 
-pub use directory::{Directory, Group, TraceFilter};
+pub use directory::{Directory, Group, Stretch};
 pub use layout::string_map_type;
 pub use merge::{MergeOptions, encode_file, merge_files, sample_times};
 pub use reader::GroupReader;
-pub use writer::EncodedFile;

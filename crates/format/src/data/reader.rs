@@ -1,14 +1,16 @@
 //! Reads columns, or whole records, from the fetched chunks of one row group.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, MapArray, StringArray, StringViewArray, new_null_array},
+    array::{
+        Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapArray, StringArray, StringViewArray, new_null_array,
+    },
     buffer::BooleanBuffer,
     datatypes::{DataType, Int32Type, Int64Type, TimestampNanosecondType},
 };
 use bytes::Bytes;
-use parquet::arrow::arrow_reader::RowSelection;
+use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 use stratum_model::{Extent, Origin, Span};
 
 use super::{
@@ -35,6 +37,14 @@ pub struct GroupReader {
 impl GroupReader {
     pub fn new(directory: Arc<Directory>, group: usize) -> Self {
         Self { directory, group, fetched: Vec::new(), selection: None }
+    }
+
+    /// A reader of only these rows, which are in order and not none.
+    pub fn of_rows(directory: Arc<Directory>, group: usize, rows: &[Range<u32>]) -> Self {
+        let all = directory.groups()[group].rows as usize;
+        let ranges = rows.iter().map(|rows| rows.start as usize..rows.end as usize);
+        let selection = Some(RowSelection::from_consecutive_ranges(ranges, all)).filter(|rows| rows.row_count() < all);
+        Self { selection, ..Self::new(directory, group) }
     }
 
     pub fn group(&self) -> &Group {
@@ -102,7 +112,37 @@ impl GroupReader {
     }
 
     fn fixed(&self, column: Fixed) -> Result<ArrayRef, Damage> {
+        if column == Fixed::Service {
+            return Ok(self.services());
+        }
         self.leaf(self.layout().fixed_leaf(column), column.storage(), column.is_nullable())
+    }
+
+    /// From the directory, with only the selected rows' services in the dictionary.
+    fn services(&self) -> ArrayRef {
+        let (mut names, mut keys) = (Vec::new(), Vec::with_capacity(self.rows()));
+        let mut stretches = self.group().stretches.iter().peekable();
+        let everything = [RowSelector::select(self.group().rows as usize)];
+        let selectors: Vec<_> =
+            self.selection.as_ref().map_or(everything.to_vec(), |rows| rows.iter().copied().collect());
+        let mut row = 0;
+        for selector in selectors {
+            let end = row + selector.row_count as u32;
+            while !selector.skip && row < end {
+                while stretches.next_if(|stretch| stretch.end <= row).is_some() {}
+                let stretch = stretches.peek().expect("the stretches were checked to reach the last row");
+                if names.last() != Some(&stretch.service) {
+                    names.push(stretch.service);
+                }
+                let count = stretch.end.min(end) - row;
+                keys.extend(std::iter::repeat_n(names.len() as i32 - 1, count as usize));
+                row += count;
+            }
+            row = end;
+        }
+        let names =
+            StringArray::from_iter_values(names.into_iter().map(|name| self.directory.contents.services.get(name)));
+        Arc::new(DictionaryArray::<Int32Type>::new(keys.into(), Arc::new(names)))
     }
 
     fn promoted(&self, bag: Bag, slot: usize) -> Result<ArrayRef, Damage> {

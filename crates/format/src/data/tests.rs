@@ -60,8 +60,12 @@ fn random_file(seed: u64, rows: u64) -> (Vec<Sent>, (Arc<Entry>, Bytes)) {
 }
 
 fn stored(file: &EncodedFile) -> (Arc<Entry>, Bytes) {
-    let object = ObjectName { tenant: Tenant::default(), kind: Kind::Data, began: Version(1), unique: 1 };
+    let object = ObjectName { tenant: Tenant::default(), kind: file.kind, began: Version(1), unique: 1 };
     (Arc::new(file.entry(object)), file.bytes.clone())
+}
+
+fn data_of(outputs: Vec<EncodedFile>) -> Vec<(Arc<Entry>, Bytes)> {
+    outputs.iter().filter(|output| output.kind == Kind::Data).map(stored).collect()
 }
 
 fn each_group((entry, bytes): &(Arc<Entry>, Bytes), mut visit: impl FnMut(GroupReader)) {
@@ -81,7 +85,7 @@ fn read_spans(file: &(Arc<Entry>, Bytes)) -> Vec<Sent> {
     let mut spans = Vec::new();
     each_group(file, |reader| spans.extend(reader.spans().unwrap()));
     assert!(spans.is_sorted_by_key(|(origin, span)| {
-        (attribute(&origin.resource, "service.name").unwrap().to_text(), span.start)
+        (attribute(&origin.resource, "service.name").unwrap().to_text(), span.status == SpanStatus::Error, span.start)
     }));
     assert!(spans.iter().all(|(_, span)| file.0.times.overlaps(TimeRange::at(span.start))));
     spans
@@ -110,8 +114,8 @@ fn spans_come_back_as_they_were_sent() {
 fn a_merge_keeps_every_unexpired_row_once_in_its_window() {
     let (sent, inputs): (Vec<_>, Vec<_>) =
         [1, 90, 20_000, 60_000].map(|rows| random_file(rows, rows)).into_iter().unzip();
-    let outputs: Vec<_> = merge_files(&inputs, &hourly(MINUTE, 100_000)).unwrap().iter().map(stored).collect();
-    assert_eq!(outputs.len(), 6, "three windows of two row groups");
+    let outputs = data_of(merge_files(&inputs, &hourly(MINUTE, 600_000)).unwrap());
+    assert!((6..=9).contains(&outputs.len()), "three windows, each cut by size: {}", outputs.len());
     for (entry, _) in &outputs {
         assert!(TimeRange::window(entry.times.hull().min, HOUR).covers(entry.times.hull()));
     }
@@ -158,10 +162,59 @@ fn a_flipped_byte_fails_a_merge_or_changes_nothing() {
         let mut damaged = bytes.to_vec();
         damaged[position] ^= 0x10;
         match merge_files(&[(entry.clone(), damaged.into())], &hourly(0, u64::MAX)) {
-            Ok(files) => assert_same(files.iter().flat_map(|file| read_spans(&stored(file))).collect(), sent.clone()),
+            Ok(files) => assert_same(data_of(files).iter().flat_map(read_spans).collect(), sent.clone()),
             Err(FormatError::Damaged { .. }) => failures += 1,
             Err(other) => panic!("{other}"),
         }
     }
     assert!(failures > 100);
+}
+
+/// What covers three files, merged: whole, and cut into parts.
+fn merged_cover(kind: Kind) -> (Vec<Sent>, [Vec<(Arc<Entry>, Bytes)>; 2]) {
+    let (sent, files): (Vec<_>, Vec<_>) = [3, 9000, 30_000].map(|rows| random_file(rows, rows)).into_iter().unzip();
+    let outputs = files.into_iter().flat_map(|file| merge_files(&[file], &hourly(0, u64::MAX)).unwrap());
+    let inputs: Vec<_> = outputs.filter(|output| output.kind == kind).map(|output| stored(&output)).collect();
+    let merge = if kind == Kind::Index { merge_indexes } else { merge_rollups };
+    (sent.concat(), [false, true].map(|cut| merge(&inputs, cut).unwrap().iter().map(stored).collect()))
+}
+
+fn slice(bytes: &Bytes, extent: Extent) -> &[u8] {
+    &bytes[extent.range().start as usize..extent.range().end as usize]
+}
+
+#[test]
+fn a_merged_index_places_every_trace_to_the_second() {
+    let (sent, merged) = merged_cover(Kind::Index);
+    assert_eq!(merged.each_ref().map(Vec::len), [1, 16]);
+    for parts in merged {
+        for (origin, span) in sent.iter().step_by(53) {
+            let key = Key::of_trace(span.trace_id);
+            let (entry, bytes) = parts.iter().find(|(entry, _)| entry.part.contains(key.position())).unwrap();
+            let index = IndexDirectory::decode(entry, slice(bytes, entry.directory)).unwrap();
+            assert!(Bloom::decode(slice(bytes, index.trace_filter().unwrap())).may_contain(key));
+            let block = index.block_of(key).unwrap();
+            let service = &attribute(&origin.resource, "service.name").unwrap().to_text();
+            let expected = Sighting { key, service, times: TimeRange::window(span.start, SECOND) };
+            assert_eq!(index.find(block, slice(bytes, index.extent(block)), &[key]).unwrap(), [expected]);
+        }
+    }
+}
+
+#[test]
+fn a_merged_rollup_counts_every_row_once_at_each_grain() {
+    let (sent, merged) = merged_cover(Kind::Rollup);
+    assert_eq!(merged.each_ref().map(Vec::len), [1, 4]);
+    let errors = sent.iter().filter(|(_, span)| span.status == SpanStatus::Error).count();
+    for parts in merged {
+        let mut totals = [0; 4];
+        for (entry, bytes) in &parts {
+            let rollup = RollupDirectory::decode(entry, slice(bytes, entry.directory)).unwrap();
+            for block in rollup.blocks() {
+                let counts = rollup.counts(block, slice(bytes, block.extent), &[TimeRange::ALL], |_| true).unwrap();
+                totals[block.grain as usize] += counts.weights().sum::<i64>() as usize;
+            }
+        }
+        assert_eq!(totals, [errors, sent.len(), sent.len(), sent.len()]);
+    }
 }

@@ -8,7 +8,7 @@ use arrow::{
     compute::{max, min},
     datatypes::{Int64Type, SchemaRef, TimestampNanosecondType},
 };
-use bytes::Bytes;
+
 use parquet::{
     arrow::{
         ArrowSchemaConverter,
@@ -23,44 +23,34 @@ use parquet::{
     },
     schema::types::ColumnPath,
 };
-use stratum_model::{Entry, Extent, ObjectName, ServiceRange, Signal, TimeRanges};
+use stratum_model::{Extent, Kind, Part, ServiceRange, Signal, TimeRanges};
 
 use super::{
-    directory::{Chunk, Contents, Group},
-    gather::{GroupBuilder, Source},
+    directory::{Chunk, Contents, Filters, Group, StoredStretch, slice_length},
+    gather::GroupBuilder,
     layout::{KeyCounts, Layout},
 };
-use crate::{Bag, Fixed, FormatError, Storage, rows::Place, sealed};
+use crate::{
+    Bag, Bloom, EncodedFile, Fixed, FormatError, Key, Outcome, Outcomes, Storage,
+    names::Names,
+    rows::{Place, Source},
+    sealed,
+};
 
 /// Ends a row group of large records early, which bounds what a reader must decode at once.
 const GROUP_WEIGHT_MAX: usize = 16 << 20;
+/// From here on a row group ends with its service, so that a small service's queries read little of its neighbours.
+const GROUP_ROWS_MIN: usize = 4096;
+/// Spans are mostly fetched a few at a time with all their columns.
+const SPAN_GROUP_ROWS_MAX: usize = 8192;
 /// Pages without a wanted row are not decompressed. Smaller ones compress markedly worse.
 const PAGE_ROWS_MAX: usize = 4096;
 
-/// A data file that is ready to upload.
-#[derive(Clone, Debug)]
-pub struct EncodedFile {
-    pub bytes: Bytes,
-    signal: Signal,
-    rows: u64,
-    times: TimeRanges,
-    services: ServiceRange,
-    directory: Extent,
-}
-
-impl EncodedFile {
-    pub fn entry(&self, object: ObjectName) -> Entry {
-        Entry {
-            object,
-            signal: self.signal,
-            bytes: self.bytes.len() as u64,
-            rows: self.rows,
-            times: self.times.clone(),
-            services: self.services.clone(),
-            merges: 0,
-            directory: self.directory,
-        }
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// The file lives for seconds, so the time to write it matters more than its size.
+    Flush,
+    Merge,
 }
 
 pub(super) struct FileWriter {
@@ -71,12 +61,19 @@ pub(super) struct FileWriter {
     with_dictionary: ArrowRowGroupWriterFactory,
     without_dictionary: ArrowRowGroupWriterFactory,
     open_group: GroupBuilder,
+    /// What the open group's bloom filter is to hold.
+    open_keys: AHashSet<Key>,
+    filters: Filters,
     groups: Vec<Group>,
+    /// By group. They are written together at the end, to be read together.
+    blooms: Vec<Option<Vec<u8>>>,
+    services: Names,
     key_counts: KeyCounts,
 }
 
 impl FileWriter {
-    pub fn new(layout: Layout, zstd_level: i32) -> Result<Self, FormatError> {
+    pub fn new(layout: Layout, purpose: Purpose) -> Result<Self, FormatError> {
+        let (zstd_level, filters) = if purpose == Purpose::Flush { (1, Filters::Ids) } else { (3, Filters::Words) };
         let schema = Arc::new(layout.schema());
         let root = ArrowSchemaConverter::new().convert(&schema)?.root_schema_ptr();
         let writer = |dictionary| {
@@ -87,7 +84,11 @@ impl FileWriter {
             with_dictionary: ArrowRowGroupWriterFactory::new(&parquet, schema.clone()),
             without_dictionary: ArrowRowGroupWriterFactory::new(&writer(false)?, schema.clone()),
             open_group: GroupBuilder::new(&layout),
+            open_keys: AHashSet::new(),
+            filters,
             groups: Vec::new(),
+            blooms: Vec::new(),
+            services: Names::default(),
             key_counts: KeyCounts::default(),
             layout,
             schema,
@@ -101,18 +102,28 @@ impl FileWriter {
 
     /// Takes rows up to the end of the open row group, and returns the rest.
     pub fn append<'p>(&mut self, sources: &[&Source], places: &'p [Place]) -> Result<&'p [Place], FormatError> {
-        let mut weight = self.open_group.weight;
+        let rows_max = if self.layout.signal == Signal::Spans { SPAN_GROUP_ROWS_MAX } else { Group::ROWS_MAX };
+        let (mut rows, mut weight) = (self.open_group.rows, self.open_group.weight);
+        let mut service = self.open_group.last_service();
         let fits = |place: &&Place| {
-            let had_room = weight < GROUP_WEIGHT_MAX;
-            weight += sources[place.source as usize].weight(place.row);
-            had_room
+            let source = sources[place.source as usize];
+            let last_service =
+                std::mem::replace(&mut service, source.table().text_at(Fixed::Service, place.row as usize));
+            let fits =
+                rows < rows_max && weight < GROUP_WEIGHT_MAX && (rows < GROUP_ROWS_MIN || service == last_service);
+            (rows, weight) = (rows + 1, weight + source.weight(place.row));
+            fits
         };
-        let count = places.iter().take(Group::ROWS_MAX - self.open_group.rows).take_while(fits).count();
-        self.open_group.append(sources, &places[..count]);
-        if self.open_group.rows == Group::ROWS_MAX || self.open_group.weight >= GROUP_WEIGHT_MAX {
+        let (taken, rest) = places.split_at(places.iter().take_while(fits).count());
+        self.open_group.append(sources, taken);
+        for place in taken.iter().filter(|_| self.filters == Filters::Ids) {
+            let table = sources[place.source as usize].table();
+            table.for_each_exact_key(place.row as usize, |key| _ = self.open_keys.insert(key));
+        }
+        if !rest.is_empty() {
             self.close_group()?;
         }
-        Ok(&places[count..])
+        Ok(rest)
     }
 
     fn close_group(&mut self) -> Result<(), FormatError> {
@@ -140,7 +151,6 @@ impl FileWriter {
         }
         let metadata = group_writer.close()?;
 
-        // Row groups are followed by their bloom filters, whose places only the writer's own copy has.
         self.parquet.flush().map_err(ParquetError::from)?;
         let written = self.parquet.inner();
         let extent = |start: u64, length: u64| Extent::of(start, &written[start as usize..][..length as usize]);
@@ -150,14 +160,14 @@ impl FileWriter {
         };
         let chunks: Vec<_> =
             metadata.columns().iter().zip(has_values).map(|(column, has)| has.then(|| chunk(column))).collect();
-        let trace_leaf = self.layout.fixed_leaf(Fixed::TraceId);
-        let traces = self.parquet.flushed_row_groups()[index].column(trace_leaf);
-        let trace_filter = chunks[trace_leaf].map(|_| {
-            let place = traces.bloom_filter_offset().zip(traces.bloom_filter_length());
-            let (start, length) = place.expect("trace ids have a bloom filter");
-            extent(start as u64, length as u64)
-        });
-        self.groups.push(describe(&self.layout, &arrays, trace_filter, chunks));
+        self.groups.push(describe(&self.layout, &arrays, &mut self.services, chunks));
+
+        if self.filters == Filters::Words && self.layout.signal == Signal::Logs {
+            for body in arrays[self.layout.fixed_leaf(Fixed::Body)].as_string::<i32>().iter().flatten() {
+                Key::for_each_word(body, |key| _ = self.open_keys.insert(key));
+            }
+        }
+        self.blooms.push((!self.open_keys.is_empty()).then(|| Bloom::encode(self.open_keys.drain())));
         Ok(())
     }
 
@@ -177,47 +187,55 @@ impl FileWriter {
         if self.open_group.rows > 0 {
             self.close_group()?;
         }
+        let mut write = |bytes: &[u8]| {
+            let extent = Extent::of(self.parquet.bytes_written() as u64, bytes);
+            self.parquet.write_all(bytes).map(|()| extent).map_err(ParquetError::from)
+        };
+        for (group, bloom) in self.groups.iter_mut().zip(&self.blooms) {
+            group.filter = bloom.as_deref().map(&mut write).transpose()?;
+        }
         let key_counts = Bag::ALL.map(|bag| self.key_counts.most_frequent(bag));
-        let contents = Contents { layout: self.layout, key_counts, groups: self.groups };
-        let sealed = sealed::seal(&contents);
-        let directory = Extent::of(self.parquet.bytes_written() as u64, &sealed);
-        self.parquet.write_all(&sealed).map_err(ParquetError::from)?;
+        let Self { layout, services, filters, groups, .. } = self;
+        let contents = Contents { layout, key_counts, services, filters, groups };
+        let directory = write(&sealed::seal(&contents))?;
 
-        let groups = &contents.groups;
-        let (first, last) = groups.first().zip(groups.last()).expect("a file has rows");
+        let Contents { groups, services, .. } = &contents;
         let mut bytes = self.parquet.into_inner()?;
         bytes.shrink_to_fit();
         Ok(EncodedFile {
             bytes: bytes.into(),
+            kind: Kind::Data,
             signal: contents.layout.signal,
+            part: Part::WHOLE,
             rows: groups.iter().map(|group| u64::from(group.rows)).sum(),
             times: TimeRanges::covering(groups.iter().flat_map(|group| group.times.ranges()).copied()),
-            services: ServiceRange::new(first.services.start(), last.services.end()),
+            services: ServiceRange::new(services.get(0), services.get(services.len() as u32 - 1)),
             directory,
         })
     }
 }
 
-fn describe(layout: &Layout, arrays: &[ArrayRef], trace_filter: Option<Extent>, chunks: Vec<Option<Chunk>>) -> Group {
+fn describe(layout: &Layout, arrays: &[ArrayRef], services: &mut Names, chunks: Vec<Option<Chunk>>) -> Group {
     let array = |column| &arrays[layout.fixed_leaf(column)];
-    let times = array(Fixed::Time).as_primitive::<TimestampNanosecondType>().values();
-    let services = array(Fixed::Service).as_string::<i32>();
-    let mut outcomes = Vec::new();
-    for outcome in array(Fixed::outcome(layout.signal)).as_string::<i32>() {
-        if !outcomes.contains(&outcome) {
-            outcomes.push(outcome);
-        }
+    let row_times = array(Fixed::Time).as_primitive::<TimestampNanosecondType>().values();
+    let times = TimeRanges::of_times(row_times.iter().copied());
+    let hull = times.hull();
+    let slice = |row: usize| (row_times[row].abs_diff(hull.min) / slice_length(hull)) as u8;
+
+    let names = array(Fixed::Service).as_string::<i32>().iter().flatten();
+    let outcomes = array(Fixed::outcome(layout.signal)).as_string::<i32>().iter().map(Outcome::of);
+    let rows: Vec<_> = names.map(|name| services.push(name)).zip(outcomes).collect();
+    let mut stretches = Vec::new();
+    let mut end = 0;
+    for rows in rows.chunk_by(|a, b| a.0 == b.0 && a.1.is_error() == b.1.is_error()) {
+        let outcomes = rows.iter().fold(Outcomes::default(), |outcomes, row| outcomes.with(row.1));
+        let times = [slice(end), slice(end + rows.len() - 1)];
+        end += rows.len();
+        stretches.push(StoredStretch { service: rows[0].0, end: end as u32, outcomes, times });
     }
     let durations = (layout.signal == Signal::Spans).then(|| array(Fixed::Duration).as_primitive::<Int64Type>());
-    Group {
-        rows: times.len() as u32,
-        times: TimeRanges::of_times(times.iter().copied()),
-        services: services.value(0).into()..=services.value(services.len() - 1).into(),
-        outcomes: outcomes.into_iter().map(|outcome| outcome.map(Box::from)).collect(),
-        durations: durations.and_then(|durations| Some(min(durations)?..=max(durations)?)),
-        trace_filter,
-        chunks,
-    }
+    let durations = durations.and_then(|durations| Some(min(durations)?..=max(durations)?));
+    Group { rows: end as u32, times, durations, stretches, filter: None, chunks }
 }
 
 fn suits_dictionary(fixed: Option<&Fixed>, values: &ArrayRef) -> bool {
@@ -243,7 +261,7 @@ fn properties(layout: &Layout, dictionary: bool, zstd_level: i32) -> Result<Writ
         |column| SortingColumn { column_idx: layout.fixed_leaf(column) as i32, descending: false, nulls_first: false };
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::try_new(zstd_level)?))
-        .set_sorting_columns(Some(vec![ascending(Fixed::Service), ascending(Fixed::Time)]))
+        .set_sorting_columns(Some(vec![ascending(Fixed::Service)]))
         .set_dictionary_enabled(dictionary)
         .set_dictionary_page_size_limit(2 * GROUP_WEIGHT_MAX)
         .set_data_page_size_limit(GROUP_WEIGHT_MAX)
@@ -251,7 +269,7 @@ fn properties(layout: &Layout, dictionary: bool, zstd_level: i32) -> Result<Writ
         .set_write_batch_size(PAGE_ROWS_MAX)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_column_bloom_filter_max_ndv(path(Fixed::TraceId), Group::ROWS_MAX as u64)
-        .set_column_bloom_filter_fpp(path(Fixed::TraceId), 0.01);
+        .set_column_bloom_filter_fpp(path(Fixed::TraceId), 0.05);
     if !dictionary {
         properties = properties.set_data_page_row_count_limit(PAGE_ROWS_MAX);
     }

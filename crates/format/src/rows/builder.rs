@@ -9,6 +9,9 @@ use crate::{
     column::{HOST_KEY, SERVICE_KEY},
 };
 
+/// Directories and indexes list the services. A longer name is whole only in `resource['service.name']`.
+const SERVICE_BYTES_MAX: usize = 255;
+
 pub struct RowsBuilder {
     table: Table,
     /// The number of each key seen so far, by bag.
@@ -69,7 +72,7 @@ impl RowsBuilder {
             None | Some(Value::Empty) => UNKNOWN_SERVICE,
             Some(name) => name.text(&mut self.scratch),
         };
-        let service = self.table.store(service);
+        let service = self.table.store(&service[..service.floor_char_boundary(SERVICE_BYTES_MAX)]);
         details::write_origin(origin, &mut self.signature);
         self.origin_cells = [
             (Fixed::Service, service),

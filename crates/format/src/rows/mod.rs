@@ -7,14 +7,16 @@ mod builder;
 mod details;
 mod order;
 mod restore;
+mod source;
 
 use std::sync::Arc;
 
 pub use builder::RowsBuilder;
 pub(crate) use order::{Place, SortKey, sorted};
-use stratum_model::{Nanos, Signal};
+pub(crate) use source::Source;
+use stratum_model::{Nanos, Signal, TraceId};
 
-use crate::{Bag, Fixed, Storage};
+use crate::{Bag, Fixed, Key, Outcome, Storage};
 
 #[derive(Clone, Debug)]
 pub struct Rows(Arc<Table>);
@@ -163,6 +165,20 @@ impl Table {
 
     pub fn time_at(&self, row: usize) -> Nanos {
         self.integers(Fixed::Time)[row].unwrap_or_default()
+    }
+
+    pub fn outcome_at(&self, row: usize) -> Outcome {
+        Outcome::of(self.text_at(Fixed::outcome(self.signal), row))
+    }
+
+    /// The row's keys of the classes `Trace` and `Id`.
+    pub fn for_each_exact_key(&self, row: usize, mut visit: impl FnMut(Key)) {
+        if let Some(trace) = TraceId::from_bytes(&self.ids(Fixed::TraceId)[row].to_le_bytes()) {
+            visit(Key::of_trace(trace));
+        }
+        let body = if self.signal == Signal::Logs { self.text_at(Fixed::Body, row) } else { None };
+        let values = self.bag(Bag::Attributes).of_row(row).iter().map(|pair| self.str(pair.value));
+        values.chain(body).for_each(|text| Key::for_each_id(text, &mut visit));
     }
 
     pub fn texts(&self, column: Fixed) -> &[Cell] {

@@ -2,15 +2,17 @@
 //!
 //! Invariant: every row for which the filter is true meets the condition. The reverse need not hold.
 
-use std::ops::RangeInclusive;
+use std::{collections::HashMap, ops::RangeInclusive};
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::{
     common::ScalarValue,
     logical_expr::{BinaryExpr, Expr, Operator},
 };
-use stratum_format::{Column, Fixed};
-use stratum_model::{Nanos, SECOND, Signal, TimeRange};
+use stratum_format::{Bag, Column, Fixed, Key};
+use stratum_model::{Nanos, SECOND, Signal, TimeRange, TraceId, token::is_token_byte};
+
+use super::places::Places;
 
 use crate::table::{column_of, text_of};
 
@@ -27,8 +29,9 @@ pub(super) enum Condition {
 pub(super) enum Fact {
     Time(TimeRange),
     Duration(RangeInclusive<i64>),
-    Equals(Column, String),
+    Service(String),
     NotNull(Column),
+    Key(Key),
 }
 
 impl Condition {
@@ -36,21 +39,102 @@ impl Condition {
 
     pub fn of(signal: Signal, filter: &Expr) -> Self {
         let of = |filter| Self::of(signal, filter);
-        let not_null = |expr| column_of(signal, expr).map_or(Self::UNKNOWN, |column| Self::Is(Fact::NotNull(column)));
+        let not_null = |expr| column_of(signal, expr).map_or(Self::UNKNOWN, Self::not_null);
         match filter {
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => Self::All(vec![of(left), of(right)]),
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => Self::Any(vec![of(left), of(right)]),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 let swapped = || compared(signal, right, op.swap()?, left);
-                compared(signal, left, *op, right).or_else(swapped).map_or(Self::UNKNOWN, Self::Is)
+                compared(signal, left, *op, right).or_else(swapped).unwrap_or(Self::UNKNOWN)
             }
             Expr::InList(list) if !list.negated => {
-                let equals = |item| compared(signal, &list.expr, Operator::Eq, item).map_or(Self::UNKNOWN, Self::Is);
+                let equals = |item| compared(signal, &list.expr, Operator::Eq, item).unwrap_or(Self::UNKNOWN);
                 Self::Any(list.list.iter().map(equals).collect())
             }
             Expr::IsNotNull(expr) => not_null(expr),
-            Expr::Like(like) => not_null(&like.expr),
+            Expr::Like(like) => match column_of(signal, &like.expr).zip(text_of(&like.pattern)) {
+                // Unicode's case folding is not ours, and an escape could hide a wildcard.
+                Some((column, pattern))
+                    if !like.negated
+                        && !like.case_insensitive
+                        && like.escape_char.is_none()
+                        && !pattern.contains('\\') =>
+                {
+                    Self::All(whole_tokens(pattern).map(|needle| Self::holds(column.clone(), needle)).collect())
+                }
+                _ => not_null(&like.expr),
+            },
+            Expr::ScalarFunction(call) if call.name() == "has_token" => {
+                let arguments = column_of(signal, &call.args[0]).zip(text_of(&call.args[1]));
+                arguments.map_or(Self::UNKNOWN, |(column, needle)| Self::holds(column, needle))
+            }
             _ => Self::UNKNOWN,
+        }
+    }
+
+    fn key(key: Key) -> Self {
+        Self::Is(Fact::Key(key))
+    }
+
+    fn not_null(column: Column) -> Self {
+        match &column {
+            Column::Whole(_) => Self::UNKNOWN,
+            Column::Fixed(_) => Self::Is(Fact::NotNull(column)),
+            Column::Attribute(bag, name) => {
+                Self::All(vec![Self::key(Key::of_name(*bag, name)), Self::Is(Fact::NotNull(column))])
+            }
+        }
+    }
+
+    /// The column has the tokens of `needle`, whole and together.
+    fn holds(column: Column, needle: &str) -> Self {
+        let mut parts = Vec::new();
+        if column == Column::Fixed(Fixed::Body) {
+            Key::for_each_word(needle, |word| parts.push(Self::key(word)));
+        }
+        if matches!(column, Column::Fixed(Fixed::Body) | Column::Attribute(Bag::Attributes, _)) {
+            parts.extend(Key::of_needle(needle).map(Self::key));
+        }
+        parts.push(Self::not_null(column));
+        Self::All(parts)
+    }
+
+    fn equals(column: Column, value: &str) -> Self {
+        match column {
+            Column::Fixed(Fixed::Service) => Self::Is(Fact::Service(value.to_owned())),
+            Column::Fixed(Fixed::TraceId) => {
+                Self::Any(TraceId::from_hex(value).map(Key::of_trace).map(Self::key).into_iter().collect())
+            }
+            Column::Fixed(Fixed::Host) | Column::Attribute(Bag::Resource, _) => {
+                Self::All(vec![Self::key(Key::of_resource_value(value)), Self::Is(Fact::NotNull(column))])
+            }
+            _ => Self::holds(column, value),
+        }
+    }
+
+    /// Whether it cannot be met without one of the keys that `is_among`.
+    pub fn needs_key(&self, is_among: impl Fn(Key) -> bool) -> bool {
+        !self.may_hold(&|fact| !matches!(fact, Fact::Key(key) if is_among(*key)))
+    }
+
+    pub fn keys(&self) -> Vec<Key> {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter().flat_map(Self::keys).collect(),
+            Self::Is(Fact::Key(key)) => vec![*key],
+            Self::Is(_) => Vec::new(),
+        }
+    }
+
+    /// Where it can be met, given where some keys are.
+    pub fn places(&self, of_keys: &HashMap<Key, Places>) -> Places {
+        match self {
+            Self::All(parts) => {
+                parts.iter().map(|part| part.places(of_keys)).fold(Places::Anywhere, Places::intersection)
+            }
+            Self::Any(parts) => Places::union(parts.iter().map(|part| part.places(of_keys))),
+            Self::Is(Fact::Service(service)) => Places::of([(service.clone(), TimeRange::ALL)]),
+            Self::Is(Fact::Key(key)) => of_keys.get(key).cloned().unwrap_or(Places::Anywhere),
+            Self::Is(_) => Places::Anywhere,
         }
     }
 
@@ -84,15 +168,41 @@ pub(super) fn exact_times(signal: Signal, filter: &Expr) -> Option<TimeRange> {
     bound(left, *op, right).or_else(|| bound(right, op.swap()?, left))
 }
 
-fn compared(signal: Signal, expr: &Expr, op: Operator, literal: &Expr) -> Option<Fact> {
+/// The traces whose rows pass `filter`, if it is nothing but a list of them.
+pub(super) fn exact_traces(signal: Signal, filter: &Expr) -> Option<Vec<TraceId>> {
+    let (column, items) = match filter {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            return Some([exact_traces(signal, left)?, exact_traces(signal, right)?].concat());
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => (left, std::slice::from_ref(&**right)),
+        Expr::InList(list) if !list.negated => (&list.expr, &list.list[..]),
+        _ => return None,
+    };
+    column_of(signal, column).filter(|column| *column == Column::Fixed(Fixed::TraceId))?;
+    // Ids are shown in lower case, so no row equals one in upper case.
+    let id = |text: &str| TraceId::from_hex(text).filter(|_| !text.bytes().any(|byte| byte.is_ascii_uppercase()));
+    Some(items.iter().map(text_of).collect::<Option<Vec<_>>>()?.into_iter().filter_map(id).collect())
+}
+
+/// The parts of a `LIKE` pattern that any match holds as whole tokens: not those that touch a wildcard.
+fn whole_tokens(pattern: &str) -> impl Iterator<Item = &str> {
+    let is_in_token = |c: char| !c.is_ascii() || is_token_byte(c as u8);
+    let last = pattern.split(['%', '_']).count() - 1;
+    pattern.split(['%', '_']).enumerate().map(move |(position, literal)| {
+        let literal = if position > 0 { literal.trim_start_matches(is_in_token) } else { literal };
+        if position < last { literal.trim_end_matches(is_in_token) } else { literal }
+    })
+}
+
+fn compared(signal: Signal, expr: &Expr, op: Operator, literal: &Expr) -> Option<Condition> {
     if let Some(slack) = rounding_of_time(signal, expr) {
-        return times(op, nanos_of(literal.as_literal()?)?, slack).map(Fact::Time);
+        return times(op, nanos_of(literal.as_literal()?)?, slack).map(Fact::Time).map(Condition::Is);
     }
     match (column_of(signal, expr)?, literal.as_literal()?) {
         (Column::Fixed(Fixed::Duration), ScalarValue::Int64(Some(bound))) => {
-            times(op, *bound, 0).map(|range| Fact::Duration(range.min..=range.max))
+            times(op, *bound, 0).map(|range| Condition::Is(Fact::Duration(range.min..=range.max)))
         }
-        (column, _) if op == Operator::Eq => Some(Fact::Equals(column, text_of(literal)?.to_owned())),
+        (column, _) if op == Operator::Eq => Some(Condition::equals(column, text_of(literal)?)),
         _ => None,
     }
 }

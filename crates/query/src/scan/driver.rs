@@ -2,70 +2,56 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use stratum_format::TraceFilter;
-use stratum_model::{Entry, Extent, TimeRange};
-use tokio::{sync::mpsc, task::JoinSet, time::timeout_at};
+use stratum_format::Column;
+use stratum_model::{Entry, TimeRange};
+use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{
-    Output, Scan,
-    run::{Candidate, Fetch, Pass},
-    top::{Leaders, Top},
+    Output, Run, Scan,
+    run::extents,
+    survey::{Candidate, Survey},
+    top::Leaders,
 };
-use crate::error::{QueryError, Result};
+use crate::{error::Result, producer::produce};
 
 /// Files being opened at once by one scan.
 const OPENS_MAX: usize = 256;
 /// What one scan may have fetched and not yet decoded. At 90 MB/s a request, this feeds more cores than a node has.
 const FETCHED_BYTES_MAX: usize = 128 << 20;
-const RUNS_MAX: usize = 1024;
-/// A run is decoded by one thread, so it is kept to some milliseconds of work.
+const RUNS_MAX: usize = 2048;
+/// A run stays within an aligned block of this many row groups, so that different queries make the same runs.
+const RUN_GROUPS_MAX: usize = 16;
 const RUN_BYTES_MAX: usize = 4 << 20;
-const RUN_GROUPS_MAX: usize = 32;
 /// Below this, a second round trip costs more than the bytes that it could save.
 const FILTER_FIRST_BYTES_MIN: usize = 2 << 20;
-/// Row groups, or files, in the first wave of a newest-first scan, and how many times larger each next wave is.
-const FIRST_WAVE: usize = 8;
-const WAVE_GROWTH: usize = 4;
+/// How many times larger each wave of a newest-first scan is than the last.
+const WAVE_GROWTH: usize = 6;
 
-impl<O: Output> Scan<O> {
+impl Scan {
     /// Starts when first polled, and stops when dropped. Items come in no particular order.
-    pub fn run(self: Arc<Self>) -> BoxStream<'static, Result<O::Item>> {
-        let (results, mut receiver) = mpsc::channel(2 * self.query.resources.cores);
-        let pass = Arc::new(Pass { leaders: self.top.and_then(Leaders::new), scan: self, results });
-        let start = async move {
-            let mut driver = JoinSet::new();
-            driver.spawn(drive(pass));
-            // The queue closes however the driver ends, so only its outcome tells whether every row was sent.
-            let outcome = async move { driver.join_next().await.expect("it was spawned")?.map(|()| None) };
-            let outcome = stream::once(outcome).try_filter_map(|none| async { Ok(none) });
-            stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(outcome)
-        };
-        stream::once(start).flatten().boxed()
+    pub fn run<O: Output>(&self, output: Arc<O>) -> BoxStream<'static, Result<O::Item>> {
+        let scan = self.clone();
+        produce(&self.query, |results| async move {
+            let leaders = scan.top.and_then(Leaders::new).map(Arc::new);
+            let memory = MemoryConsumer::new("scan").register(&scan.query.resources.read_ahead);
+            let mut runs =
+                Runs { scan: scan.clone(), leaders: leaders.clone(), output, results, memory, tasks: JoinSet::new() };
+            let survey = Survey::new(scan).await;
+            match leaders {
+                Some(leaders) => in_waves(&survey, &leaders, &mut runs).await,
+                None => all_at_once(&survey, &mut runs).await,
+            }
+        })
     }
 }
 
-async fn drive<O: Output>(pass: Arc<Pass<O>>) -> Result<()> {
-    let query = pass.scan.query.clone();
-    let mut runs = Runs { memory: query.reserve("scan"), tasks: JoinSet::new(), pass: pass.clone() };
-    let work = async {
-        match &pass.leaders {
-            Some(leaders) => in_waves(&pass, leaders.top(), &mut runs).await,
-            None => all_at_once(&pass, &mut runs).await,
-        }
-    };
-    match query.partial_at {
-        Some(deadline) => timeout_at(deadline, work).await.unwrap_or_else(|_| query.tolerate(QueryError::Deadline)),
-        None => work.await,
-    }
-}
-
-async fn all_at_once<O: Output>(pass: &Pass<O>, runs: &mut Runs<O>) -> Result<()> {
-    let mut files = open_all(pass, pass.scan.files.clone());
+async fn all_at_once<O: Output>(survey: &Survey, runs: &mut Runs<O>) -> Result<()> {
+    let mut files = open_all(survey, survey.files());
     while let Some(candidates) = files.try_next().await? {
         runs.start(candidates).await?;
     }
@@ -73,94 +59,96 @@ async fn all_at_once<O: Output>(pass: &Pass<O>, runs: &mut Runs<O>) -> Result<()
 }
 
 /// Reads the most promising row groups first, then whatever can still beat the rows found, in ever larger waves.
-async fn in_waves<O: Output>(pass: &Pass<O>, top: Top, runs: &mut Runs<O>) -> Result<()> {
-    let bounds = pass.scan.filter.bounds();
-    let promise = |times: TimeRange| Reverse(top.promise(times.intersection(bounds)));
-    let mut files = pass.scan.files.clone();
+async fn in_waves<O: Output>(survey: &Survey, leaders: &Leaders, runs: &mut Runs<O>) -> Result<()> {
+    let (filter, top) = (&survey.scan.filter, leaders.top());
+    let promise = |times: TimeRange| Reverse(top.promise(times.intersection(filter.bounds())));
+    let mut files = survey.files();
     files.sort_by_key(|entry| promise(entry.times.hull()));
+    // An id's row groups are few and each has a hit or two. Otherwise it is a guess how many rows will pass.
+    let (mut groups_min, mut rows_min) = match (filter.names_ids(), filter.tests_more()) {
+        (true, _) => (top.rows.clamp(8, 64), 0),
+        (false, true) => (8, top.rows * 200),
+        (false, false) => (4, top.rows * 3),
+    };
+    let mut files_max = if filter.names_ids() { OPENS_MAX } else { 32 };
     let mut candidates: Vec<Candidate> = Vec::new();
-    let mut wave = FIRST_WAVE;
     while !(files.is_empty() && candidates.is_empty()) {
-        let opened = open_all(pass, files.drain(..files.len().min(wave * WAVE_GROWTH)).collect());
+        let opened = open_all(survey, files.drain(..files.len().min(files_max)).collect());
         candidates.extend(opened.try_concat().await?);
-        candidates.sort_by_key(|candidate| promise(candidate.times()));
+        candidates.sort_by_key(|candidate| promise(candidate.wanted_times()));
 
-        let mut next: Vec<_> = candidates.drain(..candidates.len().min(wave)).collect();
-        next.sort_by_key(|candidate| (Arc::as_ptr(&candidate.directory) as usize, candidate.group));
-        runs.start(next).await?;
+        let (mut groups, mut rows) = (0, 0);
+        let is_needed = |candidate: &&Candidate| {
+            let is_needed = groups < groups_min || rows < rows_min;
+            (groups, rows) = (groups + 1, rows + candidate.row_count() as usize);
+            is_needed
+        };
+        let count = candidates.iter().take_while(is_needed).count();
+        let mut wave: Vec<_> = candidates.drain(..count).collect();
+        wave.sort_by_key(|candidate| (Arc::as_ptr(&candidate.directory) as usize, candidate.group));
+        runs.start(wave).await?;
         runs.finish().await?;
 
-        let window = pass.window();
-        files.retain(|entry| entry.times.overlaps(window));
-        candidates.retain(|candidate| candidate.directory.groups()[candidate.group].times.overlaps(window));
-        wave = wave.saturating_mul(WAVE_GROWTH).min(RUNS_MAX * RUN_GROUPS_MAX);
+        let window = leaders.window();
+        files.retain(|entry| entry.times.overlaps(window.intersection(filter.window)));
+        candidates.retain(|candidate| candidate.wanted_times().overlaps(window));
+        for size in [&mut groups_min, &mut rows_min] {
+            *size = size.saturating_mul(WAVE_GROWTH);
+        }
+        files_max = (files_max * WAVE_GROWTH).min(16 * OPENS_MAX);
     }
     Ok(())
 }
 
-fn open_all<O: Output>(pass: &Pass<O>, files: Vec<Arc<Entry>>) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
-    let open = move |entry: Arc<Entry>| async move {
-        open(&pass.scan, &entry).await.or_else(|error| pass.scan.query.tolerate(error).map(|()| Vec::new()))
+fn open_all(survey: &Survey, files: Vec<Arc<Entry>>) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
+    let open = move |file: Arc<Entry>| async move {
+        survey.candidates(&file).await.or_else(|error| survey.scan.query.tolerate(error).map(|()| Vec::new()))
     };
     stream::iter(files).map(open).buffer_unordered(OPENS_MAX).boxed()
 }
 
-async fn open<O: Output>(scan: &Scan<O>, entry: &Entry) -> Result<Vec<Candidate>> {
-    let (query, filter) = (&scan.query, &scan.filter);
-    let directory = query.resources.directories.open(entry, &query.reads).await?;
-    let examine =
-        |group| Some(Candidate { tests: filter.examine(&directory, group)?, directory: directory.clone(), group });
-    let mut candidates: Vec<_> = (0..directory.groups().len()).filter_map(examine).collect();
-
-    if filter.names_traces() {
-        let extent = |candidate: &Candidate| directory.groups()[candidate.group].trace_filter;
-        let extents: Vec<Extent> = candidates.iter().filter_map(extent).collect();
-        let mut filters = query.resources.store.read(&entry.object, &extents, &query.reads).await?.into_iter();
-        candidates.retain(|candidate| {
-            let bytes = extent(candidate).and_then(|_| filters.next());
-            bytes.is_some_and(|bytes| filter.may_match_traces(&TraceFilter::decode(&bytes)))
-        });
-    }
-    scan.counts.files_opened.add(1);
-    scan.counts.groups_skipped.add(directory.groups().len() - candidates.len());
-    Ok(candidates)
-}
-
 /// The runs in flight. Dropping it stops them.
 struct Runs<O: Output> {
-    pass: Arc<Pass<O>>,
+    scan: Scan,
+    leaders: Option<Arc<Leaders>>,
+    output: Arc<O>,
+    results: mpsc::Sender<O::Item>,
+    memory: MemoryReservation,
     /// Each gives back the bytes that it reserved.
     tasks: JoinSet<Result<usize>>,
-    memory: MemoryReservation,
 }
 
 impl<O: Output> Runs<O> {
     /// Candidates of one file must come together, in its order.
     async fn start(&mut self, candidates: Vec<Candidate>) -> Result<()> {
-        let size = |candidate: &Candidate, fetch| -> usize {
-            self.pass.extents(candidate, fetch).iter().map(|extent| extent.length as usize).sum()
+        let size = |candidate: &Candidate, output: &[Column]| -> usize {
+            extents(&self.scan, candidate, output).iter().map(|extent| extent.length as usize).sum()
         };
-        let sizes: Vec<_> = candidates.iter().map(|candidate| size(candidate, Fetch::AllAtOnce)).collect();
+        let sizes: Vec<_> = candidates.iter().map(|candidate| size(candidate, self.output.columns())).collect();
         let all: usize = sizes.iter().sum();
-        let tested: usize = candidates.iter().map(|candidate| size(candidate, Fetch::FilterFirst)).sum();
-        let may_save = candidates.iter().any(|candidate| !candidate.tests.is_empty()) && all > 2 * tested;
-        let fetch = if may_save && all > FILTER_FIRST_BYTES_MIN { Fetch::FilterFirst } else { Fetch::AllAtOnce };
+        // Where the index sent us, the filter will leave rows nearly everywhere.
+        let filters_first = self.scan.filter.tests_more()
+            && !self.scan.filter.names_ids()
+            && all > FILTER_FIRST_BYTES_MIN
+            && all > 3 * candidates.iter().map(|candidate| size(candidate, &[])).sum::<usize>();
 
         let mut candidates = candidates.into_iter().zip(sizes).peekable();
         while let Some((first, mut bytes)) = candidates.next() {
             let mut run = vec![first];
             while let Some((next, size)) = candidates.next_if(|(next, size)| {
                 Arc::ptr_eq(&next.directory, &run[0].directory)
-                    && run.len() < RUN_GROUPS_MAX
+                    && next.group / RUN_GROUPS_MAX == run[0].group / RUN_GROUPS_MAX
+                    && (self.scan.top.is_some() || next.is_cut() == run[0].is_cut())
                     && bytes + size <= RUN_BYTES_MAX
             }) {
                 run.push(next);
                 bytes += size;
             }
             let reserved = self.make_room(bytes).await?;
-            let pass = self.pass.clone();
+            let run = Run { scan: self.scan.clone(), leaders: self.leaders.clone(), candidates: run, filters_first };
+            let (query, output, results) = (self.scan.query.clone(), self.output.clone(), self.results.clone());
             self.tasks.spawn(async move {
-                pass.run(run, fetch).await.or_else(|error| pass.scan.query.tolerate(error))?;
+                output.deliver(run, &results).await.or_else(|error| query.tolerate(error))?;
                 Ok(reserved)
             });
         }

@@ -1,55 +1,88 @@
 //! A scan's `WHERE`: what it rules out unread, and how it is applied to what is read.
 
-use std::{fmt, sync::Arc};
+use std::{collections::HashSet, fmt, sync::Arc};
 
-use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::{
+    array::{ArrayRef, AsArray, BooleanArray, StringArray},
+    compute::and,
+};
 use datafusion::logical_expr::{Expr, execution_props::ExecutionProps};
-use stratum_format::{Column, Directory, Fixed, Group, Storage, TraceFilter};
-use stratum_model::{Entry, Nanos, Signal, TimeRange, TraceId};
+use stratum_format::{Column, Directory, Fixed, Key, KeyClass, Outcome, Outcomes, Storage};
+use stratum_model::{Nanos, Signal, TimeRange, TimeRanges, TraceId};
 
 use super::{
-    Selected,
-    condition::{Condition, Fact, exact_times},
-    formula::Formula,
+    Columns, Formula, Selected,
+    condition::{Condition, Fact, exact_times, exact_traces},
+    places::Places,
 };
 use crate::error::Result;
+
+/// With more keys than this, reading the index could cost more than the scan that it is to save.
+const KEYS_MAX: usize = 10_000;
 
 pub(crate) struct Filter {
     pub signal: Signal,
     /// The plain bounds on `time`, which are applied without DataFusion, and only to row groups that they cut through.
-    pub(super) window: TimeRange,
-    /// The rest, cheapest first.
-    tests: Vec<Test>,
-    condition: Condition,
-}
-
-struct Test {
-    expr: Expr,
-    formula: Formula,
-}
-
-/// The tests whose outcome for a row group its directory does not settle.
-pub(super) struct OpenTests(Vec<usize>);
-
-impl OpenTests {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
+    pub window: TimeRange,
+    /// The outcomes that can pass.
+    pub outcomes: Outcomes,
+    /// All else that must hold, as it was written.
+    pub exprs: Vec<Expr>,
+    pub(super) condition: Condition,
+    /// Of the service alone. A directory settles these.
+    service_tests: Vec<Formula>,
+    /// Of the outcome alone. A directory mostly settles these.
+    outcome_tests: Vec<Formula>,
+    /// Lists of trace ids, one of which a row must have from each. They are compared as bytes, not as hex.
+    trace_tests: Vec<HashSet<TraceId, ahash::RandomState>>,
+    /// Cheapest first.
+    other_tests: Vec<Formula>,
+    names_ids: bool,
 }
 
 impl Filter {
     pub fn new(signal: Signal, conjuncts: &[Expr], props: &ExecutionProps) -> Result<Self> {
         let mut window = TimeRange::ALL;
-        let mut tests = Vec::new();
+        let (mut exprs, mut trace_tests) = (Vec::new(), Vec::new());
+        let (mut service_tests, mut outcome_tests, mut other_tests) = (Vec::new(), Vec::new(), Vec::new());
         for expr in conjuncts {
-            match exact_times(signal, expr) {
-                Some(times) => window = window.intersection(times),
-                None => tests.push(Test { expr: expr.clone(), formula: Formula::new(signal, expr, props)? }),
+            if let Some(times) = exact_times(signal, expr) {
+                window = window.intersection(times);
+                continue;
+            }
+            exprs.push(expr.clone());
+            if let Some(traces) = exact_traces(signal, expr) {
+                trace_tests.push(traces.into_iter().collect());
+                continue;
+            }
+            let test = Formula::new(signal, expr, props)?;
+            match test.columns[..] {
+                [Column::Fixed(Fixed::Service)] => service_tests.push(test),
+                [Column::Fixed(column)] if column == Fixed::outcome(signal) => outcome_tests.push(test),
+                _ => other_tests.push(test),
             }
         }
-        tests.sort_by_key(|test| test.formula.columns.iter().map(cost).max());
-        let condition = Condition::All(tests.iter().map(|test| Condition::of(signal, &test.expr)).collect());
-        Ok(Self { signal, window, tests, condition })
+        other_tests.sort_by_key(|test| test.columns.iter().map(cost).max());
+
+        let verdicts = judge(&outcome_tests, Outcome::NAMES.into_iter())?;
+        let passing = verdicts.map_or(u16::MAX, |verdicts| {
+            verdicts.iter().enumerate().map(|(bit, verdict)| u16::from(verdict == Some(true)) << bit).sum()
+        });
+        let outcomes = Outcomes(passing & Outcomes::of(signal).0);
+        let condition = Condition::All(exprs.iter().map(|expr| Condition::of(signal, expr)).collect());
+        let names_ids = condition.needs_key(|key| matches!(key.class(), KeyClass::Trace | KeyClass::Id));
+        Ok(Self {
+            signal,
+            window,
+            outcomes,
+            exprs,
+            condition,
+            service_tests,
+            outcome_tests,
+            trace_tests,
+            other_tests,
+            names_ids,
+        })
     }
 
     pub(super) fn since(self, time: Nanos) -> Self {
@@ -61,121 +94,130 @@ impl Filter {
         self.window.intersection(self.condition.times())
     }
 
+    /// The only services whose rows can pass, if it names them.
+    pub fn services(&self) -> Option<Vec<String>> {
+        match self.condition.places(&Default::default()) {
+            Places::Anywhere => None,
+            Places::Only(services) => Some(services.into_keys().collect()),
+        }
+    }
+
     /// A guess at the share of rows that pass.
     pub(super) fn selectivity(&self) -> f64 {
-        0.1f64.powi(self.tests.len() as i32)
+        0.2f64.powi(self.exprs.len() as i32)
     }
 
-    pub(super) fn may_match_file(&self, entry: &Entry) -> bool {
-        entry.times.overlaps(self.window)
-            && self.condition.may_hold(&|fact| match fact {
-                Fact::Time(range) => entry.times.overlaps(range.intersection(self.window)),
-                Fact::Equals(Column::Fixed(Fixed::Service), service) => entry.services.may_contain(service),
-                _ => true,
-            })
+    /// Whether only rows with certain traces or other ids can pass.
+    pub(super) fn names_ids(&self) -> bool {
+        self.names_ids
     }
 
-    /// `None` if no row of the group can pass.
-    pub(super) fn examine(&self, directory: &Directory, index: usize) -> Option<OpenTests> {
-        let group = &directory.groups()[index];
-        let may_have = |fact: &Fact| match fact {
-            Fact::Time(range) => group.times.overlaps(range.intersection(self.window)),
-            Fact::Duration(range) => group
-                .durations
-                .as_ref()
-                .is_some_and(|durations| durations.start() <= range.end() && range.start() <= durations.end()),
-            Fact::Equals(Column::Fixed(Fixed::Service), service) => {
-                (&**group.services.start()..=&**group.services.end()).contains(&service.as_str())
-            }
-            Fact::Equals(column, _) | Fact::NotNull(column) => directory.may_have(index, column),
+    /// Whether rows that pass must have one of some keys, among them keys of this class.
+    pub(super) fn needs_key_of(&self, class: KeyClass) -> bool {
+        match class {
+            KeyClass::Trace | KeyClass::Id => self.names_ids,
+            _ => self.condition.needs_key(|key| key.class() == class),
+        }
+    }
+
+    /// In order. None if the index could rule nothing out, or would only name the services that are named already.
+    pub(super) fn keys_to_look_up(&self) -> Vec<Key> {
+        let is_wanted = |key: Key| match key.class() {
+            KeyClass::Trace | KeyClass::Id => true,
+            KeyClass::Trait => !self.names_ids,
+            KeyClass::Word => false,
         };
-        if !group.times.overlaps(self.window) || !self.condition.may_hold(&may_have) {
-            return None;
-        }
-        let mut open = Vec::new();
-        for (position, test) in self.tests.iter().enumerate() {
-            match test.verdict(self.signal, group) {
-                Some(true) => {}
-                Some(false) => return None,
-                None => open.push(position),
-            }
-        }
-        Some(OpenTests(open))
+        let is_useful = self.names_ids || self.services().is_none() && self.condition.needs_key(is_wanted);
+        let mut keys = self.condition.keys();
+        keys.retain(|&key| is_useful && is_wanted(key));
+        keys.sort_unstable();
+        keys.dedup();
+        if keys.len() > KEYS_MAX { Vec::new() } else { keys }
     }
 
-    /// Whether only rows of certain traces pass.
-    pub(super) fn names_traces(&self) -> bool {
-        !self.condition.may_hold(&|fact| !matches!(fact, Fact::Equals(Column::Fixed(Fixed::TraceId), _)))
+    pub(super) fn may_match_times(&self, times: &TimeRanges) -> bool {
+        self.condition.may_hold(&|fact| !matches!(fact, Fact::Time(range) if !times.overlaps(*range)))
     }
 
-    pub(super) fn may_match_traces(&self, traces: &TraceFilter) -> bool {
+    pub(super) fn may_match_group(&self, directory: &Directory, index: usize) -> bool {
+        let group = &directory.groups()[index];
         self.condition.may_hold(&|fact| match fact {
-            Fact::Equals(Column::Fixed(Fixed::TraceId), id) => {
-                TraceId::from_hex(id).is_some_and(|id| traces.may_contain(id))
-            }
-            _ => true,
+            Fact::Time(range) => group.times.overlaps(*range),
+            Fact::Duration(range) => (group.durations.as_ref())
+                .is_some_and(|durations| durations.start() <= range.end() && range.start() <= durations.end()),
+            Fact::NotNull(column) => directory.may_have(index, column),
+            Fact::Service(_) | Fact::Key(_) => true,
         })
     }
 
-    pub(super) fn columns<'a>(
-        &'a self,
-        open: &'a OpenTests,
-        group: &Group,
-    ) -> impl Iterator<Item = &'a Column> + use<'a> {
-        let time = (!self.window.covers(group.times.hull())).then_some(&Column::Fixed(Fixed::Time));
-        open.0.iter().flat_map(|&position| &self.tests[position].formula.columns).chain(time)
+    pub(super) fn may_match_keys(&self, may_have: impl Fn(Key) -> bool) -> bool {
+        !self.condition.needs_key(|key| !may_have(key))
     }
 
-    /// `window` may be narrower than the filter's own.
-    pub(super) fn apply(&self, open: &OpenTests, window: TimeRange, rows: &mut Selected) -> Result<()> {
-        let mut tests = open.0.iter().map(|&position| &self.tests[position].formula).peekable();
-        let mut is_windowed = false;
-        while !rows.is_empty() {
-            // Tests of the service and the outcome are cheaper still than decoding the times.
-            if let Some(test) = tests.next_if(|test| is_windowed || test.columns.iter().all(|column| cost(column) == 0))
-            {
-                let verdicts = test.evaluate(rows)?;
-                rows.keep(verdicts.as_boolean())?;
-            } else if is_windowed {
-                break;
-            } else {
-                rows.keep_within(window)?;
-                is_windowed = true;
+    /// For each service, whether its rows may pass. `None` if that does not depend on the service alone.
+    pub(super) fn judge_services<'a>(&self, services: impl Iterator<Item = &'a str>) -> Result<Option<BooleanArray>> {
+        judge(&self.service_tests, services.map(Some))
+    }
+
+    /// Whether rows can still fail once their service, outcome and time are known to pass.
+    pub(super) fn tests_more(&self) -> bool {
+        !(self.trace_tests.is_empty() && self.other_tests.is_empty())
+    }
+
+    /// Those that `test_more` reads.
+    pub(super) fn columns(&self) -> impl Iterator<Item = &Column> {
+        let traces = self.trace_tests.iter().map(|_| &Column::Fixed(Fixed::TraceId));
+        traces.chain(self.other_tests.iter().flat_map(|test| &test.columns))
+    }
+
+    pub(super) fn test_outcomes(&self, rows: &mut Selected) -> Result<()> {
+        apply(&self.outcome_tests, rows)
+    }
+
+    pub(super) fn test_more(&self, rows: &mut Selected) -> Result<()> {
+        for wanted in &self.trace_tests {
+            if rows.len() > 0 {
+                let ids = rows.column(&Column::Fixed(Fixed::TraceId))?;
+                let is_wanted = |id: &[u8]| TraceId::from_bytes(id).is_some_and(|id| wanted.contains(&id));
+                rows.keep(&BooleanArray::from_unary(ids.as_fixed_size_binary(), is_wanted))?;
             }
         }
-        Ok(())
+        apply(&self.other_tests, rows)
+    }
+
+    /// All but the window, for rows that no directory has judged. It must name no traces.
+    pub fn test_all(&self, rows: &mut impl Columns) -> Result<()> {
+        [&self.service_tests, &self.outcome_tests, &self.other_tests]
+            .into_iter()
+            .try_for_each(|tests| apply(tests, rows))
     }
 }
 
-impl Test {
-    /// The outcome for every row, if the directory lists all the values of the one column tested, and they agree.
-    fn verdict(&self, signal: Signal, group: &Group) -> Option<bool> {
-        let values: StringArray = match self.formula.columns[..] {
-            [Column::Fixed(Fixed::Service)] if group.services.start() == group.services.end() => {
-                StringArray::from_iter_values([group.services.start()])
-            }
-            [Column::Fixed(column)] if column == Fixed::outcome(signal) => {
-                group.outcomes.iter().map(Option::as_deref).collect()
-            }
-            _ => return None,
-        };
-        let values: ArrayRef = Arc::new(values);
-        let verdicts = self.formula.evaluate_on(std::slice::from_ref(&values), values.len()).ok()?;
-        match verdicts.as_boolean().true_count() {
-            0 => Some(false),
-            passed => (passed == values.len()).then_some(true),
+fn apply(tests: &[Formula], rows: &mut impl Columns) -> Result<()> {
+    for test in tests {
+        if rows.len() > 0 {
+            let verdicts = test.evaluate(rows)?;
+            rows.keep(verdicts.as_boolean())?;
         }
     }
+    Ok(())
+}
+
+/// Whether each value passes all of some tests of one column. `None` if there are no tests.
+fn judge<'a>(tests: &[Formula], values: impl Iterator<Item = Option<&'a str>>) -> Result<Option<BooleanArray>> {
+    let Some((first, others)) = tests.split_first() else { return Ok(None) };
+    let values: [ArrayRef; 1] = [Arc::new(values.collect::<Vec<_>>().into_iter().collect::<StringArray>())];
+    let verdicts = |test: &Formula| Ok(test.evaluate_on(&values, values[0].len())?.as_boolean().clone()) as Result<_>;
+    others.iter().try_fold(verdicts(first)?, |all, test| Ok(and(&all, &verdicts(test)?)?)).map(Some)
 }
 
 /// Ranks columns by the work of decoding them.
 fn cost(column: &Column) -> u8 {
     match column {
-        Column::Fixed(Fixed::Service | Fixed::Level | Fixed::Status) => 0,
-        Column::Fixed(fixed) if fixed.storage() == Storage::Prose => 3,
-        Column::Fixed(_) => 1,
-        Column::Attribute(..) => 2,
-        Column::Whole(_) => 4,
+        Column::Fixed(fixed) if fixed.storage() == Storage::Prose => 2,
+        Column::Fixed(_) => 0,
+        Column::Attribute(..) => 1,
+        Column::Whole(_) => 3,
     }
 }
 
@@ -186,6 +228,6 @@ impl fmt::Display for Filter {
         if self.window.max != Nanos::MAX {
             write!(formatter, " to {:?}", time(self.window.max))?;
         }
-        self.tests.iter().try_for_each(|test| write!(formatter, ", {}", test.expr))
+        self.exprs.iter().try_for_each(|expr| write!(formatter, ", {expr}"))
     }
 }

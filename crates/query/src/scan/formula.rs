@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array},
+    array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array},
     compute::{concat, take},
     datatypes::{Fields, Int32Type, Schema, SchemaRef},
 };
@@ -18,13 +18,23 @@ use datafusion::{
 use stratum_format::Column;
 use stratum_model::Signal;
 
-use super::Selected;
 use crate::{
     error::Result,
     table::{column_of, field, to_sql_type},
 };
 
-pub(super) struct Formula {
+/// Rows that a formula can be evaluated over.
+pub(crate) trait Columns {
+    fn len(&self) -> usize;
+
+    /// In the form in which it is stored.
+    fn column(&mut self, column: &Column) -> Result<ArrayRef>;
+
+    /// Keeps the rows for which `verdicts` is true, and not those for which it is NULL.
+    fn keep(&mut self, verdicts: &BooleanArray) -> Result<()>;
+}
+
+pub(crate) struct Formula {
     pub columns: Vec<Column>,
     schema: SchemaRef,
     physical: Arc<dyn PhysicalExpr>,
@@ -48,7 +58,7 @@ impl Formula {
         Ok(Self { columns, schema, physical })
     }
 
-    pub fn evaluate(&self, rows: &mut Selected) -> Result<ArrayRef> {
+    pub fn evaluate(&self, rows: &mut impl Columns) -> Result<ArrayRef> {
         let stored = self.columns.iter().map(|column| rows.column(column)).collect::<Result<Vec<_>>>()?;
         if let [only] = &stored[..]
             && let Some(values) = self.evaluate_by_dictionary(only)

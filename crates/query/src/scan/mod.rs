@@ -1,7 +1,9 @@
 //! Reads the rows of one signal that pass a filter.
 //!
-//! Files are ruled out by their catalog entries, and row groups by their files' directories. What is left is fetched in
-//! runs of neighbouring row groups, many at once, and each is filtered column by column before anything wide is decoded.
+//! 1. The id index says in which services and seconds the filter's ids occur (`look_up`, `places`).
+//! 2. Files are ruled out by their catalog entries, and rows by their files' directories and bloom filters (`survey`).
+//! 3. What is left is fetched in runs of neighbouring row groups, many at once (`driver`).
+//! 4. Each row group is filtered column by column before anything wide is decoded (`run`).
 //!
 //! Invariant: pruning only skips what cannot match, and a row group that cannot be read fails the scan or marks the
 //! answer partial. Tested by `pruned_answers_equal_full_scans`.
@@ -10,97 +12,101 @@ mod condition;
 mod driver;
 mod filter;
 mod formula;
+mod look_up;
+mod places;
 mod projection;
 mod run;
 mod selected;
+mod steps;
+mod survey;
 mod top;
 
 use std::{fmt, sync::Arc};
 
-use datafusion::physical_plan::metrics::{Count, ExecutionPlanMetricsSet, MetricBuilder, MetricsSet};
-use stratum_format::Column;
-use stratum_model::{Entry, Kind};
+use stratum_format::{Column, Group};
+use stratum_model::{Entry, Kind, TimeRange};
+use tokio::sync::mpsc;
 
-pub(crate) use self::{filter::Filter, projection::Projection, selected::Selected, top::Top};
+pub(crate) use self::{
+    filter::Filter,
+    formula::{Columns, Formula},
+    projection::Projection,
+    run::Run,
+    selected::Selected,
+    steps::Steps,
+    top::Top,
+};
 use crate::{error::Result, execution::Execution};
 
-/// What a scan makes of the rows that it selects from each row group.
+/// What a scan makes of the rows that it selects.
 pub(crate) trait Output: Send + Sync + 'static {
     type Item: Send;
 
     fn columns(&self) -> &[Column];
 
-    fn produce(&self, rows: &mut Selected) -> Result<Self::Item>;
+    /// Sends what becomes of a run's rows. A closed queue means that nobody wants them.
+    fn deliver(&self, run: Run, results: &mpsc::Sender<Self::Item>) -> impl Future<Output = Result<()>> + Send;
 }
 
-pub(crate) struct Scan<O> {
-    query: Arc<Execution>,
-    filter: Filter,
+#[derive(Clone)]
+pub(crate) struct Scan {
+    pub query: Arc<Execution>,
+    pub filter: Arc<Filter>,
+    pub steps: Arc<Steps>,
     top: Option<Top>,
-    output: O,
-    files: Vec<Arc<Entry>>,
-    counts: Counts,
+    share: Share,
 }
 
-impl<O: Output> Scan<O> {
-    pub fn new(query: Arc<Execution>, filter: Filter, top: Option<Top>, output: O) -> Self {
-        let filter = filter.since(query.snapshot.expired_before());
-        let in_window = query.snapshot.entries(&query.tenant, filter.signal, Kind::Data, filter.bounds());
-        let files: Vec<_> = in_window.filter(|entry| filter.may_match_file(entry)).collect();
-        let counts = Counts::new();
-        counts.files_in_range.add(files.len());
-        Self { query, filter, top, output, files, counts }
+/// Which rows a scan is responsible for, when rollups answer for others.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Share {
+    All,
+    /// All but the rows of covered files in these times.
+    Besides(TimeRange),
+    /// Exactly those.
+    Instead(TimeRange),
+}
+
+impl Scan {
+    pub fn new(query: Arc<Execution>, filter: Filter, top: Option<Top>) -> Self {
+        let filter = Arc::new(filter.since(query.snapshot.expired_before()));
+        Self { query, filter, steps: Arc::default(), top, share: Share::All }
     }
 
-    pub fn output(&self) -> &O {
-        &self.output
+    pub fn with_share(&self, share: Share) -> Self {
+        Self { share, ..self.clone() }
     }
 
-    pub fn rows_max(&self) -> u64 {
-        let rows = self.files.iter().map(|entry| entry.rows).sum();
-        self.top.map_or(rows, |top| rows.min(top.rows as u64))
+    /// The entries of one kind that overlap the filter's times.
+    pub fn entries(&self, kind: Kind) -> impl Iterator<Item = Arc<Entry>> {
+        self.query.snapshot.entries(&self.query.tenant, self.filter.signal, kind, self.filter.bounds())
+    }
+
+    /// The times that are wanted of a file. Either may be empty.
+    fn windows(&self, file: &Entry) -> [TimeRange; 2] {
+        let window = self.filter.window;
+        match (self.share, file.covered) {
+            (Share::All, _) | (Share::Besides(_), false) => [window, TimeRange::EMPTY],
+            (Share::Besides(counted), true) => window.without(counted),
+            (Share::Instead(counted), true) => [window.intersection(counted), TimeRange::EMPTY],
+            (Share::Instead(_), false) => [TimeRange::EMPTY; 2],
+        }
     }
 
     /// A guess, good for comparing two scans.
     pub fn rows_expected(&self) -> u64 {
-        (self.rows_max() as f64 * self.filter.selectivity()).ceil() as u64
-    }
-
-    pub fn metrics(&self) -> MetricsSet {
-        self.counts.all.clone_inner()
+        if self.filter.names_ids() {
+            return Group::ROWS_MAX as u64 / 16;
+        }
+        let rows: u64 = self.entries(Kind::Data).map(|entry| entry.rows).sum();
+        let rows = (rows as f64 * self.filter.selectivity()).ceil() as u64;
+        self.top.map_or(rows, |top| rows.min(top.rows as u64))
     }
 }
 
-impl<O> fmt::Display for Scan<O> {
+impl fmt::Display for Scan {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{}", self.filter)?;
         self.top.map_or(Ok(()), |top| write!(formatter, ", {top}"))
-    }
-}
-
-/// What `EXPLAIN ANALYZE` shows.
-struct Counts {
-    all: ExecutionPlanMetricsSet,
-    files_in_range: Count,
-    files_opened: Count,
-    groups_skipped: Count,
-    groups_read: Count,
-    bytes_fetched: Count,
-    rows_selected: Count,
-}
-
-impl Counts {
-    fn new() -> Self {
-        let all = ExecutionPlanMetricsSet::new();
-        let count = |name| MetricBuilder::new(&all).global_counter(name);
-        Self {
-            files_in_range: count("files_in_range"),
-            files_opened: count("files_opened"),
-            groups_skipped: count("row_groups_skipped"),
-            groups_read: count("row_groups_read"),
-            bytes_fetched: count("bytes_fetched"),
-            rows_selected: count("rows_selected"),
-            all,
-        }
     }
 }

@@ -8,7 +8,9 @@ use datafusion::logical_expr::{Expr, execution_props::ExecutionProps};
 use stratum_format::Column;
 use stratum_model::Signal;
 
-use super::{Output, Selected, formula::Formula};
+use tokio::sync::mpsc;
+
+use super::{Columns, Formula, Output, Run, Selected};
 use crate::{error::Result, table::compacted};
 
 pub(crate) struct Projection {
@@ -27,6 +29,13 @@ impl Projection {
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
     }
+    pub fn project(&self, rows: &mut Selected) -> Result<RecordBatch> {
+        let arrays = self.formulas.iter().map(|formula| formula.evaluate(rows)).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?;
+        let is_sparse = rows.len() * 4 < rows.reader().group().rows as usize;
+        Ok(if is_sparse { compacted(&batch)? } else { batch })
+    }
 }
 
 impl Output for Projection {
@@ -36,11 +45,7 @@ impl Output for Projection {
         &self.columns
     }
 
-    fn produce(&self, rows: &mut Selected) -> Result<RecordBatch> {
-        let arrays = self.formulas.iter().map(|formula| formula.evaluate(rows)).collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
-        let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?;
-        let is_sparse = rows.len() * 4 < rows.reader().group().rows as usize;
-        Ok(if is_sparse { compacted(&batch)? } else { batch })
+    async fn deliver(&self, run: Run, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+        run.send_each(&self.columns, results, |rows| self.project(rows)).await
     }
 }

@@ -1,112 +1,152 @@
-//! A run of neighbouring row groups: fetched together, then filtered and turned into output one by one.
+//! A run of neighbouring row groups of one file: fetched together, then filtered one by one.
 
-use std::sync::Arc;
+use std::{hash::Hash, sync::Arc};
 
-use stratum_format::{Column, Directory, Fixed, GroupReader};
+use stratum_format::{Column, Fixed, GroupReader};
 use stratum_model::{Extent, TimeRange};
 use tokio::sync::mpsc;
 
-use super::{Output, Scan, Selected, filter::OpenTests, top::Leaders};
+use super::{Columns, Scan, Selected, survey::Candidate, top::Leaders};
 use crate::error::Result;
 
-/// A row group that may hold matching rows.
-pub(super) struct Candidate {
-    pub directory: Arc<Directory>,
-    pub group: usize,
-    pub tests: OpenTests,
+pub(crate) struct Run {
+    pub(super) scan: Scan,
+    pub(super) leaders: Option<Arc<Leaders>>,
+    pub(super) candidates: Vec<Candidate>,
+    /// Whether to fetch the output's columns only after the filter has left some rows, at the price of a round trip.
+    pub(super) filters_first: bool,
 }
 
-impl Candidate {
-    pub fn times(&self) -> TimeRange {
-        self.directory.groups()[self.group].times.hull()
-    }
+/// A run whose bytes are here.
+pub(crate) struct Fetched {
+    run: Run,
+    /// Last first. Each with its place among the candidates, unless it is filtered already.
+    groups: Vec<(Selected, Option<usize>)>,
 }
 
-/// One execution of a scan: what its runs share.
-pub(super) struct Pass<O: Output> {
-    pub scan: Arc<Scan<O>>,
-    pub leaders: Option<Leaders>,
-    pub results: mpsc::Sender<O::Item>,
+/// What must be fetched of a candidate to filter it, and to read `output` as well.
+pub(super) fn extents(scan: &Scan, candidate: &Candidate, output: &[Column]) -> Vec<Extent> {
+    let time = (scan.top.is_some() || candidate.is_cut()).then_some(&Column::Fixed(Fixed::Time));
+    let outcome = candidate.has_other_outcomes.then(|| Column::Fixed(Fixed::outcome(scan.filter.signal)));
+    candidate.directory.extents(candidate.group, scan.filter.columns().chain(time).chain(&outcome).chain(output))
 }
 
-/// Whether to fetch the output's columns only after the filter has left some rows, at the price of a round trip.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Fetch {
-    AllAtOnce,
-    FilterFirst,
-}
-
-impl<O: Output> Pass<O> {
-    /// The times that are still wanted.
-    pub fn window(&self) -> TimeRange {
-        let window = self.scan.filter.window;
-        self.leaders.as_ref().map_or(window, |leaders| window.intersection(leaders.window()))
+impl Run {
+    pub fn scan(&self) -> &Scan {
+        &self.scan
     }
 
-    pub fn extents(&self, candidate: &Candidate, fetch: Fetch) -> Vec<Extent> {
-        let Candidate { directory, group, tests } = candidate;
-        let time = self.leaders.as_ref().map(|_| &Column::Fixed(Fixed::Time));
-        let output = if fetch == Fetch::AllAtOnce { self.scan.output.columns() } else { &[] };
-        let tested = self.scan.filter.columns(tests, &directory.groups()[*group]);
-        directory.extents(*group, tested.chain(time).chain(output))
+    pub fn group_count(&self) -> usize {
+        self.candidates.len()
     }
 
-    /// The candidates are of one file.
-    pub async fn run(&self, candidates: Vec<Candidate>, fetch: Fetch) -> Result<()> {
-        let directory = candidates[0].directory.clone();
-        self.scan.query.count_as_read(directory.object());
-        self.scan.counts.groups_read.add(candidates.len());
-        let select = |candidate: &Candidate| Selected::all(GroupReader::new(directory.clone(), candidate.group));
-        let mut groups: Vec<_> = candidates.iter().map(select).collect();
-        let wanted = candidates.iter().map(|candidate| self.extents(candidate, fetch)).collect();
-        self.supply(&directory, &mut groups, wanted).await?;
+    /// Stands for exactly this run's rows, unless time bounds cut through them, as no other query's would do alike.
+    pub fn identity(&self) -> Option<impl Hash> {
+        let rows: Vec<_> = self.candidates.iter().map(|candidate| (candidate.group, &candidate.rows)).collect();
+        (!self.candidates.iter().any(Candidate::is_cut)).then(|| (self.candidates[0].directory.object(), rows))
+    }
 
-        let mut waiting = Vec::new();
-        for (candidate, mut rows) in candidates.iter().zip(groups) {
-            // A place in the queue is taken before decoding, which bounds both decoded batches and busy threads.
-            let Ok(place) = self.results.reserve().await else { return Ok(()) };
-            self.select(candidate, &mut rows)?;
-            if !rows.is_empty() && fetch == Fetch::AllAtOnce {
-                place.send(self.scan.output.produce(&mut rows)?);
-            } else if !rows.is_empty() {
-                rows.forget_columns();
-                waiting.push(rows);
+    /// Sends `produce` of each row group that has selected rows.
+    pub async fn send_each<T>(
+        self,
+        columns: &[Column],
+        results: &mpsc::Sender<T>,
+        produce: impl Fn(&mut Selected) -> Result<T>,
+    ) -> Result<()> {
+        let mut fetched = self.fetch(columns).await?;
+        // A place in the queue is taken before decoding, which bounds the decoded batches.
+        while !fetched.groups.is_empty()
+            && let Ok(place) = results.reserve().await
+        {
+            let _turn = fetched.run.scan.query.turn().await;
+            if let Some(mut rows) = fetched.take_one()? {
+                place.send(produce(&mut rows)?);
             }
-            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    pub async fn fetch(self, columns: &[Column]) -> Result<Fetched> {
+        self.scan.query.count_as_read(self.candidates[0].directory.object());
+        self.scan.steps.row_groups_read.add(self.candidates.len());
+        let (mut groups, mut wanted) = (Vec::new(), Vec::new());
+        for (place, candidate) in self.candidates.iter().enumerate() {
+            let reader = GroupReader::of_rows(candidate.directory.clone(), candidate.group, &candidate.rows);
+            groups.push((Selected::new(reader), Some(place)));
+            wanted.push(extents(&self.scan, candidate, if self.filters_first { &[] } else { columns }));
+        }
+        self.supply(&mut groups, wanted).await?;
+        // The best rows first, so that they rule out the others.
+        if self.scan.top.is_none_or(|top| !top.newest) {
+            groups.reverse();
         }
 
-        let wanted = waiting.iter().map(|rows| rows.reader().missing(self.scan.output.columns())).collect();
-        self.supply(&directory, &mut waiting, wanted).await?;
-        for mut rows in waiting {
-            let Ok(place) = self.results.reserve().await else { return Ok(()) };
-            place.send(self.scan.output.produce(&mut rows)?);
-            tokio::task::yield_now().await;
+        let mut fetched = Fetched { run: self, groups };
+        if fetched.run.filters_first {
+            let mut left = Vec::new();
+            while !fetched.groups.is_empty() {
+                let _turn = fetched.run.scan.query.turn().await;
+                if let Some(mut rows) = fetched.take_one()? {
+                    rows.forget_columns();
+                    left.push((rows, None));
+                }
+            }
+            let wanted = left.iter().map(|(rows, _)| rows.reader().missing(columns)).collect();
+            fetched.run.supply(&mut left, wanted).await?;
+            fetched.groups = left;
+        }
+        Ok(fetched)
+    }
+
+    /// One read for all the groups, so that the store can join neighbouring extents.
+    async fn supply(&self, groups: &mut [(Selected, Option<usize>)], wanted: Vec<Vec<Extent>>) -> Result<()> {
+        let (all, query) = (wanted.concat(), &self.scan.query);
+        if all.is_empty() {
+            return Ok(());
+        }
+        self.scan.steps.data_bytes_fetched.add(all.iter().map(|extent| extent.length as usize).sum());
+        let object = self.candidates[0].directory.object();
+        let mut bytes = query.resources.store.read(object, &all, &query.reads).await?.into_iter();
+        for ((rows, _), extents) in groups.iter_mut().zip(wanted) {
+            rows.reader_mut().supply(extents.into_iter().zip(&mut bytes));
         }
         Ok(())
     }
 
     fn select(&self, candidate: &Candidate, rows: &mut Selected) -> Result<()> {
-        self.scan.filter.apply(&candidate.tests, self.window(), rows)?;
-        if let Some(leaders) = self.leaders.as_ref().filter(|_| !rows.is_empty()) {
-            leaders.offer(&rows.times()?);
-            rows.keep_within(leaders.window())?;
+        let can_lead = self.leaders.as_ref().map_or(TimeRange::ALL, |leaders| leaders.window());
+        let windows: Vec<_> = candidate.windows.iter().map(|window| window.intersection(can_lead)).collect();
+        rows.keep_within(candidate.times, &windows)?;
+        if candidate.has_other_outcomes {
+            self.scan.filter.test_outcomes(rows)?;
         }
-        self.scan.counts.rows_selected.add(rows.len());
+        self.scan.filter.test_more(rows)?;
+        if let Some(leaders) = self.leaders.as_ref().filter(|_| rows.len() > 0) {
+            leaders.offer(&rows.times()?);
+            rows.keep_within(candidate.times, &[leaders.window()])?;
+        }
+        self.scan.steps.rows_selected.add(rows.len());
         Ok(())
     }
+}
 
-    /// One read for all the groups, so that the store can join neighbouring extents.
-    async fn supply(&self, directory: &Directory, groups: &mut [Selected], wanted: Vec<Vec<Extent>>) -> Result<()> {
-        let all = wanted.concat();
-        if all.is_empty() {
-            return Ok(());
+impl Fetched {
+    /// The next row group that has selected rows.
+    pub fn next(&mut self) -> Result<Option<Selected>> {
+        while !self.groups.is_empty() {
+            if let Some(rows) = self.take_one()? {
+                return Ok(Some(rows));
+            }
         }
-        self.scan.counts.bytes_fetched.add(all.iter().map(|extent| extent.length as usize).sum());
-        let query = &self.scan.query;
-        let mut bytes = query.resources.store.read(directory.object(), &all, &query.reads).await?.into_iter();
-        for (rows, extents) in groups.iter_mut().zip(wanted) {
-            rows.reader_mut().supply(extents.into_iter().zip(&mut bytes));
+        Ok(None)
+    }
+
+    /// `None` if the next row group has no selected rows.
+    fn take_one(&mut self) -> Result<Option<Selected>> {
+        let Some((mut rows, unfiltered)) = self.groups.pop() else { return Ok(None) };
+        if let Some(place) = unfiltered {
+            self.run.select(&self.run.candidates[place], &mut rows)?;
         }
-        Ok(())
+        Ok((rows.len() > 0).then_some(rows))
     }
 }

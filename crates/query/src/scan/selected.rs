@@ -2,13 +2,14 @@
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray},
-    buffer::ScalarBuffer,
+    buffer::{BooleanBuffer, ScalarBuffer},
     compute::{FilterBuilder, prep_null_mask_filter},
     datatypes::TimestampNanosecondType,
 };
 use stratum_format::{Column, Fixed, GroupReader};
 use stratum_model::{Nanos, TimeRange};
 
+use super::Columns;
 use crate::error::Result;
 
 pub(crate) struct Selected {
@@ -18,16 +19,8 @@ pub(crate) struct Selected {
 }
 
 impl Selected {
-    pub(super) fn all(reader: GroupReader) -> Self {
+    pub(super) fn new(reader: GroupReader) -> Self {
         Self { rows: reader.rows(), reader, decoded: Vec::new() }
-    }
-
-    pub fn len(&self) -> usize {
-        self.rows
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.rows == 0
     }
 
     pub fn reader(&self) -> &GroupReader {
@@ -36,15 +29,6 @@ impl Selected {
 
     pub(super) fn reader_mut(&mut self) -> &mut GroupReader {
         &mut self.reader
-    }
-
-    pub(super) fn column(&mut self, column: &Column) -> Result<ArrayRef> {
-        if let Some((_, array)) = self.decoded.iter().find(|(other, _)| other == column) {
-            return Ok(array.clone());
-        }
-        let array = self.reader.read(column)?;
-        self.decoded.push((column.clone(), array.clone()));
-        Ok(array)
     }
 
     /// Frees the decoded columns, before a wait.
@@ -56,18 +40,36 @@ impl Selected {
         Ok(self.column(&Column::Fixed(Fixed::Time))?.as_primitive::<TimestampNanosecondType>().values().clone())
     }
 
-    pub(super) fn keep_within(&mut self, window: TimeRange) -> Result<()> {
-        if self.is_empty() || window.covers(self.reader.group().times.hull()) {
+    /// `hull` holds the times of all the rows. They are read only if it does not settle the matter.
+    pub(super) fn keep_within(&mut self, hull: TimeRange, windows: &[TimeRange]) -> Result<()> {
+        if self.rows == 0 || windows.iter().any(|window| window.covers(hull)) {
             return Ok(());
         }
-        let times = self.column(&Column::Fixed(Fixed::Time))?;
-        self.keep(&BooleanArray::from_unary(times.as_primitive::<TimestampNanosecondType>(), |time| {
-            window.contains(time)
-        }))
+        if !windows.iter().any(|window| window.overlaps(hull)) {
+            self.rows = 0;
+            return Ok(());
+        }
+        let times = self.times()?;
+        let is_within = |row: usize| windows.iter().any(|window| window.contains(times[row]));
+        self.keep(&BooleanBuffer::collect_bool(times.len(), is_within).into())
+    }
+}
+
+impl Columns for Selected {
+    fn len(&self) -> usize {
+        self.rows
     }
 
-    /// Keeps the rows for which `verdicts` is true, and not those for which it is NULL.
-    pub(super) fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
+    fn column(&mut self, column: &Column) -> Result<ArrayRef> {
+        if let Some((_, array)) = self.decoded.iter().find(|(other, _)| other == column) {
+            return Ok(array.clone());
+        }
+        let array = self.reader.read(column)?;
+        self.decoded.push((column.clone(), array.clone()));
+        Ok(array)
+    }
+
+    fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
         let verdicts = if verdicts.null_count() > 0 { &prep_null_mask_filter(verdicts) } else { verdicts };
         let kept = verdicts.true_count();
         if kept != 0 && kept != self.rows {

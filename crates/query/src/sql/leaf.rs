@@ -6,12 +6,19 @@ use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::{
     catalog::{Session, TableProvider},
-    common::{Result, Statistics, stats::Precision, tree_node::TreeNodeRecursion},
+    common::{
+        Result, Statistics,
+        stats::Precision,
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
+    },
+    config::ConfigOptions,
     execution::{SendableRecordBatchStream, TaskContext},
     logical_expr::{Expr, TableType},
     physical_expr::{EquivalenceProperties, PhysicalExpr},
+    physical_optimizer::PhysicalOptimizerRule,
     physical_plan::{
         DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
+        aggregates::{AggregateExec, AggregateMode},
         execution_plan::{Boundedness, EmissionType},
         metrics::MetricsSet,
         stream::RecordBatchStreamAdapter,
@@ -19,31 +26,74 @@ use datafusion::{
 };
 use futures::TryStreamExt;
 
-use crate::scan::{Projection, Scan};
+use crate::{
+    aggregate::{self, Partial, Shape},
+    scan::{Projection, Scan},
+};
 
 /// One partition, since the scan spreads its own work over the cores.
 #[derive(Clone)]
 pub(super) struct Leaf {
-    scan: Arc<Scan<Projection>>,
+    scan: Scan,
+    yields: Yields,
     properties: Arc<PlanProperties>,
 }
 
+#[derive(Clone)]
+enum Yields {
+    /// With the shape of the aggregation that takes them, if one does.
+    Rows(Arc<Projection>, Option<Arc<Shape>>),
+    States(Arc<Partial>),
+}
+
 impl Leaf {
-    pub fn new(scan: Scan<Projection>) -> Self {
+    pub fn new(scan: Scan, projection: Projection, shape: Option<Shape>) -> Self {
+        Self::of(scan, projection.schema().clone(), Yields::Rows(Arc::new(projection), shape.map(Arc::new)))
+    }
+
+    fn of(scan: Scan, schema: SchemaRef, yields: Yields) -> Self {
         let properties = PlanProperties::new(
-            EquivalenceProperties::new(scan.output().schema().clone()),
+            EquivalenceProperties::new(schema),
             Partitioning::UnknownPartitioning(1),
             EmissionType::Incremental,
             Boundedness::Bounded,
         );
-        Self { scan: Arc::new(scan), properties: Arc::new(properties) }
+        Self { scan, yields, properties: Arc::new(properties) }
+    }
+}
+
+/// Moves the first half of an aggregation into the leaf below it. It must run before the rules that rearrange the halves.
+#[derive(Debug)]
+pub(super) struct AggregateInLeaf(pub Arc<TaskContext>);
+
+impl PhysicalOptimizerRule for AggregateInLeaf {
+    fn name(&self) -> &str {
+        "aggregate_in_leaf"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+
+    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
+        let absorb = |step: &Arc<dyn ExecutionPlan>| {
+            let operator = step.downcast_ref::<AggregateExec>().filter(|it| *it.mode() == AggregateMode::Partial)?;
+            let Leaf { scan, yields: Yields::Rows(input, Some(shape)), .. } = operator.input().downcast_ref()? else {
+                return None;
+            };
+            let partial = Partial::new(shape.clone(), input.clone(), Arc::new(operator.clone()), self.0.clone());
+            Some(Arc::new(Leaf::of(scan.clone(), step.schema(), Yields::States(Arc::new(partial)))))
+        };
+        let absorbed =
+            plan.transform_up(|step| Ok(absorb(&step).map_or(Transformed::no(step), |leaf| Transformed::yes(leaf))));
+        Ok(absorbed?.data)
     }
 }
 
 #[async_trait]
 impl TableProvider for Leaf {
     fn schema(&self) -> SchemaRef {
-        self.scan.output().schema().clone()
+        self.properties.eq_properties.schema().clone()
     }
 
     fn table_type(&self) -> TableType {
@@ -86,12 +136,16 @@ impl ExecutionPlan for Leaf {
     }
 
     fn execute(&self, _: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = self.scan.clone().run().map_err(Into::into);
+        let batches = match &self.yields {
+            Yields::Rows(projection, _) => self.scan.run(projection.clone()),
+            Yields::States(partial) => aggregate::states(&self.scan, partial),
+        };
+        let batches = batches.map_err(Into::into);
         Ok(Box::pin(RecordBatchStreamAdapter::new(TableProvider::schema(self), batches)))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {
-        Some(self.scan.metrics())
+        Some(self.scan.steps.metrics())
     }
 
     /// Enough for a join to build its table from the smaller side.
@@ -109,6 +163,7 @@ impl DisplayAs for Leaf {
 
 impl fmt::Debug for Leaf {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "Scan: {}", self.scan)
+        let aggregating = if matches!(self.yields, Yields::States(_)) { ", aggregating" } else { "" };
+        write!(formatter, "Scan: {}{aggregating}", self.scan)
     }
 }

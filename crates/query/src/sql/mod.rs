@@ -22,13 +22,14 @@ use datafusion::{
         runtime_env::RuntimeEnv,
     },
     logical_expr::{LogicalPlan, LogicalPlanBuilder, ScalarUDF},
+    physical_optimizer::optimizer::PhysicalOptimizer,
     physical_plan::execute_stream,
 };
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use stratum_model::Signal;
 
 pub(crate) use self::has_token::HasToken;
-use self::pipeline::SignalTable;
+use self::{leaf::AggregateInLeaf, pipeline::SignalTable};
 use crate::{
     error::{QueryError, Result},
     execution::Execution,
@@ -40,7 +41,7 @@ const SQL_BYTES_MAX: usize = 256 << 10;
 /// An answer is held whole, so that a failure can still be reported as one.
 const RESULT_BYTES_MAX: usize = 256 << 20;
 /// Fewer rows are done sooner on one thread than they can be dealt out to several.
-const ROWS_PER_PARTITION: u64 = 4_000_000;
+const ROWS_PER_PARTITION: u64 = 1_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Table {
@@ -63,7 +64,19 @@ impl Planner {
     pub fn new(runtime: Arc<RuntimeEnv>) -> Self {
         let mut config = SessionConfig::new().with_information_schema(true);
         config.options_mut().execution.time_zone = Some("UTC".into());
-        let state = SessionStateBuilder::new_with_default_features().with_config(config).with_runtime_env(runtime);
+        // These filters are for a stock scan. Ours does not read them, so they would only cost time.
+        config
+            .options_mut()
+            .set("datafusion.optimizer.enable_dynamic_filter_pushdown", "false")
+            .expect("it is an option");
+        let state = || {
+            SessionStateBuilder::new_with_default_features()
+                .with_config(config.clone())
+                .with_runtime_env(runtime.clone())
+        };
+        let mut rules = PhysicalOptimizer::new().rules;
+        rules.insert(0, Arc::new(AggregateInLeaf(state().build().task_ctx())));
+        let state = state().with_physical_optimizer_rules(rules);
         let context = SessionContext::new_with_state(state.build());
         context.register_udf(ScalarUDF::from(HasToken::default()));
         for signal in Signal::ALL {
@@ -105,8 +118,8 @@ async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &Logical
         state.config_mut().options_mut().optimizer.enable_leaf_expression_pushdown = false;
         state.optimize(plan)
     })?;
-    let (lowered, rows_max) = lower::lower(optimized, query, state.execution_props())?;
-    let partitions = (rows_max / ROWS_PER_PARTITION).clamp(1, query.resources.cores.min(8) as u64);
+    let (lowered, rows_expected) = lower::lower(optimized, query, state.execution_props())?;
+    let partitions = (rows_expected / ROWS_PER_PARTITION).clamp(1, query.resources.cores.min(8) as u64);
     state.config_mut().options_mut().execution.target_partitions = partitions as usize;
     let lowered = interrupt::check_deadline_in_joins(lowered, query.deadline)?;
     let physical = interrupt::yield_after_joins(state.query_planner().create_physical_plan(&lowered, &state).await?)?;

@@ -11,7 +11,10 @@ use datafusion::{
         tree_node::{Transformed, TreeNode},
     },
     datasource::source_as_provider,
-    logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType, utils::split_conjunction_owned},
+    logical_expr::{
+        Aggregate, Expr, LogicalPlan, TableProviderFilterPushDown, TableType, expr::AggregateFunction,
+        utils::split_conjunction_owned,
+    },
     physical_plan::ExecutionPlan,
 };
 use stratum_model::Signal;
@@ -69,6 +72,9 @@ pub(super) struct Pipeline {
     pub outputs: Vec<Expr>,
 }
 
+/// The keys of a `GROUP BY`, and its calls.
+pub(super) type Aggregation = (Vec<Expr>, Vec<AggregateFunction>);
+
 impl Pipeline {
     /// `None` unless all of `plan` can be done row by row within a scan.
     pub fn of(plan: &LogicalPlan) -> Option<Self> {
@@ -99,6 +105,22 @@ impl Pipeline {
             }
             _ => None,
         }
+    }
+
+    /// An aggregation of this pipeline's outputs, restated over the table. `None` if it depends on more than each row.
+    pub fn inline_aggregate(&self, aggregate: &Aggregate) -> Option<Aggregation> {
+        let inline = |expr: &Expr| self.inline(expr, aggregate.input.schema());
+        let call = |expr: &Expr| {
+            let Expr::AggregateFunction(mut call) = expr.clone().unalias_nested().data else { return None };
+            let params = &mut call.params;
+            for expr in params.args.iter_mut().chain(params.filter.as_deref_mut()) {
+                *expr = inline(expr)?;
+            }
+            // DataFusion would want the rows sorted.
+            params.order_by.is_empty().then_some(call)
+        };
+        let keys: Option<_> = aggregate.group_expr.iter().map(inline).collect();
+        keys.zip(aggregate.aggr_expr.iter().map(call).collect())
     }
 
     /// Restates an expression over this pipeline's outputs, which `schema` names, as one over the table.

@@ -1,8 +1,11 @@
 //! What queries read.
 
-use stratum_model::{MINUTE, Signal};
+use stratum_model::{Kind, MINUTE, Signal};
 
-use super::fixture::Fixture;
+use super::{
+    fixture::Fixture,
+    records::{id_text, trace_id},
+};
 
 /// Sixty files, of one minute each.
 async fn an_hour_of_logs() -> Fixture {
@@ -41,4 +44,84 @@ async fn only_the_columns_and_row_groups_needed_are_read() {
     assert!(share("SELECT * FROM logs WHERE service = 'zebra'").await < 0.2);
     assert!(share("SELECT attributes['code'], count(*) FROM logs GROUP BY 1").await < 0.1);
     assert!(share(&format!("SELECT * FROM logs WHERE trace_id = '{}'", "12".repeat(16))).await < 0.2);
+}
+
+/// Forty files of ten minutes each, under one index and one rollup.
+async fn covered_logs() -> Fixture {
+    let mut fixture = Fixture::new(3).await;
+    for file in 0..40 {
+        let flushed = fixture.flush(Signal::Logs, 5000, file * 10..file * 10 + 10, 40_000).await;
+        fixture.merge(vec![flushed.into()], false).await;
+    }
+    for kind in [Kind::Index, Kind::Rollup] {
+        fixture.merge(fixture.entries(Signal::Logs, kind).await, false).await;
+    }
+    fixture
+}
+
+#[tokio::test]
+async fn an_id_is_read_only_where_it_is() {
+    let fixture = covered_logs().await;
+    for number in (0..8).chain(50_000..50_004) {
+        let id = id_text(number);
+        let filters = [
+            format!("trace_id = '{}'", trace_id(number)),
+            format!("has_token(body, '{id}') OR attributes['ref'] = '{id}'"),
+            format!("attributes['rare.{number}x'] IS NOT NULL"),
+        ];
+        for filter in filters {
+            let stats = fixture.sql(&format!("SELECT * FROM logs WHERE {filter}")).await.unwrap().stats;
+            let (files_max, requests_max) = if number < 50_000 { (8, 18) } else { (0, 1) };
+            assert!(stats.files_read <= files_max && stats.requests <= requests_max, "{filter}: {stats:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn rollups_count_errors_at_any_bounds_and_other_rows_but_for_the_edges() {
+    let fixture = covered_logs().await;
+    let during = format!("time > {} AND time <= {}", fixture.time(13 * MINUTE + 1234), fixture.time(377 * MINUTE - 55));
+    for (sql, files) in [
+        (format!("SELECT service, count(*) FROM logs WHERE level = 'ERROR' AND {during} GROUP BY 1"), 0),
+        (
+            format!(
+                "WITH e AS (SELECT upper(service) s FROM logs WHERE level IN ('ERROR', 'FATAL') AND {during}) SELECT count(DISTINCT s) FROM e"
+            ),
+            0,
+        ),
+        (format!("SELECT date_bin('5 minutes', time), level, sum(1) FROM logs WHERE {during} GROUP BY 1, 2"), 2),
+        ("SELECT DISTINCT service FROM logs".to_owned(), 0),
+    ] {
+        let stats = fixture.sql(&sql).await.unwrap().stats;
+        assert!(stats.files_read == files && stats.requests <= 3 + 2 * files, "{sql}: {stats:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_aggregate_is_remembered_but_for_its_edges() {
+    let fixture = covered_logs().await;
+    let files_read = async |minute| {
+        let since = fixture.time(minute * MINUTE);
+        let sql = format!("SELECT host, count(*) FROM logs WHERE time > {since} GROUP BY 1");
+        fixture.sql(&sql).await.unwrap().stats.files_read
+    };
+    assert_eq!([files_read(5).await, files_read(16).await], [40, 1]);
+}
+
+#[tokio::test]
+async fn a_lost_index_or_rollup_costs_time_and_is_given_up_for_rebuilding() {
+    for (kind, sql) in [
+        (Kind::Index, format!("SELECT span_id FROM logs WHERE trace_id = '{}' ORDER BY 1", trace_id(1))),
+        (Kind::Rollup, "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1".to_owned()),
+    ] {
+        let fixture = covered_logs().await;
+        let expected = fixture.lines(&sql).await;
+        let mut changes = fixture.catalog.changes();
+        fixture.store.delete(&[fixture.entries(Signal::Logs, kind).await[0].object.clone()]).await.unwrap();
+        assert_eq!(fixture.lines(&sql).await, expected);
+        while fixture.entries(Signal::Logs, Kind::Data).await.iter().any(|file| file.covered) {
+            changes.changed().await.unwrap();
+        }
+        assert_eq!(fixture.lines(&sql).await, expected);
+    }
 }

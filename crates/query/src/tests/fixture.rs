@@ -14,8 +14,8 @@ use datafusion::{
     prelude::{SessionConfig, SessionContext},
 };
 use rand::{SeedableRng, rngs::SmallRng};
-use stratum_catalog::{Catalog, CommitOutcome};
-use stratum_format::{RowsBuilder, encode_file};
+use stratum_catalog::{Catalog, CommitOutcome, SwapOutcome};
+use stratum_format::{MergeOptions, RowsBuilder, encode_file, merge_files, merge_indexes, merge_rollups};
 use stratum_model::*;
 use stratum_store::Store;
 
@@ -36,7 +36,7 @@ impl Fixture {
     pub async fn new(seed: u64) -> Self {
         let store = Store::in_memory();
         let catalog = Catalog::for_tests(store.clone()).await;
-        let config = Config { memory_bytes: 4 << 30, cores: 4, spill_dir: std::env::temp_dir() };
+        let config = Config { memory_bytes: 4 << 30, cores: 4, cache_bytes: 64 << 20, spill_dir: std::env::temp_dir() };
         Self {
             engine: Engine::new(catalog.clone(), store.clone(), config),
             start: TimeRange::window(catalog.clock().unwrap().now, DAY).min - DAY,
@@ -71,6 +71,36 @@ impl Fixture {
         let outcome = self.catalog.commit(entry.clone(), Vec::new()).await.unwrap();
         assert!(matches!(outcome, CommitOutcome::Committed(_)));
         entry
+    }
+
+    /// Merges files as a compactor would, covering them if they are not, and returns what replaces them.
+    pub async fn merge(&self, inputs: Vec<Arc<Entry>>, cut: bool) -> Vec<Arc<Entry>> {
+        let mut whole = Vec::new();
+        for input in &inputs {
+            whole.push((input.clone(), self.store.get(&input.object, input.bytes).await.unwrap()));
+        }
+        let window_of = &|time| TimeRange::window(time, if cut { HOUR } else { DAY });
+        let outputs = match inputs[0].object.kind {
+            Kind::Data => merge_files(&whole, &MergeOptions { keep_since: 0, window_of, file_bytes_max: u64::MAX }),
+            Kind::Index => merge_indexes(&whole, cut),
+            Kind::Rollup => merge_rollups(&whole, cut),
+        };
+        let mut entries = Vec::new();
+        for output in outputs.unwrap() {
+            let object = self.catalog.new_object(&Tenant::default(), output.kind).unwrap();
+            self.store.put(&object, output.bytes.clone()).await.unwrap();
+            entries.push(Entry { merges: 1, covered: output.kind == Kind::Data, ..output.entry(object) });
+        }
+        assert_eq!(self.catalog.swap(inputs, entries.clone()).await.unwrap(), SwapOutcome::Swapped);
+        entries.into_iter().map(Arc::new).collect()
+    }
+
+    pub async fn entries(&self, signal: Signal, kind: Kind) -> Vec<Arc<Entry>> {
+        let snapshot = self.catalog.snapshot(None).await.unwrap();
+        let mut entries: Vec<_> = snapshot.entries(&Tenant::default(), signal, kind, TimeRange::ALL).collect();
+        // Names are random, and tests replay from their seeds.
+        entries.sort_by_key(|entry| (entry.times.hull(), entry.part, entry.rows));
+        entries
     }
 
     pub fn request(sql: &str) -> SqlRequest {

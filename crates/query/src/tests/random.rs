@@ -1,5 +1,6 @@
+use datafusion::prelude::SessionContext;
 use rand::{Rng, seq::IndexedRandom};
-use stratum_model::{HOUR, MINUTE, SECOND, Signal};
+use stratum_model::{DAY, Entry, HOUR, Kind, MINUTE, Part, SECOND, Signal};
 
 use super::{
     fixture::{Fixture, lines},
@@ -64,6 +65,9 @@ fn test(fixture: &mut Fixture, signal: Signal) -> String {
             format!("has_token(body, '{word} id={id}')"),
             format!("body LIKE '%{}%'", &id[2..8]),
             format!("body LIKE '% id={id}%'"),
+            format!("body LIKE '%{word} {}%'", pick(fixture, &WORDS)),
+            format!("body = '{word} card'"),
+            "has_token(body, 'absent')".to_owned(),
             format!("body ILIKE '%{word}%'"),
         ],
         Signal::Spans => vec![
@@ -89,14 +93,29 @@ fn predicate(fixture: &mut Fixture, signal: Signal, depth: u32) -> String {
 /// Each has one right answer, in one order.
 fn query(fixture: &mut Fixture) -> String {
     let signal = *[Signal::Logs, Signal::Logs, Signal::Spans].choose(&mut fixture.random).unwrap();
-    let mut filter = predicate(fixture, signal, 2);
+    let outcome = if signal == Signal::Logs { "level" } else { "status" };
+    // Often enough only what rollups can answer.
+    let mut filter = match fixture.random.random_range(0..8) {
+        0 => "true".to_owned(),
+        1 => format!("{outcome} = 'ERROR'"),
+        2 => format!("service = '{}'", pick(fixture, &SERVICES)),
+        _ => predicate(fixture, signal, 2),
+    };
     if fixture.random.random_bool(0.5) {
         filter = format!("time >= {} AND time < {} AND {filter}", fixture.time(7 * MINUTE + 123), time(fixture));
     }
     let rows = format!("{} WHERE {filter}", signal.name());
-    let outcome = if signal == Signal::Logs { "level" } else { "status" };
     let bin = pick(fixture, &["1 second", "7 seconds", "1 minute", "5 minutes", "1 hour", "1 day"]);
-    let bin = format!("date_bin(INTERVAL '{bin}', time)");
+    let bins = [
+        format!("date_bin(INTERVAL '{bin}', time)"),
+        format!("date_bin(INTERVAL '{bin}', time)"),
+        format!("date_bin(INTERVAL '{bin}', time, {})", time(fixture)),
+        format!("date_trunc('{}', time)", pick(fixture, &["millisecond", "second", "minute", "hour", "day"])),
+        format!("date_part('{}', time)", pick(fixture, &["second", "minute", "hour"])),
+        "date_trunc('hour', time AT TIME ZONE 'Asia/Kolkata')".to_owned(),
+        "CAST(time AS DATE)".to_owned(),
+    ];
+    let bin = bins.choose(&mut fixture.random).unwrap().clone();
     let key = pick(fixture, &["service", outcome, "host", "resource['version']", "attributes['code']", &bin]);
     let (order, limit) = (pick(fixture, &["DESC", "DESC", "ASC"]), pick(fixture, &["1", "20", "20 OFFSET 5", "3000"]));
     let queries = [
@@ -107,6 +126,8 @@ fn query(fixture: &mut Fixture) -> String {
             "SELECT service, count(*) FILTER (WHERE {outcome} = 'ERROR'), sum(CASE WHEN {outcome} = 'ERROR' THEN 2 END), \
              count({outcome}) FROM {rows} GROUP BY 1 ORDER BY 1"
         ),
+        format!("SELECT {bin}, {outcome}, count(*), max(service) FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2"),
+        format!("SELECT service, min(time), max(time), count(*) FROM {rows} GROUP BY 1 ORDER BY 1"),
         format!("SELECT DISTINCT {key} FROM {rows} ORDER BY 1"),
         format!("SELECT count(DISTINCT {key}) FROM {rows}"),
         format!("SELECT {key}, min(time), max(span_id), count(DISTINCT host) FROM {rows} GROUP BY 1 ORDER BY 1"),
@@ -131,6 +152,39 @@ fn query(fixture: &mut Fixture) -> String {
     queries.choose(&mut fixture.random).unwrap().clone()
 }
 
+/// Changes how the rows are stored, and not which there are.
+async fn disturb(fixture: &mut Fixture) {
+    let signal = *Signal::ALL.choose(&mut fixture.random).unwrap();
+    let kind = *[Kind::Data, Kind::Data, Kind::Data, Kind::Index, Kind::Rollup].choose(&mut fixture.random).unwrap();
+    let mut entries = fixture.entries(signal, kind).await;
+    let Some(chosen) = entries.choose(&mut fixture.random).cloned() else { return };
+    if kind != Kind::Data && fixture.random.random_bool(0.15) {
+        fixture.store.delete(std::slice::from_ref(&chosen.object)).await.unwrap();
+        for _ in 0..10 {
+            let sql = query(fixture);
+            compare(fixture, &fixture.plain(), &sql).await;
+        }
+        return fixture.catalog.uncover(&chosen).await.unwrap();
+    }
+    let day = |entry: &Entry| entry.times.hull().min.div_euclid(DAY);
+    let is_alike = |entry: &Entry| {
+        (entry.covered, entry.part) == (chosen.covered, chosen.part)
+            && (kind == Kind::Data || day(entry) == day(&chosen))
+    };
+    entries.retain(|entry| *entry == chosen || is_alike(entry) && fixture.random.random_bool(0.5));
+    let cut = fixture.random.random_bool(0.4) && chosen.part == Part::WHOLE;
+    fixture.merge(entries, cut).await;
+}
+
+/// Returns whether the query matched anything.
+async fn compare(fixture: &Fixture, plain: &SessionContext, sql: &str) -> bool {
+    let expected = lines(&plain.sql(sql).await.unwrap().collect().await.unwrap());
+    let found = fixture.lines(sql).await;
+    let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
+    assert!(found == expected, "{sql}\n{} rows for {}: {difference:?}", found.len(), expected.len());
+    !expected.is_empty() && expected != ["0"]
+}
+
 async fn check(seed: u64) {
     let mut fixture = Fixture::new(seed).await;
     for signal in Signal::ALL {
@@ -143,14 +197,17 @@ async fn check(seed: u64) {
         }
     }
     let plain = fixture.plain();
+    let mut asked: Vec<String> = Vec::new();
     let mut with_rows = 0;
-    for _ in 0..300 {
-        let sql = query(&mut fixture);
-        let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
-        let found = fixture.lines(&sql).await;
-        let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
-        assert!(found == expected, "seed {seed}: {sql}\n{} rows for {}: {difference:?}", found.len(), expected.len());
-        with_rows += usize::from(!expected.is_empty() && expected != ["0"]);
+    for round in 0..400 {
+        if round % 10 == 9 {
+            disturb(&mut fixture).await;
+        }
+        // Some come again, to be answered from remembered states, or to show that those are not mistaken for others.
+        let again = asked.choose(&mut fixture.random).cloned().filter(|_| round % 5 == 0);
+        let sql = again.map_or_else(|| query(&mut fixture), |sql| sql.replace(":07:00.000000123Z", ":31:07Z"));
+        asked.push(sql.clone());
+        with_rows += usize::from(compare(&fixture, &plain, &sql).await);
     }
     assert!(with_rows > 120, "only {with_rows} queries matched anything");
 }

@@ -1,0 +1,40 @@
+//! The index and the rollup of exactly the rows that a merge writes.
+
+use std::collections::BTreeMap;
+
+use stratum_model::{DAY, Nanos, Signal, TimeRanges};
+
+use crate::{
+    EncodedFile,
+    index::IndexBuilder,
+    rollup::Tally,
+    rows::{Place, Source},
+};
+
+/// By UTC day.
+#[derive(Default)]
+pub(super) struct Cover(BTreeMap<Nanos, (IndexBuilder, Tally)>);
+
+impl Cover {
+    /// The places are of one day.
+    pub fn add(&mut self, sources: &[&Source], places: &[Place]) {
+        let (index, tally) = self.0.entry(places[0].time.div_euclid(DAY)).or_default();
+        for place in places {
+            let source = sources[place.source as usize];
+            index.add(source, place.row as usize);
+            tally.add(source.table(), place.row as usize);
+        }
+    }
+
+    /// `files` are those that the rows went into.
+    pub fn finish(self, signal: Signal, files: &[EncodedFile]) -> Vec<EncodedFile> {
+        let mut derived = Vec::new();
+        for (day, (index, tally)) in self.0 {
+            let ranges = files.iter().flat_map(|file| file.times.ranges()).copied();
+            let times = TimeRanges::covering(ranges.filter(|range| range.min.div_euclid(DAY) == day));
+            derived.extend(index.finish(signal, &times));
+            derived.push(tally.finish(signal, &times));
+        }
+        derived
+    }
+}

@@ -1,0 +1,81 @@
+//! An object that is ready to upload, and the reading back of one that is wholly in memory.
+
+use bytes::Bytes;
+use serde::Serialize;
+use stratum_model::{Entry, Extent, Kind, ObjectName, Part, ServiceRange, Signal, TimeRanges};
+
+use crate::{FormatError, error::Damage, sealed};
+
+#[derive(Clone, Debug)]
+pub struct EncodedFile {
+    pub bytes: Bytes,
+    pub kind: Kind,
+    pub(crate) signal: Signal,
+    pub(crate) rows: u64,
+    pub(crate) times: TimeRanges,
+    pub(crate) services: ServiceRange,
+    pub(crate) part: Part,
+    pub(crate) directory: Extent,
+}
+
+impl EncodedFile {
+    /// As an ingester would commit it.
+    pub fn entry(&self, object: ObjectName) -> Entry {
+        Entry {
+            object,
+            signal: self.signal,
+            bytes: self.bytes.len() as u64,
+            rows: self.rows,
+            times: self.times.clone(),
+            services: self.services.clone(),
+            part: self.part,
+            merges: 0,
+            covered: false,
+            directory: self.directory,
+        }
+    }
+}
+
+/// An index or a rollup being written: blocks, then a directory of them.
+#[derive(Default)]
+pub(crate) struct Blocks(Vec<u8>);
+
+/// What the catalog is to know of one.
+pub(crate) struct Description {
+    pub kind: Kind,
+    pub signal: Signal,
+    /// Postings or cells.
+    pub rows: u64,
+    pub times: TimeRanges,
+    pub part: Part,
+}
+
+impl Blocks {
+    pub fn push(&mut self, bytes: &[u8]) -> Extent {
+        let extent = Extent::of(self.0.len() as u64, bytes);
+        self.0.extend_from_slice(bytes);
+        extent
+    }
+
+    pub fn finish(mut self, directory: &impl Serialize, description: Description) -> EncodedFile {
+        let Description { kind, signal, rows, times, part } = description;
+        let directory = self.push(&sealed::seal(directory));
+        EncodedFile {
+            bytes: self.0.into(),
+            kind,
+            signal,
+            rows,
+            times,
+            services: ServiceRange::default(),
+            part,
+            directory,
+        }
+    }
+}
+
+/// One extent of a whole object.
+pub(crate) fn verified(object: &ObjectName, whole: &Bytes, extent: Extent) -> Result<Bytes, FormatError> {
+    let range = extent.range();
+    let bytes = whole.get(range.start as usize..range.end as usize).filter(|bytes| extent.matches(bytes));
+    Ok(whole.slice_ref(bytes.ok_or_else(|| Damage::new("a checksum does not match").of(object))?))
+}

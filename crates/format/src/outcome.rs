@@ -1,0 +1,86 @@
+//! How a record turned out: a log's level or a span's status, as a small number.
+
+use serde::{Deserialize, Serialize};
+use stratum_model::{Level, Signal, SpanStatus};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Outcome(u8);
+
+impl Outcome {
+    /// By number. Every value of [`Fixed::outcome`](crate::Fixed::outcome) is here, for both signals.
+    pub const NAMES: [Option<&str>; 9] = [
+        None,
+        Some("UNSET"),
+        Some("OK"),
+        Some("TRACE"),
+        Some("DEBUG"),
+        Some("INFO"),
+        Some("WARN"),
+        Some("ERROR"),
+        Some("FATAL"),
+    ];
+    const ERROR: Self = Self(7);
+
+    pub(crate) fn of(name: Option<&str>) -> Self {
+        Self(match name {
+            Some("UNSET") => 1,
+            Some("OK") => 2,
+            Some("TRACE") => 3,
+            Some("DEBUG") => 4,
+            Some("INFO") => 5,
+            Some("WARN") => 6,
+            Some("ERROR") => 7,
+            Some("FATAL") => 8,
+            _ => 0,
+        })
+    }
+
+    pub(crate) fn name(self) -> Option<&'static str> {
+        Self::NAMES.get(self.0 as usize).copied().flatten()
+    }
+
+    /// Errors are a few rows in a hundred and most of what is asked for, so files and rollups keep them apart.
+    pub(crate) fn is_error(self) -> bool {
+        self >= Self::ERROR
+    }
+}
+
+/// A set of outcomes: a bit for each of [`Outcome::NAMES`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcomes(pub u16);
+
+impl Outcomes {
+    pub const ERRORS: Self = Self(0b11 << Outcome::ERROR.0);
+
+    /// All that a signal's records can have.
+    pub fn of(signal: Signal) -> Self {
+        let names: Vec<_> = match signal {
+            Signal::Logs => Level::ALL.iter().map(|level| Some(level.name())).chain([None]).collect(),
+            Signal::Spans => SpanStatus::ALL.iter().map(|status| Some(status.name())).collect(),
+        };
+        names.into_iter().map(Outcome::of).fold(Self::default(), Self::with)
+    }
+
+    pub(crate) fn with(self, outcome: Outcome) -> Self {
+        Self(self.0 | 1 << outcome.0)
+    }
+
+    pub fn meets(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+
+    pub fn is_within(self, other: Self) -> bool {
+        self.0 & !other.0 == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_level_and_status_has_its_own_number() {
+        assert!(Outcome::NAMES.into_iter().all(|name| Outcome::of(name).name() == name));
+        assert_eq!(Signal::ALL.map(|signal| Outcomes::of(signal).0.count_ones()), [7, 3]);
+    }
+}

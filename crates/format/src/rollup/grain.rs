@@ -1,0 +1,72 @@
+//! The lengths of time that rollups count by, and how a range is made up of them.
+
+use serde::{Deserialize, Serialize};
+use stratum_model::{HOUR, MINUTE, Nanos, Part, SECOND, TimeRange};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Grain {
+    /// Counts errors only.
+    Exact,
+    Second,
+    Minute,
+    Hour,
+}
+
+impl Grain {
+    /// Finest first. Each divides the next.
+    pub const ALL: [Grain; 4] = [Grain::Exact, Grain::Second, Grain::Minute, Grain::Hour];
+
+    pub fn length(self) -> Nanos {
+        [1, SECOND, MINUTE, HOUR][self as usize]
+    }
+
+    /// The part of an object that holds this grain alone.
+    pub fn part(self) -> Part {
+        Part { min: self as u32, max: self as u32 }
+    }
+
+    /// The whole periods within `times`.
+    pub fn within(self, times: TimeRange) -> TimeRange {
+        let (first, last) = (TimeRange::window(times.min, self.length()), TimeRange::window(times.max, self.length()));
+        TimeRange {
+            min: if first.min == times.min { first.min } else { first.max.saturating_add(1) },
+            max: if last.max == times.max { last.max } else { last.min.saturating_sub(1) },
+        }
+    }
+
+    /// Disjoint ranges that together make up `finest.within(times)`, each as coarse as it can be, up to `self`.
+    pub fn tile(self, finest: Grain, times: TimeRange) -> Vec<(Grain, TimeRange)> {
+        let mut tiles = Vec::new();
+        let mut rest = vec![times];
+        for grain in Self::ALL.into_iter().rev().filter(|grain| (finest..=self).contains(grain)) {
+            for range in std::mem::take(&mut rest).into_iter().filter(|range| !range.is_empty()) {
+                let whole = grain.within(range);
+                tiles.extend((!whole.is_empty()).then_some((grain, whole)));
+                rest.extend(range.without(whole));
+            }
+        }
+        tiles
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use stratum_model::DAY;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn tiles_cover_a_range_once(min in 0..DAY, length in prop_oneof![0..3 * SECOND, 0..DAY], finest in 0..2usize) {
+            let (times, finest) = (TimeRange { min, max: min + length }, Grain::ALL[finest]);
+            let mut tiles = Grain::Hour.tile(finest, times);
+            tiles.sort_by_key(|tile| tile.1);
+            prop_assert!(tiles.len() <= 7);
+            prop_assert!(tiles.iter().all(|(grain, range)| grain.within(*range) == *range));
+            prop_assert!(tiles.windows(2).all(|pair| pair[0].1.max + 1 == pair[1].1.min));
+            let hull = tiles.iter().fold(TimeRange::EMPTY, |hull, tile| hull.hull(tile.1));
+            prop_assert!(hull == finest.within(times) || hull.is_empty() && finest.within(times).is_empty());
+        }
+    }
+}

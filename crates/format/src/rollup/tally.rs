@@ -1,0 +1,158 @@
+//! Counts in memory: made from rows or from other rollups, and written as rollup objects.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use ahash::AHashMap;
+use bytes::Bytes;
+use stratum_model::{Entry, Kind, Nanos, Part, ServiceRange, Signal, SpanKind, TimeRange, TimeRanges};
+
+use super::{
+    Grain, RollupBlock, RollupDirectory,
+    block::{self, Cell, Series},
+};
+use crate::{
+    EncodedFile, Fixed, FormatError,
+    encoded::{Blocks, Description, verified},
+    names::Numbering,
+    rows::Table,
+};
+
+/// Cells are cut by time into stretches, and each stretch by service into blocks. So one moment of every service is
+/// one stretch, and one service over a long time is one block of each.
+const STRETCH_CELLS: usize = 65_536;
+const BLOCK_CELLS: usize = 8_192;
+
+#[derive(Default)]
+pub(crate) struct Tally {
+    names: Numbering,
+    series: Vec<Series>,
+    numbers: AHashMap<Series, u32>,
+    /// For each series, the position of its latest cell among the seconds.
+    latest: Vec<usize>,
+    /// By grain, and by whether they are of errors. The same series and time may be there many times.
+    cells: BTreeMap<(Grain, bool), Vec<Cell>>,
+    seconds: Vec<Cell>,
+}
+
+impl Tally {
+    /// It is quickest if the rows of a series come in order of time.
+    pub fn add(&mut self, table: &Table, row: usize) {
+        let text = |column| table.text_at(column, row).unwrap_or_default();
+        let (name, kind) = match table.signal {
+            Signal::Logs => ("", 0),
+            Signal::Spans => (text(Fixed::Name), SpanKind::from_name(text(Fixed::Kind)).unwrap_or_default() as u8),
+        };
+        let (service, name) = (self.names.number(text(Fixed::Service)), self.names.number(name));
+        let (outcome, time) = (table.outcome_at(row), table.time_at(row));
+        let series = self.number(Series { service, name, kind, outcome });
+        if outcome.is_error() {
+            self.cells.entry((Grain::Exact, true)).or_default().push(Cell { series, time, count: 1 });
+        }
+        let second = start_of(Grain::Second, time);
+        match self.seconds.get_mut(self.latest[series as usize]) {
+            Some(cell) if cell.time == second => cell.count += 1,
+            _ => {
+                self.latest[series as usize] = self.seconds.len();
+                self.seconds.push(Cell { series, time: second, count: 1 });
+            }
+        }
+    }
+
+    fn number(&mut self, series: Series) -> u32 {
+        *self.numbers.entry(series).or_insert_with(|| {
+            self.series.push(series);
+            self.latest.push(usize::MAX);
+            self.series.len() as u32 - 1
+        })
+    }
+
+    /// `times` are those of the rows that were added.
+    pub fn finish(mut self, signal: Signal, times: &TimeRanges) -> EncodedFile {
+        let mut cells = std::mem::take(&mut self.seconds);
+        for grain in [Grain::Second, Grain::Minute, Grain::Hour] {
+            cells.iter_mut().for_each(|cell| cell.time = start_of(grain, cell.time));
+            add_up(&mut cells);
+            let (errors, others) = cells.iter().partition(|cell| self.series[cell.series as usize].outcome.is_error());
+            self.cells.extend([((grain, true), errors), ((grain, false), others)]);
+        }
+        self.sort_series();
+        self.write(signal, times, Part::WHOLE).expect("a tally has rows")
+    }
+
+    /// Renumbers the series in order of their names, which is the order of blocks.
+    fn sort_series(&mut self) {
+        let names = &self.names.names;
+        let mut order: Vec<_> = self.series.iter().copied().zip(0..).collect();
+        order.sort_unstable_by_key(|&(series, _)| (names.get(series.service), names.get(series.name), series));
+        let mut renumbered = vec![0; order.len()];
+        order.iter().zip(0..).for_each(|(&(_, old), new): (&(_, usize), _)| renumbered[old] = new);
+        self.series = order.into_iter().map(|(series, _)| series).collect();
+        self.cells.values_mut().flatten().for_each(|cell| cell.series = renumbered[cell.series as usize]);
+    }
+
+    /// The grains in `part`, if they have any cells.
+    fn write(&mut self, signal: Signal, times: &TimeRanges, part: Part) -> Option<EncodedFile> {
+        let (mut blocks, mut directory, mut rows) = (Blocks::default(), Vec::new(), 0);
+        // Errors together, since a count of errors reads a little of each grain.
+        let mut sections: Vec<_> =
+            self.cells.iter_mut().filter(|((grain, _), _)| part.contains(*grain as u32)).collect();
+        sections.sort_by_key(|((_, is_of_errors), _)| *is_of_errors);
+        for (&(grain, is_of_errors), cells) in sections {
+            cells.sort_by_key(|cell| cell.time);
+            let mut rest = &cells[..];
+            while let Some(last) = rest.get(STRETCH_CELLS).or(rest.last()) {
+                let mut stretch = rest.split_off(..rest.partition_point(|cell| cell.time <= last.time))?.to_vec();
+                add_up(&mut stretch);
+                rows += stretch.len() as u64;
+                for cells in stretch.chunks(BLOCK_CELLS) {
+                    let times = cells.iter().fold(TimeRange::EMPTY, |times, cell| times.hull(TimeRange::at(cell.time)));
+                    let service = |cell: &Cell| self.names.names.get(self.series[cell.series as usize].service);
+                    let services = ServiceRange::new(service(&cells[0]), service(&cells[cells.len() - 1]));
+                    let extent = blocks.push(&block::encode(cells, &self.series, &self.names.names, grain, times.min));
+                    directory.push(RollupBlock { grain, is_of_errors, times, services, extent });
+                }
+            }
+        }
+        let description = Description { kind: Kind::Rollup, signal, rows, times: times.clone(), part };
+        (rows > 0).then(|| blocks.finish(&directory, description))
+    }
+}
+
+fn start_of(grain: Grain, time: Nanos) -> Nanos {
+    TimeRange::window(time, grain.length()).min
+}
+
+/// Leaves one cell for each series and time, in that order.
+fn add_up(cells: &mut Vec<Cell>) {
+    cells.sort_unstable_by_key(|cell| u128::from(cell.series) << 64 | u128::from(cell.time as u64 ^ 1 << 63));
+    cells.dedup_by(|next, last| {
+        let is_same = (next.series, next.time) == (last.series, last.time);
+        last.count = last.count.wrapping_add(if is_same { next.count } else { 0 });
+        is_same
+    });
+}
+
+/// The inputs are of one signal, day and part. If `cut`, each grain goes into an object of its own.
+pub fn merge_rollups(inputs: &[(Arc<Entry>, Bytes)], cut: bool) -> Result<Vec<EncodedFile>, FormatError> {
+    let Some((first, _)) = inputs.first() else { return Ok(Vec::new()) };
+    let mut tally = Tally::default();
+    for (entry, bytes) in inputs {
+        let directory = RollupDirectory::decode(entry, &verified(&entry.object, bytes, entry.directory)?)?;
+        for block in directory.blocks() {
+            let counts =
+                directory.counts(block, &verified(&entry.object, bytes, block.extent)?, &[block.times], |_| true)?;
+            let mut renumber = |series: &Series| {
+                let service = tally.names.number(counts.services.get(series.service));
+                let name = tally.names.number(counts.names.get(series.name));
+                tally.number(Series { service, name, ..*series })
+            };
+            let numbers: Vec<_> = counts.series.iter().map(&mut renumber).collect();
+            let cells = counts.cells.iter().map(|cell| Cell { series: numbers[cell.series as usize], ..*cell });
+            tally.cells.entry((block.grain, block.is_of_errors)).or_default().extend(cells);
+        }
+    }
+    tally.sort_series();
+    let times = TimeRanges::covering(inputs.iter().flat_map(|(entry, _)| entry.times.ranges()).copied());
+    let parts = if cut { Grain::ALL.map(Grain::part).to_vec() } else { vec![first.part] };
+    Ok(parts.into_iter().filter_map(|part| tally.write(first.signal, &times, part)).collect())
+}

@@ -1,0 +1,96 @@
+//! Aggregates the rows of one run, by DataFusion's own first half of the aggregation.
+
+use std::sync::Arc;
+
+use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
+use datafusion::{
+    datasource::memory::MemorySourceConfig,
+    execution::TaskContext,
+    physical_plan::{ExecutionPlan, aggregates::AggregateExec, collect},
+};
+use stratum_format::Column;
+use tokio::sync::mpsc;
+
+use super::Shape;
+use crate::{
+    error::Result,
+    scan::{Output, Projection, Run},
+    table::compacted,
+};
+
+pub(crate) struct Partial {
+    pub(super) shape: Arc<Shape>,
+    input: Arc<Projection>,
+    /// Run again for each run, over another input.
+    operator: Arc<AggregateExec>,
+    context: Arc<TaskContext>,
+}
+
+impl Partial {
+    pub fn new(
+        shape: Arc<Shape>,
+        input: Arc<Projection>,
+        operator: Arc<AggregateExec>,
+        context: Arc<TaskContext>,
+    ) -> Self {
+        Self { shape, input, operator, context }
+    }
+
+    /// The keys, then the states.
+    pub fn schema(&self) -> SchemaRef {
+        self.operator.schema()
+    }
+
+    async fn aggregate(&self, run: Run) -> Result<RecordBatch> {
+        let query = run.scan().query.clone();
+        let mut fetched = run.fetch(self.input.columns()).await?;
+        // One turn for it all, or every run in flight could be left waiting with its rows decoded.
+        let _turn = query.turn().await;
+        let mut batches = Vec::new();
+        while let Some(mut rows) = fetched.next()? {
+            batches.push(self.input.project(&mut rows)?);
+        }
+        if batches.is_empty() {
+            return Ok(RecordBatch::new_empty(self.schema()));
+        }
+        let operator = &self.operator;
+        let rows = MemorySourceConfig::try_new_exec(&[batches], self.input.schema().clone(), None)?;
+        let operator = AggregateExec::try_new(
+            *operator.mode(),
+            operator.group_expr().clone(),
+            operator.aggr_expr().to_vec(),
+            operator.filter_expr().to_vec(),
+            rows,
+            operator.input_schema(),
+        )?;
+        let states = collect(Arc::new(operator), self.context.clone()).await?;
+        Ok(compacted(&concat_batches(&self.schema(), &states)?)?)
+    }
+}
+
+impl Output for Partial {
+    type Item = RecordBatch;
+
+    fn columns(&self) -> &[Column] {
+        self.input.columns()
+    }
+
+    async fn deliver(&self, run: Run, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+        let (scan, groups) = (run.scan().clone(), run.group_count());
+        let memory = scan.query.resources.partials.as_ref();
+        let key = memory.and_then(|memory| Some((memory, memory.key(self.shape.fingerprint, run.identity()?))));
+        let states = match key {
+            None => self.aggregate(run).await?,
+            Some((memory, key)) => {
+                let (states, was_remembered) = memory.recall_or(key, self.aggregate(run)).await?;
+                scan.steps.row_groups_remembered.add(if was_remembered { groups } else { 0 });
+                // Another query may have named its columns otherwise.
+                RecordBatch::try_new(self.schema(), states.columns().to_vec())?
+            }
+        };
+        if states.num_rows() > 0 {
+            let _ = results.send(states).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! Finds keys in the id index: one round of reads, in all of its objects at once.
+
+use std::{collections::HashMap, sync::Arc};
+
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use stratum_format::{Key, KeyClass};
+use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
+
+use super::{Scan, places::Places};
+use crate::error::{QueryError, Result};
+
+const OBJECTS_AT_ONCE_MAX: usize = 512;
+/// For fewer traces, their blocks are less to read than an object's filter.
+const FILTERED_TRACES_MIN: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Found {
+    pub places: HashMap<Key, Places>,
+    /// The times of index objects that could not be read. Nothing is known of files that overlap them.
+    pub blind: Vec<TimeRanges>,
+}
+
+/// `keys` are in order.
+pub(super) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
+    if keys.is_empty() {
+        return Found::default();
+    }
+    let search = |entry: Arc<Entry>| async move { (in_object(scan, &entry, keys).await, entry) };
+    let entries: Vec<_> = scan.entries(Kind::Index).collect();
+    let mut outcomes = stream::iter(entries).map(search).buffer_unordered(OBJECTS_AT_ONCE_MAX).boxed();
+
+    let mut sightings: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();
+    let mut blind = Vec::new();
+    while let Some((outcome, entry)) = outcomes.next().await {
+        match outcome {
+            Ok(found) => {
+                scan.steps.index_sightings.add(found.len());
+                found
+                    .into_iter()
+                    .for_each(|(key, service, times)| sightings.entry(key).or_default().push((service, times)));
+            }
+            Err(QueryError::Damaged(_)) => {
+                blind.push(entry.times.clone());
+                scan.query.resources.repairs.report(entry);
+            }
+            // If the store is down, the files will fail too, and each says so for itself.
+            Err(_) => blind.push(entry.times.clone()),
+        }
+    }
+    Found { places: sightings.into_iter().map(|(key, places)| (key, Places::of(places))).collect(), blind }
+}
+
+async fn in_object(scan: &Scan, entry: &Entry, keys: &[Key]) -> Result<Vec<(Key, String, TimeRange)>> {
+    let (query, directories) = (&scan.query, &scan.query.resources.directories);
+    let mut keys: Vec<_> = keys.iter().copied().filter(|key| entry.part.contains(key.position())).collect();
+    if keys.is_empty() {
+        return Ok(Vec::new());
+    }
+    let index = directories.index(entry, &query.reads).await?;
+    let is_trace = |key: &Key| key.class() == KeyClass::Trace;
+    if let Some(extent) = index.trace_filter() {
+        let filter = match keys.iter().copied().filter(is_trace).count() {
+            ..FILTERED_TRACES_MIN => directories.bloom_if_held(entry, extent),
+            _ => Some(directories.bloom(entry, extent, &query.reads).await?),
+        };
+        keys.retain(|key| !is_trace(key) || filter.as_ref().is_none_or(|filter| filter.may_contain(*key)));
+    }
+
+    let blocks: Vec<_> = keys.iter().filter_map(|&key| index.block_of(key)).dedup().collect();
+    let extents: Vec<_> = blocks.iter().map(|&block| index.extent(block)).collect();
+    scan.steps.index_blocks_read.add(blocks.len());
+    let fetched = query.resources.store.read(&entry.object, &extents, &query.reads).await?;
+    let mut found = Vec::new();
+    for (block, bytes) in blocks.into_iter().zip(fetched) {
+        let _turn = query.turn().await;
+        let sightings = index.find(block, &bytes, &keys)?.into_iter();
+        found.extend(sightings.map(|sighting| (sighting.key, sighting.service.to_owned(), sighting.times)));
+    }
+    Ok(found)
+}

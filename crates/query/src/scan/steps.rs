@@ -1,0 +1,41 @@
+//! What each step of a scan skipped and read, as `EXPLAIN ANALYZE` shows it.
+
+use datafusion::physical_plan::metrics::{Count, ExecutionPlanMetricsSet, MetricBuilder, MetricsSet};
+
+macro_rules! steps {
+    ($($name:ident),+ $(,)?) => {
+        pub(crate) struct Steps {
+            all: ExecutionPlanMetricsSet,
+            $(pub $name: Count),+
+        }
+
+        impl Default for Steps {
+            fn default() -> Self {
+                let all = ExecutionPlanMetricsSet::new();
+                Self { $($name: MetricBuilder::new(&all).global_counter(stringify!($name))),+, all }
+            }
+        }
+    };
+}
+
+steps! {
+    rollup_blocks_read,
+    rollup_cells_used,
+    index_blocks_read,
+    index_sightings,
+    files_in_range,
+    files_skipped,
+    files_opened,
+    row_groups_skipped_by_directory,
+    row_groups_skipped_by_bloom,
+    row_groups_remembered,
+    row_groups_read,
+    data_bytes_fetched,
+    rows_selected,
+}
+
+impl Steps {
+    pub fn metrics(&self) -> MetricsSet {
+        self.all.clone_inner()
+    }
+}

@@ -1,0 +1,166 @@
+//! Decides which rows of which files may match, from the index, the catalog, directories and bloom filters.
+
+use std::{ops::Range, sync::Arc};
+
+use itertools::{Either, Itertools};
+use stratum_format::{Bloom, Directory, KeyClass, Stretch};
+use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
+
+use super::{
+    Scan,
+    look_up::look_up,
+    places::{Places, common, join_overlaps},
+};
+use crate::error::Result;
+
+/// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save this many rows.
+const WORD_FILTER_ROWS_MIN: u32 = 20_000;
+
+/// The rows of one row group that may match.
+pub(crate) struct Candidate {
+    pub directory: Arc<Directory>,
+    pub group: usize,
+    pub rows: Vec<Range<u32>>,
+    /// Holds the times of all of `rows`.
+    pub times: TimeRange,
+    /// The times among them that are wanted: in order, and not none.
+    pub windows: Vec<TimeRange>,
+    /// Whether some rows have an outcome that the filter rejects.
+    pub has_other_outcomes: bool,
+}
+
+impl Candidate {
+    pub fn row_count(&self) -> u32 {
+        self.rows.iter().map(|rows| rows.end - rows.start).sum()
+    }
+
+    pub fn wanted_times(&self) -> TimeRange {
+        self.windows.iter().copied().fold(TimeRange::EMPTY, TimeRange::hull)
+    }
+
+    /// Whether the rows' times must be read to tell which are wanted.
+    pub fn is_cut(&self) -> bool {
+        self.windows != [self.times]
+    }
+}
+
+pub(super) struct Survey {
+    pub scan: Scan,
+    /// What the filter says by itself, and what it says with the index's help.
+    places: Places,
+    indexed_places: Places,
+    blind: Vec<TimeRanges>,
+}
+
+impl Survey {
+    pub async fn new(scan: Scan) -> Self {
+        let found = look_up(&scan, &scan.filter.keys_to_look_up()).await;
+        let condition = &scan.filter.condition;
+        let (places, indexed_places) = (condition.places(&Default::default()), condition.places(&found.places));
+        Self { scan, places, indexed_places, blind: found.blind }
+    }
+
+    fn places(&self, file: &Entry) -> &Places {
+        let is_indexed = file.covered && !self.blind.iter().any(|times| times.overlaps(file.times.hull()));
+        if is_indexed { &self.indexed_places } else { &self.places }
+    }
+
+    pub fn files(&self) -> Vec<Arc<Entry>> {
+        let mut files: Vec<_> = self.scan.entries(Kind::Data).collect();
+        let in_range = files.len();
+        files.retain(|file| self.may_match(file));
+        self.scan.steps.files_in_range.add(in_range);
+        self.scan.steps.files_skipped.add(in_range - files.len());
+        files
+    }
+
+    fn may_match(&self, file: &Entry) -> bool {
+        let times = common(&self.scan.windows(file), file.times.ranges());
+        !times.is_empty()
+            && self.scan.filter.may_match_times(&file.times)
+            && match self.places(file) {
+                Places::Anywhere => true,
+                Places::Only(services) => services
+                    .iter()
+                    .any(|(service, ranges)| file.services.may_contain(service) && !common(&times, ranges).is_empty()),
+            }
+    }
+
+    /// In the order of the file.
+    pub async fn candidates(&self, file: &Entry) -> Result<Vec<Candidate>> {
+        let Scan { query, steps, .. } = &self.scan;
+        let directory = query.resources.directories.data(file, &query.reads).await?;
+        let mut candidates = self.by_directory(file, &directory)?;
+        steps.files_opened.add(1);
+        steps.row_groups_skipped_by_directory.add(directory.groups().len() - candidates.len());
+
+        let is_worth_it = |class| {
+            directory.filters(class)
+                && self.scan.filter.needs_key_of(class)
+                && (class != KeyClass::Word
+                    || candidates.iter().map(Candidate::row_count).sum::<u32>() >= WORD_FILTER_ROWS_MIN)
+        };
+        if [KeyClass::Trace, KeyClass::Id, KeyClass::Word].into_iter().any(is_worth_it) {
+            let extents: Vec<_> = candidates.iter().filter_map(|candidate| directory.filter(candidate.group)).collect();
+            let mut filters = query.resources.store.read(&file.object, &extents, &query.reads).await?.into_iter();
+            let before = candidates.len();
+            candidates.retain(|candidate| {
+                let bloom =
+                    directory.filter(candidate.group).and_then(|_| filters.next()).map(|bytes| Bloom::decode(&bytes));
+                self.scan.filter.may_match_keys(|key| {
+                    !directory.filters(key.class()) || bloom.as_ref().is_some_and(|bloom| bloom.may_contain(key))
+                })
+            });
+            steps.row_groups_skipped_by_bloom.add(before - candidates.len());
+        }
+        Ok(candidates)
+    }
+
+    fn by_directory(&self, file: &Entry, directory: &Arc<Directory>) -> Result<Vec<Candidate>> {
+        let filter = &self.scan.filter;
+        let stretches = match self.places(file) {
+            Places::Anywhere => Either::Left(directory.stretches().map(|stretch| (stretch, &[TimeRange::ALL][..]))),
+            Places::Only(services) => {
+                Either::Right((services.iter().filter(|(service, _)| file.services.may_contain(service))).flat_map(
+                    |(service, ranges)| directory.stretches_of(service).map(|stretch| (stretch, &ranges[..])),
+                ))
+            }
+        };
+        let windows = self.scan.windows(file);
+        let mut stretches: Vec<(usize, Stretch, &[TimeRange])> = stretches
+            .filter(|((_, stretch), _)| stretch.outcomes.meets(filter.outcomes))
+            .filter(|((_, stretch), _)| windows.iter().any(|window| window.overlaps(stretch.times)))
+            .filter(|((_, stretch), ranges)| ranges.iter().any(|range| range.overlaps(stretch.times)))
+            .map(|((group, stretch), ranges)| (group, stretch, ranges))
+            .collect();
+        if let Some(verdicts) = filter.judge_services(stretches.iter().map(|(_, stretch, _)| stretch.service))? {
+            let mut verdicts = verdicts.iter();
+            stretches.retain(|_| verdicts.next() == Some(Some(true)));
+        }
+
+        let of_group = |stretches: &[(usize, Stretch, &[TimeRange])]| {
+            let group = stretches[0].0;
+            let times = stretches.iter().fold(TimeRange::EMPTY, |times, (_, stretch, _)| times.hull(stretch.times));
+            let mut wanted = common(&windows, &[times]);
+            // Only an id's places are narrow enough to be worth reading the times for.
+            if filter.names_ids() {
+                let mut seen = stretches.iter().flat_map(|(_, _, ranges)| common(&[times], ranges)).collect();
+                join_overlaps(&mut seen);
+                wanted = common(&wanted, &seen);
+            }
+            let is_in_gap = !wanted.iter().any(|&window| directory.groups()[group].times.overlaps(window));
+            let join = |a: Range<u32>, b: Range<u32>| if a.end == b.start { Ok(a.start..b.end) } else { Err((a, b)) };
+            (!is_in_gap && filter.may_match_group(directory, group)).then(|| Candidate {
+                directory: directory.clone(),
+                group,
+                rows: stretches.iter().map(|(_, stretch, _)| stretch.rows.clone()).coalesce(join).collect(),
+                times,
+                windows: wanted,
+                has_other_outcomes: stretches
+                    .iter()
+                    .any(|(_, stretch, _)| !stretch.outcomes.is_within(filter.outcomes)),
+            })
+        };
+        Ok(stretches.chunk_by(|a, b| a.0 == b.0).filter_map(of_group).collect())
+    }
+}

@@ -1,0 +1,151 @@
+//! Who gets the processor. Decoding is done in turns of a row group each, and no more at once than there are cores.
+//!
+//! Queries that have used little go first, so a look-up never waits behind a scan for more than one turn. Among those
+//! that have used about the same, the oldest goes first: finishing one by one beats all finishing last.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    time::Instant,
+};
+
+/// A query drops a rank when it has used this much, and again at every fourfold of it.
+const FIRST_RANK: Duration = Duration::from_millis(150);
+
+pub(crate) struct Turns {
+    cores: usize,
+    queue: Mutex<Queue>,
+}
+
+struct Queue {
+    free: usize,
+    /// By rank, the query's arrival, and its own arrival.
+    waiting: BTreeMap<(u32, u64, u64), oneshot::Sender<Core>>,
+    arrivals: u64,
+}
+
+/// One query's standing.
+pub(crate) struct Account {
+    turns: Arc<Turns>,
+    arrival: u64,
+    used_micros: Arc<AtomicU64>,
+    /// A rank is fixed on joining the queue, so a scan may not put all its row groups there while its rank is good.
+    in_queue: Arc<Semaphore>,
+}
+
+/// Ends when dropped.
+pub(crate) struct Turn {
+    started: Instant,
+    used_micros: Arc<AtomicU64>,
+    _core: Core,
+    _place: OwnedSemaphorePermit,
+}
+
+/// Passes itself on when dropped, wherever that happens.
+struct Core(Option<Arc<Turns>>);
+
+impl Turns {
+    pub fn new(cores: usize) -> Arc<Self> {
+        Arc::new(Self { cores, queue: Mutex::new(Queue { free: cores, waiting: BTreeMap::new(), arrivals: 0 }) })
+    }
+
+    pub fn open_account(self: &Arc<Self>) -> Account {
+        let arrival = self.queue.lock().arrive();
+        Account {
+            turns: self.clone(),
+            arrival,
+            used_micros: Arc::default(),
+            in_queue: Arc::new(Semaphore::new(self.cores)),
+        }
+    }
+}
+
+impl Queue {
+    fn arrive(&mut self) -> u64 {
+        self.arrivals += 1;
+        self.arrivals
+    }
+}
+
+impl Account {
+    pub async fn turn(&self) -> Turn {
+        let place = self.in_queue.clone().acquire_owned().await.expect("it is never closed");
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut queue = self.turns.queue.lock();
+            let key = (rank(Duration::from_micros(self.used_micros.load(Relaxed))), self.arrival, queue.arrive());
+            queue.waiting.insert(key, sender);
+            if queue.free > 0 {
+                queue.free -= 1;
+                drop(queue);
+                drop(Core(Some(self.turns.clone())));
+            }
+        }
+        // Even with a core free, planning and replies on this thread get their chance between turns.
+        tokio::task::yield_now().await;
+        let core = receiver.await.expect("a waiter leaves the queue only with a core");
+        Turn { started: Instant::now(), used_micros: self.used_micros.clone(), _core: core, _place: place }
+    }
+}
+
+fn rank(used: Duration) -> u32 {
+    (used.as_micros() / FIRST_RANK.as_micros()).checked_ilog2().map_or(0, |doublings| 1 + doublings / 2)
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.used_micros.fetch_add(self.started.elapsed().as_micros() as u64, Relaxed);
+    }
+}
+
+impl Drop for Core {
+    fn drop(&mut self) {
+        while let Some(turns) = self.0.take() {
+            let mut queue = turns.queue.lock();
+            let Some((_, waiter)) = queue.waiting.pop_first() else {
+                queue.free += 1;
+                return;
+            };
+            drop(queue);
+            // A waiter whose query has ended gives it back.
+            self.0 = waiter.send(Core(Some(turns))).err().and_then(|mut unwanted| unwanted.0.take());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, poll};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_passes_a_scan_and_an_abandoned_wait_loses_no_core() {
+        let turns = Turns::new(1);
+        let [scan, holder, abandoned, look_up] = [(); 4].map(|()| turns.open_account());
+        let turn = scan.turn().await;
+        tokio::time::advance(2 * FIRST_RANK).await;
+        drop(turn);
+
+        let held = holder.turn().await;
+        let mut waits = [&scan, &abandoned, &look_up].map(|account| account.turn().boxed());
+        for wait in &mut waits {
+            assert!(poll!(wait).is_pending());
+        }
+        let [mut scan_wait, abandoned_wait, look_up_wait] = waits;
+        drop((abandoned_wait, held));
+        let turn = look_up_wait.await;
+        assert!(poll!(&mut scan_wait).is_pending());
+        drop(turn);
+        scan_wait.await;
+    }
+}
