@@ -47,6 +47,8 @@ pub enum Reply {
         leader: String,
         nodes: Vec<Node>,
         backlog: Option<usize>,
+        /// Objects that compactors are working on.
+        claimed: usize,
     },
     Done(bool),
     Claimed(Vec<ObjectName>),

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use crate::{
     backend::Backend,
     error::{Result, StoreError},
+    hedge::Hedger,
     reads::Reads,
     retry::{Failure, retry, within},
 };
@@ -31,11 +32,12 @@ const DELETES_PER_REQUEST_MAX: usize = 250;
 pub(crate) struct Bucket {
     pub backend: Backend,
     gets_in_flight: Semaphore,
+    hedger: Hedger,
 }
 
 impl Bucket {
     pub fn new(backend: Backend) -> Self {
-        Self { gets_in_flight: Semaphore::new(backend.gets_in_flight_max), backend }
+        Self { gets_in_flight: Semaphore::new(backend.gets_in_flight_max), hedger: Hedger::default(), backend }
     }
 
     pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
@@ -75,9 +77,16 @@ impl Bucket {
         patience: Duration,
         reads: &Reads,
     ) -> Result<Bytes, Failure> {
-        reads.count_request();
-        let options = GetOptions { range: Some(range.into()), ..Default::default() };
-        let reply = within(patience, self.backend.data.get_opts(&path(object), options)).await?;
+        let path = path(object);
+        let request = || {
+            reads.count_request();
+            self.backend.data.get_opts(&path, GetOptions { range: Some(range.clone().into()), ..Default::default() })
+        };
+        // Only the wait for the first byte is raced. A disk has no tail that a second read would miss.
+        let reply = match self.backend.folder {
+            None => within(patience, self.hedger.race(request)).await?,
+            Some(_) => within(patience, request()).await?,
+        };
         let reply = reply.map_err(|error| StoreError::reading(object, error))?;
         let length = (reply.range.end - reply.range.start) as usize;
         let body = if let GetResultPayload::Stream(mut chunks) = reply.payload {

@@ -10,6 +10,7 @@ mod bucket;
 mod cache;
 mod error;
 pub mod faulty;
+mod hedge;
 mod join;
 mod probe;
 mod reader;

@@ -43,16 +43,18 @@ impl Catalog {
         let mut status = Status { nodes: vec![link.node()], ..Status::default() };
         let asked = around.host.now();
         let reply = link.call(&Request::Status { with_backlog: !link.holds_files() }, PATIENCE).await;
-        if let Ok(Reply::Status { pulse, leader, nodes, backlog }) = reply {
+        if let Ok(Reply::Status { pulse, leader, nodes, backlog, claimed }) = reply {
             link.hear(pulse, asked);
-            (status.leader, status.nodes, status.backlog) = (Some(leader), nodes, backlog.unwrap_or(0));
+            // A merge may be under way that the policy would no longer start.
+            (status.leader, status.nodes, status.backlog) = (Some(leader), nodes, backlog.unwrap_or(0).max(claimed));
         }
         let (Ok(heard), Ok(clock)) = (self.latest(), self.clock()) else { return status };
         (status.version, status.totals) = (heard.pulse.version, heard.pulse.totals);
         if link.holds_files() {
             let caught_up = timeout(PATIENCE, around.replica.reached(status.version)).await;
             let state = caught_up.ok().or_else(|| around.replica.get());
-            status.backlog = state.map_or(0, |state| (around.config.backlog)(&state.snapshot(), clock.now));
+            let planned = state.map_or(0, |state| (around.config.backlog)(&state.snapshot(), clock.now));
+            status.backlog = status.backlog.max(planned);
         }
         status
     }

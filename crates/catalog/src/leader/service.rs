@@ -80,7 +80,8 @@ impl Leader {
                 let (state, config) = (self.state(), &self.around.config);
                 let pulse = self.pulse(&state);
                 let backlog = with_backlog.then(|| (config.backlog)(&state.snapshot(), pulse.now));
-                Reply::Status { pulse, leader: config.advertise.clone(), nodes: self.roster.lock().nodes(now), backlog }
+                let (nodes, claimed) = (self.roster.lock().nodes(now), self.claims.lock().claimed(now).len());
+                Reply::Status { pulse, leader: config.advertise.clone(), nodes, backlog, claimed }
             }
             Request::Claim { id, entries } => {
                 let state = self.state();

@@ -165,7 +165,6 @@ impl World {
     }
 
     fn check_settled(&self) {
-        assert!(self.running.iter().all(Vec::is_empty), "the backlog is empty while a merge runs");
         assert_eq!(self.files.iter().map(|file| file.rows).sum::<u64>(), self.rows_written);
         for file in &self.files {
             assert!(file.merges > 0 && TimeRange::window(file.times.hull().min, DAY).covers(file.times.hull()));
@@ -238,7 +237,11 @@ impl Workload {
             }
         }
         let last_write = world.now;
-        while backlog(&world.files, world.now, Limits::within(self.memory_bytes)) > 0 {
+        // As a node's status counts it.
+        while backlog(&world.files, world.now, Limits::within(self.memory_bytes))
+            + world.running.iter().flatten().count()
+            > 0
+        {
             world.tick(config);
             assert!(world.now < last_write + HOUR, "merging does not end");
         }
