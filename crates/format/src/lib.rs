@@ -7,6 +7,7 @@
 
 mod bloom;
 mod column;
+mod compression;
 mod data;
 mod encoded;
 mod error;

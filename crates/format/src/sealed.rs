@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use stratum_model::Entry;
 
-use crate::{FormatError, error::Damage};
+use crate::{FormatError, compression, error::Damage};
 
 /// The first byte of every directory. Raised when old nodes could no longer read what new ones write.
 const VERSION: u8 = 2;
@@ -27,28 +27,12 @@ pub(crate) fn open<T: DeserializeOwned>(entry: &Entry, sealed: &[u8]) -> Result<
 }
 
 pub(crate) fn compress(value: &impl Serialize) -> Vec<u8> {
-    zstd_compress(&postcard::to_stdvec(value).expect("it is plain data"))
+    compression::compress(&postcard::to_stdvec(value).expect("it is plain data"))
 }
 
 pub(crate) fn decompress<T: DeserializeOwned>(compressed: &[u8], rows: u64) -> Result<T, Damage> {
     let bytes_max = OPENED_BYTES_MAX.saturating_add(rows.saturating_mul(OPENED_BYTES_PER_ROW_MAX));
-    Ok(postcard::from_bytes(&zstd_decompress(compressed, bytes_max)?)?)
-}
-
-thread_local! {
-    // Making a context takes longer than a small block does.
-    static COMPRESSOR: std::cell::RefCell<zstd::bulk::Compressor<'static>> = zstd::bulk::Compressor::new(1).expect("1 is a level").into();
-    static DECOMPRESSOR: std::cell::RefCell<zstd::bulk::Decompressor<'static>> = Default::default();
-}
-
-fn zstd_compress(plain: &[u8]) -> Vec<u8> {
-    COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain)).expect("compressing in memory cannot fail")
-}
-
-fn zstd_decompress(compressed: &[u8], bytes_max: u64) -> Result<Vec<u8>, Damage> {
-    let length = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten();
-    let length = length.filter(|&length| length <= bytes_max).ok_or(Damage::new("no sensible length"))?;
-    Ok(DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, length as usize))?)
+    Ok(postcard::from_bytes(&compression::decompress(compressed, bytes_max)?)?)
 }
 
 /// Numbers, as all their lowest bytes, then all their next bytes, and so on, each compressed by itself.
@@ -64,14 +48,14 @@ impl Packed {
         let numbers: Vec<_> = numbers.collect();
         let width = numbers.iter().fold(1, |all, number| all | number).ilog2() / 8 + 1;
         let plane = |byte| numbers.iter().map(|number| (number >> (8 * byte)) as u8).collect::<Vec<_>>();
-        Self((0..width).map(|byte| zstd_compress(&plane(byte)).into()).collect())
+        Self((0..width).map(|byte| compression::compress(&plane(byte)).into()).collect())
     }
 
     pub fn unpack(&self) -> Result<Vec<u64>, Damage> {
         Damage::check((1..=8).contains(&self.0.len()), "numbers of an absurd width")?;
         let mut numbers = Vec::new();
         for (byte, plane) in self.0.iter().enumerate() {
-            let plane = zstd_decompress(plane, Self::NUMBERS_MAX)?;
+            let plane = compression::decompress(plane, Self::NUMBERS_MAX)?;
             Damage::check(byte == 0 || plane.len() == numbers.len(), "the bytes of some numbers are missing")?;
             numbers.resize(plane.len(), 0);
             numbers.iter_mut().zip(plane).for_each(|(number, part)| *number |= u64::from(part) << (8 * byte));

@@ -19,17 +19,19 @@ use parquet::{
         arrow_reader::{ParquetRecordBatchReader, RowGroups, RowSelection},
         parquet_to_arrow_field_levels,
     },
-    basic::Compression,
-    column::page::{PageIterator, PageReader},
-    errors::Result as ParquetResult,
+    column::page::{Page, PageIterator, PageMetadata, PageReader},
+    errors::{ParquetError, Result as ParquetResult},
     file::{
         metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData},
         serialized_reader::SerializedPageReader,
     },
 };
 
-use super::layout::{map_type, stored_type, string_map_type};
-use crate::{Storage, error::Damage};
+use super::{
+    encoding::PAGE_BYTES_MAX,
+    layout::{map_type, stored_type, string_map_type},
+};
+use crate::{Storage, compression, error::Damage};
 
 /// How to decode one kind of field.
 pub(super) struct Decoder {
@@ -120,10 +122,10 @@ impl RowGroups for OneField<'_> {
     fn column_chunks(&self, leaf: usize) -> ParquetResult<Box<dyn PageIterator>> {
         let bytes = self.chunks[leaf].clone();
         let chunk = ColumnChunkMetaData::builder(self.decoder.metadata.file_metadata().schema_descr().column(leaf))
-            .set_compression(Compression::ZSTD(Default::default()))
             .set_total_compressed_size(bytes.len() as i64)
             .build()?;
-        Ok(Box::new(OneChunk(Some(Box::new(SerializedPageReader::new(Arc::new(bytes), &chunk, self.rows, None)?)))))
+        let pages = Decompressing(SerializedPageReader::new(Arc::new(bytes), &chunk, self.rows, None)?);
+        Ok(Box::new(OneChunk(Some(Box::new(pages)))))
     }
 
     fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
@@ -146,3 +148,35 @@ impl Iterator for OneChunk {
 }
 
 impl PageIterator for OneChunk {}
+
+/// Parquet's reader is told that the pages are not compressed, or it would make zstd contexts for every chunk.
+struct Decompressing(SerializedPageReader<Bytes>);
+
+impl PageReader for Decompressing {
+    fn get_next_page(&mut self) -> ParquetResult<Option<Page>> {
+        let mut page = self.0.get_next_page()?;
+        if let Some(Page::DataPage { buf, .. } | Page::DataPageV2 { buf, .. } | Page::DictionaryPage { buf, .. }) =
+            &mut page
+        {
+            let plain = compression::decompress(buf, PAGE_BYTES_MAX as u64);
+            *buf = plain.map_err(|damage| ParquetError::General(format!("{damage:?}")))?.into();
+        }
+        Ok(page)
+    }
+
+    fn peek_next_page(&mut self) -> ParquetResult<Option<PageMetadata>> {
+        self.0.peek_next_page()
+    }
+
+    fn skip_next_page(&mut self) -> ParquetResult<()> {
+        self.0.skip_next_page()
+    }
+}
+
+impl Iterator for Decompressing {
+    type Item = ParquetResult<Page>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.get_next_page().transpose()
+    }
+}

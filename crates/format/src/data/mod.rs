@@ -6,6 +6,7 @@
 mod chunk;
 mod cover;
 mod directory;
+mod encoding;
 mod gather;
 mod layout;
 mod merge;

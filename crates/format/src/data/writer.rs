@@ -4,34 +4,30 @@ use std::sync::Arc;
 
 use ahash::AHashSet;
 use arrow::{
-    array::{Array, ArrayRef, AsArray, StringArray},
+    array::{Array, ArrayRef, AsArray},
     compute::{max, min},
     datatypes::{Int64Type, SchemaRef, TimestampNanosecondType},
 };
 
 use parquet::{
-    arrow::{
-        ArrowSchemaConverter,
-        arrow_writer::{ArrowRowGroupWriterFactory, compute_leaves},
-    },
-    basic::{Compression, Encoding, ZstdLevel},
+    arrow::ArrowSchemaConverter,
     errors::ParquetError,
     file::{
         metadata::{ColumnChunkMetaData, SortingColumn},
-        properties::{EnabledStatistics, WriterProperties},
+        properties::WriterProperties,
         writer::SerializedFileWriter,
     },
-    schema::types::ColumnPath,
 };
 use stratum_model::{Extent, Kind, Part, ServiceRange, Signal, TimeRanges};
 
 use super::{
     directory::{Chunk, Contents, Filters, Group, StoredStretch, slice_length},
+    encoding::Encoder,
     gather::GroupBuilder,
     layout::{KeyCounts, Layout},
 };
 use crate::{
-    Bag, Bloom, EncodedFile, Fixed, FormatError, Key, Outcome, Outcomes, Storage,
+    Bag, Bloom, EncodedFile, Fixed, FormatError, Key, Outcome, Outcomes,
     names::Names,
     rows::{Place, Source},
     sealed,
@@ -43,8 +39,6 @@ const GROUP_WEIGHT_MAX: usize = 16 << 20;
 const GROUP_ROWS_MIN: usize = 4096;
 /// Spans are mostly fetched a few at a time with all their columns.
 const SPAN_GROUP_ROWS_MAX: usize = 8192;
-/// Pages without a wanted row are not decompressed. Smaller ones compress markedly worse.
-const PAGE_ROWS_MAX: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -57,9 +51,7 @@ pub(super) struct FileWriter {
     layout: Layout,
     schema: SchemaRef,
     parquet: SerializedFileWriter<Vec<u8>>,
-    /// Whether a dictionary pays is decided chunk by chunk, and Parquet's writer takes that from its properties.
-    with_dictionary: ArrowRowGroupWriterFactory,
-    without_dictionary: ArrowRowGroupWriterFactory,
+    encoder: Encoder,
     open_group: GroupBuilder,
     /// What the open group's bloom filter is to hold.
     open_keys: AHashSet<Key>,
@@ -76,13 +68,15 @@ impl FileWriter {
         let (zstd_level, filters) = if purpose == Purpose::Flush { (1, Filters::Ids) } else { (3, Filters::Words) };
         let schema = Arc::new(layout.schema());
         let root = ArrowSchemaConverter::new().convert(&schema)?.root_schema_ptr();
-        let writer = |dictionary| {
-            SerializedFileWriter::new(Vec::new(), root.clone(), Arc::new(properties(&layout, dictionary, zstd_level)?))
+        let by_service = SortingColumn {
+            column_idx: layout.fixed_leaf(Fixed::Service) as i32,
+            descending: false,
+            nulls_first: false,
         };
-        let parquet = writer(true)?;
+        let properties = WriterProperties::builder().set_sorting_columns(Some(vec![by_service])).build();
+        let parquet = SerializedFileWriter::new(Vec::new(), root, Arc::new(properties))?;
         Ok(Self {
-            with_dictionary: ArrowRowGroupWriterFactory::new(&parquet, schema.clone()),
-            without_dictionary: ArrowRowGroupWriterFactory::new(&writer(false)?, schema.clone()),
+            encoder: Encoder::new(zstd_level),
             open_group: GroupBuilder::new(&layout),
             open_keys: AHashSet::new(),
             filters,
@@ -130,23 +124,12 @@ impl FileWriter {
         let arrays = std::mem::replace(&mut self.open_group, GroupBuilder::new(&self.layout)).finish();
         self.count_keys(&arrays);
 
-        let index = self.groups.len();
-        let with = self.with_dictionary.create_column_writers(index)?;
-        let mut column_writers = with.into_iter().zip(self.without_dictionary.create_column_writers(index)?);
         let mut group_writer = self.parquet.next_row_group()?;
         let mut has_values = Vec::new();
         for (position, (field, array)) in self.schema.fields().iter().zip(&arrays).enumerate() {
-            let values = match array.as_map_opt() {
-                Some(map) => vec![map.keys(), map.values()],
-                None => vec![array],
-            };
-            for (leaf, values) in compute_leaves(field, array)?.iter().zip(values) {
-                let (with, without) = column_writers.next().expect("there is a writer for each leaf");
-                let mut writer =
-                    if suits_dictionary(self.layout.fixed().get(position), values) { with } else { without };
-                writer.write(leaf)?;
-                writer.close()?.append_to_row_group(&mut group_writer)?;
-                has_values.push(values.null_count() < values.len());
+            for (chunk, has) in self.encoder.encode(field, self.layout.fixed().get(position).copied(), array)? {
+                chunk.append_to_row_group(&mut group_writer)?;
+                has_values.push(has);
             }
         }
         let metadata = group_writer.close()?;
@@ -236,51 +219,4 @@ fn describe(layout: &Layout, arrays: &[ArrayRef], services: &mut Names, chunks: 
     let durations = (layout.signal == Signal::Spans).then(|| array(Fixed::Duration).as_primitive::<Int64Type>());
     let durations = durations.and_then(|durations| Some(min(durations)?..=max(durations)?));
     Group { rows: end as u32, times, durations, stretches, filter: None, chunks }
-}
-
-fn suits_dictionary(fixed: Option<&Fixed>, values: &ArrayRef) -> bool {
-    match fixed.map_or(Storage::Label, |column| column.storage()) {
-        Storage::Label => repeats(values.as_string()),
-        Storage::Integer => fixed != Some(&Fixed::Duration),
-        Storage::Time | Storage::Prose | Storage::Id(_) => false,
-    }
-}
-
-/// Judges by the first values. Among 512 drawn from 10,000 distinct ones, about 13 repeat.
-fn repeats(values: &StringArray) -> bool {
-    const SAMPLE: usize = 512;
-    const REPEATS_MIN: usize = 12;
-    let mut seen = AHashSet::new();
-    let repeated = values.iter().flatten().take(SAMPLE).filter(|value| !seen.insert(*value)).take(REPEATS_MIN).count();
-    repeated == REPEATS_MIN || repeated >= seen.len()
-}
-
-fn properties(layout: &Layout, dictionary: bool, zstd_level: i32) -> Result<WriterProperties, ParquetError> {
-    let path = |column: Fixed| ColumnPath::new(vec![column.name().to_owned()]);
-    let ascending =
-        |column| SortingColumn { column_idx: layout.fixed_leaf(column) as i32, descending: false, nulls_first: false };
-    let mut properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::try_new(zstd_level)?))
-        .set_sorting_columns(Some(vec![ascending(Fixed::Service)]))
-        .set_dictionary_enabled(dictionary)
-        .set_dictionary_page_size_limit(2 * GROUP_WEIGHT_MAX)
-        .set_data_page_size_limit(GROUP_WEIGHT_MAX)
-        .set_data_page_row_count_limit(Group::ROWS_MAX)
-        .set_write_batch_size(PAGE_ROWS_MAX)
-        .set_statistics_enabled(EnabledStatistics::None)
-        .set_column_bloom_filter_max_ndv(path(Fixed::TraceId), Group::ROWS_MAX as u64)
-        .set_column_bloom_filter_fpp(path(Fixed::TraceId), 0.05);
-    if !dictionary {
-        properties = properties.set_data_page_row_count_limit(PAGE_ROWS_MAX);
-    }
-    // Only where the order of rows, or rare extremes, can make bounds rule something out.
-    for column in [Fixed::Time, Fixed::Service, Fixed::Duration] {
-        properties = properties.set_column_statistics_enabled(path(column), EnabledStatistics::Page);
-    }
-    for column in [Fixed::Time, Fixed::ObservedTime, Fixed::Duration].into_iter().filter(|_| !dictionary) {
-        let encoding =
-            if column == Fixed::Duration { Encoding::BYTE_STREAM_SPLIT } else { Encoding::DELTA_BINARY_PACKED };
-        properties = properties.set_column_encoding(path(column), encoding);
-    }
-    Ok(properties.build())
 }

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use futures::future::{join, join_all};
 use itertools::{Either, Itertools};
 use stratum_format::{Bloom, Directory, KeyClass, Stretch};
 use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
@@ -15,6 +16,7 @@ use crate::error::Result;
 
 /// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save this many rows.
 const WORD_FILTER_ROWS_MIN: u32 = 20_000;
+const OPENED_EARLY_MAX: usize = 64;
 
 /// The rows of one row group that may match.
 pub(crate) struct Candidate {
@@ -54,7 +56,13 @@ pub(super) struct Survey {
 
 impl Survey {
     pub async fn new(scan: Scan) -> Self {
-        let found = look_up(&scan, &scan.filter.keys_to_look_up()).await;
+        let keys = scan.filter.keys_to_look_up();
+        // The index says nothing of these, so they need not wait for it. If one fails, it will again when it counts.
+        let uncovered: Vec<_> =
+            scan.entries(Kind::Data).filter(|file| !keys.is_empty() && !file.covered).take(OPENED_EARLY_MAX).collect();
+        let open_early =
+            join_all(uncovered.iter().map(|file| scan.query.resources.directories.data(file, &scan.query.reads)));
+        let (found, _) = join(look_up(&scan, &keys), open_early).await;
         let condition = &scan.filter.condition;
         let (places, indexed_places) = (condition.places(&Default::default()), condition.places(&found.places));
         Self { scan, places, indexed_places, blind: found.blind }
