@@ -21,7 +21,7 @@ The prototypes that the design was first measured on are in commit 8ffcbfd.
 
 Every gain is measured against the tag `baseline`, commit 1f0fa11. It has no indexes, rollups or hedging.
 Both runs below are 20M records over 14 days on three nodes that share 8 cores, with 50,000 records a second coming in, for two
-minutes, once. The machine's other cores were busy, and the nodes ran at a raised priority.
+minutes, once. The machine was busy with other work, on those cores too; [docs/benchmarks.md](../docs/benchmarks.md) has quiet runs.
 
 Ten engineers: `stratum-lab bench --records 20M --engineers 10 --dashboards 0`
 

@@ -13,6 +13,7 @@ use stratum_model::*;
 
 use crate::*;
 
+type Stored = (Arc<Entry>, Bytes);
 type Sent = (Arc<Origin<'static>>, Span<'static>);
 
 fn text(text: String) -> Value<'static> {
@@ -44,7 +45,7 @@ fn random_span(random: &mut SmallRng, number: u64) -> Sent {
     (Arc::new(origin), span)
 }
 
-fn random_file(seed: u64, rows: u64) -> (Vec<Sent>, (Arc<Entry>, Bytes)) {
+fn random_file(seed: u64, rows: u64) -> (Vec<Sent>, Stored) {
     let mut random = SmallRng::seed_from_u64(seed);
     let sent: Vec<_> = (0..rows).map(|row| random_span(&mut random, seed << 32 | row)).collect();
     let batch = |spans: &[Sent]| {
@@ -59,16 +60,16 @@ fn random_file(seed: u64, rows: u64) -> (Vec<Sent>, (Arc<Entry>, Bytes)) {
     (sent, stored(&file))
 }
 
-fn stored(file: &EncodedFile) -> (Arc<Entry>, Bytes) {
+fn stored(file: &EncodedFile) -> Stored {
     let object = ObjectName { tenant: Tenant::default(), kind: file.kind, began: Version(1), unique: 1 };
     (Arc::new(file.entry(object)), file.bytes.clone())
 }
 
-fn data_of(outputs: Vec<EncodedFile>) -> Vec<(Arc<Entry>, Bytes)> {
+fn data_of(outputs: Vec<EncodedFile>) -> Vec<Stored> {
     outputs.iter().filter(|output| output.kind == Kind::Data).map(stored).collect()
 }
 
-fn each_group((entry, bytes): &(Arc<Entry>, Bytes), mut visit: impl FnMut(GroupReader)) {
+fn each_group((entry, bytes): &Stored, mut visit: impl FnMut(GroupReader)) {
     let slice = |extent: Extent| bytes.slice(extent.range().start as usize..extent.range().end as usize);
     let directory = Arc::new(Directory::decode(entry, &slice(entry.directory)).unwrap());
     for group in 0..directory.groups().len() {
@@ -81,7 +82,7 @@ fn each_group((entry, bytes): &(Arc<Entry>, Bytes), mut visit: impl FnMut(GroupR
     }
 }
 
-fn read_spans(file: &(Arc<Entry>, Bytes)) -> Vec<Sent> {
+fn read_spans(file: &Stored) -> Vec<Sent> {
     let mut spans = Vec::new();
     each_group(file, |reader| spans.extend(reader.spans().unwrap()));
     assert!(spans.is_sorted_by_key(|(origin, span)| {
@@ -171,7 +172,7 @@ fn a_flipped_byte_fails_a_merge_or_changes_nothing() {
 }
 
 /// What covers three files, merged: whole, and cut into parts.
-fn merged_cover(kind: Kind) -> (Vec<Sent>, [Vec<(Arc<Entry>, Bytes)>; 2]) {
+fn merged_cover(kind: Kind) -> (Vec<Sent>, [Vec<Stored>; 2]) {
     let (sent, files): (Vec<_>, Vec<_>) = [3, 9000, 30_000].map(|rows| random_file(rows, rows)).into_iter().unzip();
     let outputs = files.into_iter().flat_map(|file| merge_files(&[file], &hourly(0, u64::MAX)).unwrap());
     let inputs: Vec<_> = outputs.filter(|output| output.kind == kind).map(|output| stored(&output)).collect();
