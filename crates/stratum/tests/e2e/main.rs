@@ -17,6 +17,7 @@ mod jaeger;
 mod overload;
 mod python;
 mod records;
+mod reference;
 mod retention;
 mod search;
 mod sql;

@@ -1,0 +1,70 @@
+# What real clients taught
+
+Our own tests spoke the protocols as we understood them. So we ran the programs that users will run: the Collector 0.165, telemetrygen,
+Jaeger 1.75 and the ADBC driver. All numbers are from single runs on a busy machine, with the lab's S3 at its usual latency.
+
+## The Collector: where to batch
+
+telemetrygen worked unchanged, and the Collector's retries were indeed byte for byte the same, over gRPC and HTTP and after a restart. Until
+then we knew that only from reading its code. The open question was the configuration to recommend.
+
+For the rate, one Collector read a file of 1.2M lines of 100 bytes, for up to 10 s. For the rest it tailed about 5,000 lines a second and was
+killed eight times in 25 s, in two runs of about 125,000 lines each.
+
+| | lines/s | lost | doubled |
+|---|--:|--:|--:|
+| no batching, the default of 10 requests in flight | 1,399 | | |
+| no batching, 256 in flight | | 74; 80 | 0; 0 |
+| the same with `stanza.synchronousLogEmitter` (**chosen**) | 38,167 | 0; 0 | 0; 0 |
+| and the `batch` processor | 268,072 | 0; 6,307 | 0; 0 |
+| and `sending_queue.batch`, which the Collector means to make its default | | 0; 0 | 22,684; 27,158 |
+
+We chose the one that kept every line, and document the processor for those who need seven times the rate.
+
+- **The default is far too slow for us.** Ten requests of 100 lines, each waiting 0.7 s for its ack, are 1,400 lines a second.
+- **The processor's first zero was luck.** We expected a loss and saw none. Its timer and the file poll both tick every 200 ms, so we guessed that
+  each batch left just after it was filled. The second run changed only the timer, to 170 ms, and lost 5%.
+- **Our zeros are partly luck too.** A kill in the middle of a poll rereads lines, which no store can recognise. The test of a restart therefore
+  waits for the poll to end, and the guide says so.
+- The doubling is kept as a test. It proves the warning, and that the other tests can see a double.
+
+## Jaeger: the same fields, but not the same answers
+
+We had written the API from how Jaeger translates OTLP, and had a unit test that said so. The first comparison with Jaeger itself found 281 differing
+fields on four made-up traces and the lists of names, and 170 on the TrainTicket sample. We had missed that Jaeger adjusts a trace each time it is read.
+
+- Tags are sorted, a log's `event` comes first, and so does the reference that the page draws a span under.
+- A span gets a warning if it lies outside its parent or has none. Real traces have many, so we compute the same, to the nanosecond.
+- `traceID=` names unknown ids in `errors`. Dependencies, and version 3's search and lists, were missing altogether.
+
+We could have copied every adjustment. We did not where Jaeger rewrites or hides what was sent, since SQL would then disagree with the trace:
+[docs/jaeger.md](../docs/jaeger.md) lists those. Nor is Jaeger always right: one NaN fails a whole trace, and in this version's
+store in memory `error=true` does not find errors. The unit test is gone, since it only held our first guess.
+
+## Flight SQL: streaming found a hole in the memory bound
+
+The test streams a million rows, 600 MB, through a node with `--memory 512MiB`.
+
+| | peak MiB |
+|---|--:|
+| first attempt, one reader and then one that stalls | 978 |
+| a scan's queue sized by the node's threads, one reader | 242 |
+| the same, then six readers that stall, of which three are let in | 430 |
+
+A scan keeps two decoded row groups ready for each core, outside the memory pool. It counted the machine's 32 cores, although a small node runs
+two threads. The JSON API had hidden this, because it takes batches as fast as they come and gives up early. The queue is still not charged to the pool, which is
+why large streams are limited to three. Charging it would be the better cure.
+
+Nothing is kept between calls: a ticket is the SQL itself, so any node can serve it, and a stolen one is worth nothing. The price is that a query is planned
+up to three times: to prepare, to describe and to run. We cut batches ourselves, by bytes, because the library's encoder cuts by rows, and a few
+large records side by side would exceed a client's limit on messages.
+
+## OpenAPI: schemars, not utoipa
+
+utoipa was the first choice. It turns on a feature of `indexmap`, which would have rebuilt DataFusion in every checkout, and it takes each schema from an attribute
+just as we do from a function. schemars changes no other crate, and leaves about 200 lines of ours, in which one call adds a route to both the router and the description.
+Neither can prove that a handler writes the type that it names. So a test sends every example in the description, and fails on any field that is not described.
+
+## What the tests cost
+
+The three Go programs took 14 CPU-minutes to build, 9 of them for Jaeger. The tests in this note take about a minute, four at a time.
