@@ -31,7 +31,7 @@ We chose the one that kept every line, and document the processor for those who 
 ## Jaeger: the same fields, but not the same answers
 
 We had written the API from how Jaeger translates OTLP, and had a unit test that said so. The first comparison with Jaeger itself found 281 differing
-fields on four made-up traces and the lists of names, and 170 on the TrainTicket sample. We had missed that Jaeger adjusts a trace each time it is read.
+fields on four made-up traces and the lists of names, and 170 on the TrainTicket sample, its repeated spans included. We had missed that Jaeger adjusts a trace each time it is read.
 
 - Tags are sorted, a log's `event` comes first, and so does the reference that the page draws a span under.
 - A span gets a warning if it lies outside its parent or has none. Real traces have many, so we compute the same, to the nanosecond.
@@ -52,10 +52,11 @@ The test streams a million rows, 600 MB, through a node with `--memory 512MiB`.
 | the same, then six readers that stall, of which three are let in | 430 |
 
 A scan keeps two decoded row groups ready for each core, outside the memory pool. It counted the machine's 32 cores, although a small node runs
-two threads. The JSON API had hidden this, because it takes batches as fast as they come and gives up early. The queue is still not charged to the pool, which is
+two threads. It shows only when the reader is slower than the scan. The queue is still not charged to the pool, which is
 why large streams are limited to three. Charging it would be the better cure.
 
-Nothing is kept between calls: a ticket is the SQL itself, so any node can serve it, and a stolen one is worth nothing. The price is that a query is planned
+Nothing is kept between calls: a ticket is the SQL itself, so any node can serve it, and a stolen one opens nothing. Drivers show no
+flags beside the rows, so a stream is never partial or stale: it fails instead. The price is that a query is planned
 up to three times: to prepare, to describe and to run. We cut batches ourselves, by bytes, because the library's encoder cuts by rows, and a few
 large records side by side would exceed a client's limit on messages.
 

@@ -139,14 +139,19 @@ impl Engine {
     }
 
     /// For answers too large to hold: `consume` reads the rows at its own pace, for as long as any query may run. They
-    /// are never partial, since nothing could mark rows that have already left.
+    /// are never partial or stale, since their readers have no place to be told so.
     pub async fn stream_sql<T, F: Future<Output = Result<T>>>(
         &self,
         tenant: &Tenant,
         sql: &str,
         consume: impl FnOnce(Batches) -> F,
     ) -> Result<Answer<T>> {
-        let work = |query| async move { consume(self.0.planner.start(&query, sql, self.now()).await?).await };
+        let work = |query: Arc<Execution>| async move {
+            if query.snapshot.is_stale() {
+                return Err(QueryError::Unavailable("this node cannot reach the catalog: try another".to_owned()));
+            }
+            consume(self.0.planner.start(&query, sql, self.now()).await?).await
+        };
         self.answer(tenant, Terms { timeout: Duration::MAX, ..Terms::of("sql_stream") }, work).await
     }
 

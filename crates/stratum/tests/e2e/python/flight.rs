@@ -94,3 +94,14 @@ async fn a_failure_is_an_error_however_late() {
     bed.bucket.lose(&bed.objects(&[Family::Data]).await[0].path).await.unwrap();
     failure("SELECT body FROM logs", "DataLoss");
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_refuses_since_it_cannot_say_stale() {
+    let mut bed =
+        Bed::start([node("catalog").flag("stale-limit", "10m"), node("query").flag("stale-limit", "10m")]).await;
+    assert_eq!(bed.count("logs").await, 0);
+    bed.cluster.nodes[0].kill();
+    assert!(bed.client(1).sql("SELECT * FROM logs").await.unwrap().stale);
+    let outcome = ask(bed.cluster.nodes[1].grpc(), &["stream", "SELECT * FROM logs", "0"]);
+    assert!(outcome.to_string().contains("cannot reach the catalog"), "{outcome}");
+}
