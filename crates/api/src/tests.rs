@@ -30,7 +30,13 @@ async fn ready_node() -> Node {
     let catalog = Catalog::for_tests(store.clone()).await;
     let ingest =
         stratum_ingest::Config { flush_interval: Duration::ZERO, memory_bytes, peak_memory_bytes: 0, cores: 2 };
-    let query = stratum_query::Config { memory_bytes, cores: 4, cache_bytes: 0, spill_dir: std::env::temp_dir() };
+    let query = stratum_query::Config {
+        memory_bytes,
+        cores: 4,
+        cache_bytes: 0,
+        spill_dir: std::env::temp_dir(),
+        fan_out_above_bytes: 0,
+    };
     let engine = Engine::new(catalog.clone(), store.clone(), query);
     node.open(Parts {
         ingester: Some(Ingester::new(catalog.clone(), store, ingest)),

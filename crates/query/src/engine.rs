@@ -9,6 +9,7 @@ use stratum_catalog::Catalog;
 use stratum_model::{SpanKind, Tenant, TraceId, Version};
 use stratum_store::Store;
 use tokio::{
+    runtime::Handle,
     sync::Semaphore,
     time::{Instant, timeout_at},
 };
@@ -18,6 +19,8 @@ use crate::{
     directories::Directories,
     error::{QueryError, Result},
     execution::{Execution, Resources, Stats},
+    fan_out::Team,
+    guests::Guests,
     repairs::Repairs,
     sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
@@ -39,6 +42,8 @@ pub struct Config {
     /// For partial results, beside `memory_bytes`. 0 turns their cache off.
     pub cache_bytes: usize,
     pub spill_dir: PathBuf,
+    /// A scan shares with its peers only what it has to read beyond this.
+    pub fan_out_above_bytes: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -64,7 +69,7 @@ pub struct Engine(Arc<Inner>);
 struct Inner {
     catalog: Catalog,
     resources: Arc<Resources>,
-    planner: Planner,
+    planner: Arc<Planner>,
     admitted: Semaphore,
     running: Semaphore,
 }
@@ -105,16 +110,27 @@ impl Engine {
             read_ahead: Arc::new(GreedyMemoryPool::new(read_ahead_bytes)),
             partials: Memory::new(config.cache_bytes),
             repairs: Repairs::new(catalog.clone()),
+            team: Team::new(catalog.clone(), config.fan_out_above_bytes),
             turns: Turns::new(config.cores),
             cores: config.cores,
         };
         Self(Arc::new(Inner {
             catalog,
             resources: Arc::new(resources),
-            planner: Planner::new(runtime),
+            planner: Arc::new(Planner::new(runtime)),
             admitted: Semaphore::new(QUERIES_MAX),
             running: Semaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
         }))
+    }
+
+    /// Takes the advertised addresses of this node and of the other query nodes. A wrong list costs only time.
+    pub fn set_peers(&self, own: &str, others: &[String]) {
+        self.0.resources.team.set(own, others);
+    }
+
+    /// By which peers have this node read parts of their scans, on `runtime`. They check nobody themselves.
+    pub fn peer_routes(&self, runtime: Handle) -> axum::Router {
+        Guests::new(self.0.resources.clone(), self.0.planner.clone()).routes(runtime)
     }
 
     /// Dropping the future stops the work.

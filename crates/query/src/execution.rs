@@ -4,8 +4,8 @@ use std::{
     collections::HashSet,
     fmt,
     sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -21,6 +21,7 @@ use crate::{
     aggregate::Memory,
     directories::Directories,
     error::{QueryError, Result},
+    fan_out::{Statement, Team},
     repairs::Repairs,
     turns::{Account, Turn, Turns},
 };
@@ -35,6 +36,7 @@ pub(crate) struct Resources {
     /// `None` if caching is off.
     pub partials: Option<Memory>,
     pub repairs: Repairs,
+    pub team: Team,
     pub turns: Arc<Turns>,
     pub cores: usize,
 }
@@ -47,6 +49,16 @@ pub struct Stats {
     pub bytes_total: u64,
     pub bytes_read: u64,
     pub requests: u64,
+    /// Only of a partial answer.
+    pub coverage: Option<Coverage>,
+}
+
+/// How far the scans got, among the rows that nothing cheaper could rule out or answer for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Coverage {
+    pub rows_searched: u64,
+    /// At most: a file that was never opened counts whole.
+    pub rows_left: u64,
 }
 
 pub(crate) struct Execution {
@@ -57,7 +69,11 @@ pub(crate) struct Execution {
     pub deadline: Instant,
     /// When scans give up and leave time to finish with what they have. `None` unless a partial answer is allowed.
     pub partial_at: Option<Instant>,
-    account: Account,
+    /// Set if the plan came from SQL, so that a peer can make the same one.
+    pub statement: OnceLock<Statement>,
+    pub account: Arc<Account>,
+    rows_searched: AtomicU64,
+    rows_left: AtomicU64,
     is_partial: AtomicBool,
     files_read: Mutex<HashSet<ObjectName>>,
 }
@@ -70,9 +86,22 @@ impl Execution {
         deadline: Instant,
         partial_at: Option<Instant>,
     ) -> Self {
-        let (reads, is_partial, files_read) = Default::default();
-        let account = resources.turns.open_account();
-        Self { resources, tenant, snapshot, reads, deadline, partial_at, account, is_partial, files_read }
+        let (reads, statement, rows_searched, rows_left, is_partial, files_read) = Default::default();
+        let account = Arc::new(resources.turns.open_account());
+        Self {
+            resources,
+            tenant,
+            snapshot,
+            reads,
+            deadline,
+            partial_at,
+            statement,
+            account,
+            rows_searched,
+            rows_left,
+            is_partial,
+            files_read,
+        }
     }
 
     /// The only way to go on without some rows: it marks the answer, or gives the error back.
@@ -103,6 +132,24 @@ impl Execution {
         self.files_read.lock().insert(object.clone());
     }
 
+    pub fn files_read(&self) -> Vec<ObjectName> {
+        self.files_read.lock().iter().cloned().collect()
+    }
+
+    /// Each of these rows is left until it is counted as ruled out or as searched.
+    pub fn count_as_left(&self, rows: u64) {
+        self.rows_left.fetch_add(rows, Relaxed);
+    }
+
+    pub fn count_as_ruled_out(&self, rows: u64) {
+        self.rows_left.fetch_sub(rows, Relaxed);
+    }
+
+    pub fn count_as_searched(&self, rows: u64) {
+        self.count_as_ruled_out(rows);
+        self.rows_searched.fetch_add(rows, Relaxed);
+    }
+
     pub fn stats(&self, elapsed: Duration) -> Stats {
         let totals = self.snapshot.totals(&self.tenant);
         Stats {
@@ -112,6 +159,10 @@ impl Execution {
             bytes_total: totals.bytes,
             bytes_read: self.reads.bytes(),
             requests: self.reads.requests(),
+            coverage: self.is_partial().then(|| Coverage {
+                rows_searched: self.rows_searched.load(Relaxed),
+                rows_left: self.rows_left.load(Relaxed),
+            }),
         }
     }
 }

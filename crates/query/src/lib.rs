@@ -2,13 +2,16 @@
 //!
 //! DataFusion plans and runs SQL, down to the tables. There `sql` hands filters, projections and "newest first" to our
 //! own `scan`, which decides what not to read, and has everything else in flight at once. It hands the first half of
-//! each `GROUP BY` to `aggregate`, which reads rollups, or nothing, where it can.
+//! each `GROUP BY` to `aggregate`, which reads rollups, or nothing, where it can. A scan that still has
+//! much to read is shared with the other query nodes: see `fan_out`.
 
 mod aggregate;
 mod directories;
 mod engine;
 mod error;
 mod execution;
+mod fan_out;
+mod guests;
 mod producer;
 mod repairs;
 mod scan;
@@ -21,7 +24,7 @@ mod turns;
 
 pub use engine::{Answer, Config, Engine, SqlRequest};
 pub use error::QueryError;
-pub use execution::Stats;
+pub use execution::{Coverage, Stats};
 pub use sql::{Batches, Table};
 pub use table::schema as table_schema;
 pub use traces::{Trace, TraceSearch};

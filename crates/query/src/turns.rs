@@ -77,6 +77,18 @@ impl Queue {
 }
 
 impl Account {
+    /// Starts it behind the queries that have used little.
+    pub fn known_to_be_large(self) -> Self {
+        self.used_micros.store(FIRST_RANK.as_micros() as u64, Relaxed);
+        self
+    }
+
+    /// Whether more are waiting than any one other query could have waiting.
+    pub fn is_crowded_out(&self) -> bool {
+        let queue = self.turns.queue.lock();
+        queue.waiting.keys().filter(|(_, query, _)| *query != self.arrival).nth(self.turns.cores).is_some()
+    }
+
     pub async fn turn(&self) -> Turn {
         let place = self.in_queue.clone().acquire_owned().await.expect("it is never closed");
         let (sender, receiver) = oneshot::channel();

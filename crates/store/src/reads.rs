@@ -26,6 +26,12 @@ impl Reads {
         self.0.bytes.load(Relaxed)
     }
 
+    /// What another node read for the same query.
+    pub fn add(&self, requests: u64, bytes: u64) {
+        self.0.requests.fetch_add(requests, Relaxed);
+        self.0.bytes.fetch_add(bytes, Relaxed);
+    }
+
     pub(crate) fn count_request(&self) {
         self.0.requests.fetch_add(1, Relaxed);
     }

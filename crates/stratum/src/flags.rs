@@ -30,6 +30,10 @@ pub enum Role {
 impl Role {
     pub const EACH: [Self; 4] = [Self::Ingest, Self::Query, Self::Compact, Self::Catalog];
 
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+
     pub fn is_among(self, roles: &[Self]) -> bool {
         roles.contains(&self) || roles.contains(&Self::All)
     }
@@ -64,6 +68,9 @@ pub struct Flags {
     /// The process stays under this, by queueing, spilling or refusing [default: half the machine or container]
     #[arg(long, env = "STRATUM_MEMORY", value_name = "SIZE")]
     pub memory: Option<ByteSize>,
+    /// A scan shares with the other query nodes what it has to read beyond this
+    #[arg(long, env = "STRATUM_FAN_OUT_ABOVE", value_name = "SIZE", default_value = "16MiB")]
+    pub fan_out_above: ByteSize,
     /// The longest that a record waits for others to share its file
     #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "500ms")]
     pub flush_interval: Duration,

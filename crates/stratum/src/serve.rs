@@ -134,8 +134,16 @@ impl Server {
         let advertise = flags.advertise.clone().unwrap_or(peer.local_addr()?.to_string());
         let join = || Catalog::start(store.clone(), self.catalog_config(advertise.clone()), CancellationToken::new());
         let catalog = outlast_outage(join, CatalogError::is_retryable).await?;
+        let mut peer_routes = catalog.peer_routes();
+        let mut queries = None;
+        if flags.has(Role::Query) {
+            let engine = self.engine(&catalog, &store, shares).await?;
+            peer_routes = peer_routes.merge(engine.peer_routes(self.query_runtime.clone()));
+            tokio::spawn(follow_query_nodes(catalog.clone(), advertise, engine.clone()));
+            queries = Some(Queries::new(engine, self.query_runtime.clone(), shares.replies as usize));
+        }
         // Until the process ends, since a leader that is leaving still has peers to answer.
-        tokio::spawn(catalog.peers().serve(peer, catalog.peer_routes()));
+        tokio::spawn(catalog.peers().serve(peer, peer_routes));
 
         let ingest = stratum_ingest::Config {
             flush_interval: flags.flush_interval,
@@ -144,7 +152,6 @@ impl Server {
             cores: self.cores,
         };
         let ingester = flags.has(Role::Ingest).then(|| Ingester::new(catalog.clone(), store.clone(), ingest));
-        let queries = if flags.has(Role::Query) { Some(self.queries(&catalog, &store, shares).await?) } else { None };
         let compaction = CancellationToken::new();
         if flags.has(Role::Compact) {
             tokio::spawn(Compactor::new(catalog.clone(), store, self.compact_config()).run(compaction.clone()));
@@ -158,7 +165,7 @@ impl Server {
         let roles = Role::EACH.into_iter().filter(|role| flags.has(*role));
         stratum_catalog::Config {
             advertise,
-            roles: roles.map(|role| format!("{role:?}").to_lowercase()).collect(),
+            roles: roles.map(Role::name).collect(),
             may_lead: flags.has(Role::Catalog),
             holds_files: flags.roles.iter().any(|role| *role != Role::Ingest),
             new_store: Settings {
@@ -180,7 +187,7 @@ impl Server {
         }
     }
 
-    async fn queries(&self, catalog: &Catalog, store: &Store, shares: Shares) -> anyhow::Result<Queries> {
+    async fn engine(&self, catalog: &Catalog, store: &Store, shares: Shares) -> anyhow::Result<Engine> {
         let dir = self.scratch_dir.clone();
         // Partial results are small and save far more than their bytes, but a quarter is enough for them.
         let results = self.flags.cache_size.as_u64().min(shares.cache) / 4;
@@ -195,9 +202,22 @@ impl Server {
             cores: self.cores,
             cache_bytes: results as usize,
             spill_dir: dir,
+            fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
         };
-        let engine = Engine::new(catalog.clone(), store, config);
-        Ok(Queries::new(engine, self.query_runtime.clone(), shares.replies as usize))
+        Ok(Engine::new(catalog.clone(), store, config))
+    }
+}
+
+/// While no leader answers, the last list stands.
+async fn follow_query_nodes(catalog: Catalog, own: String, engine: Engine) {
+    catalog.ready().await;
+    loop {
+        if let Ok(nodes) = catalog.nodes().await {
+            let others =
+                nodes.into_iter().filter(|node| node.address != own && node.roles.contains(&Role::Query.name()));
+            engine.set_peers(&own, &others.map(|node| node.address).collect::<Vec<_>>());
+        }
+        sleep(Duration::from_millis(500)).await;
     }
 }
 

@@ -204,6 +204,7 @@ impl Inquiry {
             files_read: self.stats.files_read.max(answer.stats.files_read),
             bytes_read: self.stats.bytes_read + answer.stats.bytes_read,
             requests: self.stats.requests + answer.stats.requests,
+            coverage: answer.stats.coverage.or(self.stats.coverage),
             ..answer.stats
         };
         self.stats.elapsed = self.started.elapsed();

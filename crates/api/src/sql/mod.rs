@@ -56,6 +56,17 @@ pub struct Costs {
     bytes_read: u64,
     /// To the bucket.
     requests: u64,
+    /// Only in a partial answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    coverage: Option<Coverage>,
+}
+
+/// How far the query got, among the rows that no index could rule out and no rollup answer for.
+#[derive(Serialize, JsonSchema)]
+struct Coverage {
+    rows_searched: u64,
+    /// At most: a file that was never opened counts whole.
+    rows_left: u64,
 }
 
 pub fn about(it: &mut Operation) {
@@ -93,7 +104,16 @@ fn reply(answer: &Answer<Table>) -> Reply<'_> {
 
 impl From<&Stats> for Costs {
     fn from(stats: &Stats) -> Self {
-        let Stats { elapsed, files_total, files_read, bytes_total, bytes_read, requests } = *stats;
-        Self { elapsed_ms: elapsed.as_millis() as u64, files_total, files_read, bytes_total, bytes_read, requests }
+        let Stats { elapsed, files_total, files_read, bytes_total, bytes_read, requests, coverage } = *stats;
+        let coverage = coverage.map(|it| Coverage { rows_searched: it.rows_searched, rows_left: it.rows_left });
+        Self {
+            elapsed_ms: elapsed.as_millis() as u64,
+            files_total,
+            files_read,
+            bytes_total,
+            bytes_read,
+            requests,
+            coverage,
+        }
     }
 }

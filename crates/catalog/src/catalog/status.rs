@@ -38,6 +38,14 @@ impl Catalog {
         }
     }
 
+    /// Those that the leader has heard from in the last few seconds.
+    pub async fn nodes(&self) -> Result<Vec<Node>> {
+        match self.link.call(&Request::Status { with_backlog: false }, PATIENCE).await? {
+            Reply::Status { nodes, .. } => Ok(nodes),
+            _ => Err(Link::misunderstood()),
+        }
+    }
+
     pub async fn status(&self) -> Status {
         let (link, around) = (&self.link, &self.link.around);
         let mut status = Status { nodes: vec![link.node()], ..Status::default() };

@@ -16,6 +16,11 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Of no files, for planning a query whose files another node chooses.
+    pub fn empty() -> Self {
+        Self { version: Version::default(), expired_before: Nanos::MIN, shelves: Shelves::default(), is_stale: false }
+    }
+
     pub fn version(&self) -> Version {
         self.version
     }

@@ -69,15 +69,23 @@ impl Memory {
         if let Some(remembered) = recall() {
             return Ok(remembered);
         }
-        let states = aggregate.await?;
+        let states = self.remember(key, aggregate.await?)?;
+        drop(working);
+        Ok((states, false))
+    }
+
+    pub(super) fn has(&self, key: u128) -> bool {
+        self.states.contains(&key)
+    }
+
+    pub(super) fn remember(&self, key: u128, states: RecordBatch) -> Result<RecordBatch> {
         let (schema, mut columns, _) = states.into_parts();
         columns.iter_mut().for_each(Array::shrink_to_fit);
         let states = RecordBatch::try_new(schema, columns)?;
         if states.get_array_memory_size() <= self.batch_bytes_max {
             self.states.insert(key, states.clone());
         }
-        drop(working);
-        Ok((states, false))
+        Ok(states)
     }
 
     fn lock_of(&self, key: u128) -> Arc<tokio::sync::Mutex<()>> {

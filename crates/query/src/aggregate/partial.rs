@@ -11,9 +11,10 @@ use datafusion::{
 use stratum_format::Column;
 use tokio::sync::mpsc;
 
-use super::Shape;
+use super::{Memory, Shape};
 use crate::{
     error::Result,
+    execution::Execution,
     scan::{Output, Projection, Run},
     table::compacted,
 };
@@ -39,6 +40,12 @@ impl Partial {
     /// The keys, then the states.
     pub fn schema(&self) -> SchemaRef {
         self.operator.schema()
+    }
+
+    /// Where the states of a run are remembered, if they can be.
+    fn place<'a>(&self, query: &'a Execution, run: &Run) -> Option<(&'a Memory, u128)> {
+        let memory = query.resources.partials.as_ref()?;
+        Some((memory, memory.key(self.shape.fingerprint, run.identity()?)))
     }
 
     async fn aggregate(&self, run: Run) -> Result<RecordBatch> {
@@ -77,9 +84,7 @@ impl Output for Partial {
 
     async fn deliver(&self, run: Run, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
         let (scan, groups) = (run.scan().clone(), run.group_count());
-        let memory = scan.query.resources.partials.as_ref();
-        let key = memory.and_then(|memory| Some((memory, memory.key(self.shape.fingerprint, run.identity()?))));
-        let states = match key {
+        let states = match self.place(&scan.query, &run) {
             None => self.aggregate(run).await?,
             Some((memory, key)) => {
                 let (states, was_remembered) = memory.recall_or(key, self.aggregate(run)).await?;
@@ -92,5 +97,17 @@ impl Output for Partial {
             let _ = results.send(states).await;
         }
         Ok(())
+    }
+
+    fn is_worth_sending(&self, run: &Run) -> bool {
+        self.place(&run.scan().query, run).is_none_or(|(memory, key)| !memory.has(key))
+    }
+
+    /// They are remembered here as well, so that a refresh asks nobody.
+    fn adopt(&self, run: &Run, states: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
+        if let Some((memory, key)) = self.place(&run.scan().query, run) {
+            memory.remember(key, concat_batches(&self.schema(), &states)?)?;
+        }
+        Ok(states)
     }
 }

@@ -63,6 +63,11 @@ impl Plan {
         produce(&self.scan.query.clone(), |results| async move {
             // Nothing is sent until all is here and verified, so that the files can still answer instead.
             let memory = self.scan.query.reserve("rollups");
+            let covered =
+                self.scan.entries(Kind::Data).filter(|file| file.covered && file.times.overlaps(self.counted));
+            // Only a partial answer tells what it left out.
+            let rows = if self.scan.query.partial_at.is_some() { covered.map(|file| file.rows).sum() } else { 0 };
+            self.scan.query.count_as_left(rows);
             let entries: Vec<_> = self.scan.entries(Kind::Rollup).collect();
             let fetches = stream::iter(entries).map(|entry| self.fetch(entry)).buffer_unordered(OBJECTS_AT_ONCE_MAX);
             let reserve = |fetched: Option<Fetched>| {
@@ -70,8 +75,13 @@ impl Plan {
                 std::future::ready(memory.try_grow(bytes).map(|()| fetched).map_err(QueryError::from))
             };
             match fetches.boxed().try_filter_map(reserve).try_collect::<Vec<_>>().await {
-                Ok(fetched) => self.send_states(fetched, &results).await,
+                Ok(fetched) => {
+                    self.send_states(fetched, &results).await?;
+                    self.scan.query.count_as_ruled_out(rows);
+                    Ok(())
+                }
                 Err(_) => {
+                    self.scan.query.count_as_ruled_out(rows);
                     let mut states = self.scan.with_share(Share::Instead(self.counted)).run(self.partial.clone());
                     while let Some(states) = states.try_next().await?
                         && results.send(states).await.is_ok()

@@ -13,7 +13,8 @@ use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{
     Output, Run, Scan,
-    run::extents,
+    run::{RUN_GROUPS_MAX, extents},
+    spread::Spread,
     survey::{Candidate, Survey},
     top::Leaders,
 };
@@ -24,8 +25,6 @@ const OPENS_MAX: usize = 256;
 /// What one scan may have fetched and not yet decoded. At 90 MB/s a request, this feeds more cores than a node has.
 const FETCHED_BYTES_MAX: usize = 128 << 20;
 const RUNS_MAX: usize = 2048;
-/// A run stays within an aligned block of this many row groups, so that different queries make the same runs.
-const RUN_GROUPS_MAX: usize = 16;
 const RUN_BYTES_MAX: usize = 4 << 20;
 /// Below this, a second round trip costs more than the bytes that it could save.
 const FILTER_FIRST_BYTES_MIN: usize = 2 << 20;
@@ -39,8 +38,16 @@ impl Scan {
         produce(&self.query, |results| async move {
             let leaders = scan.top.and_then(Leaders::new).map(Arc::new);
             let memory = MemoryConsumer::new("scan").register(&scan.query.resources.read_ahead);
-            let mut runs =
-                Runs { scan: scan.clone(), leaders: leaders.clone(), output, results, memory, tasks: JoinSet::new() };
+            let spread = Spread::new(scan.clone(), output.clone(), results.clone());
+            let mut runs = Runs {
+                scan: scan.clone(),
+                leaders: leaders.clone(),
+                output,
+                results,
+                memory,
+                tasks: JoinSet::new(),
+                spread,
+            };
             let survey = Survey::new(scan).await;
             match leaders {
                 Some(leaders) => in_waves(&survey, &leaders, &mut runs).await,
@@ -90,8 +97,10 @@ async fn in_waves<O: Output>(survey: &Survey, leaders: &Leaders, runs: &mut Runs
         runs.finish().await?;
 
         let window = leaders.window();
-        files.retain(|entry| entry.times.overlaps(window.intersection(filter.window)));
-        candidates.retain(|candidate| candidate.wanted_times().overlaps(window));
+        let files_out = files.extract_if(.., |entry| !entry.times.overlaps(window.intersection(filter.window)));
+        let groups_out = candidates.extract_if(.., |candidate| !candidate.wanted_times().overlaps(window));
+        let rows_out = files_out.map(|file| file.rows).chain(groups_out.map(|group| group.row_count().into()));
+        survey.scan.query.count_as_ruled_out(rows_out.sum());
         for size in [&mut groups_min, &mut rows_min] {
             *size = size.saturating_mul(WAVE_GROWTH);
         }
@@ -116,6 +125,7 @@ struct Runs<O: Output> {
     memory: MemoryReservation,
     /// Each gives back the bytes that it reserved.
     tasks: JoinSet<Result<usize>>,
+    spread: Spread<O>,
 }
 
 impl<O: Output> Runs<O> {
@@ -144,11 +154,13 @@ impl<O: Output> Runs<O> {
                 run.push(next);
                 bytes += size;
             }
+            let run =
+                Run { scan: self.scan.clone(), leaders: self.leaders.clone(), candidates: run, filters_first, bytes };
+            let Some(run) = self.spread.offer(run).await? else { continue };
             let reserved = self.make_room(bytes).await?;
-            let run = Run { scan: self.scan.clone(), leaders: self.leaders.clone(), candidates: run, filters_first };
-            let (query, output, results) = (self.scan.query.clone(), self.output.clone(), self.results.clone());
+            let (output, results) = (self.output.clone(), self.results.clone());
             self.tasks.spawn(async move {
-                output.deliver(run, &results).await.or_else(|error| query.tolerate(error))?;
+                run.deliver(&*output, &results).await?;
                 Ok(reserved)
             });
         }
@@ -175,7 +187,12 @@ impl<O: Output> Runs<O> {
     }
 
     async fn finish(&mut self) -> Result<()> {
-        while self.finish_one().await? {}
-        Ok(())
+        let here = async {
+            while let Some(outcome) = self.tasks.join_next().await {
+                self.memory.shrink(outcome??);
+            }
+            Ok(())
+        };
+        tokio::try_join!(here, self.spread.finish()).map(drop)
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! 1. The id index says in which services and seconds the filter's ids occur (`look_up`, `places`).
 //! 2. Files are ruled out by their catalog entries, and rows by their files' directories and bloom filters (`survey`).
-//! 3. What is left is fetched in runs of neighbouring row groups, many at once (`driver`).
+//! 3. What is left is fetched in runs of neighbouring row groups, many at once (`driver`). If that is much, the other
+//!    query nodes take their share (`spread`, `pieces`).
 //! 4. Each row group is filtered column by column before anything wide is decoded (`run`).
 //!
 //! Invariant: pruning only skips what cannot match, and a row group that cannot be read fails the scan or marks the
@@ -13,19 +14,23 @@ mod driver;
 mod filter;
 mod formula;
 mod look_up;
+mod pieces;
 mod places;
 mod projection;
 mod run;
 mod selected;
+mod spread;
 mod steps;
 mod survey;
 mod top;
 
-use std::{fmt, sync::Arc};
+use std::{fmt, hash::Hash, sync::Arc};
 
+use arrow::array::RecordBatch;
 use stratum_format::{Column, Group};
 use stratum_model::{Entry, Kind, TimeRange};
 use tokio::sync::mpsc;
+use xxhash_rust::xxh3::Xxh3;
 
 pub(crate) use self::{
     filter::Filter,
@@ -46,6 +51,16 @@ pub(crate) trait Output: Send + Sync + 'static {
 
     /// Sends what becomes of a run's rows. A closed queue means that nobody wants them.
     fn deliver(&self, run: Run, results: &mpsc::Sender<Self::Item>) -> impl Future<Output = Result<()>> + Send;
+
+    /// Whether a peer could spare this node some work by reading the run.
+    fn is_worth_sending(&self, _: &Run) -> bool {
+        false
+    }
+
+    /// What to send for a run of which a peer has delivered these.
+    fn adopt(&self, _: &Run, _: Vec<RecordBatch>) -> Result<Vec<Self::Item>> {
+        unreachable!("no run of this output is worth sending")
+    }
 }
 
 #[derive(Clone)]
@@ -53,6 +68,8 @@ pub(crate) struct Scan {
     pub query: Arc<Execution>,
     pub filter: Arc<Filter>,
     pub steps: Arc<Steps>,
+    /// The same on any node that makes the same scan of the same SQL. `None` if the plan was built in code.
+    pub name: Option<u128>,
     top: Option<Top>,
     share: Share,
 }
@@ -70,7 +87,18 @@ pub(crate) enum Share {
 impl Scan {
     pub fn new(query: Arc<Execution>, filter: Filter, top: Option<Top>) -> Self {
         let filter = Arc::new(filter.since(query.snapshot.expired_before()));
-        Self { query, filter, steps: Arc::default(), top, share: Share::All }
+        Self { query, filter, steps: Arc::default(), name: None, top, share: Share::All }
+    }
+
+    /// Adds to what its name stands for.
+    pub fn named(&self, description: impl Hash) -> Self {
+        let mut hasher = Xxh3::new();
+        (self.name, description).hash(&mut hasher);
+        Self { name: self.query.statement.get().map(|_| hasher.digest128()), ..self.clone() }
+    }
+
+    pub fn charged_to(&self, query: Arc<Execution>) -> Self {
+        Self { query, steps: Arc::default(), ..self.clone() }
     }
 
     pub fn with_share(&self, share: Share) -> Self {

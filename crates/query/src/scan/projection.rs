@@ -48,4 +48,13 @@ impl Output for Projection {
     async fn deliver(&self, run: Run, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
         run.send_each(&self.columns, results, |rows| self.project(rows)).await
     }
+
+    /// Rows that all pass cost as much to receive as to decode.
+    fn is_worth_sending(&self, run: &Run) -> bool {
+        run.scan.filter.tests_more()
+    }
+
+    fn adopt(&self, _: &Run, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
+        Ok(batches)
+    }
 }

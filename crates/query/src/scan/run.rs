@@ -6,8 +6,11 @@ use stratum_format::{Column, Fixed, GroupReader};
 use stratum_model::{Extent, TimeRange};
 use tokio::sync::mpsc;
 
-use super::{Columns, Scan, Selected, survey::Candidate, top::Leaders};
+use super::{Columns, Output, Scan, Selected, survey::Candidate, top::Leaders};
 use crate::error::Result;
+
+/// A run stays within an aligned block of this many row groups, so that different queries make the same runs.
+pub(super) const RUN_GROUPS_MAX: usize = 16;
 
 pub(crate) struct Run {
     pub(super) scan: Scan,
@@ -15,6 +18,8 @@ pub(crate) struct Run {
     pub(super) candidates: Vec<Candidate>,
     /// Whether to fetch the output's columns only after the filter has left some rows, at the price of a round trip.
     pub(super) filters_first: bool,
+    /// The most that it fetches.
+    pub(super) bytes: usize,
 }
 
 /// A run whose bytes are here.
@@ -38,6 +43,17 @@ impl Run {
 
     pub fn group_count(&self) -> usize {
         self.candidates.len()
+    }
+
+    pub(super) fn row_count(&self) -> u64 {
+        self.candidates.iter().map(|candidate| u64::from(candidate.row_count())).sum()
+    }
+
+    /// Reads it on this node.
+    pub(super) async fn deliver<O: Output>(self, output: &O, results: &mpsc::Sender<O::Item>) -> Result<()> {
+        let (query, rows) = (self.scan.query.clone(), self.row_count());
+        let delivered = output.deliver(self, results).await;
+        delivered.map(|()| query.count_as_searched(rows)).or_else(|error| query.tolerate(error))
     }
 
     /// Stands for exactly this run's rows, unless time bounds cut through them, as no other query's would do alike.

@@ -9,6 +9,12 @@ macro_rules! steps {
             $(pub $name: Count),+
         }
 
+        impl Steps {
+            fn each(&self) -> impl Iterator<Item = (&'static str, &Count)> {
+                [$((stringify!($name), &self.$name)),+].into_iter()
+            }
+        }
+
         impl Default for Steps {
             fn default() -> Self {
                 let all = ExecutionPlanMetricsSet::new();
@@ -32,10 +38,24 @@ steps! {
     row_groups_read,
     data_bytes_fetched,
     rows_selected,
+    nodes_used,
+    row_groups_on_peers,
+    parcels_taken_back,
 }
 
 impl Steps {
     pub fn metrics(&self) -> MetricsSet {
         self.all.clone_inner()
+    }
+
+    pub fn counts(&self) -> Vec<(String, usize)> {
+        self.each().map(|(name, count)| (name.to_owned(), count.value())).filter(|(_, count)| *count > 0).collect()
+    }
+
+    /// Takes a peer's `counts`.
+    pub fn add(&self, counts: &[(String, usize)]) {
+        for (name, more) in counts {
+            self.each().filter(|(step, _)| step == name).for_each(|(_, count)| count.add(*more));
+        }
     }
 }

@@ -20,6 +20,7 @@ const OPENED_EARLY_MAX: usize = 64;
 
 /// The rows of one row group that may match.
 pub(crate) struct Candidate {
+    pub file: Arc<Entry>,
     pub directory: Arc<Directory>,
     pub group: usize,
     pub rows: Vec<Range<u32>>,
@@ -48,6 +49,7 @@ impl Candidate {
 
 pub(super) struct Survey {
     pub scan: Scan,
+    in_range: Vec<Arc<Entry>>,
     /// What the filter says by itself, and what it says with the index's help.
     places: Places,
     indexed_places: Places,
@@ -56,16 +58,18 @@ pub(super) struct Survey {
 
 impl Survey {
     pub async fn new(scan: Scan) -> Self {
+        let in_range: Vec<_> = scan.entries(Kind::Data).collect();
+        scan.query.count_as_left(in_range.iter().map(|file| file.rows).sum());
         let keys = scan.filter.keys_to_look_up();
         // The index says nothing of these, so they need not wait for it. If one fails, it will again when it counts.
         let uncovered: Vec<_> =
-            scan.entries(Kind::Data).filter(|file| !keys.is_empty() && !file.covered).take(OPENED_EARLY_MAX).collect();
+            in_range.iter().filter(|file| !keys.is_empty() && !file.covered).take(OPENED_EARLY_MAX).collect();
         let open_early =
             join_all(uncovered.iter().map(|file| scan.query.resources.directories.data(file, &scan.query.reads)));
         let (found, _) = join(look_up(&scan, &keys), open_early).await;
         let condition = &scan.filter.condition;
         let (places, indexed_places) = (condition.places(&Default::default()), condition.places(&found.places));
-        Self { scan, places, indexed_places, blind: found.blind }
+        Self { scan, in_range, places, indexed_places, blind: found.blind }
     }
 
     fn places(&self, file: &Entry) -> &Places {
@@ -74,11 +78,10 @@ impl Survey {
     }
 
     pub fn files(&self) -> Vec<Arc<Entry>> {
-        let mut files: Vec<_> = self.scan.entries(Kind::Data).collect();
-        let in_range = files.len();
-        files.retain(|file| self.may_match(file));
-        self.scan.steps.files_in_range.add(in_range);
-        self.scan.steps.files_skipped.add(in_range - files.len());
+        let (files, skipped): (Vec<_>, Vec<_>) = self.in_range.iter().cloned().partition(|file| self.may_match(file));
+        self.scan.steps.files_in_range.add(self.in_range.len());
+        self.scan.steps.files_skipped.add(skipped.len());
+        self.scan.query.count_as_ruled_out(skipped.iter().map(|file| file.rows).sum());
         files
     }
 
@@ -95,7 +98,7 @@ impl Survey {
     }
 
     /// In the order of the file.
-    pub async fn candidates(&self, file: &Entry) -> Result<Vec<Candidate>> {
+    pub async fn candidates(&self, file: &Arc<Entry>) -> Result<Vec<Candidate>> {
         let Scan { query, steps, .. } = &self.scan;
         let directory = query.resources.directories.data(file, &query.reads).await?;
         let mut candidates = self.by_directory(file, &directory)?;
@@ -121,10 +124,11 @@ impl Survey {
             });
             steps.row_groups_skipped_by_bloom.add(before - candidates.len());
         }
+        query.count_as_ruled_out(file.rows - candidates.iter().map(|it| u64::from(it.row_count())).sum::<u64>());
         Ok(candidates)
     }
 
-    fn by_directory(&self, file: &Entry, directory: &Arc<Directory>) -> Result<Vec<Candidate>> {
+    fn by_directory(&self, file: &Arc<Entry>, directory: &Arc<Directory>) -> Result<Vec<Candidate>> {
         let filter = &self.scan.filter;
         let stretches = match self.places(file) {
             Places::Anywhere => Either::Left(directory.stretches().map(|stretch| (stretch, &[TimeRange::ALL][..]))),
@@ -159,6 +163,7 @@ impl Survey {
             let is_in_gap = !wanted.iter().any(|&window| directory.groups()[group].times.overlaps(window));
             let join = |a: Range<u32>, b: Range<u32>| if a.end == b.start { Ok(a.start..b.end) } else { Err((a, b)) };
             (!is_in_gap && filter.may_match_group(directory, group)).then(|| Candidate {
+                file: file.clone(),
                 directory: directory.clone(),
                 group,
                 rows: stretches.iter().map(|(_, stretch, _)| stretch.rows.clone()).coalesce(join).collect(),

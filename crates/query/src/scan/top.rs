@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, fmt};
 use parking_lot::Mutex;
 use stratum_model::{Nanos, TimeRange};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub(crate) struct Top {
     pub rows: usize,
     /// Else the oldest.
@@ -56,6 +56,10 @@ impl Leaders {
             Some(&Reverse(last)) => TimeRange::until(self.top.rank(last)),
             None => TimeRange::ALL,
         }
+    }
+
+    pub fn times(&self) -> Vec<Nanos> {
+        self.ranks.lock().iter().map(|&Reverse(rank)| self.top.rank(rank)).collect()
     }
 
     /// Each matching row may be offered only once.

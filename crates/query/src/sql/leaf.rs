@@ -28,12 +28,15 @@ use futures::TryStreamExt;
 
 use crate::{
     aggregate::{self, Partial, Shape},
+    error::QueryError,
+    execution::Execution,
+    fan_out::{Done, Piece},
     scan::{Projection, Scan},
 };
 
 /// One partition, since the scan spreads its own work over the cores.
 #[derive(Clone)]
-pub(super) struct Leaf {
+pub(crate) struct Leaf {
     scan: Scan,
     yields: Yields,
     properties: Arc<PlanProperties>,
@@ -49,6 +52,22 @@ enum Yields {
 impl Leaf {
     pub fn new(scan: Scan, projection: Projection, shape: Option<Shape>) -> Self {
         Self::of(scan, projection.schema().clone(), Yields::Rows(Arc::new(projection), shape.map(Arc::new)))
+    }
+
+    pub fn find(plan: &Arc<dyn ExecutionPlan>, name: u128) -> Option<Self> {
+        match plan.downcast_ref::<Self>() {
+            Some(leaf) => (leaf.scan.name == Some(name)).then(|| leaf.clone()),
+            None => plan.children().into_iter().find_map(|child| Self::find(child, name)),
+        }
+    }
+
+    /// For another node, at the cost of `query`.
+    pub async fn read_pieces(&self, query: &Arc<Execution>, pieces: Vec<Piece>) -> Result<Done, QueryError> {
+        let scan = self.scan.charged_to(query.clone());
+        match &self.yields {
+            Yields::Rows(projection, _) => scan.read_pieces(&**projection, pieces).await,
+            Yields::States(partial) => scan.read_pieces(&**partial, pieces).await,
+        }
     }
 
     fn of(scan: Scan, schema: SchemaRef, yields: Yields) -> Self {
@@ -82,7 +101,7 @@ impl PhysicalOptimizerRule for AggregateInLeaf {
                 return None;
             };
             let partial = Partial::new(shape.clone(), input.clone(), Arc::new(operator.clone()), self.0.clone());
-            Some(Arc::new(Leaf::of(scan.clone(), step.schema(), Yields::States(Arc::new(partial)))))
+            Some(Arc::new(Leaf::of(scan.named("aggregating"), step.schema(), Yields::States(Arc::new(partial)))))
         };
         let absorbed =
             plan.transform_up(|step| Ok(absorb(&step).map_or(Transformed::no(step), |leaf| Transformed::yes(leaf))));

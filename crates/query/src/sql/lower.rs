@@ -28,7 +28,7 @@ use crate::{
 
 /// Also returns a guess at how many rows the scans will hand on.
 pub(super) fn lower(plan: LogicalPlan, query: &Arc<Execution>, props: &ExecutionProps) -> Result<(LogicalPlan, u64)> {
-    let mut lowering = Lowering { query, props, rows_expected: 0 };
+    let mut lowering = Lowering { query, props, rows_expected: 0, scans: 0 };
     let lowered = plan.transform_down_with_subqueries(|node| {
         Ok(match lowering.node(&node)? {
             Some(lowered) => Transformed::new(lowered, true, TreeNodeRecursion::Continue),
@@ -42,6 +42,7 @@ struct Lowering<'a> {
     query: &'a Arc<Execution>,
     props: &'a ExecutionProps,
     rows_expected: u64,
+    scans: usize,
 }
 
 impl Lowering<'_> {
@@ -89,8 +90,10 @@ impl Lowering<'_> {
         let Pipeline { signal, filters, outputs } = pipeline;
         let projection = Projection::new(*signal, outputs, replaced.schema().inner().clone(), self.props)?;
         let filter = Filter::new(*signal, filters, self.props)?;
-        let shape = aggregation.map(|(keys, calls)| Shape::new(&filter, &keys, &calls, self.props)).transpose()?;
-        let scan = Scan::new(self.query.clone(), filter, top);
+        self.scans += 1;
+        let description = (self.scans, signal, filters, outputs, top, &aggregation);
+        let scan = Scan::new(self.query.clone(), filter, top).named(description);
+        let shape = aggregation.map(|(keys, calls)| Shape::new(&scan.filter, &keys, &calls, self.props)).transpose()?;
         // Partial states are far fewer than their rows.
         self.rows_expected += scan.rows_expected() / if shape.is_some() { 16 } else { 1 };
         let table =

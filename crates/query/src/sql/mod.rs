@@ -23,16 +23,17 @@ use datafusion::{
     },
     logical_expr::{LogicalPlan, LogicalPlanBuilder, ScalarUDF},
     physical_optimizer::optimizer::PhysicalOptimizer,
-    physical_plan::execute_stream,
+    physical_plan::{ExecutionPlan, execute_stream},
 };
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use stratum_model::Signal;
 
-pub(crate) use self::has_token::HasToken;
+pub(crate) use self::{has_token::HasToken, leaf::Leaf};
 use self::{leaf::AggregateInLeaf, pipeline::SignalTable};
 use crate::{
     error::{QueryError, Result},
     execution::Execution,
+    fan_out::Statement,
     table::compacted,
 };
 
@@ -95,16 +96,29 @@ impl Planner {
     }
 
     pub async fn start(&self, query: &Arc<Execution>, sql: &str, now: DateTime<Utc>) -> Result<Batches> {
+        let (state, plan) = self.parse(query, Statement { sql: sql.into(), now }).await?;
+        execute(state, query, &plan).await
+    }
+
+    /// The scan by this name in the plan of a statement that another node is running.
+    pub async fn leaf(&self, query: &Arc<Execution>, statement: Statement, name: u128) -> Result<Leaf> {
+        let (mut state, plan) = self.parse(query, statement).await?;
+        let leaf = Leaf::find(&prepare(&mut state, query, &plan).await?, name);
+        leaf.ok_or_else(|| QueryError::Internal("two nodes planned it differently".to_owned()))
+    }
+
+    async fn parse(&self, query: &Execution, statement: Statement) -> Result<(SessionState, LogicalPlan)> {
+        let Statement { sql, now } = query.statement.get_or_init(|| statement);
         if sql.len() > SQL_BYTES_MAX {
             return Err(QueryError::Invalid(format!("the SQL is longer than {SQL_BYTES_MAX} bytes")));
         }
         let mut state = self.state.clone();
         state.mark_start_execution();
-        state.execution_props_mut().query_execution_start_time = Some(now);
+        state.execution_props_mut().query_execution_start_time = Some(*now);
         let plan = state.create_logical_plan(sql).await?;
         let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
         read_only.verify_plan(&plan).map_err(|_| QueryError::Invalid("SQL can only read: use SELECT".to_owned()))?;
-        execute(state, query, &plan).await
+        Ok((state, plan))
     }
 
     pub async fn run(&self, query: &Arc<Execution>, plan: LogicalPlan) -> Result<Table> {
@@ -113,6 +127,16 @@ impl Planner {
 }
 
 async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &LogicalPlan) -> Result<Batches> {
+    let physical = prepare(&mut state, query, plan).await?;
+    let schema = physical.schema();
+    Ok(Batches { schema, stream: execute_stream(physical, state.task_ctx())?.err_into().boxed() })
+}
+
+async fn prepare(
+    state: &mut SessionState,
+    query: &Arc<Execution>,
+    plan: &LogicalPlan,
+) -> Result<Arc<dyn ExecutionPlan>> {
     let optimized = state.optimize(plan).or_else(|_| {
         // This young rule fails on some valid plans. Without it they only read more.
         state.config_mut().options_mut().optimizer.enable_leaf_expression_pushdown = false;
@@ -122,9 +146,7 @@ async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &Logical
     let partitions = (rows_expected / ROWS_PER_PARTITION).clamp(1, query.resources.cores.min(8) as u64);
     state.config_mut().options_mut().execution.target_partitions = partitions as usize;
     let lowered = interrupt::check_deadline_in_joins(lowered, query.deadline)?;
-    let physical = interrupt::yield_after_joins(state.query_planner().create_physical_plan(&lowered, &state).await?)?;
-    let schema = physical.schema();
-    Ok(Batches { schema, stream: execute_stream(physical, state.task_ctx())?.err_into().boxed() })
+    Ok(interrupt::yield_after_joins(state.query_planner().create_physical_plan(&lowered, state).await?)?)
 }
 
 async fn collect(query: &Execution, Batches { schema, mut stream }: Batches) -> Result<Table> {

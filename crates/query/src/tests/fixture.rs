@@ -32,13 +32,17 @@ pub struct Fixture {
     pub records: Vec<Record>,
 }
 
+pub fn config() -> Config {
+    let spill_dir = std::env::temp_dir();
+    Config { memory_bytes: 4 << 30, cores: 4, cache_bytes: 64 << 20, spill_dir, fan_out_above_bytes: 16 << 20 }
+}
+
 impl Fixture {
     pub async fn new(seed: u64) -> Self {
         let store = Store::in_memory();
         let catalog = Catalog::for_tests(store.clone()).await;
-        let config = Config { memory_bytes: 4 << 30, cores: 4, cache_bytes: 64 << 20, spill_dir: std::env::temp_dir() };
         Self {
-            engine: Engine::new(catalog.clone(), store.clone(), config),
+            engine: Engine::new(catalog.clone(), store.clone(), config()),
             start: TimeRange::window(catalog.clock().unwrap().now, DAY).min - DAY,
             random: SmallRng::seed_from_u64(seed),
             records: Vec::new(),

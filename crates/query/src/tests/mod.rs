@@ -2,7 +2,9 @@
 
 mod costs;
 mod failures;
+mod fan_out;
 mod fixture;
+mod peers;
 mod random;
 mod records;
 mod traces;

@@ -1,9 +1,12 @@
+use std::sync::atomic::Ordering::Relaxed;
+
 use datafusion::prelude::SessionContext;
 use rand::{Rng, seq::IndexedRandom};
 use stratum_model::{DAY, Entry, HOUR, Kind, MINUTE, Part, SECOND, Signal};
 
 use super::{
     fixture::{Fixture, lines},
+    peers::Conduct::*,
     records::{SERVICES, WORDS, id_text, trace_id},
 };
 
@@ -185,8 +188,7 @@ async fn compare(fixture: &Fixture, plain: &SessionContext, sql: &str) -> bool {
     !expected.is_empty() && expected != ["0"]
 }
 
-async fn check(seed: u64) {
-    let mut fixture = Fixture::new(seed).await;
+async fn check(mut fixture: Fixture) {
     for signal in Signal::ALL {
         fixture.flush(signal, 50_000, 0..120, IDS).await;
         for _ in 0..12 {
@@ -212,11 +214,29 @@ async fn check(seed: u64) {
     assert!(with_rows > 120, "only {with_rows} queries matched anything");
 }
 
-/// `STRATUM_QUERY_SEEDS` sets how many data sets are tried.
 #[tokio::test(flavor = "multi_thread")]
 async fn pruned_answers_equal_full_scans() {
+    for_each_seed(|seed| async move { check(Fixture::new(seed).await).await }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_shared_among_nodes_equal_full_scans() {
+    for_each_seed(|seed| async move {
+        let mut fixture = Fixture::new(!seed).await;
+        let fickle = &[Sound, Sound, IsBusy, Sound, Sound, Sound, IsMisled, Sound, Sound, Sound, IsKilled];
+        let peers = [fixture.peer(&[Sound]).await, fixture.peer(fickle).await];
+        fixture.fan_out_to(&peers);
+        check(fixture).await;
+        assert!(peers[0].asked.load(Relaxed) > 100 && peers[1].asked.load(Relaxed) >= fickle.len());
+        assert_eq!(peers[0].failed.load(Relaxed), 0, "a peer planned otherwise");
+    })
+    .await;
+}
+
+/// `STRATUM_QUERY_SEEDS` sets how many data sets are tried.
+async fn for_each_seed<F: Future<Output = ()> + Send + 'static>(check: impl Fn(u64) -> F) {
     let seeds = std::env::var("STRATUM_QUERY_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
     for round in (0..seeds).collect::<Vec<u64>>().chunks(8) {
-        round.iter().copied().map(check).collect::<tokio::task::JoinSet<_>>().join_all().await;
+        round.iter().copied().map(&check).collect::<tokio::task::JoinSet<_>>().join_all().await;
     }
 }

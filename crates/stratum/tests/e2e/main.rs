@@ -10,6 +10,7 @@ mod compaction;
 mod demo;
 mod deployment;
 mod durability;
+mod fan_out;
 mod faults;
 mod fidelity;
 mod go;

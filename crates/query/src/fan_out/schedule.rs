@@ -1,0 +1,166 @@
+//! Which node gets which runs, and when. It does no I/O.
+//!
+//! Each run has a home, by rendezvous hashing, so whichever node is asked, the same one reads it and has it cached.
+//! A node is given only a few parcels at a time. One that has finished its own takes from the longest queue, so a slow
+//! or absent node holds up no more than it was given.
+
+use std::{collections::VecDeque, hash::Hash, sync::Arc};
+
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
+
+/// The place of the asking node among the nodes.
+pub(crate) const HERE: usize = 0;
+/// Tens of milliseconds of work, beside which a call costs little. A parcel ends with the run that reaches this.
+const PARCEL_WEIGHT: usize = 2 << 20;
+const PARCEL_RUNS_MAX: usize = 64;
+
+pub(crate) struct Schedule<T> {
+    nodes: Vec<Node<T>>,
+    window_max: usize,
+}
+
+struct Node<T> {
+    seed: u64,
+    /// With their weights.
+    queue: VecDeque<(T, usize)>,
+    in_flight: usize,
+    /// How many parcels it may have. 0 once it is dismissed.
+    window: usize,
+}
+
+impl<T> Schedule<T> {
+    pub fn new(addresses: &[Arc<str>], window: usize) -> Self {
+        let node = |address: &Arc<str>| Node {
+            seed: xxh3_64(address.as_bytes()),
+            queue: VecDeque::new(),
+            in_flight: 0,
+            window,
+        };
+        Self { nodes: addresses.iter().map(node).collect(), window_max: window }
+    }
+
+    pub fn push(&mut self, key: impl Hash, run: T, weight: usize) {
+        let mut hasher = Xxh3::new();
+        key.hash(&mut hasher);
+        let key = hasher.digest().to_le_bytes();
+        let home = self.nodes.iter_mut().max_by_key(|node| xxh3_64_with_seed(&key, node.seed));
+        home.expect("the asking node is one").queue.push_back((run, weight));
+    }
+
+    pub fn queued(&self) -> usize {
+        self.nodes.iter().map(|node| node.queue.len()).sum()
+    }
+
+    pub fn in_flight(&self, node: usize) -> usize {
+        self.nodes[node].in_flight
+    }
+
+    /// The next parcel to send, and to whom. While more runs may come, only full ones go, and only home.
+    pub fn next(&mut self, may_grow: bool, is_open: impl Fn(usize) -> bool) -> Option<(usize, Vec<(T, usize)>)> {
+        let nodes = &self.nodes;
+        let with_room = || (0..nodes.len()).filter(|&node| nodes[node].in_flight < nodes[node].window && is_open(node));
+        let has_parcel = |node: &usize| match parcel_length(nodes[*node].queue.iter()) {
+            Some(_) => true,
+            None => !may_grow && !nodes[*node].queue.is_empty(),
+        };
+        let (node, parcel) = if let Some(node) = with_room().find(has_parcel) {
+            let queue = &mut self.nodes[node].queue;
+            (node, queue.drain(..parcel_length(queue.iter()).unwrap_or(queue.len())).collect())
+        } else {
+            let node = with_room().min_by_key(|&node| nodes[node].in_flight).filter(|_| !may_grow)?;
+            let longest = self.nodes.iter_mut().map(|node| &mut node.queue).max_by_key(|queue| queue.len());
+            let queue = longest.filter(|queue| !queue.is_empty())?;
+            let length = parcel_length(queue.iter().rev()).unwrap_or(queue.len());
+            (node, queue.drain(queue.len() - length..).collect())
+        };
+        self.nodes[node].in_flight += 1;
+        Some((node, parcel))
+    }
+
+    pub fn done(&mut self, node: usize) {
+        let node = &mut self.nodes[node];
+        node.in_flight -= 1;
+        node.window = if node.window == 0 { 0 } else { self.window_max.min(node.window + 1) };
+    }
+
+    /// The node gets no more at a time than it still has, or than one, until it has finished some.
+    pub fn give_back(&mut self, node: usize, parcel: Vec<(T, usize)>) {
+        let node = &mut self.nodes[node];
+        node.in_flight -= 1;
+        node.window = node.window.min(node.in_flight.max(1));
+        node.queue.extend(parcel);
+    }
+
+    /// The others take over its queue.
+    pub fn dismiss(&mut self, node: usize) {
+        assert_ne!(node, HERE, "somebody must be left to read");
+        self.nodes[node].window = 0;
+    }
+}
+
+/// How many of these runs fill a parcel. `None` if all of them do not.
+fn parcel_length<'a, T: 'a>(runs: impl Iterator<Item = &'a (T, usize)>) -> Option<usize> {
+    let mut total = 0;
+    runs.zip(1..).find_map(|((_, weight), count)| {
+        total += weight;
+        (total >= PARCEL_WEIGHT || count == PARCEL_RUNS_MAX).then_some(count)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    fn schedule(addresses: &[&str], window: usize, runs: u32, weight: usize) -> Schedule<u32> {
+        let mut schedule = Schedule::new(&addresses.iter().copied().map(Arc::from).collect::<Vec<_>>(), window);
+        (0..runs).for_each(|run| schedule.push(run, run, weight));
+        schedule
+    }
+
+    fn homes<'a>(addresses: &[&'a str]) -> BTreeMap<u32, &'a str> {
+        let mut schedule = schedule(addresses, 1000, 1000, PARCEL_WEIGHT);
+        std::iter::from_fn(|| schedule.next(true, |_| true)).map(|(node, runs)| (runs[0].0, addresses[node])).collect()
+    }
+
+    #[test]
+    fn a_run_has_one_home_whoever_is_asked_and_moves_only_to_a_newcomer() {
+        let before = homes(&["a", "b", "c"]);
+        assert_eq!(before, homes(&["c", "a", "b"]));
+        let after = homes(&["a", "b", "c", "d"]);
+        let moved: Vec<_> = after.iter().filter(|(run, home)| before[run] != **home).map(|(_, home)| *home).collect();
+        assert!((200..300).contains(&moved.len()) && moved.iter().all(|home| *home == "d"));
+    }
+
+    #[test]
+    fn small_runs_wait_to_share_a_parcel() {
+        let mut schedule = schedule(&["a"], 8, 6, PARCEL_WEIGHT / 4);
+        let mut next = |may_grow| schedule.next(may_grow, |_| true).map(|(_, runs)| runs.len());
+        assert_eq!([next(true), next(true), next(false), next(false)], [Some(4), None, Some(2), None]);
+    }
+
+    #[test]
+    fn the_others_take_over_from_one_that_hangs_one_that_fails_and_one_that_rests() {
+        let mut schedule = schedule(&["here", "hangs", "fails", "rests"], 2, 100, PARCEL_WEIGHT);
+        let mut read = [const { Vec::new() }; 4];
+        while schedule.queued() > 0 {
+            let sent: Vec<_> = std::iter::from_fn(|| schedule.next(false, |node| node != 3)).collect();
+            for (node, parcel) in sent {
+                if node == 2 {
+                    schedule.give_back(node, parcel);
+                    schedule.dismiss(node);
+                    continue;
+                }
+                read[node].extend(parcel.iter().map(|(run, _)| *run));
+                if node == HERE {
+                    schedule.done(node);
+                }
+            }
+        }
+        assert_eq!(read.each_ref().map(Vec::len), [98, 2, 0, 0]);
+        let mut all = read.concat();
+        all.sort_unstable();
+        assert_eq!(all, (0..100).collect::<Vec<_>>());
+    }
+}

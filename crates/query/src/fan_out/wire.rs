@@ -1,0 +1,106 @@
+//! What nodes say to each other about a scan: postcard, around Arrow's IPC format.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use arrow::{
+    array::RecordBatch,
+    ipc::{reader::StreamReader, writer::StreamWriter},
+};
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+use stratum_model::{Entry, Nanos, ObjectName, Tenant, TimeRange};
+
+use crate::error::Result;
+
+/// Releases may differ in what a run yields, so only nodes of one release help each other.
+pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"));
+/// A parcel that yields more than this is read sooner than its yield is sent.
+pub(crate) const REPLY_BYTES_MAX: usize = 8 << 20;
+
+/// All that a plan depends on.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub(crate) struct Statement {
+    pub sql: Arc<str>,
+    pub now: DateTime<Utc>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    pub tenant: Tenant,
+    pub statement: Statement,
+    /// Which of the plan's scans. A peer that planned otherwise has none by this name.
+    pub scan: u128,
+    pub time_left: Duration,
+    pub pieces: Vec<Piece>,
+}
+
+/// A run, with all that pruning found out about it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub file: Arc<Entry>,
+    pub groups: Vec<GroupRows>,
+    pub filters_first: bool,
+    pub bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GroupRows {
+    pub group: usize,
+    pub rows: Vec<Range<u32>>,
+    pub times: TimeRange,
+    pub windows: Vec<TimeRange>,
+    pub has_other_outcomes: bool,
+}
+
+/// It tells what was spent even if that was in vain.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub outcome: Result<Done, Refusal>,
+    pub requests: u64,
+    pub bytes_read: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Done {
+    /// One for each piece.
+    pub yields: Vec<Yield>,
+    /// If only the first rows by time are wanted, the times of the parcel's own.
+    pub leaders: Vec<Nanos>,
+    pub files_read: Vec<ObjectName>,
+    pub steps: Vec<(String, usize)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    /// It has no core or no memory to spare.
+    Busy,
+    /// The yield is over `REPLY_BYTES_MAX`.
+    Bulky,
+    Failed(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Yield(Bytes);
+
+impl Yield {
+    pub fn of(batches: &[RecordBatch]) -> Result<Self> {
+        let Some(first) = batches.first() else { return Ok(Self(Bytes::new())) };
+        let mut writer = StreamWriter::try_new(Vec::new(), first.schema_ref())?;
+        batches.iter().try_for_each(|batch| writer.write(batch))?;
+        Ok(Self(writer.into_inner()?.into()))
+    }
+
+    pub fn batches(&self) -> Result<Vec<RecordBatch>> {
+        if self.0.is_empty() {
+            return Ok(Vec::new());
+        }
+        Ok(StreamReader::try_new(&self.0[..], None)?.collect::<Result<_, _>>()?)
+    }
+}
+
+impl Reply {
+    pub fn refusing(refusal: Refusal) -> Self {
+        Self { outcome: Err(refusal), requests: 0, bytes_read: 0 }
+    }
+}

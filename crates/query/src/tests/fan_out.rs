@@ -1,0 +1,181 @@
+//! Scans shared with peers: what they cost, and that no peer can spoil an answer.
+
+use std::{
+    iter::repeat_n,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use stratum_model::{Kind, MINUTE, Signal, Tenant};
+use stratum_store::{
+    Store,
+    faulty::{Fault, FaultyStore},
+};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    fixture::{Fixture, config, lines},
+    peers::Conduct::{self, *},
+};
+use crate::{Config, Coverage, QueryError, SqlRequest};
+
+const FILES: i64 = 60;
+const FILE_ROWS: usize = 2000;
+const COUNTS: &str = "SELECT host, count(*) FROM logs WHERE body LIKE '%card%' GROUP BY 1 ORDER BY 1";
+/// States, rows, the newest rows, and rows that only a file's directory tells from their neighbours.
+const QUERIES: [&str; 4] = [
+    COUNTS,
+    "SELECT span_id FROM logs WHERE body LIKE '%card%9%' ORDER BY 1",
+    "SELECT span_id FROM logs WHERE body LIKE '%card%123%' ORDER BY time DESC, span_id LIMIT 50",
+    "SELECT count(span_id) FROM logs WHERE service = 'ledger' AND level = 'ERROR' AND body LIKE '%card%'",
+];
+
+async fn logs() -> Fixture {
+    let mut fixture = Fixture::new(1).await;
+    for minute in 0..FILES {
+        fixture.flush(Signal::Logs, FILE_ROWS, minute..minute + 1, 1_000_000).await;
+    }
+    fixture
+}
+
+/// Each query meets the conduct, beside a sound peer, and must answer as one node does.
+async fn check(conducts: &'static [Conduct], engine_refuses: bool) {
+    let mut fixture = logs().await;
+    for sql in QUERIES {
+        fixture.fan_out_to([]);
+        let alone = fixture.lines(sql).await;
+        let peers = [fixture.peer(conducts).await, fixture.peer(&[Sound]).await];
+        fixture.fan_out_to(&peers);
+        assert_eq!(fixture.lines(sql).await, alone, "{sql}");
+        assert!(peers.iter().all(|peer| peer.asked.load(Relaxed) > 0), "{sql}");
+        assert_eq!(peers.each_ref().map(|peer| peer.failed.load(Relaxed) > 0), [engine_refuses, false], "{sql}");
+    }
+}
+
+macro_rules! checks {
+    ($($name:ident: $conducts:expr, $engine_refuses:expr;)+) => {$(
+        #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+        async fn $name() {
+            check(&$conducts, $engine_refuses).await;
+        }
+    )+};
+}
+
+checks! {
+    peers_read_exactly_the_rows_that_pruning_left: [Sound], false;
+    a_peer_that_panics_loses_no_row: [Panics], true;
+    a_peer_that_is_killed_loses_no_row: [IsKilled], false;
+    a_reply_that_ends_early_does_not_pass_for_whole: [EndsEarly], false;
+    a_paused_peer_is_not_waited_for: [IsPaused], false;
+    a_busy_peer_is_done_without: [IsBusy], false;
+    a_peer_that_plans_otherwise_refuses: [PlansOtherwise], true;
+    a_peer_reads_only_the_files_of_the_tenant: [IsMisled], true;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn costs_count_every_node_and_explain_shows_the_peers() {
+    let mut fixture = logs().await;
+    let alone = fixture.sql(COUNTS).await.unwrap().stats;
+    let peers = [fixture.peer(&[Sound]).await];
+    fixture.fan_out_to(&peers);
+    let shared = fixture.sql(COUNTS).await.unwrap().stats;
+
+    let peers = [fixture.peer(&[Sound]).await];
+    fixture.fan_out_to(&peers);
+    let plan = fixture.lines(&format!("EXPLAIN ANALYZE {COUNTS}")).await.concat();
+    let step = |name: &str| -> u64 {
+        let after = plan.split_once(&format!("{name}=")).unwrap().1;
+        after[..after.find(|letter: char| !letter.is_ascii_digit()).unwrap()].parse().unwrap()
+    };
+    assert_eq!((step("nodes_used"), step("row_groups_read"), step("parcels_taken_back")), (2, FILES as u64, 0));
+    assert!((1..FILES as u64).contains(&step("row_groups_on_peers")), "{plan}");
+
+    assert_eq!(shared.files_read, FILES as u64);
+    // The peer reads the directories of its files again, and nothing else twice.
+    assert!((1..FILES as u64).contains(&(shared.requests - alone.requests)), "{shared:?} {alone:?}");
+    assert!(shared.bytes_read > alone.bytes_read);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_is_small_or_remembered_asks_nobody() {
+    let mut fixture = logs().await;
+    let peers = [fixture.peer(&[Sound]).await];
+    fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 400_000, ..config() });
+    let parcels = async |sql: &str| {
+        fixture.lines(sql).await;
+        peers[0].asked.swap(0, Relaxed)
+    };
+    let recent = format!("time >= {} AND body", fixture.time(57 * MINUTE));
+    assert_eq!(parcels(&COUNTS.replace("body", &recent)).await, 0);
+    assert_eq!(parcels("SELECT body FROM logs WHERE body LIKE '%card%' ORDER BY time DESC LIMIT 10").await, 0);
+    assert_eq!(parcels("SELECT time, host FROM logs").await, 0);
+    assert_ne!(parcels(COUNTS).await, 0);
+    assert_eq!(parcels(COUNTS).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_yield_too_large_to_send_is_made_here() {
+    let mut fixture = logs().await;
+    let peers = [fixture.peer(&[Sound]).await];
+    let sql = "SELECT count(*), sum(length(text)) FROM (SELECT DISTINCT repeat(span_id, 50) AS text FROM logs)";
+    fixture.fan_out_to(&peers);
+    assert_eq!(fixture.lines(sql).await, ["120000 | 96000000"]);
+    let plan = fixture.lines(&format!("EXPLAIN ANALYZE {sql}")).await.concat();
+    assert!(!plan.contains("parcels_taken_back=0"), "{plan}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_file_is_an_error_or_is_counted_as_left_whoever_was_to_read_it() {
+    let mut fixture = logs().await;
+    let peers = [fixture.peer(&[Sound]).await];
+    fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 0, cache_bytes: 0, ..config() });
+    // The asking node then has the directories, so the loss is met by whoever reads the rows.
+    fixture.lines("SELECT count(*) FROM logs WHERE service = 'nobody here'").await;
+    let files = fixture.entries(Signal::Logs, Kind::Data).await;
+    fixture.store.delete(&files[..30].iter().map(|file| file.object.clone()).collect::<Vec<_>>()).await.unwrap();
+
+    let sql = "SELECT count(span_id) FROM logs";
+    assert!(matches!(fixture.sql(sql).await, Err(QueryError::Damaged(_))));
+    let request = SqlRequest { allow_partial: true, ..Fixture::request(sql) };
+    let answer = fixture.engine.sql(&Tenant::default(), request).await.unwrap();
+    assert_eq!(lines(&answer.value.batches), ["60000"]);
+    assert_eq!(answer.stats.coverage, Some(Coverage { rows_searched: 60_000, rows_left: 60_000 }));
+    assert!(peers[0].failed.load(Relaxed) > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_answer_that_ran_out_of_time_says_how_far_it_got() {
+    let mut fixture = logs().await;
+    let peers = [fixture.peer(&[IsPaused]).await];
+    fixture.fan_out_to(&peers);
+    // Too short for the peer to become overdue.
+    let sql = "SELECT count(span_id) FROM logs";
+    let request = SqlRequest { allow_partial: true, timeout: Duration::from_millis(900), ..Fixture::request(sql) };
+    let answer = fixture.engine.sql(&Tenant::default(), request).await.unwrap();
+    let Coverage { rows_searched, rows_left } = answer.stats.coverage.unwrap();
+    assert!(answer.partial && rows_left > 0);
+    assert_eq!(rows_searched + rows_left, 120_000);
+    assert_eq!(lines(&answer.value.batches), [rows_searched.to_string()]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_that_is_given_up_stops_on_its_peers() {
+    let mut fixture = logs().await;
+    let (bucket, runtime) = (Arc::new(FaultyStore::default()), tokio::runtime::Runtime::new().unwrap());
+    bucket.inject(repeat_n(Fault::Hang, 100_000));
+    let peers = [fixture.peer_on(Store::from_object_store(bucket), runtime.handle().clone(), &[Sound]).await];
+    fixture.fan_out_to(&peers);
+    let until_peer_works = async |works: bool| {
+        while (runtime.metrics().num_alive_tasks() > 0) != works {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        _ = fixture.sql(COUNTS) => panic!("the peer was never seen working"),
+        () = until_peer_works(true) => {}
+    }
+    // Less than the store takes to give up by itself.
+    let stopped = timeout(Duration::from_secs(8), until_peer_works(false)).await;
+    runtime.shutdown_background();
+    assert!(stopped.is_ok());
+}

@@ -1,0 +1,99 @@
+//! More engines on a fixture's store, reached over real connections, and ways for them to misbehave.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use axum::{
+    body::{Body, Bytes, to_bytes},
+    extract::Request,
+    middleware::{Next, from_fn},
+    response::{IntoResponse, Response},
+};
+use futures::stream;
+use stratum_store::Store;
+use tokio::{net::TcpListener, runtime::Handle};
+
+use super::fixture::{Fixture, config};
+use crate::{
+    Config, Engine,
+    fan_out::{Parcel, Refusal, Reply},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Conduct {
+    Sound,
+    /// Inside the scan.
+    Panics,
+    /// Its connection breaks halfway through a reply.
+    IsKilled,
+    /// Half a reply, sent as if it were all.
+    EndsEarly,
+    /// It does the work, and never replies.
+    IsPaused,
+    IsBusy,
+    PlansOtherwise,
+    /// It is told that the files are for another tenant.
+    IsMisled,
+}
+
+pub struct Peer {
+    pub address: String,
+    pub asked: Arc<AtomicUsize>,
+    /// How often the engine itself refused, whatever became of the reply.
+    pub failed: Arc<AtomicUsize>,
+}
+
+impl Fixture {
+    /// Its conduct goes round `conducts`, parcel by parcel.
+    pub async fn peer(&self, conducts: &'static [Conduct]) -> Peer {
+        self.peer_on(self.store.clone(), Handle::current(), conducts).await
+    }
+
+    pub async fn peer_on(&self, store: Store, runtime: Handle, conducts: &'static [Conduct]) -> Peer {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (asked, failed): (Arc<AtomicUsize>, Arc<AtomicUsize>) = Default::default();
+        let peer =
+            Peer { address: listener.local_addr().unwrap().to_string(), asked: asked.clone(), failed: failed.clone() };
+        let behave = from_fn(move |request, next| {
+            behave(conducts[asked.fetch_add(1, Relaxed) % conducts.len()], failed.clone(), request, next)
+        });
+        let routes = Engine::new(self.catalog.clone(), store, config()).peer_routes(runtime).layer(behave);
+        tokio::spawn(self.catalog.peers().serve(listener, routes));
+        peer
+    }
+
+    /// Replaces the engine by a new one, which shares with these peers all that it can.
+    pub fn fan_out_to<'a>(&mut self, peers: impl IntoIterator<Item = &'a Peer>) {
+        self.fan_out_with(peers, Config { fan_out_above_bytes: 0, ..config() });
+    }
+
+    pub fn fan_out_with<'a>(&mut self, peers: impl IntoIterator<Item = &'a Peer>, config: Config) {
+        self.engine = Engine::new(self.catalog.clone(), self.store.clone(), config);
+        self.engine.set_peers("here", &peers.into_iter().map(|peer| peer.address.clone()).collect::<Vec<_>>());
+    }
+}
+
+async fn behave(conduct: Conduct, failed: Arc<AtomicUsize>, request: Request, next: Next) -> Response {
+    let (head, body) = request.into_parts();
+    let mut parcel: Parcel = postcard::from_bytes(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
+    match conduct {
+        Conduct::Panics => parcel.pieces.last_mut().unwrap().groups[0].group = usize::MAX,
+        Conduct::PlansOtherwise => parcel.statement.sql = parcel.statement.sql.replace("card", "ok").into(),
+        Conduct::IsMisled => parcel.tenant = "other".parse().unwrap(),
+        Conduct::IsBusy => return postcard::to_stdvec(&Reply::refusing(Refusal::Busy)).unwrap().into_response(),
+        _ => {}
+    }
+    let response = next.run(Request::from_parts(head, postcard::to_stdvec(&parcel).unwrap().into())).await;
+    let reply = to_bytes(response.into_body(), usize::MAX).await.unwrap();
+    let outcome = postcard::from_bytes::<Reply>(&reply).unwrap().outcome;
+    failed.fetch_add(usize::from(matches!(outcome, Err(Refusal::Failed(_)))), Relaxed);
+    let half: Bytes = reply.slice(..reply.len() / 2);
+    match conduct {
+        Conduct::IsKilled => Body::from_stream(stream::iter([Ok(half), Err("killed")])).into_response(),
+        Conduct::EndsEarly => half.into_response(),
+        Conduct::IsPaused => std::future::pending().await,
+        _ => reply.into_response(),
+    }
+}
