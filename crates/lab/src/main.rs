@@ -20,8 +20,12 @@ enum Command {
     Demo(stratum_lab::demo::Args),
     /// Serve an S3-compatible bucket with cloud-like latency and injected faults.
     S3(stratum_lab::s3::Args),
+    /// Make several of those buckets, on other machines, look like one.
+    S3Router(stratum_lab::s3::router::Args),
     /// Send Kestrel Pay's logs and traces to a running cluster.
     Load(stratum_lab::load::Args),
+    /// Make and send a share of the load of a benchmark that runs on another machine.
+    Sender(stratum_lab::load::sender::Args),
     /// Time a crowd's queries under live ingest, and check every answer.
     Bench(Box<stratum_lab::bench::Args>),
     /// Inject faults under load, and hold all that clients saw against every promise.
@@ -33,6 +37,8 @@ async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::Demo(args) => stratum_lab::demo::run(args).await,
         Command::S3(args) => stratum_lab::s3::run(args).await,
+        Command::S3Router(args) => stratum_lab::s3::router::run(args).await,
+        Command::Sender(args) => stratum_lab::load::sender::run(args).await,
         Command::Load(args) => stratum_lab::load::run(args).await,
         Command::Bench(args) => stratum_lab::bench::run(*args).await,
         Command::Check(args) => stratum_lab::check::run(*args).await,

@@ -73,7 +73,7 @@ pub struct DataArgs {
     #[arg(long, default_value = "50k", value_parser = parse_count)]
     #[arg(default_value_ifs = by_preset([("ten-users", "1k"), ("dashboards", "150k"), ("ingest", "400k")]))]
     pub rate: u64,
-    /// Compress live requests.
+    /// Compress requests.
     #[arg(long, default_value_ifs = by_preset([("ingest", "true")]))]
     pub gzip: bool,
     /// The longest to wait for compaction to settle.
@@ -125,9 +125,15 @@ pub struct RigArgs {
     /// Use these running nodes, and start nothing. They must hold nothing but what --keep says was sent to them.
     #[arg(long = "url", value_delimiter = ',', conflicts_with = "fault")]
     pub urls: Vec<String>,
-    /// The S3 stand-in behind --url, for its counters.
-    #[arg(long, requires = "urls")]
-    pub s3_url: Option<String>,
+    /// Send records to these nodes, and only queries to --url.
+    #[arg(long = "ingest-url", value_delimiter = ',', requires = "urls")]
+    pub ingest_urls: Vec<String>,
+    /// The S3 stand-in behind --url, or all of its shards, for their counters.
+    #[arg(long = "s3-url", value_delimiter = ',', requires = "urls")]
+    pub s3_urls: Vec<String>,
+    /// Have these `stratum-lab sender` processes make and send the records.
+    #[arg(long = "sender", value_delimiter = ',')]
+    pub senders: Vec<String>,
     #[arg(long, default_value = "target/release/stratum")]
     pub binary: PathBuf,
     #[arg(long, default_value_t = 3)]

@@ -17,7 +17,7 @@ use super::args::CrowdArgs;
 use super::kind::{Focus, Kind, Sources, compose};
 use super::question::Question;
 use super::stratum;
-use crate::client::{Client, Fleet};
+use crate::client::Fleet;
 use crate::kestrel::{self, Dice, Stream};
 use crate::load::Ledger;
 
@@ -41,7 +41,7 @@ pub struct Call {
 
 pub struct Crowd {
     args: CrowdArgs,
-    nodes: Vec<Client>,
+    fleet: Fleet,
     turn: AtomicUsize,
     victim: OnceLock<usize>,
     struck: CancellationToken,
@@ -54,7 +54,7 @@ impl Crowd {
     pub fn new(args: &CrowdArgs, fleet: &Fleet, history: Stream, live: (Stream, Ledger)) -> Arc<Self> {
         Arc::new(Self {
             args: args.clone(),
-            nodes: fleet.clients().iter().map(|client| client.clone().with_timeout(args.timeout)).collect(),
+            fleet: fleet.with_timeout(args.timeout),
             turn: AtomicUsize::new(0),
             victim: OnceLock::new(),
             struck: CancellationToken::new(),
@@ -88,22 +88,23 @@ impl Crowd {
         self.struck.cancel();
     }
 
-    /// A query is tried once: a refusal is a failure. Only one that was sent to a struck node moves to another.
+    /// A query is tried once: a refusal is a failure. Only one that was sent to a struck or silent node moves to another.
     pub async fn call(&self, question: Question) -> Call {
-        let asked = Instant::now();
+        let (asked, nodes) = (Instant::now(), self.fleet.clients());
         let reply = loop {
-            let node = self.turn.fetch_add(1, Ordering::Relaxed) % self.nodes.len();
-            let is_victim = || self.victim.get() == Some(&node) && self.nodes.len() > 1;
+            let node = self.turn.fetch_add(1, Ordering::Relaxed) % nodes.len();
+            let is_victim = || self.victim.get() == Some(&node) && nodes.len() > 1;
             let lost = async {
                 self.struck.cancelled().await;
                 if !is_victim() {
                     std::future::pending().await
                 }
             };
+            let asking = self.fleet.unless_lost(node, stratum::ask(&nodes[node], &question, self.args.timeout));
             tokio::select! {
                 biased;
                 () = lost => {}
-                reply = stratum::ask(&self.nodes[node], &question, self.args.timeout) => break reply,
+                reply = asking => if let Some(reply) = reply { break reply },
             }
         };
         Call { question, asked, answered: Instant::now(), reply: reply.map_err(|error| format!("{error:#}")) }

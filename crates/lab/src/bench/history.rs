@@ -12,7 +12,7 @@ use super::args::{DataArgs, RigArgs};
 use super::report::bytes_written;
 use super::rig::Rig;
 use crate::kestrel::{self, Stream};
-use crate::load::{Exporter, load};
+use crate::load::load;
 
 /// A store kept for days, or a dense one, would otherwise take as long to bring up to date as it took to load.
 const TOP_UP_SHARE_MAX: f64 = 0.1;
@@ -73,8 +73,11 @@ pub async fn prepare(data: &DataArgs, args: &RigArgs) -> Result<Loaded> {
         }
     };
     let top_up = top_up(&loaded.manifest.streams, kestrel::now());
-    load(&Exporter::new(&loaded.rig.fleet, false), &top_up).await?;
+    load(&loaded.rig.exporter(data.gzip), &top_up).await?;
     loaded.manifest.streams.push(top_up);
+    if let Some(folder) = data.keep.as_ref().filter(|_| !args.urls.is_empty()) {
+        loaded.manifest.write(folder)?;
+    }
     Ok(loaded)
 }
 
@@ -91,13 +94,13 @@ async fn load_history(data: &DataArgs, rig: &Rig) -> Result<Manifest> {
     ensure!(data.records > 0, "--records must be at least 1");
     ensure!(rig.status().await?.rows == 0, "the store holds records that the benchmark did not send");
     let history = Stream::history(data.seed, data.records, data.span, kestrel::now());
-    let (exporter, before) = (Exporter::new(&rig.fleet, false), rig.meters().await?);
+    let (exporter, before) = (rig.exporter(data.gzip), rig.meters().await?);
     load(&exporter, &history).await?;
     let stored_bytes = rig.settle(data.settle_max).await?.bytes;
     Ok(Manifest {
         streams: vec![history],
         raw_bytes_per_record: exporter.raw_bytes() as f64 / data.records as f64,
-        write_amplification: bytes_written(&rig.meters().await?.s3.since(&before.s3)) as f64 / stored_bytes as f64,
+        write_amplification: bytes_written(&rig.meters().await?.s3().since(&before.s3())) as f64 / stored_bytes as f64,
     })
 }
 

@@ -20,24 +20,26 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use itertools::Itertools;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 pub use args::Args;
 
-use crate::client::Status;
+use crate::client::{Client, Fleet, Status};
 use crate::kestrel::{self, Dice, PARTS, Stream};
-use crate::load::{self, Exporter, Ledger, Receipt};
+use crate::load::{self, Ledger, Receipt};
 use crate::s3::Operation;
 use crowd::{Call, Crowd, Sample};
 use history::Manifest;
 use oracle::Sent;
-use report::{CostReport, IngestReport, Report, StoreReport};
+use report::{CostReport, IngestReport, MinuteReport, Report, ShardReport, StoreReport};
 use rig::{Meters, Rig};
 
 /// Live records flow for this long before the first question, so that there are just-written ones to ask about.
 const LEAD_IN: Duration = Duration::from_secs(3);
-const AFTER_FAULT: Duration = Duration::from_secs(60);
+const MINUTE: Duration = Duration::from_secs(60);
+/// A node that is found silent may have been so for this long.
+const LOSS_NOTICED_WITHIN: Duration = Duration::from_secs(4);
 
 pub async fn run(args: Args) -> Result<()> {
     // Dropping the run ends its nodes and deletes its copy of the store.
@@ -88,6 +90,8 @@ struct Run {
     meters: [Meters; 2],
     metered: Duration,
     left: Status,
+    /// At the end of each whole minute of the period.
+    statuses: Vec<Option<Status>>,
 }
 
 async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
@@ -95,8 +99,7 @@ async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
     let (history, seeds) = (&stored[0], Dice::new(args.data.seed, stored.len() as u64));
     let stream = Stream::live(history.seed, args.data.rate, kestrel::now());
     let stream = if args.data.rate == 0 { stream.cut(0) } else { stream };
-    let (exporter, ledger, stop) =
-        (Exporter::new(&rig.fleet, args.data.gzip), Ledger::default(), CancellationToken::new());
+    let (exporter, ledger, stop) = (rig.exporter(args.data.gzip), Ledger::default(), CancellationToken::new());
     let crowd = Crowd::new(&args.crowd, &rig.fleet, history.clone(), (stream.clone(), ledger.clone()));
     let (before, started) = (rig.meters().await?, Instant::now());
     let start = started + LEAD_IN + args.crowd.warm_up;
@@ -107,12 +110,15 @@ async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
         sleep(LEAD_IN).await;
         crowd.run(seeds, period.end).await
     };
+    let statuses = tokio::spawn(watch(rig.fleet.clone(), period.clone()));
     let directing = async {
         let mut fault_at = None;
         if let Some(fault) = args.rig.fault {
             sleep_until((start + args.crowd.duration / 2).into()).await;
             crowd.avoid(rig.strike(fault).await?);
             fault_at = Some(Instant::now());
+        } else if timeout_at(period.end.into(), rig.loss()).await.is_ok() {
+            fault_at = Some(Instant::now() - LOSS_NOTICED_WITHIN);
         }
         sleep_until(period.end.into()).await;
         stop.cancel();
@@ -126,28 +132,84 @@ async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
     let (meters, metered) = ([before, rig.meters().await?], started.elapsed());
     let census = futures::future::join_all(kind::census().map(|question| crowd.call(question))).await;
     let (receipts, retries) = (ledger.receipts(), exporter.retries());
-    Ok(Run { period, fault_at, samples, census, live, receipts, retries, meters, metered, left })
+    Ok(Run {
+        period,
+        fault_at,
+        samples,
+        census,
+        live,
+        receipts,
+        retries,
+        meters,
+        metered,
+        left,
+        statuses: statuses.await?,
+    })
+}
+
+fn minutes(period: &Range<Instant>) -> impl Iterator<Item = Range<Instant>> {
+    (0..).map(|n| period.start + MINUTE * n..period.start + MINUTE * (n + 1)).take_while(|it| it.end <= period.end)
+}
+
+/// Shows the store's state each minute, so that a long run that has gone wrong can be ended early.
+async fn watch(fleet: Fleet, period: Range<Instant>) -> Vec<Option<Status>> {
+    let (fleet, mut statuses) = (fleet.with_patience(MINUTE / 6), Vec::new());
+    for minute in minutes(&period).collect_vec() {
+        sleep_until(minute.end.into()).await;
+        let status = fleet.retry(Client::status).await.ok();
+        if let Some(Status { rows, files, compaction_backlog, .. }) = &status {
+            eprintln!(
+                "minute {}: {rows} records, {files} files, a backlog of {compaction_backlog}",
+                statuses.len() + 1
+            );
+        }
+        statuses.push(status);
+    }
+    statuses
 }
 
 impl Run {
     fn report(&self, verdict: &verdict::Verdict, manifest: &Manifest, found: &Status) -> Report {
-        let due_in = |period: Range<Instant>| {
+        let due = |is_wanted: &dyn Fn(&Instant) -> bool| {
             let judged = self.samples.iter().zip(&verdict.outcomes);
-            report::by_kind(judged.filter(|(sample, _)| period.contains(&sample.due)).map(|(_, outcome)| outcome))
+            report::by_kind(judged.filter(|(sample, _)| is_wanted(&sample.due)).map(|(_, outcome)| outcome))
         };
-        let kinds = due_in(self.period.clone());
+        let kinds = due(&|due| self.period.contains(due));
+        let by_fault = |is_after: bool| {
+            let minute = self.fault_at.map(|at| at..at + MINUTE);
+            let table = minute.map(|minute| due(&|due| self.period.contains(due) && minute.contains(due) == is_after));
+            table.unwrap_or_default()
+        };
         let [before, after] = &self.meters;
-        let s3 = after.s3.clone().since(&before.s3);
+        let s3 = after.s3().since(&before.s3());
         let node_cpu_seconds = after.node_cpu_seconds - before.node_cpu_seconds;
         let receipts = self.receipts.iter().flatten().flatten();
         let (ack_p50_ms, ack_p99_ms) =
             report::p50_and_p99(receipts.clone().map(|it| (it.acked - it.due).as_secs_f64() * 1e3));
-        let acked_in_period: u64 = receipts.filter(|it| self.period.contains(&it.acked)).map(|it| it.records).sum();
-        let seconds = (self.period.end - self.period.start).as_secs_f64();
+        let rate_in = |period: &Range<Instant>| {
+            let acked: u64 = receipts.clone().filter(|it| period.contains(&it.acked)).map(|it| it.records).sum();
+            acked as f64 / (period.end - period.start).as_secs_f64()
+        };
+        let minute = |(minute, status): (Range<Instant>, &Option<Status>)| {
+            let acks = receipts.clone().filter(|it| minute.contains(&it.due));
+            let kinds = due(&|due| minute.contains(due));
+            MinuteReport {
+                records_per_second: rate_in(&minute),
+                ack_p99_ms: report::p50_and_p99(acks.map(|it| (it.acked - it.due).as_secs_f64() * 1e3)).1,
+                worst_everyday_p99_ms: report::worst_everyday(&kinds).map(|worst| worst.p99_ms).unwrap_or_default(),
+                files: status.as_ref().map(|status| status.files),
+                backlog: status.as_ref().map(|status| status.compaction_backlog),
+            }
+        };
+        let shard = |(before, after)| ShardReport::between(before, after, self.metered);
         Report {
             command: std::env::args().skip(1).join(" "),
-            seconds,
-            minute_after_fault: self.fault_at.map(|at| due_in(at..at + AFTER_FAULT)).unwrap_or_default(),
+            seconds: (self.period.end - self.period.start).as_secs_f64(),
+            minute_after_fault: by_fault(true),
+            apart_from_that_minute: by_fault(false),
+            minutes: minutes(&self.period).zip(&self.statuses).map(minute).collect(),
+            // A stand-in in this process has no CPU time of its own.
+            shards: before.shards.iter().zip(&after.shards).filter(|_| after.shards.len() > 1).map(shard).collect(),
             store: StoreReport {
                 records: found.rows,
                 files: found.files,
@@ -159,7 +221,7 @@ impl Run {
             },
             ingest: IngestReport {
                 records: self.live.records,
-                records_per_second: acked_in_period as f64 / seconds,
+                records_per_second: rate_in(&self.period),
                 ack_p50_ms,
                 ack_p99_ms,
                 retries: self.retries,

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Serialize, Serializer};
 
 use super::kind::Kind;
+use super::rig::ShardMeters;
 use crate::s3::{Counters, Family, Operation, Tally};
 
 /// One query, judged.
@@ -23,8 +25,11 @@ pub struct Report {
     pub command: String,
     pub seconds: f64,
     pub kinds: Vec<KindReport>,
-    /// The same, of the queries that were due in the minute after a node was struck.
+    /// The same, of the queries that were due in the minute after a node was struck or lost.
     pub minute_after_fault: Vec<KindReport>,
+    pub apart_from_that_minute: Vec<KindReport>,
+    pub minutes: Vec<MinuteReport>,
+    pub shards: Vec<ShardReport>,
     pub store: StoreReport,
     pub ingest: IngestReport,
     pub cost: CostReport,
@@ -50,6 +55,38 @@ pub struct KindReport {
     pub p99_ms: Wait,
     pub mean_requests: f64,
     pub mean_bytes_read: f64,
+}
+
+#[derive(Serialize)]
+pub struct MinuteReport {
+    pub records_per_second: f64,
+    pub ack_p99_ms: Wait,
+    pub worst_everyday_p99_ms: Wait,
+    /// At its end, if a node said.
+    pub files: Option<u64>,
+    pub backlog: Option<u64>,
+}
+
+/// How busy one shard of the S3 stand-in was, on average.
+#[derive(Serialize)]
+pub struct ShardReport {
+    pub cores: f64,
+    pub requests_per_second: f64,
+    pub megabits_in_per_second: f64,
+    pub megabits_out_per_second: f64,
+}
+
+impl ShardReport {
+    pub fn between(before: &ShardMeters, after: &ShardMeters, time: Duration) -> Self {
+        let (counters, seconds) = (after.counters.clone().since(&before.counters), time.as_secs_f64());
+        let megabits = |writes| counters.sum(|operation, _| operation.writes() == writes).bytes as f64 * 8e-6;
+        Self {
+            cores: (after.cpu_seconds - before.cpu_seconds) / seconds,
+            requests_per_second: counters.sum(|_, _| true).requests as f64 / seconds,
+            megabits_in_per_second: megabits(true) / seconds,
+            megabits_out_per_second: megabits(false) / seconds,
+        }
+    }
 }
 
 /// As the run found it.
@@ -161,6 +198,18 @@ fn write_table(f: &mut fmt::Formatter<'_>, kinds: &[KindReport]) -> fmt::Result 
     writeln!(f)
 }
 
+fn write_minutes(f: &mut fmt::Formatter<'_>, minutes: &[MinuteReport]) -> fmt::Result {
+    writeln!(f, "| minute | records/s | ack p99 ms | worst everyday p99 ms |  files | backlog |")?;
+    writeln!(f, "|-------:|----------:|-----------:|----------------------:|-------:|--------:|")?;
+    for (number, minute) in (1..).zip(minutes) {
+        let MinuteReport { records_per_second: rate, ack_p99_ms: ack, worst_everyday_p99_ms: worst, .. } = minute;
+        let [files, backlog] =
+            [minute.files, minute.backlog].map(|count| count.map_or("?".into(), |it| it.to_string()));
+        writeln!(f, "| {number:>6} | {rate:>9.0} | {ack:>10} | {worst:>21} | {files:>6} | {backlog:>7} |")?;
+    }
+    writeln!(f)
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { store, ingest, cost, .. } = self;
@@ -171,6 +220,11 @@ impl fmt::Display for Report {
         if !self.minute_after_fault.is_empty() {
             writeln!(f, "In the minute after the fault:\n")?;
             write_table(f, &self.minute_after_fault)?;
+            writeln!(f, "Apart from that minute:\n")?;
+            write_table(f, &self.apart_from_that_minute)?;
+        }
+        if self.minutes.len() > 1 {
+            write_minutes(f, &self.minutes)?;
         }
         write!(f, "store:   {} records in {} files, backlog {}; ", store.records, store.files, store.backlog)?;
         write!(f, "{} MB, {:.1} bytes a record ", megabytes(store.bytes), store.bytes_per_record)?;
@@ -195,6 +249,10 @@ impl fmt::Display for Report {
         write!(f, "bucket:  answers claim {} reads of {} MB; ", cost.claimed_requests, megabytes(cost.claimed_bytes))?;
         write!(f, "S3 served {} of {} MB, to compaction too, ", cost.served.requests, megabytes(cost.served.bytes))?;
         writeln!(f, "with {} SlowDowns, and took {} PUTs", cost.served.slow_downs, cost.puts)?;
+        for (number, shard) in self.shards.iter().enumerate() {
+            write!(f, "shard {number}: {:.2} cores, {:.0} requests/s, ", shard.cores, shard.requests_per_second)?;
+            writeln!(f, "{:.0} Mbit/s in, {:.0} out", shard.megabits_in_per_second, shard.megabits_out_per_second)?;
+        }
         writeln!(f, "answers: {} wrong, {} failed, {} stale", self.wrong, self.failed, self.stale)?;
         match worst_everyday(&self.kinds) {
             Some(worst) => write!(f, "worst everyday p99: {} ms ({})", worst.p99_ms, worst.kind.name()),

@@ -10,6 +10,7 @@ use nix::unistd::Pid;
 use super::args::{CacheSize, Fault, RigArgs};
 use crate::client::{Client, Fleet, Status};
 use crate::cluster::{Cluster, NodeSpec, Store, Usage};
+use crate::load::Exporter;
 use crate::s3::{self, Control, Counters};
 
 /// Compaction's backlog can be empty for a moment between two rounds of work.
@@ -17,8 +18,11 @@ const SETTLED_POLLS: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Rig {
+    /// The nodes that are asked.
     pub fleet: Fleet,
-    s3: Option<Control>,
+    ingesters: Fleet,
+    senders: Vec<String>,
+    shards: Vec<Control>,
     /// Nodes first, so that they end before their store does.
     own: Option<(Cluster, s3::Server)>,
 }
@@ -29,15 +33,30 @@ pub struct Meters {
     pub node_cpu_seconds: f64,
     pub node_peak_rss_bytes: u64,
     pub lab_cpu_seconds: f64,
-    pub s3: Counters,
+    pub shards: Vec<ShardMeters>,
+}
+
+pub struct ShardMeters {
+    pub cpu_seconds: f64,
+    pub counters: Counters,
+}
+
+impl Meters {
+    pub fn s3(&self) -> Counters {
+        self.shards.iter().fold(Counters::default(), |sum, shard| sum.plus(&shard.counters))
+    }
 }
 
 impl Rig {
     /// The stand-in keeps its objects in `bucket`, or else in memory. The nodes may use every core for now.
     pub async fn start(args: &RigArgs, bucket: Option<&Path>) -> Result<Self> {
+        let senders = args.senders.clone();
         if !args.urls.is_empty() {
-            let fleet = Fleet::new(args.urls.iter().map(|url| Client::new(url)));
-            return Ok(Self { fleet, s3: args.s3_url.as_deref().map(Control::new), own: None });
+            let connect = |urls: &[String]| Fleet::new(urls.iter().map(|url| Client::new(url))).checked();
+            let fleet = connect(&args.urls);
+            let ingesters = if args.ingest_urls.is_empty() { fleet.clone() } else { connect(&args.ingest_urls) };
+            let shards = args.s3_urls.iter().map(|url| Control::new(url)).collect();
+            return Ok(Self { fleet, ingesters, senders, shards, own: None });
         }
         let server = s3::Server::start(s3::Config { dir: bucket.map(Into::into), threads: 8, ..Default::default() })?;
         let mut cluster = Cluster::new(&args.binary, Store::s3(server.endpoint()))?;
@@ -50,7 +69,22 @@ impl Rig {
             cluster.add(spec)?;
         }
         cluster.start_stopped().await?;
-        Ok(Self { fleet: cluster.fleet("all"), s3: Some(server.control()), own: Some((cluster, server)) })
+        let (fleet, ingesters, shards) = (cluster.fleet("all"), cluster.fleet("all"), vec![server.control()]);
+        Ok(Self { fleet, ingesters, senders, shards, own: Some((cluster, server)) })
+    }
+
+    pub fn exporter(&self, gzip: bool) -> Exporter {
+        Exporter::new(&self.ingesters, gzip).through(&self.senders)
+    }
+
+    /// Returns when a node that was not started here has fallen silent.
+    pub fn loss(&self) -> impl Future<Output = ()> + use<> {
+        let fleets = [self.fleet.clone(), self.ingesters.clone()];
+        async move {
+            while !fleets.iter().any(Fleet::has_lost_a_node) {
+                tokio::time::sleep(POLL_INTERVAL / 10).await;
+            }
+        }
     }
 
     /// Restarts the nodes with empty caches of the size asked for, on their own cores.
@@ -113,15 +147,15 @@ impl Rig {
     }
 
     pub async fn meters(&self) -> Result<Meters> {
+        let read_shard = async |shard: &Control| {
+            anyhow::Ok(ShardMeters { cpu_seconds: shard.cpu_seconds().await?, counters: shard.counters().await? })
+        };
         let usages = self.nodes().iter().map(|node| node.usage());
         Ok(Meters {
             node_cpu_seconds: usages.clone().map(|usage| usage.cpu_seconds).sum(),
             node_peak_rss_bytes: usages.map(|usage| usage.peak_rss_bytes).max().unwrap_or(0),
             lab_cpu_seconds: Usage::of(std::process::id()).unwrap_or_default().cpu_seconds,
-            s3: match &self.s3 {
-                Some(control) => control.counters().await?,
-                None => Counters::default(),
-            },
+            shards: futures::future::try_join_all(self.shards.iter().map(read_shard)).await?,
         })
     }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use super::failure::Failure;
+use super::health::Health;
 use super::node::Client;
 use super::otlp::{Ack, Export};
 use super::sql::{Answer, Query};
@@ -13,6 +14,8 @@ use super::sql::{Answer, Query};
 #[derive(Clone, Debug)]
 pub struct Fleet {
     clients: Arc<[Client]>,
+    /// For each client, or none if the nodes are not checked.
+    health: Arc<[Health]>,
     turn: Arc<AtomicUsize>,
     patience: Duration,
 }
@@ -23,12 +26,44 @@ impl Fleet {
         let clients: Arc<[Client]> = clients.into_iter().collect();
         assert!(!clients.is_empty(), "a fleet needs a node");
         // The OpenTelemetry Collector also gives up after five minutes.
-        Self { clients, turn: Arc::default(), patience: Duration::from_secs(300) }
+        Self { clients, health: Arc::default(), turn: Arc::default(), patience: Duration::from_secs(300) }
     }
 
     /// How long after a call's first attempt another may still start.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// How long each attempt may take.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self {
+            clients: self.clients.iter().map(|client| client.clone().with_timeout(timeout)).collect(),
+            ..self.clone()
+        }
+    }
+
+    /// Checks the nodes' health from now on, and moves calls away from those that fall silent.
+    pub fn checked(self) -> Self {
+        Self { health: self.clients.iter().map(Health::watch).collect(), ..self }
+    }
+
+    pub fn has_lost_a_node(&self) -> bool {
+        !self.health.iter().all(Health::is_up)
+    }
+
+    /// The outcome of `call` to a node, or `None` if that node is lost and another is not.
+    pub async fn unless_lost<T, E>(
+        &self,
+        node: usize,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Option<Result<T, E>> {
+        let others_are_up = || self.health.iter().enumerate().any(|(other, health)| other != node && health.is_up());
+        let Some(health) = self.health.get(node).filter(|_| others_are_up()) else { return Some(call.await) };
+        tokio::select! {
+            biased;
+            () = health.lost() => None,
+            outcome = call => (outcome.is_ok() || health.is_up_now().await).then_some(outcome),
+        }
     }
 
     pub fn clients(&self) -> &[Client] {
@@ -61,7 +96,13 @@ impl Fleet {
         let mut turn = self.turn.fetch_add(1, Ordering::Relaxed);
         let mut backoff = Duration::from_millis(20);
         loop {
-            let wait = match call(&self.clients[turn % self.clients.len()]).await {
+            let node = turn % self.clients.len();
+            let Some(outcome) = self.unless_lost(node, async { call(&self.clients[node]).await }).await else {
+                // Not simply the next, which would get twice its share.
+                turn = self.turn.fetch_add(1, Ordering::Relaxed);
+                continue;
+            };
+            let wait = match outcome {
                 Err(failure) if failure.is_retryable() && started.elapsed() < self.patience => match failure {
                     Failure::Refused { retry_after: Some(asked), .. } => asked.max(backoff),
                     _ => backoff,

@@ -2,6 +2,7 @@
 
 mod failure;
 mod fleet;
+mod health;
 mod node;
 mod otlp;
 mod sql;

@@ -4,28 +4,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::exporter::{Exporter, Request};
+use super::delivery::Receipt;
+use super::exporter::Exporter;
 use crate::kestrel::{self, PARTS, Stream};
 
-/// About 1 GB. A store that falls further behind than this holds up the sender, which shows in the waits for acks.
+/// About 1 GB in each process. A store that falls further behind than this holds up the sender, which shows in the waits for acks.
 const SLICES_IN_FLIGHT_MAX: usize = 128;
-/// Gateways do not flush together, so a trace is incomplete for a while.
-const STAGGER: Duration = Duration::from_millis(60);
-
-/// One request's passage.
-#[derive(Clone, Copy, Debug)]
-pub struct Receipt {
-    pub records: u64,
-    pub due: Instant,
-    /// Before the first byte of the first attempt.
-    pub sent: Instant,
-    pub acked: Instant,
-}
 
 /// For each slice, a receipt for each part that was not empty, once all of them are acked. Clones share the receipts.
 #[derive(Clone, Default)]
@@ -56,7 +44,7 @@ pub async fn live(exporter: &Exporter, stream: &Stream, ledger: &Ledger, stop: &
     let (clock, clock_ns) = (Instant::now(), kestrel::now());
     let instant = |time: i64| clock + Duration::from_nanos((time - clock_ns).max(0) as u64);
     let mut in_flight = JoinSet::new();
-    let mut slice = 0;
+    let (mut slice, in_flight_max) = (0, SLICES_IN_FLIGHT_MAX * exporter.processes());
     while slice < stream.slices() {
         // A slice is generated a second ahead, so that generating it is no part of the wait for its ack.
         let due = instant(stream.period(slice).end);
@@ -64,15 +52,13 @@ pub async fn live(exporter: &Exporter, stream: &Stream, ledger: &Ledger, stop: &
             break;
         }
         while let Some(sent) =
-            if in_flight.len() < SLICES_IN_FLIGHT_MAX { in_flight.try_join_next() } else { in_flight.join_next().await }
+            if in_flight.len() < in_flight_max { in_flight.try_join_next() } else { in_flight.join_next().await }
         {
             sent??;
         }
         let (exporter, stream, ledger) = (exporter.clone(), stream.clone(), ledger.clone());
         in_flight.spawn(async move {
-            let requests = exporter.prepare(&stream, slice).await?;
-            let receipts = try_join_all(requests.into_iter().map(|request| send(&exporter, request, due))).await?;
-            ledger.note(slice as usize, receipts);
+            ledger.note(slice as usize, exporter.export(&stream, slice, Some(due)).await?);
             anyhow::Ok(())
         });
         slice += 1;
@@ -81,12 +67,4 @@ pub async fn live(exporter: &Exporter, stream: &Stream, ledger: &Ledger, stop: &
         sent??;
     }
     Ok(stream.cut(slice))
-}
-
-async fn send(exporter: &Exporter, request: Request, slice_due: Instant) -> Result<(usize, Receipt)> {
-    let due = slice_due + STAGGER * request.part as u32;
-    tokio::time::sleep_until(due.into()).await;
-    let sent = Instant::now();
-    exporter.send(&request).await?;
-    Ok((request.part, Receipt { records: request.records, due, sent, acked: Instant::now() }))
 }

@@ -1,17 +1,20 @@
 //! Sends Kestrel Pay's traffic to a store: history as fast as the store takes it, or live at a fixed rate.
 
+mod delivery;
 mod exporter;
 mod live;
+pub mod sender;
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, future::try_join_all};
+use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio_util::sync::CancellationToken;
 
+pub use delivery::Receipt;
 pub use exporter::Exporter;
-pub use live::{Ledger, Receipt, live};
+pub use live::{Ledger, live};
 
 use crate::client::{Client, Fleet};
 use crate::kestrel::{self, Stream};
@@ -58,12 +61,11 @@ pub async fn load(exporter: &Exporter, stream: &Stream) -> Result<()> {
     let (started, retries) = (Instant::now(), exporter.retries());
     let progress = &progress;
     let send_slice = |slice| async move {
-        let requests = exporter.prepare(stream, slice).await?;
-        try_join_all(requests.iter().map(|request| exporter.send(request))).await?;
-        progress.inc(requests.iter().map(|request| request.records).sum());
+        progress.inc(exporter.export(stream, slice, None).await?.iter().map(|(_, receipt)| receipt.records).sum());
         anyhow::Ok(())
     };
-    futures::stream::iter(0..stream.slices()).map(Ok).try_for_each_concurrent(SLICES_IN_FLIGHT, send_slice).await?;
+    let in_flight = SLICES_IN_FLIGHT * exporter.processes();
+    futures::stream::iter(0..stream.slices()).map(Ok).try_for_each_concurrent(in_flight, send_slice).await?;
     progress.finish_and_clear();
     let seconds = started.elapsed().as_secs_f64();
     eprintln!("loaded {} records in {seconds:.1} s, with {} retries", stream.records, exporter.retries() - retries);

@@ -5,6 +5,7 @@
 //! | `GET`, `PUT conditions` | [`Conditions`] as JSON |
 //! | `PUT faults` | the [`Faults`] alone, such as `{"outage": "refuse"}`; `{}` ends them all |
 //! | `GET counters` | requests and bytes by operation and family |
+//! | `GET cpu` | the CPU seconds that the process has used |
 //! | `GET objects?path=PREFIX` | paths and sizes |
 //! | `GET`, `DELETE object?path=PATH` | read or lose an object |
 //! | `POST flip?path=PATH&start=A&end=B` | invert those bytes and keep the ETag; doing it again repairs them |
@@ -25,6 +26,7 @@ use super::counters::Counters;
 use super::gate::Gate;
 use super::objects::{Description, Entry, Objects};
 use super::request::{Family, locate};
+use crate::cluster::Usage;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectInfo {
@@ -51,7 +53,8 @@ pub(super) fn routes(gate: Arc<Gate>, objects: Arc<Objects>) -> Router {
     let of_gate = Router::new()
         .route("/_lab/conditions", get(conditions).put(set_conditions))
         .route("/_lab/faults", put(set_faults))
-        .route("/_lab/counters", get(counters));
+        .route("/_lab/counters", get(counters))
+        .route("/_lab/cpu", get(cpu_seconds));
     let of_objects = Router::new()
         .route("/_lab/objects", get(list))
         .route("/_lab/object", get(read).delete(lose))
@@ -73,6 +76,10 @@ async fn set_faults(gate: State<Arc<Gate>>, Json(faults): Json<Faults>) {
 
 async fn counters(gate: State<Arc<Gate>>) -> Json<Counters> {
     Json(gate.counters.lock().clone())
+}
+
+async fn cpu_seconds() -> Json<f64> {
+    Json(Usage::of(std::process::id()).unwrap_or_default().cpu_seconds)
 }
 
 async fn list(objects: State<Arc<Objects>>, prefix: Query<Target>) -> Json<Vec<ObjectInfo>> {
@@ -140,6 +147,10 @@ impl Control {
 
     pub async fn counters(&self) -> anyhow::Result<Counters> {
         Ok(send(self.http.get(self.url("counters"))).await?.json().await?)
+    }
+
+    pub async fn cpu_seconds(&self) -> anyhow::Result<f64> {
+        Ok(send(self.http.get(self.url("cpu"))).await?.json().await?)
     }
 
     /// Every object whose path starts with `prefix`, in order.

@@ -47,6 +47,14 @@ impl Counters {
             .fold(Tally::default(), |sum, (_, _, tally)| sum.combine(tally, u64::saturating_add))
     }
 
+    pub fn plus(mut self, other: &Self) -> Self {
+        for (operation, family, more) in other.iter() {
+            let tally = self.tally(operation, family);
+            *tally = tally.combine(more, u64::saturating_add);
+        }
+        self
+    }
+
     /// What was counted after `earlier` was taken.
     pub fn since(mut self, earlier: &Self) -> Self {
         for (operation, family, before) in earlier.iter() {

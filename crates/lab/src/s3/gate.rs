@@ -155,7 +155,7 @@ async fn wait_until(deadline: Instant) {
 }
 
 /// Copies the body once: a stored slice of the connection's buffer would keep that whole buffer alive.
-async fn read_body(headers: &HeaderMap, mut body: Body) -> io::Result<Bytes> {
+pub(super) async fn read_body(headers: &HeaderMap, mut body: Body) -> io::Result<Bytes> {
     let mut bytes = BytesMut::with_capacity(content_length(headers).unwrap_or(0).min(BODY_BYTES_MAX) as usize);
     while let Some(chunk) = body.next().await {
         bytes.extend_from_slice(&chunk.map_err(io::Error::other)?);

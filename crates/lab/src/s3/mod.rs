@@ -2,27 +2,29 @@
 //!
 //! A request passes `gate` (delays, faults, counters), then `protocol` (S3's operations), then `objects`.
 //! Every bucket exists, and signatures are not checked. Paths under `/_lab/` are the [`Control`] API.
+//! A [`router`] spreads one bucket over several stand-ins.
 
 mod conditions;
 mod control;
 mod counters;
 mod gate;
+mod listening;
 mod objects;
+mod pages;
 mod protocol;
 mod request;
+pub mod router;
 #[cfg(test)]
 mod tests;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 pub use conditions::{Conditions, Faults, Latency, Outage};
@@ -52,10 +54,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let conditions = if args.fast { Conditions::default() } else { Conditions::cloud() };
     let server = Server::start(Config { listen: args.listen, dir: args.dir, conditions, threads: args.threads })?;
     println!("S3 at {0}, controls at {0}/_lab/. For clients:", server.endpoint());
-    for (name, value) in client_env(&server.endpoint()) {
+    print_client_env(&server.endpoint());
+    Ok(tokio::signal::ctrl_c().await?)
+}
+
+fn print_client_env(endpoint: &str) {
+    for (name, value) in client_env(endpoint) {
         println!("export {name}={value}");
     }
-    Ok(tokio::signal::ctrl_c().await?)
 }
 
 /// The variables that point an S3 client at `endpoint`.
@@ -102,10 +108,7 @@ impl Server {
     pub fn start(config: Config) -> anyhow::Result<Self> {
         let objects = Arc::new(Objects::open(config.dir).context("opening the objects' folder")?);
         let gate = Arc::new(Gate::new(protocol::service(objects.clone()), config.conditions));
-        let socket = if config.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(config.listen).with_context(|| format!("listening on {}", config.listen))?;
-        raise_open_file_limit()?;
+        let socket = listening::bind(config.listen)?;
 
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(config.threads)
@@ -114,8 +117,7 @@ impl Server {
             .build()?;
         let server = Self { address: socket.local_addr()?, runtime: Some(runtime) };
         let entered = server.runtime.as_ref().map(Runtime::enter);
-        // One query may open a thousand connections at once, and a dropped SYN costs it a second.
-        let listener = socket.listen(16_384)?;
+        let listener = listening::listen(socket)?;
         tokio::spawn(serve(listener, gate.clone(), control::routes(gate, objects)));
         drop(entered);
         Ok(server)
@@ -143,13 +145,6 @@ impl Drop for Server {
     }
 }
 
-/// Each request in flight is a connection, and the usual limit is 1,024.
-fn raise_open_file_limit() -> nix::Result<()> {
-    use nix::sys::resource::{Resource, getrlimit, setrlimit};
-    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
-}
-
 async fn serve(listener: TcpListener, gate: Arc<Gate>, controls: axum::Router) {
     let controls = TowerToHyperService::new(controls);
     let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
@@ -162,15 +157,5 @@ async fn serve(listener: TcpListener, gate: Arc<Gate>, controls: axum::Router) {
             gate.pass(request).await
         }
     });
-    loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            // Out of file descriptors, most likely: some will be back soon.
-            tokio::time::sleep(Duration::from_millis(10)).await;
-            continue;
-        };
-        stream.set_nodelay(true).ok();
-        tokio::spawn(
-            hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service.clone()),
-        );
-    }
+    listening::serve(listener, service).await;
 }

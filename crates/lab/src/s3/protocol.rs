@@ -18,7 +18,7 @@ use super::objects::{Description, Entry, Metadata, Object, Objects, etag};
 /// Both the access key and the secret.
 pub(super) const CREDENTIAL: &str = "stratum-lab";
 // S3's own limits, so that a client that works here works there.
-const LIST_KEYS_MAX: i32 = 1000;
+pub(super) const LIST_KEYS_MAX: i32 = 1000;
 const DELETE_KEYS_MAX: usize = 1000;
 const PART_BYTES_MIN: usize = 5 << 20;
 

@@ -13,10 +13,14 @@ use super::*;
 
 /// A client that does not retry, so that every fault shows.
 fn connect(server: &Server) -> AmazonS3 {
+    connect_to(&server.endpoint())
+}
+
+fn connect_to(endpoint: &str) -> AmazonS3 {
     let configure = |builder: AmazonS3Builder, (name, value): (String, String)| {
         builder.with_config(name.to_lowercase().parse().unwrap(), value)
     };
-    let builder = client_env(&server.endpoint()).into_iter().fold(AmazonS3Builder::new(), configure);
+    let builder = client_env(endpoint).into_iter().fold(AmazonS3Builder::new(), configure);
     let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
     builder.with_bucket_name("bucket").with_allow_http(true).with_retry(retry).build().unwrap()
 }
@@ -115,6 +119,39 @@ async fn lists_in_pages_and_deletes_in_bulk() {
     let deleted = store.delete_stream(Box::pin(futures::stream::iter(keys.into_iter().map(Ok))));
     assert_eq!(deleted.try_collect::<Vec<_>>().await.unwrap().len(), 2200);
     assert_eq!(server.control().objects("").await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn a_router_makes_one_bucket_of_its_shards() {
+    let shards = [(); 3].map(|()| Server::start(Config::fast()).unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let store = connect_to(&format!("http://{}", listener.local_addr().unwrap()));
+    tokio::spawn(router::route(listener, shards.iter().map(Server::endpoint).collect()));
+    let held =
+        async || join_all(shards.iter().map(async |shard| shard.control().objects("").await.unwrap().len())).await;
+
+    let keys: Vec<Path> = (0..3300).map(|n| format!("p/data/{:02x}/{n:04}", n / 110).into()).collect();
+    for key in keys.iter().chain([&"p/catalog/wal/1".into()]) {
+        store.put_opts(key, key.to_string().into(), PutMode::Create.into()).await.unwrap();
+    }
+    assert_eq!(held().await, [1101, 1100, 1100]);
+    assert_eq!(store.get_range(&keys[200], 7..9).await.unwrap(), "01");
+    assert_eq!(store.head(&keys[200]).await.unwrap().size, 14);
+    let again = store.put_opts(&keys[200], "x".into(), PutMode::Create.into()).await;
+    assert!(matches!(again, Err(Error::AlreadyExists { .. })), "{again:?}");
+
+    let list = |prefix: &str| store.list(Some(&prefix.into())).map_ok(|object| object.location).try_collect::<Vec<_>>();
+    assert_eq!(list("p/data").await.unwrap(), keys);
+    assert_eq!(list("p/data/01").await.unwrap(), keys[110..220]);
+    assert_eq!(store.list_with_delimiter(Some(&"p".into())).await.unwrap().common_prefixes.len(), 2);
+
+    shards[2].control().set_faults(&Faults { outage: Some(Outage::Refuse), ..Faults::default() }).await.unwrap();
+    assert!(list("p/data").await.is_err(), "a listing that lacks a shard must not pass for whole");
+    assert_eq!(list("p/catalog/wal").await.unwrap().len(), 1);
+    shards[2].control().set_faults(&Faults::default()).await.unwrap();
+
+    let deleted = store.delete_stream(Box::pin(futures::stream::iter(keys.into_iter().map(Ok))));
+    assert_eq!((deleted.try_collect::<Vec<_>>().await.unwrap().len(), held().await), (3300, vec![1, 0, 0]));
 }
 
 #[tokio::test]
