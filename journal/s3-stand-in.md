@@ -35,5 +35,15 @@ on a cold, slow disk, reading in place will stall other requests.
 A 4 MB range took 77 ms at the median (computed: 30 + 44). Taking in 512 MiB cost 0.7 to 2.9 CPU-seconds in memory and 3.5 to 5.4 on disk.
 A million one-byte objects took 509 MB. Listing them all cost the server 0.84 CPU-seconds, and listing their 256 folders took 1.2 ms.
 
+## Over several machines
+One machine of 1.5 Gbit/s cannot be the bucket at Kestrel's rate. These were reasoned, not measured.
+
+| question | options | chosen, and why |
+|---|---|---|
+| Who picks the shard | the server; redirects; one proxy; a router beside each server | The last. The server must need nothing that S3 lacks, a redirect is a second round trip and sends a PUT's body twice, and one proxy is the same limit again. |
+| By what | the key's hash; its prefix | The prefix. By key, eight shards would each allow a prefix its 5,500 GET/s, and be eight times kinder than S3. |
+| Listings and bulk deletes | split by key; ask every shard | Ask every shard, unless one holds the whole prefix. They are rare, but each then counts once a shard and waits for the slowest. |
+| Load from several machines | processes that share a seed and a start time; senders that take orders | Senders. The oracle must know when each request was sent and acked on the asker's clock, and clocks that differ by 20 ms would call right answers wrong. A sender reports only durations. |
+
 ## Unlike S3
-Every bucket exists. Racing conditional PUTs get 412, never 409. Only GET and HEAD have a rate limit. Files are not synced. It is one process.
+Every bucket exists. Racing conditional PUTs get 412, never 409. Only GET and HEAD have a rate limit. Files are not synced. A copy works only within a shard.

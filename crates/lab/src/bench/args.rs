@@ -1,5 +1,6 @@
 //! The benchmark's flags, and the loads that have names.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -117,6 +118,9 @@ pub struct CrowdArgs {
     /// A query that takes longer has failed.
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub timeout: Duration,
+    /// Check only one in this many totals, percentiles and trace searches, each of which replays its whole window.
+    #[arg(long, default_value = "1")]
+    pub check_one_in: NonZero<usize>,
 }
 
 #[derive(clap::Args)]

@@ -71,7 +71,8 @@ async fn benchmark(args: &Args) -> Result<Report> {
         manifest.write(folder)?;
     }
     let started = Instant::now();
-    let verdict = tokio::task::block_in_place(|| verdict::judge(&sent, &run.samples, &run.census));
+    let one_in = args.crowd.check_one_in.get();
+    let verdict = tokio::task::block_in_place(|| verdict::judge(&sent, &run.samples, &run.census, one_in));
     eprintln!("checked {} queries in {:.1?}", run.samples.len(), started.elapsed());
     Ok(run.report(&verdict, manifest, &found))
 }
@@ -242,6 +243,7 @@ impl Run {
             wrong: verdict.wrong,
             failed: verdict.failed,
             stale: verdict.stale,
+            unchecked: verdict.unchecked,
             worst_everyday_p99_ms: report::worst_everyday(&kinds).map(|worst| worst.p99_ms).unwrap_or_default(),
             kinds,
         }

@@ -38,6 +38,8 @@ pub struct Report {
     pub failed: usize,
     /// Answers that said so, and were held only to what had been acked 45 s before.
     pub stale: usize,
+    /// See `--check-one-in`.
+    pub unchecked: usize,
     pub worst_everyday_p99_ms: Wait,
 }
 
@@ -253,7 +255,8 @@ impl fmt::Display for Report {
             write!(f, "shard {number}: {:.2} cores, {:.0} requests/s, ", shard.cores, shard.requests_per_second)?;
             writeln!(f, "{:.0} Mbit/s in, {:.0} out", shard.megabits_in_per_second, shard.megabits_out_per_second)?;
         }
-        writeln!(f, "answers: {} wrong, {} failed, {} stale", self.wrong, self.failed, self.stale)?;
+        write!(f, "answers: {} wrong, {} failed, {} stale", self.wrong, self.failed, self.stale)?;
+        if self.unchecked > 0 { writeln!(f, ", {} not checked", self.unchecked) } else { writeln!(f) }?;
         match worst_everyday(&self.kinds) {
             Some(worst) => write!(f, "worst everyday p99: {} ms ({})", worst.p99_ms, worst.kind.name()),
             None => write!(f, "worst everyday p99: none asked"),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::crowd::{Call, Sample};
 use super::oracle::{self, Exchange, Sent};
+use super::question::Question;
 use super::report::Outcome;
 use super::stratum;
 
@@ -17,14 +18,20 @@ pub struct Verdict {
     pub wrong: usize,
     pub failed: usize,
     pub stale: usize,
+    pub unchecked: usize,
 }
 
-pub fn judge(sent: &[Sent], samples: &[Sample], census: &[Call]) -> Verdict {
+pub fn judge(sent: &[Sent], samples: &[Sample], census: &[Call], one_in: usize) -> Verdict {
     let calls: Vec<&Call> = samples.iter().flat_map(|sample| &sample.calls).chain(census).collect();
-    let exchanges: Vec<Exchange> = calls.iter().filter_map(|call| exchange(call)).collect();
-    let mut faults = oracle::judge(sent, &exchanges).into_iter();
-    let faults: Vec<Option<String>> =
-        calls.iter().map(|call| if call.reply.is_ok() { faults.next().flatten() } else { None }).collect();
+    let is_spared = |at: usize| {
+        let is_cheap = matches!(calls[at].question, Question::Trace { .. } | Question::Lines { .. });
+        !is_cheap && !at.is_multiple_of(one_in) && at < calls.len() - census.len()
+    };
+    let unchecked = (0..calls.len()).filter(|at| is_spared(*at)).count();
+    let (checked, exchanges): (Vec<usize>, Vec<Exchange>) =
+        (0..calls.len()).filter(|at| !is_spared(*at)).filter_map(|at| Some((at, exchange(calls[at])?))).unzip();
+    let mut faults = vec![None; calls.len()];
+    checked.into_iter().zip(oracle::judge(sent, &exchanges)).for_each(|(at, fault)| faults[at] = fault);
 
     let failed = show("failed", calls.iter().filter_map(|call| Some((*call, call.reply.as_ref().err()?))));
     let wrong = show("WRONG", calls.iter().zip(&faults).filter_map(|(call, fault)| Some((*call, fault.as_ref()?))));
@@ -32,7 +39,7 @@ pub fn judge(sent: &[Sent], samples: &[Sample], census: &[Call]) -> Verdict {
     let mut faults = faults.iter();
     let outcomes =
         samples.iter().map(|sample| outcome(sample, faults.by_ref().take(sample.calls.len()).flatten().count()));
-    Verdict { outcomes: outcomes.collect(), wrong, failed, stale }
+    Verdict { outcomes: outcomes.collect(), wrong, failed, stale, unchecked }
 }
 
 fn exchange(call: &Call) -> Option<Exchange<'_>> {

@@ -1,5 +1,7 @@
 //! The stand-in as the `object_store` client sees it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::join_all;
