@@ -19,7 +19,9 @@ use tokio::{
 };
 
 /// A query drops a rank when it has used this much, and again at every fourfold of it.
-const FIRST_RANK: Duration = Duration::from_millis(150);
+const FIRST_RANK: Duration = Duration::from_millis(400);
+/// A scan is ranked by the rows that it has asked for, too, or each would first have its 400 ms ahead of the look-ups.
+const ROWS_PER_MICROSECOND: u64 = 10;
 
 pub(crate) struct Turns {
     cores: usize,
@@ -38,6 +40,7 @@ pub(crate) struct Account {
     turns: Arc<Turns>,
     arrival: u64,
     used_micros: Arc<AtomicU64>,
+    rows: AtomicU64,
     /// A rank is fixed on joining the queue, so a scan may not put all its row groups there while its rank is good.
     in_queue: Arc<Semaphore>,
 }
@@ -64,6 +67,7 @@ impl Turns {
             turns: self.clone(),
             arrival,
             used_micros: Arc::default(),
+            rows: AtomicU64::new(0),
             in_queue: Arc::new(Semaphore::new(self.cores)),
         }
     }
@@ -89,12 +93,17 @@ impl Account {
         queue.waiting.keys().filter(|(_, query, _)| *query != self.arrival).nth(self.turns.cores).is_some()
     }
 
+    pub fn expect_rows(&self, rows: u32) {
+        self.rows.fetch_add(rows.into(), Relaxed);
+    }
+
     pub async fn turn(&self) -> Turn {
         let place = self.in_queue.clone().acquire_owned().await.expect("it is never closed");
         let (sender, receiver) = oneshot::channel();
         {
             let mut queue = self.turns.queue.lock();
-            let key = (rank(Duration::from_micros(self.used_micros.load(Relaxed))), self.arrival, queue.arrive());
+            let micros = self.used_micros.load(Relaxed).max(self.rows.load(Relaxed) / ROWS_PER_MICROSECOND);
+            let key = (rank(Duration::from_micros(micros)), self.arrival, queue.arrive());
             queue.waiting.insert(key, sender);
             if queue.free > 0 {
                 queue.free -= 1;

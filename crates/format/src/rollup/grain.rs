@@ -35,12 +35,15 @@ impl Grain {
     }
 
     /// Disjoint ranges that together make up `finest.within(times)`, each as coarse as it can be, up to `self`.
-    pub fn tile(self, finest: Grain, times: TimeRange) -> Vec<(Grain, TimeRange)> {
+    ///
+    /// A range that `is_thin` is left to the finest grain, which saves reading those between.
+    pub fn tile(self, finest: Grain, times: TimeRange, is_thin: impl Fn(TimeRange) -> bool) -> Vec<(Grain, TimeRange)> {
         let mut tiles = Vec::new();
         let mut rest = vec![times];
         for grain in Self::ALL.into_iter().rev().filter(|grain| (finest..=self).contains(grain)) {
             for range in std::mem::take(&mut rest).into_iter().filter(|range| !range.is_empty()) {
-                let whole = grain.within(range);
+                let is_skipped = grain != self && grain != finest && is_thin(range);
+                let whole = if is_skipped { TimeRange::EMPTY } else { grain.within(range) };
                 tiles.extend((!whole.is_empty()).then_some((grain, whole)));
                 rest.extend(range.without(whole));
             }
@@ -60,7 +63,7 @@ mod tests {
         #[test]
         fn tiles_cover_a_range_once(min in 0..DAY, length in prop_oneof![0..3 * SECOND, 0..DAY], finest in 0..2usize) {
             let (times, finest) = (TimeRange { min, max: min + length }, Grain::ALL[finest]);
-            let mut tiles = Grain::Hour.tile(finest, times);
+            let mut tiles = Grain::Hour.tile(finest, times, |range| range.min % 3 == 0);
             tiles.sort_by_key(|tile| tile.1);
             prop_assert!(tiles.len() <= 7);
             prop_assert!(tiles.iter().all(|(grain, range)| grain.within(*range) == *range));

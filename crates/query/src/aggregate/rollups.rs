@@ -27,6 +27,8 @@ use crate::{
 };
 
 const OBJECTS_AT_ONCE_MAX: usize = 256;
+/// This many cells are less to read than one more request. Errors are seldom a twentieth of all cells.
+const THIN_CELLS_MAX: f64 = 50_000.0;
 
 pub(super) struct Plan {
     scan: Scan,
@@ -54,7 +56,8 @@ impl Plan {
             return None;
         }
         let finest = if scan.filter.outcomes.is_within(Outcomes::ERRORS) { Grain::Exact } else { Grain::Second };
-        let tiles = countable.grain.tile(finest, scan.filter.window);
+        let cells_max = if finest == Grain::Exact { THIN_CELLS_MAX * 20.0 } else { THIN_CELLS_MAX };
+        let tiles = countable.grain.tile(finest, scan.filter.window, |times| cells_in(scan, times) <= cells_max);
         let counted = tiles.iter().map(|tile| tile.1).reduce(TimeRange::hull)?;
         Some(Self { scan: scan.clone(), partial: partial.clone(), counted, tiles, services: scan.filter.services() })
     }
@@ -143,6 +146,15 @@ impl Plan {
         }
         Ok(())
     }
+}
+
+/// About how many cells, of all grains, rollups have in `times`.
+fn cells_in(scan: &Scan, times: TimeRange) -> f64 {
+    let length = |range: TimeRange| range.max.abs_diff(range.min) as f64 + 1.0;
+    let share = |entry: Arc<Entry>| {
+        entry.rows as f64 * length(entry.times.hull().intersection(times)) / length(entry.times.hull())
+    };
+    scan.query.snapshot.entries(&scan.query.tenant, scan.filter.signal, Kind::Rollup, times).map(share).sum()
 }
 
 fn states(countable: &Countable, cells: &mut Cells) -> Result<Vec<ArrayRef>> {

@@ -36,6 +36,7 @@ impl Scan {
     pub fn run<O: Output>(&self, output: Arc<O>) -> BoxStream<'static, Result<O::Item>> {
         let scan = self.clone();
         produce(&self.query, |results| async move {
+            let scan = scan.sieved().await?;
             let leaders = scan.top.and_then(Leaders::new).map(Arc::new);
             let memory = MemoryConsumer::new("scan").register(&scan.query.resources.read_ahead);
             let spread = Spread::new(scan.clone(), output.clone(), results.clone());

@@ -18,8 +18,11 @@ use super::{
 use crate::error::Result;
 
 /// With more keys than this, reading the index could cost more than the scan that it is to save.
-const KEYS_MAX: usize = 10_000;
+const KEYS_MAX: usize = 2_000;
 
+pub(super) type Traces = HashSet<TraceId, ahash::RandomState>;
+
+#[derive(Clone)]
 pub(crate) struct Filter {
     pub signal: Signal,
     /// The plain bounds on `time`, which are applied without DataFusion, and only to row groups that they cut through.
@@ -34,7 +37,7 @@ pub(crate) struct Filter {
     /// Of the outcome alone. A directory mostly settles these.
     outcome_tests: Vec<Formula>,
     /// Lists of trace ids, one of which a row must have from each. They are compared as bytes, not as hex.
-    trace_tests: Vec<HashSet<TraceId, ahash::RandomState>>,
+    trace_tests: Vec<Traces>,
     /// Cheapest first.
     other_tests: Vec<Formula>,
     names_ids: bool,
@@ -89,6 +92,18 @@ impl Filter {
         Self { window: self.window.intersection(TimeRange::since(time)), ..self }
     }
 
+    /// Passes only the rows of these traces.
+    pub(super) fn of_traces(&self, traces: Traces) -> Self {
+        let mut filter = self.clone();
+        if traces.len() <= KEYS_MAX {
+            let keys = traces.iter().map(|&id| Condition::Is(Fact::Key(Key::of_trace(id)))).collect();
+            filter.condition = Condition::All(vec![filter.condition, Condition::Any(keys)]);
+            filter.names_ids = true;
+        }
+        filter.trace_tests.push(traces);
+        filter
+    }
+
     /// Holds the time of every row that passes.
     pub(super) fn bounds(&self) -> TimeRange {
         self.window.intersection(self.condition.times())
@@ -104,7 +119,8 @@ impl Filter {
 
     /// A guess at the share of rows that pass.
     pub(super) fn selectivity(&self) -> f64 {
-        0.2f64.powi(self.exprs.len() as i32)
+        let of_errors = if self.outcomes.is_within(Outcomes::ERRORS) { 0.02 } else { 1.0 };
+        of_errors * 0.05f64.powi(self.service_tests.len() as i32) * 0.2f64.powi(self.other_tests.len() as i32)
     }
 
     /// Whether only rows with certain traces or other ids can pass.

@@ -34,6 +34,7 @@ pub(crate) trait Columns {
     fn keep(&mut self, verdicts: &BooleanArray) -> Result<()>;
 }
 
+#[derive(Clone)]
 pub(crate) struct Formula {
     pub columns: Vec<Column>,
     schema: SchemaRef,

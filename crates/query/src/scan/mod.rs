@@ -19,6 +19,7 @@ mod places;
 mod projection;
 mod run;
 mod selected;
+mod sieve;
 mod spread;
 mod steps;
 mod survey;
@@ -70,8 +71,9 @@ pub(crate) struct Scan {
     pub steps: Arc<Steps>,
     /// The same on any node that makes the same scan of the same SQL. `None` if the plan was built in code.
     pub name: Option<u128>,
-    top: Option<Top>,
+    pub top: Option<Top>,
     share: Share,
+    sieve: Option<Arc<Scan>>,
 }
 
 /// Which rows a scan is responsible for, when rollups answer for others.
@@ -87,7 +89,7 @@ pub(crate) enum Share {
 impl Scan {
     pub fn new(query: Arc<Execution>, filter: Filter, top: Option<Top>) -> Self {
         let filter = Arc::new(filter.since(query.snapshot.expired_before()));
-        Self { query, filter, steps: Arc::default(), name: None, top, share: Share::All }
+        Self { query, filter, steps: Arc::default(), name: None, top, share: Share::All, sieve: None }
     }
 
     /// Adds to what its name stands for.

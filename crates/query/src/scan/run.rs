@@ -85,6 +85,7 @@ impl Run {
     pub async fn fetch(self, columns: &[Column]) -> Result<Fetched> {
         self.scan.query.count_as_read(self.candidates[0].directory.object());
         self.scan.steps.row_groups_read.add(self.candidates.len());
+        self.scan.query.account.expect_rows(self.candidates.iter().map(Candidate::row_count).sum());
         let (mut groups, mut wanted) = (Vec::new(), Vec::new());
         for (place, candidate) in self.candidates.iter().enumerate() {
             let reader = GroupReader::of_rows(candidate.directory.clone(), candidate.group, &candidate.rows);

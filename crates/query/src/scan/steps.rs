@@ -27,6 +27,7 @@ macro_rules! steps {
 steps! {
     rollup_blocks_read,
     rollup_cells_used,
+    traces_from_join,
     index_blocks_read,
     index_sightings,
     files_in_range,

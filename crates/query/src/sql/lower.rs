@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use datafusion::{
     common::{
-        Result,
+        NullEquality, Result,
         tree_node::{Transformed, TreeNodeRecursion},
     },
     datasource::provider_as_source,
     logical_expr::{
-        Aggregate, FetchType, Limit, LogicalPlan, SkipType, Sort, TableScan, TableScanBuilder,
+        Aggregate, FetchType, Join, JoinType, Limit, LogicalPlan, SkipType, Sort, TableScan, TableScanBuilder,
         execution_props::ExecutionProps,
     },
 };
@@ -23,7 +23,6 @@ use crate::{
     aggregate::Shape,
     execution::Execution,
     scan::{Filter, Projection, Scan, Top},
-    table::column_of,
 };
 
 /// Also returns a guess at how many rows the scans will hand on.
@@ -48,16 +47,19 @@ struct Lowering<'a> {
 impl Lowering<'_> {
     fn node(&mut self, node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
         if let Some(pipeline) = Pipeline::of(node) {
-            return self.scan(node, &pipeline, None, None).map(Some);
+            return self.leaf(node, &pipeline, self.rows(&pipeline, None)?, None).map(Some);
+        }
+        if let LogicalPlan::Join(join) = node {
+            return self.join_on_traces(join);
         }
         let [input] = node.inputs()[..] else { return Ok(None) };
         let Some(pipeline) = Pipeline::of(input) else { return Ok(None) };
         let lowered = match node {
             // The node stays: the scan only leaves out rows that cannot be among the first.
             LogicalPlan::Sort(sort) if let (Some(rows), Some(key)) = (sort.fetch, sort.expr.first()) => {
-                let by = pipeline.inline(&key.expr, input.schema()).and_then(|key| column_of(pipeline.signal, &key));
+                let by = pipeline.column(&key.expr, input.schema());
                 let top = (by == Some(Column::Fixed(Fixed::Time))).then_some(Top { rows, newest: !key.asc });
-                let input = Arc::new(self.scan(input, &pipeline, top, None)?);
+                let input = Arc::new(self.leaf(input, &pipeline, self.rows(&pipeline, top)?, None)?);
                 LogicalPlan::Sort(Sort { input, ..sort.clone() })
             }
             // Any rows would do, and the newest are the likeliest to be wanted and cached.
@@ -66,11 +68,16 @@ impl Lowering<'_> {
                     (limit.get_skip_type()?, limit.get_fetch_type()?) =>
             {
                 let top = Top { rows: skip.saturating_add(fetch), newest: true };
-                let input = Arc::new(self.scan(input, &pipeline, Some(top), None)?);
+                let input = Arc::new(self.leaf(input, &pipeline, self.rows(&pipeline, Some(top))?, None)?);
                 LogicalPlan::Limit(Limit { input, ..limit.clone() })
             }
             LogicalPlan::Aggregate(aggregate) => {
-                let input = Arc::new(self.scan(input, &pipeline, None, pipeline.inline_aggregate(aggregate))?);
+                let input = Arc::new(self.leaf(
+                    input,
+                    &pipeline,
+                    self.rows(&pipeline, None)?,
+                    pipeline.inline_aggregate(aggregate),
+                )?);
                 let Aggregate { group_expr, aggr_expr, schema, .. } = aggregate.clone();
                 LogicalPlan::Aggregate(Aggregate::try_new_with_schema(input, group_expr, aggr_expr, schema)?)
             }
@@ -79,20 +86,47 @@ impl Lowering<'_> {
         Ok(Some(lowered))
     }
 
+    /// If two tables are joined on `trace_id`, and one side is much the smaller, it sieves the other.
+    fn join_on_traces(&mut self, join: &Join) -> Result<Option<LogicalPlan>> {
+        let (Some(left), Some(right)) = (Pipeline::of(&join.left), Pipeline::of(&join.right)) else { return Ok(None) };
+        let is_trace = |side: &Pipeline, key, plan: &LogicalPlan| {
+            side.column(key, plan.schema()) == Some(Column::Fixed(Fixed::TraceId))
+        };
+        let is_on_traces = join.null_equality == NullEquality::NullEqualsNothing
+            && join.on.iter().any(|(a, b)| is_trace(&left, a, &join.left) && is_trace(&right, b, &join.right));
+        // Whether rows of each side that have no partner are of no use.
+        let (left_needs_partner, right_needs_partner) = match join.join_type {
+            JoinType::Inner | JoinType::LeftSemi | JoinType::RightSemi => (is_on_traces, is_on_traces),
+            JoinType::Left => (false, is_on_traces),
+            JoinType::Right => (is_on_traces, false),
+            _ => (false, false),
+        };
+        let (left_rows, right_rows) = (self.rows(&left, None)?, self.rows(&right, None)?);
+        let sieved = |rows: &Scan, other: &Scan, may: bool| {
+            let is_worth_it = may && other.rows_expected().saturating_mul(4) < rows.rows_expected();
+            if is_worth_it { rows.clone().sieved_by(other.clone()) } else { rows.clone() }
+        };
+        let left = self.leaf(&join.left, &left, sieved(&left_rows, &right_rows, left_needs_partner), None)?;
+        let right = self.leaf(&join.right, &right, sieved(&right_rows, &left_rows, right_needs_partner), None)?;
+        Ok(Some(LogicalPlan::Join(Join { left: Arc::new(left), right: Arc::new(right), ..join.clone() })))
+    }
+
+    fn rows(&self, pipeline: &Pipeline, top: Option<Top>) -> Result<Scan> {
+        Ok(Scan::new(self.query.clone(), Filter::new(pipeline.signal, &pipeline.filters, self.props)?, top))
+    }
+
     /// A table whose fields are named exactly as those of `replaced`, so that nothing above it changes.
-    fn scan(
+    fn leaf(
         &mut self,
         replaced: &LogicalPlan,
         pipeline: &Pipeline,
-        top: Option<Top>,
+        scan: Scan,
         aggregation: Option<Aggregation>,
     ) -> Result<LogicalPlan> {
         let Pipeline { signal, filters, outputs } = pipeline;
         let projection = Projection::new(*signal, outputs, replaced.schema().inner().clone(), self.props)?;
-        let filter = Filter::new(*signal, filters, self.props)?;
         self.scans += 1;
-        let description = (self.scans, signal, filters, outputs, top, &aggregation);
-        let scan = Scan::new(self.query.clone(), filter, top).named(description);
+        let scan = scan.named((self.scans, signal, filters, outputs, scan.top, &aggregation));
         let shape = aggregation.map(|(keys, calls)| Shape::new(&scan.filter, &keys, &calls, self.props)).transpose()?;
         // Partial states are far fewer than their rows.
         self.rows_expected += scan.rows_expected() / if shape.is_some() { 16 } else { 1 };

@@ -123,6 +123,11 @@ impl Pipeline {
         keys.zip(aggregate.aggr_expr.iter().map(call).collect())
     }
 
+    /// The stored column that an expression over this pipeline's outputs is, if it is nothing more.
+    pub fn column(&self, expr: &Expr, schema: &DFSchema) -> Option<stratum_format::Column> {
+        table::column_of(self.signal, &self.inline(expr, schema)?)
+    }
+
     /// Restates an expression over this pipeline's outputs, which `schema` names, as one over the table.
     pub fn inline(&self, expr: &Expr, schema: &DFSchema) -> Option<Expr> {
         let mut budget = NODES_MAX;

@@ -125,3 +125,12 @@ async fn a_lost_index_or_rollup_costs_time_and_is_given_up_for_rebuilding() {
         assert_eq!(fixture.lines(&sql).await, expected);
     }
 }
+
+#[tokio::test]
+async fn a_join_on_traces_reads_only_the_partners_of_its_small_side() {
+    let mut fixture = covered_logs().await;
+    fixture.flush(Signal::Spans, 3, 0..1, 40_000).await;
+    let sql = "SELECT max(l.body) FROM spans s JOIN logs l ON l.trace_id = s.trace_id";
+    let stats = fixture.sql(sql).await.unwrap().stats;
+    assert!((2..=16).contains(&stats.files_read), "{stats:?}");
+}

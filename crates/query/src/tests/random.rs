@@ -150,6 +150,11 @@ fn query(fixture: &mut Fixture) -> String {
              JOIN spans s ON r.trace_id = s.trace_id WHERE s.status = 'ERROR' GROUP BY 1, 2 ORDER BY 1, 2"
         ),
         format!("SELECT count(*) FROM logs WHERE time >= (SELECT max(time) FROM {rows}) AND level = 'INFO'"),
+        format!(
+            "SELECT count(*), count(r.service), count(s.name) FROM (SELECT * FROM {rows}) r {} JOIN spans s USING (trace_id)",
+            pick(fixture, &["INNER", "LEFT", "RIGHT", "FULL"])
+        ),
+        format!("SELECT count(*) FROM spans WHERE trace_id NOT IN (SELECT trace_id FROM {rows})"),
         format!("SELECT count(*) FROM spans WHERE trace_id IN (SELECT trace_id FROM {rows})"),
     ];
     queries.choose(&mut fixture.random).unwrap().clone()
