@@ -69,7 +69,7 @@ async fn store_ids(catalog: &Catalog, count: i64) -> Result<()> {
     let (commits, first) = (count / 5000, catalog.clock()?.now - DAY);
     let store = async |number| {
         let newest = Some(first + DAY / commits * number);
-        let requests = (0..5000).map(|_| RequestId { newest, hash: rand::random() }).collect();
+        let requests = (0..5000).map(|_| RequestId { newest, hash: rand::random() }.into()).collect();
         catalog.commit(entry(catalog, 0)?, requests).await.map(drop)
     };
     stream::iter(0..commits).map(store).buffer_unordered(16).try_collect().await
@@ -82,7 +82,7 @@ async fn commit(catalog: &Catalog, rate: u32, seconds: u32) -> Result<()> {
         tokio::time::sleep_until(due.into()).await;
         let now = catalog.clock()?.now;
         let age = || if rand::random_bool(0.1) { rand::random_range(0..DAY) } else { 0 };
-        let requests = (0..10).map(|_| RequestId { newest: Some(now - age()), hash: rand::random() }).collect();
+        let requests = (0..10).map(|_| RequestId { newest: Some(now - age()), hash: rand::random() }.into()).collect();
         let sent = Instant::now();
         let outcome = catalog.commit(entry(catalog, 0)?, requests).await?;
         assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use stratum_model::{Entry, Nanos, ObjectName, RequestId, Tenant, Version};
+use stratum_model::{Entry, Nanos, ObjectName, Receipt, Tenant, Version};
 
 use crate::state::{Cursor, Page, Totals};
 
@@ -94,7 +94,7 @@ pub struct OperationId {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
-    Commit { entry: Arc<Entry>, requests: Vec<RequestId> },
+    Commit { entry: Arc<Entry>, requests: Vec<Receipt> },
     Swap { remove: Vec<Arc<Entry>>, add: Vec<Arc<Entry>> },
     SetRetention(Duration),
 }
@@ -103,7 +103,7 @@ pub enum Change {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Applied(Version),
-    AlreadyStored(Vec<RequestId>),
+    AlreadyStored(Vec<Receipt>),
     InputsGone,
     BelowFloor,
     Backlogged,

@@ -1,8 +1,9 @@
 //! The promise that a request is stored. These constructors are the only ones.
 
 use stratum_catalog::CommitOutcome;
+use stratum_model::Rejections;
 
-use crate::{Rejections, intake::Request};
+use crate::intake::Request;
 
 /// Every record of the request is durable, but for those that [`Ack::rejections`] counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,12 +14,12 @@ pub struct Ack {
 impl Ack {
     /// `outcome` is that of committing a file that holds `request`.
     pub(crate) fn after(outcome: &CommitOutcome, request: &Request) -> Option<Self> {
-        let durable = match outcome {
-            CommitOutcome::Committed(_) => true,
-            CommitOutcome::AlreadyStored(ids) => request.id.is_some_and(|id| ids.contains(&id)),
-            CommitOutcome::BelowFloor | CommitOutcome::Backlogged => false,
+        let rejections = match outcome {
+            CommitOutcome::Committed(_) => request.rejections,
+            CommitOutcome::AlreadyStored(stored) => stored.iter().find(|it| Some(it.id) == request.id)?.rejections,
+            CommitOutcome::BelowFloor | CommitOutcome::Backlogged => return None,
         };
-        durable.then_some(Self { rejections: request.rejections })
+        Some(Self { rejections })
     }
 
     pub(crate) fn for_nothing_to_store(request: &Request) -> Option<Self> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stratum_catalog::{Catalog, CommitOutcome};
 use stratum_format::{EncodedFile, encode_file};
-use stratum_model::{Kind, Tenant};
+use stratum_model::{Kind, Receipt, Tenant};
 use stratum_store::Store;
 use tokio::time::Instant;
 
@@ -83,8 +83,8 @@ impl Flusher {
         let entry = file.entry(object);
         self.store.put(&entry.object, file.bytes).await.map_err(WriteError::unavailable)?;
         let (signal, rows, bytes) = (entry.signal.name(), entry.rows, entry.bytes);
-        let ids = members.iter().filter_map(|member| member.request.id).collect();
-        let outcome = self.catalog.commit(entry, ids).await.map_err(WriteError::unavailable)?;
+        let receipts = members.iter().filter_map(Member::receipt).collect();
+        let outcome = self.catalog.commit(entry, receipts).await.map_err(WriteError::unavailable)?;
         if let CommitOutcome::Committed(_) = outcome {
             metrics::counter!("stratum_ingest_records_total", "signal" => signal).increment(rows);
             metrics::counter!("stratum_ingest_file_bytes_total", "signal" => signal).increment(bytes);
@@ -114,6 +114,10 @@ fn refuse(members: Vec<Member>, error: WriteError) {
 }
 
 impl Member {
+    fn receipt(&self) -> Option<Receipt> {
+        Some(Receipt { id: self.request.id?, rejections: self.request.rejections })
+    }
+
     fn answer(self, answer: Result<Ack, WriteError>) {
         // The client's next request may need this one's memory.
         drop(self.request);

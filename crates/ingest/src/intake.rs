@@ -2,9 +2,9 @@
 
 use stratum_catalog::Clock;
 use stratum_format::{Rows, RowsBuilder};
-use stratum_model::{DAY, Log, Nanos, Origin, RequestId, Signal, Span};
+use stratum_model::{DAY, Log, Nanos, Origin, Rejection, Rejections, RequestId, Signal, Span};
 
-use crate::{Rejection, Rejections, Reservation, WriteError, identity::Identity};
+use crate::{Reservation, WriteError, identity::Identity};
 
 /// Rows are charged this far ahead, so that most records cost no atomic operation.
 const CHARGE_STEP_BYTES: usize = 256 << 10;

@@ -17,14 +17,12 @@ mod intake;
 mod lane;
 mod ledger;
 mod memory;
-mod rejection;
 
 pub use ack::Ack;
 pub use error::WriteError;
 pub use ingester::{Config, Envelope, Ingester};
 pub use intake::Intake;
 pub use memory::Reservation;
-pub use rejection::{Rejection, Rejections};
 
 #[cfg(test)]
 mod tests;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use stratum_catalog::Catalog;
-use stratum_model::{DAY, Log, Nanos, Origin, Signal, Tenant};
+use stratum_model::{DAY, Log, Nanos, Origin, Rejection, Signal, Tenant};
 use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
@@ -84,6 +84,27 @@ async fn only_a_request_without_any_time_is_never_a_retry() {
         assert_eq!(mixed.rejections().to_string(), reasons);
     }
     assert_eq!(cluster.stored().await, (3, 3));
+}
+
+#[tokio::test]
+async fn a_retry_hears_the_verdict_of_the_attempt_that_was_stored() {
+    let cluster = Cluster::new().await;
+    // The second attempt finds nothing to reject, as when a record has meanwhile come within a day.
+    for is_first in [true, false] {
+        let (ingester, time) = (cluster.ingester(Duration::ZERO), cluster.now);
+        let decode = move |intake: &mut Intake| {
+            let mut log = Log { time, ..Log::default() };
+            if is_first {
+                intake.reject(Rejection::TooNew);
+            } else {
+                intake.push_log(&Origin::default(), &mut log)?;
+            }
+            intake.push_log(&Origin::default(), &mut log)
+        };
+        let ack = ingester.write(ingester.admit().unwrap(), envelope(), decode).await.unwrap();
+        assert_eq!(ack.rejections().to_string(), "records not stored: 1 over a day in the future");
+    }
+    assert_eq!(cluster.stored().await, (1, 1));
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ mod entry;
 mod ids;
 mod object;
 mod record;
+mod rejection;
 mod time;
 pub mod token;
 mod value;
@@ -17,5 +18,6 @@ pub use record::{
     Attributes, EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, UNKNOWN_SERVICE,
     attribute,
 };
+pub use rejection::{Receipt, Rejection, Rejections};
 pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges};
 pub use value::Value;

@@ -6,9 +6,10 @@
 
 use std::mem::take;
 
-use stratum_ingest::{Rejection, WriteError};
+use stratum_ingest::WriteError;
 use stratum_model::{
-    Attributes, EntityRef, Event, Link, Log, Nanos, Origin, Signal, Span, SpanId, SpanKind, SpanStatus, TraceId, Value,
+    Attributes, EntityRef, Event, Link, Log, Nanos, Origin, Rejection, Signal, Span, SpanId, SpanKind, SpanStatus,
+    TraceId, Value,
 };
 
 use super::wire::{Fields, Malformed};

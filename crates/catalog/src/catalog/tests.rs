@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
 use object_store::ObjectStoreExt;
-use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, Part, RequestId, Signal, Tenant, TimeRange, Version};
+use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, Part, Receipt, RequestId, Signal, Tenant, TimeRange, Version};
 use stratum_store::Store;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -36,8 +36,8 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
     }
 }
 
-fn request(number: u8) -> RequestId {
-    RequestId { newest: None, hash: [number; 16] }
+fn request(number: u8) -> Receipt {
+    RequestId { newest: None, hash: [number; 16] }.into()
 }
 
 async fn commit(catalog: &Catalog, entry: &Entry, requests: &[u8]) -> CommitOutcome {

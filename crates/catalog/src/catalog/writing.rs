@@ -5,7 +5,7 @@
 
 use std::{collections::HashSet, hash::Hash, sync::Arc, time::Duration};
 
-use stratum_model::{Entry, Kind, ObjectName, RequestId, Tenant, Version};
+use stratum_model::{Entry, Kind, ObjectName, Receipt, Tenant, Version};
 
 use super::handle::Catalog;
 use crate::{
@@ -33,7 +33,7 @@ impl Committed {
 pub enum CommitOutcome {
     Committed(Committed),
     /// These requests are durably stored in other files. This one was refused: rebuild it without them.
-    AlreadyStored(Vec<RequestId>),
+    AlreadyStored(Vec<Receipt>),
     /// The object was named so long ago that it may have been collected.
     BelowFloor,
     /// Too many files await compaction.
@@ -63,9 +63,9 @@ impl Catalog {
     }
 
     /// Adds an uploaded file, unless any of the requests in it is stored already.
-    pub async fn commit(&self, entry: Entry, requests: Vec<RequestId>) -> Result<CommitOutcome> {
+    pub async fn commit(&self, entry: Entry, requests: Vec<Receipt>) -> Result<CommitOutcome> {
         require(!entry.times.ranges().is_empty(), "an entry has no times")?;
-        require(are_distinct(&requests), "a request is in one commit twice")?;
+        require(are_distinct(requests.iter().map(|request| request.id)), "a request is in one commit twice")?;
         let id = OperationId { began: entry.object.began, unique: entry.object.unique };
         match self.apply(id, Change::Commit { entry: Arc::new(entry), requests }).await? {
             Outcome::Applied(version) => Ok(CommitOutcome::Committed(Committed(version))),

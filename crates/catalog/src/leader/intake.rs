@@ -8,8 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{
     key_locks::{KeyLocks, LockedKeys},
-    rows,
-    transaction::StoredRequest,
+    rows::{self, StoredRequest},
 };
 use crate::{
     error::Result,
@@ -47,9 +46,10 @@ impl Intake {
     pub async fn apply(&self, operation: Arc<Operation>) -> Result<Reply> {
         let Ok(permit) = self.room.clone().try_acquire_owned() else { return Ok(Reply::Overloaded) };
         let (requests, mut keys): (&[_], Vec<_>) = match &operation.change {
-            Change::Commit { entry, requests } => {
-                (requests, requests.iter().map(|request| rows::request_key(&entry.object.tenant, request)).collect())
-            }
+            Change::Commit { entry, requests } => (
+                requests,
+                requests.iter().map(|request| rows::request_key(&entry.object.tenant, &request.id)).collect(),
+            ),
             Change::Swap { .. } | Change::SetRetention(_) => Default::default(),
         };
         keys.push(rows::outcome_key(operation.id));
@@ -61,10 +61,8 @@ impl Intake {
         if let Some(earlier) = found.pop().flatten() {
             return Ok(Reply::Outcome(rows::decode(&earlier)?));
         }
-        let stored = requests
-            .iter()
-            .zip(found)
-            .filter_map(|(&id, value)| Some(rows::decode(&value?).map(|newest_row| StoredRequest { id, newest_row })));
+        let stored =
+            requests.iter().zip(found).filter_map(|(request, value)| Some(StoredRequest::decode(request.id, &value?)));
         let stored = stored.collect::<Result<_>>()?;
 
         let (outcome, decided) = oneshot::channel();

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `e`, position | a record |
 //! | `h` | the head |
-//! | `i`, tenant, newest stated time, hash | the time of the newest row that was committed with this request |
+//! | `i`, tenant, newest stated time, hash | the time of the newest row that was committed with this request, and its rejections |
 //! | `o`, began, unique | an operation's outcome |
 //!
 //! Ids and outcomes are never deleted one by one, which would double the writes: the ledger drops the obsolete ones
@@ -13,7 +13,7 @@
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use stratum_model::{Nanos, RequestId, Tenant};
+use stratum_model::{Nanos, Receipt, RequestId, Tenant};
 
 use crate::{
     error::{CatalogError, Result},
@@ -32,6 +32,23 @@ pub fn record_key(position: Position) -> Bytes {
 pub fn request_key(tenant: &Tenant, request: &RequestId) -> Bytes {
     let in_order = request.newest.map_or(0, |newest| newest.abs_diff(Nanos::MIN));
     [b"i", tenant.as_str().as_bytes(), b"/", &in_order.to_be_bytes(), &request.hash].concat().into()
+}
+
+/// A request that the ledger holds.
+pub struct StoredRequest {
+    pub receipt: Receipt,
+    pub newest_row: Nanos,
+}
+
+impl StoredRequest {
+    /// The time comes first, so that [`is_obsolete`] need read no more.
+    pub fn encode(&self) -> Bytes {
+        encode(&(self.newest_row, self.receipt.rejections))
+    }
+
+    pub fn decode(id: RequestId, value: &[u8]) -> Result<Self> {
+        decode(value).map(|(newest_row, rejections)| Self { receipt: Receipt { id, rejections }, newest_row })
+    }
 }
 
 pub fn outcome_key(operation: OperationId) -> Bytes {

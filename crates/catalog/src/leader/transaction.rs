@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use stratum_model::{Entry, Nanos, RequestId, TimeRange, Version};
+use stratum_model::{Entry, Nanos, Receipt, TimeRange, Version};
 
-use super::rows;
+use super::rows::{self, StoredRequest};
 use crate::{
     protocol::{Change, Operation, Outcome},
     settings::Settings,
@@ -20,12 +20,6 @@ const EXPIRIES_PER_VERSION_MAX: usize = 4096;
 
 pub fn is_backlogged(state: &State) -> bool {
     state.shelves().uncompacted >= UNCOMPACTED_FILES_MAX
-}
-
-/// A request id that the ledger holds.
-pub struct StoredRequest {
-    pub id: RequestId,
-    pub newest_row: Nanos,
 }
 
 pub struct Transaction {
@@ -64,19 +58,20 @@ impl Transaction {
         outcome
     }
 
-    fn commit(&mut self, entry: &Arc<Entry>, requests: &[RequestId], stored: &[StoredRequest]) -> Result<(), Outcome> {
+    fn commit(&mut self, entry: &Arc<Entry>, requests: &[Receipt], stored: &[StoredRequest]) -> Result<(), Outcome> {
         // The ledger drops obsolete ids at a time of its choosing, which must make no difference.
         let expired_before = self.head.expired_before();
-        let stored: Vec<_> = stored.iter().filter(|it| it.newest_row >= expired_before).map(|it| it.id).collect();
+        let stored: Vec<_> = stored.iter().filter(|it| it.newest_row >= expired_before).map(|it| it.receipt).collect();
         if !stored.is_empty() {
             return Err(Outcome::AlreadyStored(stored));
         }
         if is_backlogged(&self.state) {
             return Err(Outcome::Backlogged);
         }
-        let newest_row = rows::encode(&entry.times.hull().max);
-        for request in requests {
-            self.batch.insert(rows::request_key(&entry.object.tenant, request), Some(newest_row.clone()));
+        let newest_row = entry.times.hull().max;
+        for &receipt in requests {
+            let value = StoredRequest { receipt, newest_row }.encode();
+            self.batch.insert(rows::request_key(&entry.object.tenant, &receipt.id), Some(value));
         }
         self.add(entry);
         Ok(())

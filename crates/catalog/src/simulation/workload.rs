@@ -45,13 +45,14 @@ impl Worker {
         while !requests.is_empty() {
             let rows = requests.iter().map(|it| Row { request: it.number, time: it.time.unwrap_or(clock.now) });
             let entry = self.upload(rows.collect(), 0).await?;
-            let outcome = self.catalog.commit(entry.clone(), requests.iter().filter_map(|it| it.id).collect()).await?;
+            let receipts = requests.iter().filter_map(|it| it.id).map(Into::into).collect();
+            let outcome = self.catalog.commit(entry.clone(), receipts).await?;
             let mut oracle = self.universe.oracle.lock();
             has_added = matches!(outcome, CommitOutcome::Committed(_));
             oracle.told(&entry.object, has_added);
             let is_stored = |request: &mut Request| match &outcome {
                 CommitOutcome::Committed(_) => true,
-                CommitOutcome::AlreadyStored(ids) => request.id.is_some_and(|id| ids.contains(&id)),
+                CommitOutcome::AlreadyStored(stored) => stored.iter().any(|it| Some(it.id) == request.id),
                 CommitOutcome::BelowFloor | CommitOutcome::Backlogged => false,
             };
             requests.extract_if(.., is_stored).for_each(|request| oracle.acknowledged(request.number));

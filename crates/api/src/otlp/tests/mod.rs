@@ -8,8 +8,8 @@ use std::sync::Arc;
 use opentelemetry_proto::tonic::{logs::v1::LogsData, trace::v1::TracesData};
 use proptest::{prelude::*, sample::Index};
 use prost::Message;
-use stratum_ingest::{Rejection, WriteError};
-use stratum_model::{Log, Origin, Signal, Span, SpanId, Value};
+use stratum_ingest::WriteError;
+use stratum_model::{Log, Origin, Rejection, Signal, Span, SpanId, Value};
 
 use super::{
     json,

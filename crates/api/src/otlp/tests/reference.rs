@@ -7,7 +7,6 @@ use opentelemetry_proto::tonic::{
     trace::v1::{self as otlp, TracesData},
 };
 use prost::{DecodeError, Message};
-use stratum_ingest::Rejection;
 use stratum_model::*;
 
 use super::Record;

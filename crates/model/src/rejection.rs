@@ -2,6 +2,24 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
+use crate::RequestId;
+
+/// What the catalog keeps of a stored request. Which records are too old or too new changes with time, so a retry must
+/// be told the verdict of the attempt that was stored, and not its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub id: RequestId,
+    pub rejections: Rejections,
+}
+
+impl From<RequestId> for Receipt {
+    fn from(id: RequestId) -> Self {
+        Self { id, rejections: Rejections::default() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
     TooOld,
@@ -23,8 +41,8 @@ impl Rejection {
     }
 }
 
-/// `Display` gives the reasons, for OTLP's `partial_success`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// `Display` gives the reasons, for OTLP's `partial_success`. The catalog stores these: a new reason changes its format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rejections([u32; Rejection::ALL.len()]);
 
 impl Rejections {
@@ -37,7 +55,7 @@ impl Rejections {
     }
 
     /// Each reason that occurred, and how often.
-    pub(crate) fn counts(&self) -> impl Iterator<Item = (&'static str, u32)> {
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u32)> {
         Rejection::ALL.map(Rejection::reason).into_iter().zip(self.0).filter(|(_, count)| *count > 0)
     }
 }
