@@ -70,6 +70,8 @@ pub struct Faults {
     pub hangs: f64,
     pub hang_ms: u64,
     pub outage: Option<Outage>,
+    /// Taken off every request, as a store that does not know it would.
+    pub ignored_header: Option<String>,
     /// Spares every request whose path does not hold this text.
     pub path_contains: String,
 }

@@ -72,6 +72,9 @@ impl Gate {
         }
 
         skip_signature_check(&mut head.headers);
+        if let Some(name) = &self.conditions.borrow().faults.ignored_header {
+            head.headers.remove(name);
+        }
         let s3 = self.s3.clone();
         // Halfway, so that a write shows before its reply arrives, and a read may be out of date when it does.
         let apply = async move {

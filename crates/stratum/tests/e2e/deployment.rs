@@ -4,7 +4,8 @@ use std::path::Path;
 
 use serde_json::json;
 use stratum_lab::client::Client;
-use stratum_lab::cluster::Port;
+use stratum_lab::cluster::{Cluster, Port, Store};
+use stratum_lab::s3::{self, Faults};
 use tokio::process::{Child, Command};
 
 use crate::bed::{BINARY, Bed, eventually, node};
@@ -88,4 +89,16 @@ async fn without_keys_it_will_not_listen_beyond_loopback() {
     let run = command.current_dir(&dir).env_clear().kill_on_drop(true).output();
     let output = tokio::time::timeout(std::time::Duration::from_secs(120), run).await.unwrap().unwrap();
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--no-auth"), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_store_that_ignores_either_condition_is_refused_at_start() {
+    for header in ["if-none-match", "if-match"] {
+        let s3 = s3::Server::start(s3::Config::fast()).unwrap();
+        s3.control().set_faults(&Faults { ignored_header: Some(header.into()), ..Faults::default() }).await.unwrap();
+        let started = Cluster::start(BINARY, Store::s3(s3.endpoint()), [node("all")]).await;
+        let error = started.err().expect("the node served").to_string();
+        assert!(error.contains("exit status: 1") && error.contains("does not honour conditional PUTs"), "{error}");
+        assert!(s3.control().objects(Store::S3_PREFIX).await.unwrap().is_empty());
+    }
 }
