@@ -1,5 +1,6 @@
 //! Why a query failed, sorted by what the caller should do.
 
+use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
@@ -59,8 +60,8 @@ impl From<CatalogError> for QueryError {
     }
 }
 
-impl From<arrow::error::ArrowError> for QueryError {
-    fn from(error: arrow::error::ArrowError) -> Self {
+impl From<ArrowError> for QueryError {
+    fn from(error: ArrowError) -> Self {
         DataFusionError::from(error).into()
     }
 }
@@ -86,8 +87,32 @@ impl From<DataFusionError> for QueryError {
                 "the query needs more memory than this node has free: narrow it, or try again".to_owned(),
             ),
             DataFusionError::ExecutionJoin(_) => Self::Internal(root.to_string()),
-            DataFusionError::IoError(_) => Self::Unavailable(format!("could not spill to disk: {root}")),
+            _ if is_of_the_disk(root) => Self::Unavailable(format!("could not spill to --cache-dir: {root}")),
             _ => Self::Invalid(root.strip_backtrace()),
+        }
+    }
+}
+
+/// Arrow's writer wraps the failures of the file that it is given.
+fn is_of_the_disk(error: &DataFusionError) -> bool {
+    match error {
+        DataFusionError::ArrowError(error, _) => matches!(**error, ArrowError::IoError(..)),
+        error => matches!(error, DataFusionError::IoError(_)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Error, ErrorKind};
+
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_not_the_fault_of_the_query() {
+        let full = || DataFusionError::from(Error::from(ErrorKind::StorageFull));
+        let while_writing = ArrowError::from(Error::from(full()));
+        for error in [QueryError::from(full()), while_writing.into()] {
+            assert!(matches!(error, QueryError::Unavailable(_)), "{error}");
         }
     }
 }
