@@ -53,6 +53,15 @@ pub fn open_files_max() -> u64 {
     getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft)
 }
 
+/// Sets the niceness of this thread, and of those that it starts. Only Linux keeps one for each thread.
+#[expect(unsafe_code, reason = "nix has no wrapper for setpriority")]
+pub fn give_way(niceness: i32) {
+    if cfg!(target_os = "linux") && niceness > 0 {
+        // SAFETY: it takes integers and touches no memory.
+        unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, niceness) };
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

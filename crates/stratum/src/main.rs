@@ -7,6 +7,7 @@ mod key;
 mod machine;
 mod reload;
 mod retention;
+mod runtimes;
 mod scratch;
 mod serve;
 mod shares;

@@ -13,7 +13,6 @@ use stratum_query::Engine;
 use stratum_store::{CacheConfig, Store, StoreError};
 use tokio::{
     net::{TcpListener, TcpSocket},
-    runtime::{Builder, Handle, Runtime},
     signal::unix::{SignalKind, signal},
     time::{sleep, timeout},
 };
@@ -23,6 +22,7 @@ use crate::{
     access, allocator,
     flags::{Flags, Role},
     machine,
+    runtimes::{Background, Runtimes},
     scratch::Scratch,
     shares::{MEMORY_BYTES_MIN, Shares, affordable_cores},
 };
@@ -33,8 +33,6 @@ const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 /// For a machine that does not tell its size.
 const MEMORY_BYTES_FALLBACK: u64 = 4 << 30;
-/// Planning recurses once for each level of a query's nesting.
-const QUERY_STACK_BYTES: usize = 16 << 20;
 const SECONDS_BUCKETS: &[f64] = &[0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 5.0, 10.0, 30.0, 300.0];
 
 pub fn run(flags: Flags) -> anyhow::Result<()> {
@@ -46,28 +44,17 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     allocator::keep_under(memory_bytes).context("cannot start threads")?;
 
     let cores = affordable_cores(machine::cores(), memory_bytes);
-    // Two at least, so that one long poll cannot hold up a lease.
-    let io = runtime(Builder::new_multi_thread().thread_name("io").worker_threads(cores.max(2)))?;
-    let query_threads = if flags.has(Role::Query) { cores } else { 1 };
-    let mut queries = Builder::new_multi_thread();
-    let queries =
-        runtime(queries.thread_name("query").worker_threads(query_threads).thread_stack_size(QUERY_STACK_BYTES))?;
+    let runtimes = Runtimes::start(&flags, cores).context("cannot start threads")?;
 
     let cache_dir = flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
     let scratch = Scratch::create_in(&cache_dir)
         .inspect_err(|error| tracing::warn!(%error, "cannot write to {}; check --cache-dir", cache_dir.display()));
     let scratch_dir = scratch.as_ref().map_or(cache_dir, |scratch| scratch.path().to_owned());
 
-    let server = Server { flags, memory_bytes, cores, scratch_dir, query_runtime: queries.handle().clone() };
-    let done = io.block_on(server.live());
-    // Whatever still runs has been given up on, and must not keep the process alive.
-    queries.shutdown_background();
-    io.shutdown_background();
+    let server = Server { flags, memory_bytes, cores, scratch_dir, background: runtimes.background() };
+    let done = runtimes.io.block_on(server.live());
+    runtimes.abandon();
     done
-}
-
-fn runtime(builder: &mut Builder) -> anyhow::Result<Runtime> {
-    builder.enable_all().build().context("cannot start threads")
 }
 
 struct Server {
@@ -75,7 +62,7 @@ struct Server {
     memory_bytes: u64,
     cores: usize,
     scratch_dir: PathBuf,
-    query_runtime: Handle,
+    background: Background,
 }
 
 /// What has to be stopped in order.
@@ -134,13 +121,14 @@ impl Server {
         let advertise = flags.advertise.clone().unwrap_or(peer.local_addr()?.to_string());
         let join = || Catalog::start(store.clone(), self.catalog_config(advertise.clone()), CancellationToken::new());
         let catalog = outlast_outage(join, CatalogError::is_retryable).await?;
+        let background_store = self.open_in_background()?;
         let mut peer_routes = catalog.peer_routes();
         let mut queries = None;
         if flags.has(Role::Query) {
-            let engine = self.engine(&catalog, &store, shares).await?;
-            peer_routes = peer_routes.merge(engine.peer_routes(self.query_runtime.clone()));
+            let engine = self.engine(&catalog, &background_store, shares).await?;
+            peer_routes = peer_routes.merge(engine.peer_routes(self.background.queries.clone()));
             tokio::spawn(follow_query_nodes(catalog.clone(), advertise, engine.clone()));
-            queries = Some(Queries::new(engine, self.query_runtime.clone(), shares.replies as usize));
+            queries = Some(Queries::new(engine, self.background.queries.clone(), shares.replies as usize));
         }
         // Until the process ends, since a leader that is leaving still has peers to answer.
         tokio::spawn(catalog.peers().serve(peer, peer_routes));
@@ -151,13 +139,20 @@ impl Server {
             peak_memory_bytes: shares.ingest_peak as usize,
             cores: self.cores,
         };
-        let ingester = flags.has(Role::Ingest).then(|| Ingester::new(catalog.clone(), store.clone(), ingest));
+        let ingester = flags.has(Role::Ingest).then(|| Ingester::new(catalog.clone(), store, ingest));
         let compaction = CancellationToken::new();
         if flags.has(Role::Compact) {
-            tokio::spawn(Compactor::new(catalog.clone(), store, self.compact_config()).run(compaction.clone()));
+            let compactor = Compactor::new(catalog.clone(), background_store, self.compact_config());
+            self.background.transfers.spawn(compactor.run(compaction.clone()));
         }
         node.open(Parts { catalog: catalog.clone(), ingester: ingester.clone(), queries });
         Ok(Running { catalog, ingester, compaction })
+    }
+
+    /// With connections of its own, since a connection is served by the runtime that opened it.
+    fn open_in_background(&self) -> Result<Store, StoreError> {
+        let _runtime = self.background.transfers.enter();
+        Store::open(&self.flags.store)
     }
 
     fn catalog_config(&self, advertise: String) -> stratum_catalog::Config {

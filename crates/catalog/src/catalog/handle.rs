@@ -42,8 +42,9 @@ impl Catalog {
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
         let bucket = Arc::new(StoreBucket(store));
         let Charter { secret, settings, .. } = Charter::load(&*bucket, config.new_store).await?;
-        let peers = Peers::new(&secret);
-        let host = Arc::new(Process::new(peers.clone()));
+        // The catalog keeps its connections to itself, so that no commit waits on one that a query opened.
+        let (peers, own_peers) = (Peers::new(&secret), Peers::new(&secret));
+        let host = Arc::new(Process::new(own_peers));
         let around = Surroundings { host, bucket, replica: Arc::default(), config: Arc::new(config), settings };
         Ok(Self::start_in(around, peers, &cancel))
     }

@@ -4,10 +4,11 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 use stratum_net::Peers;
 use tokio::{runtime::Handle, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::peers;
 use crate::{
-    error::Result,
+    error::{CatalogError, Result},
     protocol::{Reply, Request},
     world::Host,
 };
@@ -38,7 +39,10 @@ impl Host for Process {
         self.runtime.spawn(task);
     }
 
+    /// On this runtime whoever calls: a connection that a query had opened would make commits wait behind queries.
     async fn call(&self, address: &str, request: &Request) -> Result<Reply> {
-        peers::call(&self.peers, address, request).await
+        let (peers, address, request) = (self.peers.clone(), address.to_owned(), request.clone());
+        let call = self.runtime.spawn(async move { peers::call(&peers, &address, &request).await });
+        AbortOnDropHandle::new(call).await.map_err(CatalogError::unavailable)?
     }
 }

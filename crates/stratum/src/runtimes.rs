@@ -1,0 +1,58 @@
+//! The node's threads, kept apart so that no amount of reading can hold up an ack or a lease.
+
+use std::io;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::{
+    flags::{Flags, Role},
+    machine,
+};
+
+/// Planning recurses once for each level of a query's nesting.
+const QUERY_STACK_BYTES: usize = 16 << 20;
+/// When writes alone could fill the processor, this leaves reads some 6% of it. Otherwise it changes nothing.
+const NICENESS_BESIDE_WRITES: i32 = 10;
+
+pub struct Runtimes {
+    /// Listeners, writes and the catalog.
+    pub io: Runtime,
+    queries: Runtime,
+    transfers: Runtime,
+}
+
+/// Where the work runs that gives way to writes.
+pub struct Background {
+    pub queries: Handle,
+    /// The requests of queries and merges to the bucket. Thousands may be queued at once, and among the queries' own
+    /// long turns they would time out.
+    pub transfers: Handle,
+}
+
+impl Runtimes {
+    pub fn start(flags: &Flags, cores: usize) -> io::Result<Self> {
+        let niceness = if flags.has(Role::Ingest) { NICENESS_BESIDE_WRITES } else { 0 };
+        let builder = |name, threads, niceness| {
+            let mut builder = Builder::new_multi_thread();
+            builder.enable_all().thread_name(name).worker_threads(threads);
+            builder.on_thread_start(move || machine::give_way(niceness));
+            builder
+        };
+        let query_threads = if flags.has(Role::Query) { cores } else { 1 };
+        Ok(Self {
+            // Two at least, so that one long poll cannot hold up a lease.
+            io: builder("io", cores.max(2), 0).build()?,
+            queries: builder("query", query_threads, niceness).thread_stack_size(QUERY_STACK_BYTES).build()?,
+            transfers: builder("transfer", (cores / 2).max(2), niceness).build()?,
+        })
+    }
+
+    pub fn background(&self) -> Background {
+        Background { queries: self.queries.handle().clone(), transfers: self.transfers.handle().clone() }
+    }
+
+    /// Whatever still runs has been given up on, and must not keep the process alive.
+    pub fn abandon(self) {
+        [self.queries, self.transfers, self.io].into_iter().for_each(Runtime::shutdown_background);
+    }
+}
