@@ -8,7 +8,7 @@ use stratum_model::{Entry, Kind, Nanos, Signal, Tenant, TimeRange};
 
 use super::record::Position;
 
-/// Files and bytes count objects of every kind; rows count data alone.
+/// Bytes count objects of every kind; files and rows count data alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
     pub files: u64,
@@ -18,10 +18,11 @@ pub struct Totals {
 
 impl Totals {
     fn count(&mut self, entry: &Entry, sign: i64) {
-        let rows = if entry.object.kind == Kind::Data { entry.rows } else { 0 };
-        self.files = self.files.wrapping_add_signed(sign);
         self.bytes = self.bytes.wrapping_add_signed(sign * entry.bytes as i64);
-        self.rows = self.rows.wrapping_add_signed(sign * rows as i64);
+        if entry.object.kind == Kind::Data {
+            self.files = self.files.wrapping_add_signed(sign);
+            self.rows = self.rows.wrapping_add_signed(sign * entry.rows as i64);
+        }
     }
 }
 
