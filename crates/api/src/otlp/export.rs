@@ -23,8 +23,6 @@ use crate::{Node, access::Allowance, body::discard, failure::Failure};
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
 /// No OTLP client waits longer for a whole attempt. A stalled one must not hold memory for ever.
 const BODY_TIME_MAX: Duration = Duration::from_secs(60);
-/// `Content-Length` is only a claim, so no more than this is set aside on its word.
-const PREALLOCATION_BYTES_MAX: u64 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
@@ -100,7 +98,7 @@ async fn read(
     growth: usize,
     memory: &mut Reservation,
 ) -> Result<Bytes, WriteError> {
-    let mut bytes = Vec::with_capacity(claimed_bytes.min(PREALLOCATION_BYTES_MAX) as usize);
+    let mut bytes = Vec::new();
     while let Some(chunk) = body.next().await {
         let chunk = chunk.map_err(|error| WriteError::unavailable(format!("the body was cut short: {error}")))?;
         let length = bytes.len() + chunk.len();
@@ -109,6 +107,10 @@ async fn read(
         }
         memory.expect(length * growth);
         memory.resize(length).await?;
+        // Room is set aside only as far as it is charged: one byte written makes a whole huge page resident.
+        if length > bytes.capacity() && length as u64 <= claimed_bytes {
+            bytes.reserve_exact((length * growth).min(claimed_bytes as usize) - bytes.len());
+        }
         bytes.extend_from_slice(&chunk);
     }
     Ok(bytes.into())

@@ -3,6 +3,8 @@
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use stratum_lab::client::Failure;
 use stratum_lab::s3::{Faults, Outage};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 use crate::bed::{Bed, node};
 use crate::records::{log, logs_of, now};
@@ -32,4 +34,20 @@ async fn writes_beyond_memory_are_refused_and_succeed_later() {
     assert_eq!(bed.count("logs").await, REQUESTS * LOGS);
     let peak_mib = bed.cluster.nodes[0].usage().peak_rss_bytes >> 20;
     assert!((1..MEMORY_MIB).contains(&peak_mib), "{peak_mib} MiB");
+}
+
+#[tokio::test]
+async fn bodies_that_have_only_begun_hold_little_memory() {
+    let bed = Bed::start([node("ingest,catalog").flag("memory", "512MiB")]).await;
+    let beginning = "POST /v1/logs HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 4000000\r\n\r\n{";
+    let mut senders = Vec::new();
+    for _ in 0..400 {
+        let mut sender = TcpStream::connect(bed.cluster.nodes[0].http()).await.unwrap();
+        sender.write_all(beginning.as_bytes()).await.unwrap();
+        senders.push(sender);
+    }
+    bed.store(&logs_of("shop", [log(now(), "after them all")])).await;
+    let peak_mib = bed.cluster.nodes[0].usage().peak_rss_bytes >> 20;
+    assert!((1..512).contains(&peak_mib), "{peak_mib} MiB");
+    assert!(senders.iter().all(|sender| sender.try_read(&mut [0]).is_err()), "some were answered, and held nothing");
 }
