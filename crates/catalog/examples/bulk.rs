@@ -31,9 +31,15 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         garbage_collector_options: Some(GarbageCollectorOptions { wal_options: Some(eager), ..Default::default() }),
         ..Default::default()
     };
-    let moves = CompactorOptions { enable_trivial_move: true, checkpoint_lifetime: 5 * second, poll_interval: second, ..Default::default() };
+    let moves = CompactorOptions {
+        enable_trivial_move: true,
+        checkpoint_lifetime: 5 * second,
+        poll_interval: second,
+        ..Default::default()
+    };
     let db = Db::builder("catalog", store.raw()).with_settings(settings).with_segment_extractor(Arc::new(FirstByte));
-    let db = db.with_compactor_builder(CompactorBuilder::new("catalog", store.raw()).with_options(moves)).build().await?;
+    let db =
+        db.with_compactor_builder(CompactorBuilder::new("catalog", store.raw()).with_options(moves)).build().await?;
     let now = store.now().await?;
     for first in (0..count).step_by(10_000) {
         let mut batch = WriteBatch::new();

@@ -1,7 +1,7 @@
 //! Loads a running cluster's catalog with made-up entries, to measure it without the cost of real files.
 //!
 //! ```text
-//! stress STORE fill ENTRIES          adds entries spread over 29 days
+//! stress STORE fill ENTRIES TRACE..  adds 30 settled days, with no index part where these traces would be looked up
 //! stress STORE ids COUNT             stores request ids spread over the last day
 //! stress STORE commit RATE SECONDS   commits ten ids at a time, a tenth up to a day late; prints waits and pauses
 //! stress STORE read                  loads the list of files, and times snapshots and look-ups
@@ -17,7 +17,10 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_catalog::{Catalog, CommitOutcome, Config, Result};
-use stratum_model::{DAY, Entry, Kind, MINUTE, Nanos, Part, RequestId, ServiceRange, Signal, Tenant, TimeRange};
+use stratum_format::Key;
+use stratum_model::{
+    DAY, Entry, Kind, MINUTE, Nanos, Part, RequestId, ServiceRange, Signal, Tenant, TimeRange, TraceId,
+};
 use stratum_store::Store;
 use tokio_util::sync::CancellationToken;
 
@@ -32,7 +35,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
     catalog.ready().await;
     println!("ready in {:.2?}", began.elapsed());
     match command {
-        ["fill", entries] => fill(&catalog, entries.parse()?).await?,
+        ["fill", entries, traces @ ..] => {
+            let position = |hex: &&str| Some(Key::of_trace(TraceId::from_hex(hex)?).position());
+            fill(&catalog, entries.parse()?, traces.iter().map(position).collect::<Option<_>>().ok_or("bad trace")?)
+                .await?;
+        }
         ["ids", count] => store_ids(&catalog, count.parse()?).await?,
         ["commit", rate, seconds] => commit(&catalog, rate.parse()?, seconds.parse()?).await?,
         ["read"] => read(&catalog).await?,
@@ -42,27 +49,40 @@ async fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
-    let service = || format!("payments-service-{}", rand::random_range(0..3000));
+    let service = format!("~made-up-service-{}", rand::random_range(0..3000));
     Ok(Entry {
         object: catalog.new_object(&Tenant::default(), Kind::Data)?,
         signal: Signal::Logs,
         bytes: 512 << 20,
         rows: 16 << 20,
         times: TimeRange::window(catalog.clock()?.now - age, 5 * MINUTE).into(),
-        services: ServiceRange::new(&service(), &service()),
+        services: ServiceRange::new(&service, &service),
         part: Part::WHOLE,
         merges: u8::MAX,
-        covered: false,
+        covered: true,
         directory: Default::default(),
     })
 }
 
-async fn fill(catalog: &Catalog, entries: usize) -> Result<()> {
-    let add = async |_| {
-        let entries = (0..5000).map(|_| entry(catalog, rand::random_range(0..29 * DAY))).collect::<Result<_>>()?;
-        catalog.swap(Vec::new(), entries).await.map(drop)
-    };
-    stream::iter(0..entries / 5000).map(add).buffer_unordered(2).try_collect().await
+/// Each day and signal has an index in 4,096 parts. The rest are full files, of services that no real row has.
+async fn fill(catalog: &Catalog, entries: i64, spared: Vec<u32>) -> Result<()> {
+    let (now, files) = (catalog.clock()?.now, entries / 60 - 4096);
+    for (day, signal) in (0..30).rev().flat_map(|day| Signal::ALL.map(|signal| (day, signal))) {
+        let times = TimeRange::window(now - day * DAY, DAY).intersection(TimeRange::until(now));
+        let file = |number| {
+            let age = now - times.min - (times.max - times.min) / files * number;
+            Ok(Entry { signal, ..entry(catalog, age)? })
+        };
+        let index = |part| {
+            let object = catalog.new_object(&Tenant::default(), Kind::Index)?;
+            Ok(Entry { object, signal, times: times.into(), part, covered: false, ..entry(catalog, 0)? })
+        };
+        let parts = Part::WHOLE.divide(4096).filter(|part| !spared.iter().any(|position| part.contains(*position)));
+        let entries: Vec<Entry> = (0..files).map(file).chain(parts.map(index)).collect::<Result<_>>()?;
+        let add = async |entries: &[Entry]| catalog.swap(Vec::new(), entries.into()).await;
+        futures::future::try_join_all(entries.chunks(5000).map(add)).await?;
+    }
+    Ok(())
 }
 
 async fn store_ids(catalog: &Catalog, count: i64) -> Result<()> {

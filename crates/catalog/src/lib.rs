@@ -45,4 +45,4 @@ pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use protocol::Node;
 pub use settings::Settings;
-pub use state::{Snapshot, Totals};
+pub use state::{Fingerprint, Snapshot, Totals};

@@ -1,6 +1,6 @@
 //! The loop: plan, start what there is room for, and deal with what fails.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use stratum_catalog::{Catalog, CatalogError};
 use stratum_store::Store;
@@ -11,11 +11,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config,
+    Backlog, Config,
     merge::{MergeError, Merger},
     policy::{self, Job, Limits},
     slots::{self, Slot},
-    streams,
     watchlist::Watchlist,
 };
 
@@ -30,6 +29,7 @@ const SET_ASIDE: Duration = Duration::from_secs(300);
 pub struct Compactor {
     merger: Merger,
     config: Config,
+    backlog: Arc<Backlog>,
     watchlist: Watchlist,
     tasks: JoinSet<Result<(), MergeError>>,
     running: HashMap<task::Id, (Job, Slot)>,
@@ -38,7 +38,15 @@ pub struct Compactor {
 impl Compactor {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         let merger = Merger { catalog, store, limits: Limits::within(config.memory_bytes) };
-        Self { merger, config, watchlist: Watchlist::default(), tasks: JoinSet::new(), running: HashMap::new() }
+        let backlog = Arc::new(Backlog::new(config));
+        Self {
+            merger,
+            config,
+            backlog,
+            watchlist: Watchlist::default(),
+            tasks: JoinSet::new(),
+            running: HashMap::new(),
+        }
     }
 
     /// Merges until cancelled. Merges that are under way then are abandoned, which loses only their work.
@@ -82,10 +90,11 @@ impl Compactor {
         claimed.extend(self.running.values().flat_map(|(job, _)| &job.inputs).map(|input| input.object.clone()));
 
         let started = Instant::now();
-        let mut watchlist = std::mem::take(&mut self.watchlist);
+        let (backlog, mut watchlist) = (self.backlog.clone(), std::mem::take(&mut self.watchlist));
         let planning = task::spawn_blocking(move || {
             let mut observer = watchlist.observe(claimed);
-            let jobs = streams(&snapshot).flat_map(|files| policy::plan(&files, now, limits, &mut observer)).collect();
+            let streams = backlog.unsettled(&snapshot, now);
+            let jobs = streams.iter().flat_map(|files| policy::plan(files, now, limits, &mut observer)).collect();
             drop(observer);
             (watchlist, jobs)
         });

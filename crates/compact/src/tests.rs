@@ -1,19 +1,24 @@
 //! Compactors at work on a real catalog and real files.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use object_store::ObjectStoreExt;
-use stratum_catalog::{Catalog, CommitOutcome};
+use stratum_catalog::{Catalog, CommitOutcome, Snapshot};
 use stratum_format::{RowsBuilder, encode_file, sample_times};
-use stratum_model::{DAY, HOUR, Log, ObjectName, Origin, Tenant};
+use stratum_model::{DAY, Entry, HOUR, Kind, Log, Nanos, ObjectName, Origin, Signal, Tenant, TimeRange};
 use stratum_store::Store;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::*;
+use super::{policy::Limits, *};
 
 const CONFIG: Config = Config { memory_bytes: 1 << 30, jobs_max: 2 };
 
+fn entries(snapshot: &Snapshot, kind: Kind) -> impl Iterator<Item = Arc<Entry>> {
+    snapshot.entries(&Tenant::default(), Signal::Logs, kind, TimeRange::ALL)
+}
+
 struct Cluster {
+    backlog: Backlog,
     store: Store,
     catalog: Catalog,
     /// Noon, three days ago.
@@ -25,7 +30,7 @@ impl Cluster {
         let store = Store::in_memory();
         let catalog = Catalog::for_tests(store.clone()).await;
         let noon = TimeRange::window(catalog.clock().unwrap().now - 3 * DAY, DAY).min + 12 * HOUR;
-        Self { store, catalog, noon }
+        Self { backlog: Backlog::new(CONFIG), store, catalog, noon }
     }
 
     fn start_compactor(&self) -> DropGuard {
@@ -60,13 +65,17 @@ impl Cluster {
     }
 
     fn backlog(&self, snapshot: &Snapshot) -> usize {
-        CONFIG.backlog(snapshot, self.catalog.clock().unwrap().now)
+        let now = self.catalog.clock().unwrap().now;
+        let count = self.backlog.count(snapshot, now);
+        let all: Vec<_> = Kind::ALL.into_iter().flat_map(|kind| entries(snapshot, kind)).collect();
+        assert_eq!(count, policy::backlog(&all, now, Limits::within(CONFIG.memory_bytes)), "by remembered days");
+        count
     }
 
     /// The times in each merged file, after noon.
     async fn merged(&self, snapshot: &Snapshot) -> BTreeSet<Vec<Nanos>> {
         let mut files = BTreeSet::new();
-        for entry in streams(snapshot).flatten().filter(|entry| entry.covered) {
+        for entry in entries(snapshot, Kind::Data).filter(|entry| entry.covered) {
             let bytes = self.store.get(&entry.object, entry.bytes).await.unwrap();
             let times = sample_times(&[(entry, bytes)], u64::MAX).unwrap();
             assert!(files.insert(times.iter().map(|time| time - self.noon).collect()));

@@ -156,7 +156,7 @@ impl Server {
     }
 
     fn catalog_config(&self, advertise: String) -> stratum_catalog::Config {
-        let (flags, compact) = (&self.flags, self.compact_config());
+        let (flags, backlog) = (&self.flags, stratum_compact::Backlog::new(self.compact_config()));
         let roles = Role::EACH.into_iter().filter(|role| flags.has(*role));
         stratum_catalog::Config {
             advertise,
@@ -169,7 +169,7 @@ impl Server {
                 query_timeout_max: flags.query_timeout_max,
                 stale_limit: flags.stale_limit,
             },
-            backlog: Arc::new(move |snapshot, now| compact.backlog(snapshot, now)),
+            backlog: Arc::new(move |snapshot, now| backlog.count(snapshot, now)),
         }
     }
 

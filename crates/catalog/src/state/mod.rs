@@ -2,6 +2,7 @@
 
 mod feed;
 mod history;
+mod parts;
 mod record;
 mod replica;
 mod shelves;
@@ -14,5 +15,5 @@ pub use feed::{CatchUp, Cursor, Page};
 pub use history::{Head, State};
 pub use record::{Position, Record};
 pub use replica::Replica;
-pub use shelves::Totals;
+pub use shelves::{Fingerprint, Totals};
 pub use snapshot::Snapshot;

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, ops::Add, sync::Arc};
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use stratum_model::{Entry, Kind, Nanos, Signal, Tenant, TimeRange};
+use stratum_model::{DAY, Entry, Kind, Nanos, Signal, Tenant, TimeRange, checksum};
 
-use super::record::Position;
+use super::{parts::Parts, record::Position};
 
 /// Bytes count objects of every kind; files and rows count data alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,33 @@ impl Add for Totals {
     }
 }
 
+/// Stands for a set of entries: if two are equal, so almost surely are their sets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fingerprint {
+    entries: u64,
+    hashes: u64,
+}
+
+impl Fingerprint {
+    fn count(&mut self, added: Position, sign: i64) {
+        self.entries = self.entries.wrapping_add_signed(sign);
+        self.hashes = self.hashes.wrapping_add_signed(sign * i64::from(checksum(&added.id.to_le_bytes())));
+    }
+}
+
+impl Add for Fingerprint {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { entries: self.entries + other.entries, hashes: self.hashes.wrapping_add(other.hashes) }
+    }
+}
+
+/// The UTC day in which an entry starts. A data file has none until it is covered, for until then it may span many.
+pub fn day_of(entry: &Entry) -> Option<TimeRange> {
+    (entry.covered || entry.object.kind != Kind::Data).then(|| TimeRange::window(entry.times.hull().min, DAY))
+}
+
 #[derive(Clone, Default)]
 pub struct Shelves {
     by_tenant: OrdMap<Tenant, BTreeMap<(Signal, Kind), Shelf>>,
@@ -48,6 +75,11 @@ pub struct Shelf {
     slots: OrdMap<Slot, Arc<Entry>>,
     /// A bit for each class of width that has been used.
     width_classes: u64,
+    pub days: OrdMap<TimeRange, Fingerprint>,
+    /// The entries of no day, again. Every look-up wants them, and they are few.
+    pub uncovered: OrdMap<Position, Arc<Entry>>,
+    /// Indexes, again. A look-up wants one part in thousands.
+    pub parts: Parts,
     pub totals: Totals,
 }
 
@@ -101,10 +133,7 @@ impl Shelves {
     pub fn insert(&mut self, added: Position, entry: &Arc<Entry>) {
         let shelves = self.by_tenant.entry(entry.object.tenant.clone()).or_default();
         let shelf = shelves.entry((entry.signal, entry.object.kind)).or_default();
-        let slot = Slot::of(entry, added);
-        shelf.slots.insert(slot, entry.clone());
-        shelf.width_classes |= 1 << slot.width_class;
-        shelf.totals.count(entry, 1);
+        shelf.insert(added, entry);
         self.count(entry, 1);
     }
 
@@ -112,10 +141,9 @@ impl Shelves {
     pub fn remove(&mut self, added: Position, entry: &Entry) {
         let Some(shelves) = self.by_tenant.get_mut(&entry.object.tenant) else { return };
         let Some(shelf) = shelves.get_mut(&(entry.signal, entry.object.kind)) else { return };
-        if shelf.slots.remove(&Slot::of(entry, added)).is_none() {
+        if !shelf.remove(added, entry) {
             return;
         }
-        shelf.totals.count(entry, -1);
         if shelves.values().all(|shelf| shelf.slots.is_empty()) {
             self.by_tenant.remove(&entry.object.tenant);
         }
@@ -131,6 +159,42 @@ impl Shelves {
 }
 
 impl Shelf {
+    fn insert(&mut self, added: Position, entry: &Arc<Entry>) {
+        let slot = Slot::of(entry, added);
+        self.slots.insert(slot, entry.clone());
+        self.width_classes |= 1 << slot.width_class;
+        self.totals.count(entry, 1);
+        match day_of(entry) {
+            Some(day) => self.days.entry(day).or_default().count(added, 1),
+            None => drop(self.uncovered.insert(added, entry.clone())),
+        }
+        if entry.object.kind == Kind::Index {
+            self.parts.insert(added, entry);
+        }
+    }
+
+    /// Returns whether it was here.
+    fn remove(&mut self, added: Position, entry: &Entry) -> bool {
+        if self.slots.remove(&Slot::of(entry, added)).is_none() {
+            return false;
+        }
+        self.totals.count(entry, -1);
+        match day_of(entry) {
+            Some(day) => {
+                let fingerprint = self.days.entry(day).or_default();
+                fingerprint.count(added, -1);
+                if fingerprint.entries == 0 {
+                    self.days.remove(&day);
+                }
+            }
+            None => drop(self.uncovered.remove(&added)),
+        }
+        if entry.object.kind == Kind::Index {
+            self.parts.remove(added, entry);
+        }
+        true
+    }
+
     pub fn overlapping(&self, times: TimeRange) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
         let classes = (0..64).filter(move |class| self.width_classes >> class & 1 == 1 && !times.is_empty());
         let candidates = classes.flat_map(move |width_class: u8| {

@@ -1,10 +1,10 @@
 //! The files of one version, as queries and compactors see them.
 
-use std::{fmt, ops::Add, sync::Arc};
+use std::{collections::BTreeMap, fmt, ops::Add, sync::Arc};
 
 use stratum_model::{Entry, Kind, Nanos, Signal, Tenant, TimeRange, Version};
 
-use super::shelves::{Shelves, Totals};
+use super::shelves::{Fingerprint, Shelves, Totals, day_of};
 
 /// Never changes, and is cheap to clone. Its objects exist for at least `query_timeout_max` after it was asked for.
 #[derive(Clone)]
@@ -62,6 +62,40 @@ impl Snapshot {
     ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
         let shelf = self.shelves.get(tenant, signal, kind);
         shelf.into_iter().flat_map(move |shelf| shelf.overlapping(times)).map(|(_, entry)| entry.clone())
+    }
+
+    /// Those of the data files in `times` that are not covered.
+    pub fn uncovered<'a>(
+        &'a self,
+        tenant: &Tenant,
+        signal: Signal,
+        times: TimeRange,
+    ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
+        let files = self.shelves.get(tenant, signal, Kind::Data).into_iter().flat_map(|shelf| shelf.uncovered.values());
+        files.filter(move |file| file.times.overlaps(times)).cloned()
+    }
+
+    /// The indexes, of all times, whose parts contain any of `positions`. Those must be in order.
+    pub fn indexes_at(&self, tenant: &Tenant, signal: Signal, positions: &[u32]) -> Vec<Arc<Entry>> {
+        let shelf = self.shelves.get(tenant, signal, Kind::Index);
+        shelf.map(|shelf| shelf.parts.containing(positions)).unwrap_or_default()
+    }
+
+    /// Every UTC day for which [`Self::of_day`] finds something, with the fingerprint of what it finds.
+    pub fn days(&self, tenant: &Tenant, signal: Signal) -> BTreeMap<TimeRange, Fingerprint> {
+        let mut days = BTreeMap::new();
+        for shelf in Kind::ALL.into_iter().filter_map(|kind| self.shelves.get(tenant, signal, kind)) {
+            for (&day, &fingerprint) in &shelf.days {
+                days.entry(day).and_modify(|sum| *sum = *sum + fingerprint).or_insert(fingerprint);
+            }
+        }
+        days
+    }
+
+    /// The covered files, indexes and rollups that start in `day`.
+    pub fn of_day(&self, tenant: &Tenant, signal: Signal, day: TimeRange) -> impl Iterator<Item = Arc<Entry>> {
+        let entries = Kind::ALL.into_iter().flat_map(move |kind| self.entries(tenant, signal, kind, day));
+        entries.filter(move |entry| day_of(entry) == Some(day))
     }
 
     pub(crate) fn into_stale(self) -> Self {

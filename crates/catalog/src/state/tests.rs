@@ -1,4 +1,4 @@
-//! Searches by time answer to a full scan.
+//! Searches by time, part and day answer to a full scan.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use stratum_model::{
     DAY, Entry, Kind, Nanos, ObjectName, Part, SECOND, Signal, Tenant, TimeRange, TimeRanges, Version,
 };
 
-use super::{Position, shelves::Shelves};
+use super::{Position, Snapshot, shelves::Shelves};
 
 fn any_range() -> impl Strategy<Value = TimeRange> {
     let start = prop_oneof![8 => 0..10 * DAY, 8 => 0..100 * SECOND, 1 => any::<Nanos>(), 1 => Just(Nanos::MIN)];
@@ -32,7 +32,53 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
     })
 }
 
+fn any_part() -> impl Strategy<Value = Part> {
+    let part = |(min, width, shift): (u32, u32, u32)| Part { min, max: min.saturating_add(width >> shift) };
+    prop_oneof![1 => Just(Part::WHOLE), 9 => (any::<u32>(), any::<u32>(), 0..32_u32).prop_map(part)]
+}
+
+fn uniques(entries: impl IntoIterator<Item = Arc<Entry>>) -> Vec<u64> {
+    let mut uniques: Vec<_> = entries.into_iter().map(|entry| entry.object.unique).collect();
+    uniques.sort_unstable();
+    uniques
+}
+
 proptest! {
+    #[test]
+    fn finds_parts_days_and_uncovered_files(
+        objects in prop::collection::vec((any_range(), any_part(), 0..3_usize, any::<[bool; 2]>()), 1..300),
+        mut positions in prop::collection::vec(any::<u32>(), 0..5),
+    ) {
+        let (tenant, signal, position) = (&Tenant::default(), Signal::Logs, |id| Position { version: Version(1), id });
+        let mut all = Snapshot { version: Version(1), expired_before: 0, shelves: Shelves::default(), is_stale: false };
+        let (mut kept, mut removed) = (Vec::new(), Vec::new());
+        for (id, (times, part, kind, [covered, is_kept])) in (0..).zip(objects) {
+            let mut made = Entry { part, covered, ..Entry::clone(&entry(id, vec![times])) };
+            made.object.kind = Kind::ALL[kind];
+            let made = Arc::new(made);
+            all.shelves.insert(position(id), &made);
+            if is_kept { &mut kept } else { &mut removed }.push(made);
+        }
+        let mut left = all.clone();
+        removed.iter().for_each(|entry| left.shelves.remove(position(entry.object.unique), entry));
+        let kept_if = |test: &dyn Fn(&Entry) -> bool| uniques(kept.iter().filter(|entry| test(entry)).cloned());
+
+        positions.extend(kept.iter().take(6).flat_map(|entry| [entry.part.min, entry.part.max]));
+        positions.sort_unstable();
+        let has_position = |it: &Entry| it.object.kind == Kind::Index && positions.iter().any(|at| it.part.contains(*at));
+        prop_assert_eq!(uniques(left.indexes_at(tenant, signal, &positions)), kept_if(&has_position));
+
+        let uncovered = || left.uncovered(tenant, signal, TimeRange::ALL);
+        prop_assert_eq!(uniques(uncovered()), kept_if(&|entry| entry.object.kind == Kind::Data && !entry.covered));
+        let days = left.days(tenant, signal);
+        let by_day = days.keys().flat_map(|day| left.of_day(tenant, signal, *day));
+        prop_assert_eq!(uniques(by_day.chain(uncovered())), kept_if(&|_| true));
+        for (day, fingerprint) in all.days(tenant, signal) {
+            let is_same = uniques(all.of_day(tenant, signal, day)) == uniques(left.of_day(tenant, signal, day));
+            prop_assert_eq!(days.get(&day) == Some(&fingerprint), is_same);
+        }
+    }
+
     #[test]
     fn finds_exactly_the_entries_that_overlap(
         files in prop::collection::vec((prop::collection::vec(any_range(), 1..3), any::<bool>()), 1..600),

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use stratum_format::{Key, KeyClass};
-use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
+use stratum_model::{Entry, TimeRange, TimeRanges};
 
 use super::{Scan, places::Places};
 use crate::error::{QueryError, Result};
@@ -27,7 +27,10 @@ pub(super) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
         return Found::default();
     }
     let search = |entry: Arc<Entry>| async move { (in_object(scan, &entry, keys).await, entry) };
-    let entries: Vec<_> = scan.entries(Kind::Index).collect();
+    let positions: Vec<_> = keys.iter().map(|key| key.position()).collect();
+    let (mut entries, bounds) =
+        (scan.query.snapshot.indexes_at(&scan.query.tenant, scan.filter.signal, &positions), scan.filter.bounds());
+    entries.retain(|entry| entry.times.overlaps(bounds));
     let mut outcomes = stream::iter(entries).map(search).buffer_unordered(OBJECTS_AT_ONCE_MAX).boxed();
 
     let mut sightings: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();
@@ -54,9 +57,6 @@ pub(super) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
 async fn in_object(scan: &Scan, entry: &Entry, keys: &[Key]) -> Result<Vec<(Key, String, TimeRange)>> {
     let (query, directories) = (&scan.query, &scan.query.resources.directories);
     let mut keys: Vec<_> = keys.iter().copied().filter(|key| entry.part.contains(key.position())).collect();
-    if keys.is_empty() {
-        return Ok(Vec::new());
-    }
     let index = directories.index(entry, &query.reads).await?;
     let is_trace = |key: &Key| key.class() == KeyClass::Trace;
     if let Some(extent) = index.trace_filter() {

@@ -112,10 +112,10 @@ impl Scan {
         self.query.snapshot.entries(&self.query.tenant, self.filter.signal, kind, self.filter.bounds())
     }
 
-    /// The times that are wanted of a file. Either may be empty.
-    fn windows(&self, file: &Entry) -> [TimeRange; 2] {
+    /// The times that are wanted of a file that is covered, or is not. Either may be empty.
+    fn windows(&self, is_covered: bool) -> [TimeRange; 2] {
         let window = self.filter.window;
-        match (self.share, file.covered) {
+        match (self.share, is_covered) {
             (Share::All, _) | (Share::Besides(_), false) => [window, TimeRange::EMPTY],
             (Share::Besides(counted), true) => window.without(counted),
             (Share::Instead(counted), true) => [window.intersection(counted), TimeRange::EMPTY],

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use futures::future::{join, join_all};
 use itertools::{Either, Itertools};
 use stratum_format::{Bloom, Directory, KeyClass, Stretch};
-use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
+use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, TimeRanges};
 
 use super::{
     Scan,
@@ -17,6 +17,8 @@ use crate::error::Result;
 /// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save this many rows.
 const WORD_FILTER_ROWS_MIN: u32 = 20_000;
 const OPENED_EARLY_MAX: usize = 64;
+/// Times this near lie mostly in the same files, so the catalog is searched once for both.
+const NEAR: Nanos = 5 * MINUTE;
 
 /// The rows of one row group that may match.
 pub(crate) struct Candidate {
@@ -49,7 +51,7 @@ impl Candidate {
 
 pub(super) struct Survey {
     pub scan: Scan,
-    in_range: Vec<Arc<Entry>>,
+    uncovered: Vec<Arc<Entry>>,
     /// What the filter says by itself, and what it says with the index's help.
     places: Places,
     indexed_places: Places,
@@ -58,18 +60,19 @@ pub(super) struct Survey {
 
 impl Survey {
     pub async fn new(scan: Scan) -> Self {
-        let in_range: Vec<_> = scan.entries(Kind::Data).collect();
-        scan.query.count_as_left(in_range.iter().map(|file| file.rows).sum());
-        let keys = scan.filter.keys_to_look_up();
+        let (query, signal, keys) = (&scan.query, scan.filter.signal, scan.filter.keys_to_look_up());
+        let uncovered: Vec<_> = query.snapshot.uncovered(&query.tenant, signal, scan.filter.bounds()).collect();
         // The index says nothing of these, so they need not wait for it. If one fails, it will again when it counts.
-        let uncovered: Vec<_> =
-            in_range.iter().filter(|file| !keys.is_empty() && !file.covered).take(OPENED_EARLY_MAX).collect();
-        let open_early =
-            join_all(uncovered.iter().map(|file| scan.query.resources.directories.data(file, &scan.query.reads)));
+        let early = uncovered.iter().take(if keys.is_empty() { 0 } else { OPENED_EARLY_MAX });
+        let open_early = join_all(early.map(|file| query.resources.directories.data(file, &query.reads)));
+        // Until the index has answered, any row may be left to search.
+        let rows = query.snapshot.totals_of(&query.tenant, signal, Kind::Data).rows;
+        query.count_as_left(rows);
         let (found, _) = join(look_up(&scan, &keys), open_early).await;
+        query.count_as_ruled_out(rows);
         let condition = &scan.filter.condition;
         let (places, indexed_places) = (condition.places(&Default::default()), condition.places(&found.places));
-        Self { scan, in_range, places, indexed_places, blind: found.blind }
+        Self { scan, uncovered, places, indexed_places, blind: found.blind }
     }
 
     fn places(&self, file: &Entry) -> &Places {
@@ -78,15 +81,38 @@ impl Survey {
     }
 
     pub fn files(&self) -> Vec<Arc<Entry>> {
-        let (files, skipped): (Vec<_>, Vec<_>) = self.in_range.iter().cloned().partition(|file| self.may_match(file));
-        self.scan.steps.files_in_range.add(self.in_range.len());
-        self.scan.steps.files_skipped.add(skipped.len());
-        self.scan.query.count_as_ruled_out(skipped.iter().map(|file| file.rows).sum());
+        let Scan { query, filter, steps, .. } = &self.scan;
+        let mut files = self.uncovered.clone();
+        let times = self.times_of_covered_files();
+        for (index, &range) in times.iter().enumerate() {
+            let was_found = |file: &Entry| index > 0 && !common(file.times.ranges(), &times[..index]).is_empty();
+            let found = query.snapshot.entries(&query.tenant, filter.signal, Kind::Data, range);
+            files.extend(found.filter(|file| file.covered && !was_found(file)));
+        }
+        let in_range = files.len();
+        files.retain(|file| self.may_match(file));
+        steps.files_in_range.add(in_range);
+        steps.files_skipped.add(in_range - files.len());
+        query.count_as_left(files.iter().map(|file| file.rows).sum());
         files
     }
 
+    /// A covered file that overlaps none of these cannot match. In order, and apart.
+    fn times_of_covered_files(&self) -> Vec<TimeRange> {
+        let mut possible: Vec<_> = match &self.indexed_places {
+            Places::Anywhere => vec![TimeRange::ALL],
+            Places::Only(services) => services.values().flatten().copied().collect(),
+        };
+        possible.extend(self.blind.iter().map(TimeRanges::hull));
+        join_overlaps(&mut possible);
+        let wanted = self.scan.windows(true).map(|window| window.intersection(self.scan.filter.bounds()));
+        let join =
+            |a: TimeRange, b: TimeRange| if b.min.saturating_sub(a.max) < NEAR { Ok(a.hull(b)) } else { Err((a, b)) };
+        common(&wanted, &possible).into_iter().coalesce(join).collect()
+    }
+
     fn may_match(&self, file: &Entry) -> bool {
-        let times = common(&self.scan.windows(file), file.times.ranges());
+        let times = common(&self.scan.windows(file.covered), file.times.ranges());
         !times.is_empty()
             && self.scan.filter.may_match_times(&file.times)
             && match self.places(file) {
@@ -138,7 +164,7 @@ impl Survey {
                 ))
             }
         };
-        let windows = self.scan.windows(file);
+        let windows = self.scan.windows(file.covered);
         let mut stretches: Vec<(usize, Stretch, &[TimeRange])> = stretches
             .filter(|((_, stretch), _)| stretch.outcomes.meets(filter.outcomes))
             .filter(|((_, stretch), _)| windows.iter().any(|window| window.overlaps(stretch.times)))

@@ -1,0 +1,88 @@
+//! Counts the files that await merging, and so knows which days need no thought.
+//!
+//! The policy treats each day by itself, and of thirty only one or two change. So a day is counted again only once its
+//! entries have changed, or it has ended.
+
+use std::{collections::HashMap, sync::Arc};
+
+use parking_lot::Mutex;
+use stratum_catalog::{Fingerprint, Snapshot};
+use stratum_model::{Entry, Nanos, Signal, Tenant, TimeRange};
+
+use crate::{
+    Config,
+    policy::{self, Limits},
+};
+
+type Counts = HashMap<(Tenant, Signal, TimeRange), Count>;
+
+#[derive(Clone, Copy)]
+struct Count {
+    /// The day's entries, and whether it was over.
+    basis: (Fingerprint, bool),
+    files: usize,
+}
+
+pub struct Backlog {
+    limits: Limits,
+    counts: Mutex<Counts>,
+}
+
+/// What has work left among the objects of one tenant and signal.
+struct Stream<'a> {
+    tenant: &'a Tenant,
+    signal: Signal,
+    /// Each with how many of its files.
+    days: Vec<(TimeRange, usize)>,
+}
+
+impl Stream<'_> {
+    fn uncovered(&self, snapshot: &Snapshot) -> Vec<Arc<Entry>> {
+        snapshot.uncovered(self.tenant, self.signal, TimeRange::ALL).collect()
+    }
+}
+
+impl Backlog {
+    /// For a compactor with this configuration.
+    pub fn new(config: Config) -> Self {
+        Self { limits: Limits::within(config.memory_bytes), counts: Mutex::default() }
+    }
+
+    /// How many files are being merged or have yet to be, if nothing more is written. Unreadable ones stay in the count.
+    pub fn count(&self, snapshot: &Snapshot, now: Nanos) -> usize {
+        let of_stream = |stream: Stream| {
+            let merged: usize = stream.days.iter().map(|(_, files)| files).sum();
+            merged + policy::backlog(&stream.uncovered(snapshot), now, self.limits)
+        };
+        self.streams(snapshot, now).into_iter().map(of_stream).sum()
+    }
+
+    /// For each tenant and signal, the objects that are worth showing to the policy.
+    pub(crate) fn unsettled(&self, snapshot: &Snapshot, now: Nanos) -> Vec<Vec<Arc<Entry>>> {
+        let of_stream = |stream: Stream| {
+            let mut files = stream.uncovered(snapshot);
+            files.extend(stream.days.iter().flat_map(|(day, _)| snapshot.of_day(stream.tenant, stream.signal, *day)));
+            files
+        };
+        self.streams(snapshot, now).into_iter().map(of_stream).collect()
+    }
+
+    fn streams<'a>(&self, snapshot: &'a Snapshot, now: Nanos) -> Vec<Stream<'a>> {
+        let mut counts = self.counts.lock();
+        let earlier = std::mem::take(&mut *counts);
+        let mut of_stream = |tenant: &'a Tenant, signal| {
+            let mut days = Vec::new();
+            for (day, fingerprint) in snapshot.days(tenant, signal) {
+                let (key, basis) = ((tenant.clone(), signal, day), (fingerprint, day.max < now));
+                let files = match earlier.get(&key) {
+                    Some(count) if count.basis == basis => count.files,
+                    _ => policy::backlog(&snapshot.of_day(tenant, signal, day).collect::<Vec<_>>(), now, self.limits),
+                };
+                counts.insert(key, Count { basis, files });
+                days.extend((files > 0).then_some((day, files)));
+            }
+            Stream { tenant, signal, days }
+        };
+        snapshot.tenants().flat_map(|tenant| Signal::ALL.map(|signal| of_stream(tenant, signal))).collect()
+    }
+}
