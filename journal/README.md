@@ -15,6 +15,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [clients.md](clients.md) | what the Collector, Jaeger and ADBC taught |
 | [simulation.md](simulation.md), [checker.md](checker.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
 | [benchmark.md](benchmark.md), [s3-stand-in.md](s3-stand-in.md) | how speed is measured |
+| [clickhouse.md](clickhouse.md) | how ClickHouse is set up for comparison |
 
 The prototypes that the design was first measured on are in commit 8ffcbfd.
 

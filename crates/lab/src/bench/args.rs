@@ -10,6 +10,7 @@ use clap::builder::ArgPredicate;
 use humantime::parse_duration;
 
 use super::kind::Kind;
+use super::system::System;
 use crate::load::parse_count;
 
 /// Each sets other defaults for some flags; flags that are given still win.
@@ -126,6 +127,9 @@ pub struct CrowdArgs {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct RigArgs {
+    /// What to measure.
+    #[arg(long, value_enum, default_value_t, conflicts_with = "senders")]
+    pub system: System,
     /// Use these running nodes, and start nothing. They must hold nothing but what --keep says was sent to them.
     #[arg(long = "url", value_delimiter = ',', conflicts_with = "fault")]
     pub urls: Vec<String>,
@@ -139,6 +143,7 @@ pub struct RigArgs {
     #[arg(long = "sender", value_delimiter = ',')]
     pub senders: Vec<String>,
     #[arg(long, default_value = "target/release/stratum")]
+    #[arg(default_value_if("system", "clickhouse", "crates/lab/src/bench/clickhouse/server/run"))]
     pub binary: PathBuf,
     #[arg(long, default_value_t = 3)]
     #[arg(default_value_ifs = by_preset([("failure", "4"), ("ten-users", "2")]), default_value_ifs = for_crowds("2"))]

@@ -16,7 +16,7 @@ use super::answer::Reply;
 use super::args::CrowdArgs;
 use super::kind::{Focus, Kind, Sources, compose};
 use super::question::Question;
-use super::stratum;
+use super::system::System;
 use crate::client::Fleet;
 use crate::kestrel::{self, Dice, Stream};
 use crate::load::Ledger;
@@ -41,6 +41,7 @@ pub struct Call {
 
 pub struct Crowd {
     args: CrowdArgs,
+    system: System,
     fleet: Fleet,
     turn: AtomicUsize,
     victim: OnceLock<usize>,
@@ -51,9 +52,10 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    pub fn new(args: &CrowdArgs, fleet: &Fleet, history: Stream, live: (Stream, Ledger)) -> Arc<Self> {
+    pub fn new(args: &CrowdArgs, system: System, fleet: &Fleet, history: Stream, live: (Stream, Ledger)) -> Arc<Self> {
         Arc::new(Self {
             args: args.clone(),
+            system,
             fleet: fleet.with_timeout(args.timeout),
             turn: AtomicUsize::new(0),
             victim: OnceLock::new(),
@@ -100,7 +102,7 @@ impl Crowd {
                     std::future::pending().await
                 }
             };
-            let asking = self.fleet.unless_lost(node, stratum::ask(&nodes[node], &question, self.args.timeout));
+            let asking = self.fleet.unless_lost(node, self.system.ask(&nodes[node], &question, self.args.timeout));
             tokio::select! {
                 biased;
                 () = lost => {}

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,7 +11,8 @@ use tempfile::TempDir;
 
 use super::args::{DataArgs, RigArgs};
 use super::report::bytes_written;
-use super::rig::Rig;
+use super::rig::{BUCKET, LOCAL_STATE, Rig};
+use super::system::System;
 use crate::kestrel::{self, Stream};
 use crate::load::load;
 
@@ -20,6 +22,8 @@ const TOP_UP_SHARE_MAX: f64 = 0.1;
 /// Everything that a store has acked.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
+    #[serde(default)]
+    pub system: System,
     /// The history first.
     pub streams: Vec<Stream>,
     pub raw_bytes_per_record: f64,
@@ -51,19 +55,16 @@ pub struct Loaded {
 }
 
 pub async fn prepare(data: &DataArgs, args: &RigArgs) -> Result<Loaded> {
-    let mut loaded = match (data.keep.as_deref(), Manifest::read(data.keep.as_deref())?) {
+    let manifest = Manifest::read(data.keep.as_deref())?;
+    ensure!(manifest.as_ref().is_none_or(|kept| kept.system == args.system), "--keep holds another --system's store");
+    let mut loaded = match (data.keep.as_deref(), manifest) {
         (Some(folder), manifest) if args.urls.is_empty() => {
-            let bucket = folder.join("bucket");
             let manifest = match manifest {
                 Some(manifest) => manifest,
-                None => load_to_keep(data, args, folder, &bucket).await?,
+                None => load_to_keep(data, args, folder).await?,
             };
             let copy = TempDir::with_prefix_in("run-", folder)?;
-            // The stand-in never changes a file, so a link is as good as a copy.
-            for object in fs::read_dir(bucket)? {
-                let object = object?;
-                fs::hard_link(object.path(), copy.path().join(object.file_name()))?;
-            }
+            copy_store(folder, copy.path())?;
             Loaded { rig: Rig::start(args, Some(copy.path())).await?, manifest, _copy: Some(copy) }
         }
         (_, Some(manifest)) => Loaded { rig: Rig::start(args, None).await?, manifest, _copy: None },
@@ -81,9 +82,21 @@ pub async fn prepare(data: &DataArgs, args: &RigArgs) -> Result<Loaded> {
     Ok(loaded)
 }
 
-async fn load_to_keep(data: &DataArgs, args: &RigArgs, folder: &Path, bucket: &Path) -> Result<Manifest> {
-    ensure!(!bucket.exists(), "{} is left from a load that did not finish: delete it", bucket.display());
-    let rig = Rig::start(args, Some(bucket)).await?;
+fn copy_store(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir(to.join(BUCKET))?;
+    // The stand-in never changes a file, so a link is as good as a copy.
+    for object in fs::read_dir(from.join(BUCKET))? {
+        let object = object?;
+        fs::hard_link(object.path(), to.join(BUCKET).join(object.file_name()))?;
+    }
+    let local = from.join(LOCAL_STATE);
+    ensure!(!local.exists() || Command::new("cp").arg("-a").args([&local, to]).status()?.success(), "copying failed");
+    Ok(())
+}
+
+async fn load_to_keep(data: &DataArgs, args: &RigArgs, folder: &Path) -> Result<Manifest> {
+    ensure!(!folder.join(BUCKET).exists(), "{} holds a load that did not finish: delete it", folder.display());
+    let rig = Rig::start(args, Some(folder)).await?;
     let manifest = load_history(data, &rig).await?;
     rig.stop().await?;
     manifest.write(folder)?;
@@ -98,6 +111,7 @@ async fn load_history(data: &DataArgs, rig: &Rig) -> Result<Manifest> {
     load(&exporter, &history).await?;
     let stored_bytes = rig.settle(data.settle_max).await?.bytes;
     Ok(Manifest {
+        system: rig.system,
         streams: vec![history],
         raw_bytes_per_record: exporter.raw_bytes() as f64 / data.records as f64,
         write_amplification: bytes_written(&rig.meters().await?.s3().since(&before.s3())) as f64 / stored_bytes as f64,

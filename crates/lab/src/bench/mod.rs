@@ -1,10 +1,11 @@
 //! The benchmark: a crowd queries a store full of Kestrel Pay's history while more comes in, and every answer is checked.
 //!
-//! [`history`] fills the [`rig`]. The [`crowd`] makes up a [`question`] of some [`kind`], the [`stratum`] driver asks it,
+//! [`history`] fills the [`rig`]. The [`crowd`] makes up a [`question`] of some [`kind`], a [`system`] is asked it,
 //! and the [`answer`] is put aside. When the clock has stopped, the [`oracle`] checks them all, for the [`report`].
 
 mod answer;
 mod args;
+mod clickhouse;
 mod crowd;
 mod history;
 mod kind;
@@ -13,6 +14,8 @@ mod question;
 mod report;
 mod rig;
 mod stratum;
+mod system;
+mod table;
 mod verdict;
 
 use std::ops::Range;
@@ -72,7 +75,8 @@ async fn benchmark(args: &Args) -> Result<Report> {
     }
     let started = Instant::now();
     let one_in = args.crowd.check_one_in.get();
-    let verdict = tokio::task::block_in_place(|| verdict::judge(&sent, &run.samples, &run.census, one_in));
+    let verdict =
+        tokio::task::block_in_place(|| verdict::judge(args.rig.system, &sent, &run.samples, &run.census, one_in));
     eprintln!("checked {} queries in {:.1?}", run.samples.len(), started.elapsed());
     Ok(run.report(&verdict, manifest, &found))
 }
@@ -101,7 +105,7 @@ async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
     let stream = Stream::live(history.seed, args.data.rate, kestrel::now());
     let stream = if args.data.rate == 0 { stream.cut(0) } else { stream };
     let (exporter, ledger, stop) = (rig.exporter(args.data.gzip), Ledger::default(), CancellationToken::new());
-    let crowd = Crowd::new(&args.crowd, &rig.fleet, history.clone(), (stream.clone(), ledger.clone()));
+    let crowd = Crowd::new(&args.crowd, rig.system, &rig.fleet, history.clone(), (stream.clone(), ledger.clone()));
     let (before, started) = (rig.meters().await?, Instant::now());
     let start = started + LEAD_IN + args.crowd.warm_up;
     let period = start..start + args.crowd.duration;
@@ -205,6 +209,7 @@ impl Run {
         let shard = |(before, after)| ShardReport::between(before, after, self.metered);
         Report {
             command: std::env::args().skip(1).join(" "),
+            system: manifest.system,
             seconds: (self.period.end - self.period.start).as_secs_f64(),
             minute_after_fault: by_fault(true),
             apart_from_that_minute: by_fault(false),

@@ -8,6 +8,7 @@ use serde::{Serialize, Serializer};
 
 use super::kind::Kind;
 use super::rig::ShardMeters;
+use super::system::System;
 use crate::s3::{Counters, Family, Operation, Tally};
 
 /// One query, judged.
@@ -23,6 +24,7 @@ pub struct Outcome {
 #[derive(Serialize)]
 pub struct Report {
     pub command: String,
+    pub system: System,
     pub seconds: f64,
     pub kinds: Vec<KindReport>,
     /// The same, of the queries that were due in the minute after a node was struck or lost.
@@ -254,6 +256,9 @@ impl fmt::Display for Report {
         for (number, shard) in self.shards.iter().enumerate() {
             write!(f, "shard {number}: {:.2} cores, {:.0} requests/s, ", shard.cores, shard.requests_per_second)?;
             writeln!(f, "{:.0} Mbit/s in, {:.0} out", shard.megabits_in_per_second, shard.megabits_out_per_second)?;
+        }
+        if self.system == System::ClickHouse {
+            writeln!(f, "note:    ClickHouse's CPU leaves out decoding OTLP; its files are parts; it claims no reads")?;
         }
         write!(f, "answers: {} wrong, {} failed, {} stale", self.wrong, self.failed, self.stale)?;
         if self.unchecked > 0 { writeln!(f, ", {} not checked", self.unchecked) } else { writeln!(f) }?;

@@ -8,16 +8,21 @@ use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
 use super::args::{CacheSize, Fault, RigArgs};
+use super::system::System;
 use crate::client::{Client, Fleet, Status};
 use crate::cluster::{Cluster, NodeSpec, Store, Usage};
 use crate::load::Exporter;
 use crate::s3::{self, Control, Counters};
 
+/// In a kept store's folder: the stand-in's objects, and what ClickHouse keeps on its own disk.
+pub const BUCKET: &str = "bucket";
+pub const LOCAL_STATE: &str = "clickhouse";
 /// Compaction's backlog can be empty for a moment between two rounds of work.
 const SETTLED_POLLS: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Rig {
+    pub system: System,
     /// The nodes that are asked.
     pub fleet: Fleet,
     ingesters: Fleet,
@@ -48,33 +53,39 @@ impl Meters {
 }
 
 impl Rig {
-    /// The stand-in keeps its objects in `bucket`, or else in memory. The nodes may use every core for now.
-    pub async fn start(args: &RigArgs, bucket: Option<&Path>) -> Result<Self> {
-        let senders = args.senders.clone();
+    /// The store is kept in `folder`, or else in memory. The nodes may use every core for now.
+    pub async fn start(args: &RigArgs, folder: Option<&Path>) -> Result<Self> {
+        let (system, senders) = (args.system, args.senders.clone());
         if !args.urls.is_empty() {
             let connect = |urls: &[String]| Fleet::new(urls.iter().map(|url| Client::new(url))).checked();
             let fleet = connect(&args.urls);
             let ingesters = if args.ingest_urls.is_empty() { fleet.clone() } else { connect(&args.ingest_urls) };
             let shards = args.s3_urls.iter().map(|url| Control::new(url)).collect();
-            return Ok(Self { fleet, ingesters, senders, shards, own: None });
+            return Ok(Self { system, fleet, ingesters, senders, shards, own: None });
         }
-        let server = s3::Server::start(s3::Config { dir: bucket.map(Into::into), threads: 8, ..Default::default() })?;
+        let dir = folder.map(|folder| folder.join(BUCKET));
+        let server = s3::Server::start(s3::Config { dir, threads: 8, ..Default::default() })?;
         let mut cluster = Cluster::new(&args.binary, Store::s3(server.endpoint()))?;
         if let Some(logs) = &args.logs {
             cluster = cluster.keep_logs_in(logs)?;
         }
-        for _ in 0..args.nodes {
-            let mut spec = NodeSpec::new("all").flag("memory", args.memory.as_u64());
+        let processes = if system == System::ClickHouse { 1 } else { args.nodes };
+        ensure!(processes > 1 || args.fault.is_none(), "--fault needs a second node, and ClickHouse runs as one");
+        for _ in 0..processes {
+            let mut spec = NodeSpec::new("all").flag("memory", args.memory.as_u64() * (args.nodes / processes) as u64);
+            if system == System::ClickHouse {
+                spec = spec.flag("state-dir", folder.unwrap_or(cluster.scratch()).join(LOCAL_STATE).display());
+            }
             spec.flags.extend(args.flags.iter().map(|flag| format!("--{flag}")));
             cluster.add(spec)?;
         }
         cluster.start_stopped().await?;
         let (fleet, ingesters, shards) = (cluster.fleet("all"), cluster.fleet("all"), vec![server.control()]);
-        Ok(Self { fleet, ingesters, senders, shards, own: Some((cluster, server)) })
+        Ok(Self { system, fleet, ingesters, senders, shards, own: Some((cluster, server)) })
     }
 
     pub fn exporter(&self, gzip: bool) -> Exporter {
-        Exporter::new(&self.ingesters, gzip).through(&self.senders)
+        self.system.exporter(&self.ingesters, gzip).through(&self.senders)
     }
 
     /// Returns when a node that was not started here has fallen silent.
@@ -90,15 +101,16 @@ impl Rig {
     /// Restarts the nodes with empty caches of the size asked for, on their own cores.
     pub async fn restart_for_measuring(&mut self, args: &RigArgs, stored_bytes: u64) -> Result<()> {
         let Some((cluster, _)) = &mut self.own else { return Ok(()) };
+        let processes = cluster.nodes.len();
         let cache_bytes = match args.cache_size {
-            CacheSize::Each(size) => size.as_u64(),
-            CacheSize::ShareOfStored(share) => (stored_bytes as f64 * share) as u64 / args.nodes as u64,
+            CacheSize::Each(size) => size.as_u64() * (args.nodes / processes) as u64,
+            CacheSize::ShareOfStored(share) => (stored_bytes as f64 * share) as u64 / processes as u64,
         };
         let cores = set_cores_aside(args.first_core, args.cores)?;
         ensure!(!args.split_cores || cores.len() >= args.nodes, "--split-cores needs a core for each node");
         futures::future::try_join_all(cluster.nodes.iter_mut().map(|node| node.terminate())).await?;
         for (index, node) in cluster.nodes.iter_mut().enumerate() {
-            let share = index * cores.len() / args.nodes..(index + 1) * cores.len() / args.nodes;
+            let share = index * cores.len() / processes..(index + 1) * cores.len() / processes;
             node.spec.cpus = if args.split_cores { cores[share].into() } else { cores.clone() };
             node.spec.flags.push(format!("--cache-size={cache_bytes}"));
             node.start_with_empty_cache()?;

@@ -10,7 +10,7 @@ use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::answer::{Answer, Label, Reply, Row, Trace};
+use super::answer::{Answer, Reply, Row, Trace};
 use super::question::{Condition, Filter, Group, Measure, Order, Place, QUANTILES, Question, Symptom, Window};
 use crate::client::{Client, Query};
 use crate::kestrel::{Attribute, Signal};
@@ -22,8 +22,7 @@ pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Resul
     }
     let table = node.query(&Query { timeout_ms: Some(timeout.as_millis() as u64), ..Query::new(words) }).await?;
     ensure!(!table.partial, "the answer is partial");
-    let answer =
-        read_rows(question, &table.rows).with_context(|| format!("odd rows, like {:?}", table.rows.first()))?;
+    let answer = super::table::read(question, &table.rows)?;
     Ok(Reply { answer, stale: table.stale, requests: table.stats.requests, bytes_read: table.stats.bytes_read })
 }
 
@@ -133,40 +132,6 @@ fn group(group: Group) -> String {
         Group::Time { seconds } => format!("date_bin(INTERVAL '{seconds} seconds', time)"),
         Group::Attribute(grouped) => attribute(grouped),
     }
-}
-
-fn read_rows(question: &Question, rows: &[Vec<Value>]) -> Option<Answer> {
-    let rows = rows.iter();
-    Some(match question {
-        Question::Totals { by, .. } => Answer::Totals(rows.map(|row| read_total(row, by)).collect::<Option<_>>()?),
-        Question::Join { .. } => {
-            Answer::Totals(rows.map(|row| read_total(row, &[Group::Service])).collect::<Option<_>>()?)
-        }
-        Question::Latency { .. } => Answer::Latency(rows.map(|row| read_latency(row)).collect::<Option<_>>()?),
-        _ => Answer::Lines(rows.map(|row| read_line(row)).collect::<Option<_>>()?),
-    })
-}
-
-fn read_total(row: &[Value], by: &[Group]) -> Option<(Label, u64)> {
-    let names = by.iter().zip(row).map(|(group, cell)| match group {
-        Group::Time { .. } => read_time(cell).map(|time| time.to_string()),
-        _ => cell.as_str().map(str::to_owned),
-    });
-    Some((Label::new(&names.collect_vec()), row.last()?.as_u64()?))
-}
-
-fn read_latency(row: &[Value]) -> Option<(Label, [f64; QUANTILES.len()])> {
-    let (name, quantiles) = row.split_first()?;
-    Some((Label::new(&[name.as_str().map(str::to_owned)]), quantiles.iter().filter_map(Value::as_f64).collect_array()?))
-}
-
-fn read_line(row: &[Value]) -> Option<Row> {
-    let (time, fields) = row.split_first()?;
-    Some(Row::line(read_time(time)?, fields.iter().map(|cell| cell.as_str().unwrap_or("")).collect_array()?))
-}
-
-fn read_time(cell: &Value) -> Option<i64> {
-    DateTime::parse_from_rfc3339(cell.as_str()?).ok()?.timestamp_nanos_opt()
 }
 
 #[derive(Deserialize)]

@@ -6,7 +6,7 @@ use super::crowd::{Call, Sample};
 use super::oracle::{self, Exchange, Sent};
 use super::question::Question;
 use super::report::Outcome;
-use super::stratum;
+use super::system::System;
 
 /// An answer that says it is stale may miss what was acked in this time before it.
 const STALE_LIMIT: Duration = Duration::from_secs(45);
@@ -21,7 +21,7 @@ pub struct Verdict {
     pub unchecked: usize,
 }
 
-pub fn judge(sent: &[Sent], samples: &[Sample], census: &[Call], one_in: usize) -> Verdict {
+pub fn judge(system: System, sent: &[Sent], samples: &[Sample], census: &[Call], one_in: usize) -> Verdict {
     let calls: Vec<&Call> = samples.iter().flat_map(|sample| &sample.calls).chain(census).collect();
     let is_spared = |at: usize| {
         let is_cheap = matches!(calls[at].question, Question::Trace { .. } | Question::Lines { .. });
@@ -33,8 +33,9 @@ pub fn judge(sent: &[Sent], samples: &[Sample], census: &[Call], one_in: usize) 
     let mut faults = vec![None; calls.len()];
     checked.into_iter().zip(oracle::judge(sent, &exchanges)).for_each(|(at, fault)| faults[at] = fault);
 
-    let failed = show("failed", calls.iter().filter_map(|call| Some((*call, call.reply.as_ref().err()?))));
-    let wrong = show("WRONG", calls.iter().zip(&faults).filter_map(|(call, fault)| Some((*call, fault.as_ref()?))));
+    let failed = show(system, "failed", calls.iter().filter_map(|call| Some((*call, call.reply.as_ref().err()?))));
+    let wrong =
+        show(system, "WRONG", calls.iter().zip(&faults).filter_map(|(call, fault)| Some((*call, fault.as_ref()?))));
     let stale = calls.iter().filter(|call| call.reply.as_ref().is_ok_and(|reply| reply.stale)).count();
     let mut faults = faults.iter();
     let outcomes =
@@ -62,10 +63,10 @@ fn outcome(Sample { kind, due, calls }: &Sample, wrong_calls: usize) -> Outcome 
 }
 
 /// Returns how many there were.
-fn show<'a>(heading: &str, troubles: impl Iterator<Item = (&'a Call, &'a String)>) -> usize {
+fn show<'a>(system: System, heading: &str, troubles: impl Iterator<Item = (&'a Call, &'a String)>) -> usize {
     let troubles: Vec<_> = troubles.collect();
     for (call, trouble) in troubles.iter().step_by(troubles.len().div_ceil(SHOWN_MAX).max(1)) {
-        eprintln!("{heading}: {}\n  {trouble:.400}", stratum::phrase(&call.question));
+        eprintln!("{heading}: {}\n  {trouble:.400}", system.phrase(&call.question));
     }
     troubles.len()
 }

@@ -7,7 +7,7 @@ mod port;
 mod process;
 mod store;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use futures::future::try_join_all;
 use tempfile::TempDir;
@@ -55,6 +55,11 @@ impl Cluster {
         self.logs = dir.into();
         std::fs::create_dir_all(&self.logs)?;
         Ok(self)
+    }
+
+    /// A folder that is deleted with the cluster.
+    pub fn scratch(&self) -> &Path {
+        self.scratch.path()
     }
 
     /// Gives a node its ports but does not start it, so that proxies can be put in front of it first.

@@ -14,6 +14,13 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Gateways do not flush together, so a trace is incomplete for a while.
 const STAGGER: Duration = Duration::from_millis(60);
 
+/// Turns plain OTLP protobuf into what is sent.
+pub(super) type Encode = fn(Export) -> Export;
+
+pub(super) fn otlp(gzip: bool) -> Encode {
+    if gzip { Export::gzip } else { std::convert::identity }
+}
+
 /// One request's passage.
 #[derive(Clone, Copy, Debug)]
 pub struct Receipt {
@@ -51,7 +58,7 @@ struct Request {
 /// Generates the slice now, and sends it when it is `due`, or else at once.
 pub(super) async fn deliver(
     fleet: &Fleet,
-    gzip: bool,
+    encode: Encode,
     stream: &Stream,
     slice: u64,
     due: Option<Instant>,
@@ -61,18 +68,18 @@ pub(super) async fn deliver(
         fleet.pick();
     }
     let stream = stream.clone();
-    let requests = tokio::task::spawn_blocking(move || prepare(&stream, slice, gzip)).await?;
+    let requests = tokio::task::spawn_blocking(move || prepare(&stream, slice, encode)).await?;
     let (fleet, attempts) = (fleet.with_timeout(ATTEMPT_TIMEOUT), AtomicU64::new(0));
     let receipts = try_join_all(requests.iter().map(|request| send(&fleet, request, due, &attempts))).await?;
     let raw_bytes = requests.iter().map(|request| request.raw_bytes).sum();
     Ok(Delivery { retries: attempts.into_inner() - receipts.len() as u64, receipts, raw_bytes })
 }
 
-fn prepare(stream: &Stream, slice: u64, gzip: bool) -> Vec<Request> {
+fn prepare(stream: &Stream, slice: u64, encode: Encode) -> Vec<Request> {
     let request = |kestrel::Batch { part, signal, records, protobuf }| {
         let signal = if signal == Signal::Logs { client::Signal::Logs } else { client::Signal::Traces };
         let (raw_bytes, export) = (protobuf.len() as u64, Export::protobuf(signal, protobuf));
-        Request { part, records, raw_bytes, export: if gzip { export.gzip() } else { export } }
+        Request { part, records, raw_bytes, export: encode(export) }
     };
     kestrel::batches(&stream.slice(slice)).into_iter().map(request).collect()
 }

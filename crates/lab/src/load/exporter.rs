@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 
-use super::delivery::{Receipt, deliver};
+use super::delivery::{Encode, Receipt, deliver, otlp};
 use super::sender;
 use crate::client::{Client, Fleet};
 use crate::kestrel::Stream;
@@ -16,6 +16,7 @@ use crate::kestrel::Stream;
 pub struct Exporter {
     fleet: Fleet,
     gzip: bool,
+    encode: Encode,
     senders: Arc<[Client]>,
     retries: Arc<AtomicU64>,
     raw_bytes: Arc<AtomicU64>,
@@ -24,7 +25,12 @@ pub struct Exporter {
 impl Exporter {
     pub fn new(nodes: &Fleet, gzip: bool) -> Self {
         let (retries, raw_bytes) = Default::default();
-        Self { fleet: nodes.clone(), gzip, senders: Arc::default(), retries, raw_bytes }
+        Self { fleet: nodes.clone(), gzip, encode: otlp(gzip), senders: Arc::default(), retries, raw_bytes }
+    }
+
+    /// For a store that takes something other than OTLP. Senders cannot do this.
+    pub fn encoding(self, encode: Encode) -> Self {
+        Self { encode, ..self }
     }
 
     /// Leaves the work to `stratum-lab sender` processes, if there are any.
@@ -56,7 +62,7 @@ impl Exporter {
     ) -> Result<Vec<(usize, Receipt)>> {
         let delivery = match self.senders.get(slice as usize % self.processes()) {
             Some(sender) => sender::order(sender, &self.fleet, self.gzip, stream, slice, due).await?,
-            None => deliver(&self.fleet, self.gzip, stream, slice, due).await?,
+            None => deliver(&self.fleet, self.encode, stream, slice, due).await?,
         };
         self.retries.fetch_add(delivery.retries, Relaxed);
         self.raw_bytes.fetch_add(delivery.raw_bytes, Relaxed);

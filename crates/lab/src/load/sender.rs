@@ -15,7 +15,7 @@ use axum::{Json, Router, routing::post};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::delivery::{Delivery, Receipt, deliver};
+use super::delivery::{Delivery, Receipt, deliver, otlp};
 use crate::client::{Client, Fleet};
 use crate::kestrel::Stream;
 
@@ -70,7 +70,8 @@ async fn carry_out(known: State<Known>, Json(order): Json<Order>) -> Result<Json
         let connect = || (order.urls.clone(), Fleet::new(order.urls.iter().map(|url| Client::new(url))).checked());
         known.get_or_insert_with(connect).1.clone()
     };
-    let delivery = deliver(&fleet, order.gzip, &order.stream, order.slice, order.due_in.map(|wait| ordered + wait));
+    let delivery =
+        deliver(&fleet, otlp(order.gzip), &order.stream, order.slice, order.due_in.map(|wait| ordered + wait));
     let Delivery { receipts, retries, raw_bytes } =
         delivery.await.map_err(|error| (StatusCode::BAD_GATEWAY, format!("{error:#}")))?;
     let passage = |(part, receipt): (usize, Receipt)| Passage {

@@ -5,6 +5,7 @@
 mod access;
 mod bad_input;
 mod bed;
+mod bench;
 mod cli;
 mod compaction;
 mod demo;
