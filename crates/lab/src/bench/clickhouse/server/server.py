@@ -35,8 +35,9 @@ SETTINGS = {
 INSERT_INTERVAL_SECONDS = 1
 INSERT_BYTES_MAX = 128 << 20
 INSERTS_IN_FLIGHT_MAX = 6
-# A connection runs one query at a time, and opening one under load is slow. More are opened if these run out.
-CONNECTIONS_AT_START = 256
+# Enough to keep every core busy while most wait for S3. The rest queue: a query holds up to hundreds of files and
+# sockets, and with more at once some failed for want of them.
+QUERIES_IN_FLIGHT_MAX = 8 * CORES
 # ClickHouse refuses a cache that holds too few segments.
 CACHE_BYTES_MIN = 16 << 20
 
@@ -66,12 +67,14 @@ class Engine:
         (args.state_dir / "config.xml").write_text(config)
         self.address = f"file:{args.state_dir.resolve()}?config-file={args.state_dir.resolve()}/config.xml"
         self.settings = ", ".join([f"{name} = {value!r}" for name, value in SETTINGS.items()] + args.set)
-        self.idle = queue.LifoQueue()
         self.first = chdb.connect(self.address)
         self.first.query("CREATE DATABASE IF NOT EXISTS otel")
         self.first.query((HERE / "schema.sql").read_text())
-        for _ in range(CONNECTIONS_AT_START):
+        # A connection runs one query at a time. There is one for each query, insert and status call in flight.
+        self.idle = queue.LifoQueue()
+        for _ in range(QUERIES_IN_FLIGHT_MAX + 2 * INSERTS_IN_FLIGHT_MAX + 1):
             self.idle.put(self.connect())
+        self.readers = ThreadPoolExecutor(QUERIES_IN_FLIGHT_MAX)
 
     def connect(self):
         connection = chdb.connect(self.address)
@@ -80,10 +83,7 @@ class Engine:
 
     @contextmanager
     def connection(self):
-        try:
-            connection = self.idle.get_nowait()
-        except queue.Empty:
-            connection = self.connect()
+        connection = self.idle.get()
         try:
             yield connection
         finally:
@@ -187,7 +187,7 @@ def main():
     server.routes = {
         "/ready": lambda _: b"",
         "/api/v1/status": lambda _: engine.status(),
-        "/sql": lambda sql: engine.query(sql.decode()),
+        "/sql": lambda sql: engine.readers.submit(engine.query, sql.decode()).result(),
         "/v1/logs": Inserter(engine, "otel_logs").insert,
         "/v1/traces": Inserter(engine, "otel_traces").insert,
     }
