@@ -157,7 +157,8 @@ class Handler(BaseHTTPRequestHandler):
         try:
             status, reply = 200, self.server.routes[self.path](body)
         except Exception as error:
-            status, reply = 500, repr(error).encode()
+            # A Collector sends a refused insert again.
+            status, reply = 503, repr(error).encode()
         try:
             self.wfile.write(b"HTTP/1.1 %d \r\nContent-Length: %d\r\n\r\n%b" % (status, len(reply), reply))
         except ConnectionError:
