@@ -21,7 +21,7 @@ The tables are those of the OpenTelemetry Collector's exporter, with text indexe
 | cache segments of 4 MiB, aligned to 256 KiB | the defaults, 32 and 4 MiB, would leave room for few ranges in 98 MB |
 | a server's background pools, and more threads for S3 | chdb ships with two threads for merges |
 | Native blocks, one insert a second for each table, acked when in the bucket | what its documentation advises |
-| 64 queries at once, and the rest queue | With no bound and `max_threads` at 32, 24 queries of one run failed; those printed had run out of files. The machine allows 20,000; ClickHouse's packages ask for 500,000. |
+| eight queries a core at once, and the rest queue | With no bound and `max_threads` at 32, 24 queries of one run failed; those printed had run out of files. The machine allows 20,000 to a process. |
 
 Only the last was prompted by a measurement. The others follow from its documentation or from arithmetic, and were not timed one by one.
 
@@ -50,3 +50,103 @@ it and `--flag set=max_threads=32 --flag set=max_threads_min_free_memory_per_thr
 
 I expected seconds at the median, since a prototype had measured p99s of 2 to 44 s with no data cache. Set up like this, most everyday kinds take
 under half a second when it has its cores.
+
+## First runs
+
+50M records over 14 days, one run each, ClickHouse on 8 cores with 16 GiB. **Other work shared those cores, so none of these is a figure
+to compare with.** They show that the answers are right, and bound its speed from below. The first is the least disturbed.
+
+    stratum-lab bench --system clickhouse --records 50M --span 14d --seed 1 --keep FOLDER --preset engineers --duration 40s
+
+Loading took 179 s and merging 58 s more. Load average about 40 on 32 cores; the queue did not exist yet.
+
+| kind              | queries | failed | wrong | p50 ms | p99 ms |
+|-------------------|--------:|-------:|------:|-------:|-------:|
+| trace-old         |     105 |      0 |     0 |    627 |   1035 |
+| trace-new         |      97 |      0 |     0 |    420 |    923 |
+| trace-unknown     |      88 |      0 |     0 |    184 |    424 |
+| trace-logs        |      97 |      0 |     0 |    825 |   1477 |
+| errors-by-service |      74 |      0 |     0 |    390 |    702 |
+| newest-lines      |     106 |      0 |     0 |    403 |    782 |
+| histogram         |      94 |      0 |     0 |    188 |    459 |
+| word              |     103 |      0 |     0 |    439 |   1180 |
+| id                |      74 |      0 |     0 |   1108 |   3501 |
+| lines-around      |      93 |      0 |     0 |    513 |   1244 |
+| errors-by-facet   |      84 |      0 |     0 |    219 |    522 |
+| status-codes      |      82 |      0 |     0 |    247 |    572 |
+| trace-search      |      96 |      0 |     0 |   1210 |   3320 |
+| latency           |      93 |      0 |     0 |    202 |    445 |
+| (substring)       |      25 |      0 |     0 |    247 |   1175 |
+| (regex)           |      25 |      0 |     0 |    317 |   1302 |
+| (ad-hoc)          |      26 |      0 |     0 |    364 |    744 |
+| (join)            |      22 |      0 |     0 |    422 |    827 |
+
+    store:   50010033 records in 33 files, backlog 0; 4885 MB, 97.7 bytes a record (212 raw), written 2.7 times
+    ingest:  49288 records/s; ack p50 891 ms, p99 1621 ms, 0 retries; written 2.1 times; ended with 59 files, backlog 26
+    cpu:     nodes 4.70 cores, 10311 records a CPU-second, largest 3032 MB; benchmark and S3 0.99 cores
+    bucket:  answers claim 0 reads of 0 MB; S3 served 112206 of 32334 MB, to compaction too, with 0 SlowDowns, and took 143 PUTs
+    answers: 0 wrong, 0 failed, 0 stale
+    worst everyday p99: 3501 ms (id)
+
+    stratum-lab bench --system clickhouse --keep FOLDER --preset engineers --duration 2m
+
+Load average 75 to 160. ClickHouse got three of its eight cores and fell behind, so this mostly measures the machine. One query timed out.
+An earlier attempt, without the queue and at a load average of up to 310, ended when an insert met the memory limit.
+
+| kind              | queries | failed | wrong | p50 ms | p99 ms |
+|-------------------|--------:|-------:|------:|-------:|-------:|
+| trace-old         |     113 |      0 |     0 |  12339 |  46618 |
+| trace-new         |      99 |      0 |     0 |   9114 |  46556 |
+| trace-unknown     |      91 |      0 |     0 |   6970 |  40980 |
+| trace-logs        |      98 |      0 |     0 |  12162 |  56512 |
+| errors-by-service |      77 |      0 |     0 |  11035 |  45282 |
+| newest-lines      |     104 |      0 |     0 |  10063 |  52847 |
+| histogram         |      99 |      0 |     0 |   8241 |  44136 |
+| word              |     101 |      0 |     0 |   9268 |  53535 |
+| id                |      76 |      1 |     0 |  14914 |    inf |
+| lines-around      |      89 |      0 |     0 |   9998 |  51220 |
+| errors-by-facet   |      86 |      0 |     0 |   7976 |  42428 |
+| status-codes      |      83 |      0 |     0 |   8252 |  45536 |
+| trace-search      |      96 |      0 |     0 |  23390 |  63801 |
+| latency           |      98 |      0 |     0 |   8141 |  46201 |
+| (substring)       |      27 |      0 |     0 |   9246 |  48673 |
+| (regex)           |      26 |      0 |     0 |  10035 |  52138 |
+| (ad-hoc)          |      27 |      0 |     0 |   9610 |  50777 |
+| (join)            |      24 |      0 |     0 |  12293 |  47699 |
+
+    store:   50072010 records in 33 files, backlog 0; 4891 MB, 97.7 bytes a record (212 raw), written 2.7 times
+    ingest:  44468 records/s; ack p50 2678 ms, p99 22607 ms, 0 retries; written 2.1 times; ended with 105 files, backlog 72
+    cpu:     nodes 3.06 cores, 13214 records a CPU-second, largest 6200 MB; benchmark and S3 0.56 cores
+    bucket:  answers claim 0 reads of 0 MB; S3 served 218880 of 48634 MB, to compaction too, with 0 SlowDowns, and took 896 PUTs
+    answers: 0 wrong, 1 failed, 0 stale
+    worst everyday p99: inf ms (id)
+
+    stratum-lab bench --system clickhouse --keep FOLDER --preset ten-users
+
+Load average 280, falling to 80.
+
+| kind              | queries | failed | wrong | p50 ms | p99 ms |
+|-------------------|--------:|-------:|------:|-------:|-------:|
+| trace-old         |      60 |      0 |     0 |    888 |   4682 |
+| trace-new         |      50 |      0 |     0 |    965 |   2750 |
+| trace-unknown     |      59 |      0 |     0 |    195 |   1802 |
+| trace-logs        |      66 |      0 |     0 |   1001 |  10297 |
+| errors-by-service |      64 |      0 |     0 |    785 |   4588 |
+| newest-lines      |      64 |      0 |     0 |    669 |   4532 |
+| histogram         |      62 |      0 |     0 |    322 |   1424 |
+| word              |      45 |      0 |     0 |    652 |   4656 |
+| id                |      73 |      0 |     0 |   1039 |   9403 |
+| lines-around      |      62 |      0 |     0 |    523 |   5140 |
+| errors-by-facet   |      56 |      0 |     0 |    350 |   1774 |
+| status-codes      |      54 |      0 |     0 |    472 |   2080 |
+| trace-search      |      44 |      0 |     0 |   1381 |   9300 |
+| latency           |      49 |      0 |     0 |    317 |   1493 |
+
+    store:   50064487 records in 33 files, backlog 0; 4890 MB, 97.7 bytes a record (212 raw), written 2.7 times
+    ingest:  1000 records/s; ack p50 859 ms, p99 3075 ms, 0 retries; written 3.2 times; ended with 74 files, backlog 41
+    cpu:     nodes 0.95 cores, 1037 records a CPU-second, largest 1222 MB; benchmark and S3 0.22 cores
+    bucket:  answers claim 0 reads of 0 MB; S3 served 106841 of 16237 MB, to compaction too, with 0 SlowDowns, and took 405 PUTs
+    answers: 0 wrong, 0 failed, 0 stale
+    worst everyday p99: 10297 ms (trace-logs)
+
+The kept folder takes 13 GB for 4.9 GB of parts, presumably because merged-away objects were still waiting to be deleted when the server stopped.
