@@ -44,3 +44,30 @@ its place and checksum. The catalog entry says where it is, so opening a file is
 reader, one field at a time. The footer, statistics and page indexes are still written, for other readers.
 
 **Ids are stored as bytes**, and shown as hex. DuckDB users need `lower(hex(trace_id))`.
+
+## What changed when queries were made cheap
+
+**Errors sort after the other rows of their service.** They are 2% of the rows and most of what is asked for. Errors by host, a search
+for failed traces and words such as `timeout` now read a row group or two of each file. The price is that a busy service's newest lines
+are in two places. Sorting all errors to the front of the file was considered, and would have made that two places for every service.
+
+**The directory lists each service's rows**, with their levels and rough times. So the `service` column is never read, a service that
+is absent costs no GET, and a small service decodes only its own rows of a shared group.
+
+**A row group ends with its service once it has 4,096 rows, and spans stop at 8,192.** On a day's file of the benchmark's data:
+
+| | row groups | bytes a log | row groups | bytes a span |
+|---|---|---|---|---|
+| always 16,384 rows (the tag `baseline`) | 69 | 31.0 | 19 | 43.2 |
+| cut at services, with errors apart and word filters | 169 | 31.7 | 60 | 44.1 |
+
+The guess was that the dictionaries of hosts and pods would make small groups cost several bytes a row. They cost nothing: a service's
+hosts are its own, so cutting between services repeats none.
+
+**Each row group has a bloom filter** of its words, or in a flushed file of its ids (see [newest-minutes.md](newest-minutes.md)).
+
+**Not built: laying chunks out column by column**, which Parquet's footer would allow. It saves a scan about half its bytes, and doubles
+the GETs of a trace search, which has the tightest budget (computed).
+
+**zstd's contexts were 11% of a merge's CPU.** Parquet makes two for every chunk that it reads or writes, and making one executes `cpuid`,
+which a virtual machine traps. Pages are now decompressed with one context for each thread.

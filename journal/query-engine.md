@@ -43,3 +43,19 @@ projections above it are folded into one step over the stored columns. Files nev
 compares 2,400 random queries. Its first failure was on the plain side: DataFusion 55 sorts wrongly after
 `WHERE status = 'ERROR' GROUP BY ROLLUP (service, status)`, taking `status` for a constant though the rollup adds NULLs. Our scan
 declares no constants, so it is spared.
+
+## Sharing a node
+
+**Memory.** At the baseline 158 of 4,685 queries were refused under 200 engineers, and small ones among them. Scans read ahead from the same
+pool that aggregations and answers need, and take whatever is free. Read-ahead now has a pool of its own.
+
+**Cores.** Decoding runs in turns of one row group, and queries that have used little go first. The first ranking demoted a query after
+150 ms of wall time in its turns. That caught trace searches in a burst of dashboards: their p99 was 1.9 s while every other panel had
+0.5 s. Now the step is 400 ms, and a scan is also ranked by the rows that it has asked for, so it falls behind before it has used any.
+
+**Hedging.** A GET that has waited longer than 95.5% of recent ones is sent again, within a budget of 5%. The threshold follows the
+bucket, so a slow bucket gets no more load than a fast one.
+
+**Joins on `trace_id`.** Among 16 heavy users, 3 or 4 joins in 47 were refused for memory, and so was the odd query beside them. Now the
+small side's traces are found first, and filter the large side through the index, or as bytes before anything is decoded. None was refused
+in the next run, and the median join went from 1,124 to 601 ms (200M records, one run each).

@@ -41,11 +41,8 @@ impl Directories {
         self.open(entry, extent, reads, |_, bytes| Ok(Bloom::decode(bytes)), |_| extent.length as usize).await
     }
 
-    pub fn bloom_if_held(&self, entry: &Entry, extent: Extent) -> Option<Arc<Bloom>> {
-        self.held(entry, extent)
-    }
-
-    fn held<T: Any + Send + Sync>(&self, entry: &Entry, extent: Extent) -> Option<Arc<T>> {
+    /// Reads nothing.
+    pub fn held<T: Any + Send + Sync>(&self, entry: &Entry, extent: Extent) -> Option<Arc<T>> {
         self.parsed.get(&(entry.object.clone(), extent.offset))?.value().0.clone().downcast().ok()
     }
 

@@ -14,6 +14,8 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+use tokio_util::task::AbortOnDropHandle;
+
 use crate::{
     aggregate::Memory,
     directories::Directories,
@@ -21,6 +23,7 @@ use crate::{
     execution::{Execution, Resources, Stats},
     fan_out::Team,
     guests::Guests,
+    prefetch,
     repairs::Repairs,
     sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
@@ -72,6 +75,7 @@ struct Inner {
     planner: Arc<Planner>,
     admitted: Semaphore,
     running: Semaphore,
+    _prefetch: AbortOnDropHandle<()>,
 }
 
 struct Terms {
@@ -109,14 +113,17 @@ impl Engine {
             memory: runtime.memory_pool.clone(),
             read_ahead: Arc::new(GreedyMemoryPool::new(read_ahead_bytes)),
             partials: Memory::new(config.cache_bytes),
+            interest: Default::default(),
             repairs: Repairs::new(catalog.clone()),
             team: Team::new(catalog.clone(), config.fan_out_above_bytes),
             turns: Turns::new(config.cores),
             cores: config.cores,
         };
+        let resources = Arc::new(resources);
         Self(Arc::new(Inner {
+            _prefetch: AbortOnDropHandle::new(tokio::spawn(prefetch::follow(catalog.clone(), resources.clone()))),
             catalog,
-            resources: Arc::new(resources),
+            resources,
             planner: Arc::new(Planner::new(runtime)),
             admitted: Semaphore::new(QUERIES_MAX),
             running: Semaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
@@ -201,6 +208,7 @@ impl Engine {
     ) -> Result<Answer<T>> {
         let Inner { catalog, resources, admitted, running, .. } = &*self.0;
         let started = Instant::now();
+        resources.interest.note(tenant);
         // No longer, or the snapshot's files could be deleted under the query.
         let timeout = terms.timeout.min(catalog.settings().query_timeout_max);
         let overloaded = |_| QueryError::Overloaded("too many queries are waiting on this node: try again".to_owned());
@@ -233,6 +241,11 @@ impl Engine {
         metrics::histogram!("stratum_query_seconds", "kind" => terms.kind, "outcome" => outcome)
             .record(started.elapsed());
         answer
+    }
+
+    #[cfg(test)]
+    pub(crate) fn has_opened(&self, file: &stratum_model::Entry) -> bool {
+        self.0.resources.directories.held::<stratum_format::Directory>(file, file.directory).is_some()
     }
 
     /// SQL's `now()`. The bucket's clock is the one to trust, but it lags by up to a second, which would hide the

@@ -22,6 +22,7 @@ use crate::{
     directories::Directories,
     error::{QueryError, Result},
     fan_out::{Statement, Team},
+    prefetch::Interest,
     repairs::Repairs,
     turns::{Account, Turn, Turns},
 };
@@ -35,6 +36,7 @@ pub(crate) struct Resources {
     pub read_ahead: Arc<dyn MemoryPool>,
     /// `None` if caching is off.
     pub partials: Option<Memory>,
+    pub interest: Interest,
     pub repairs: Repairs,
     pub team: Team,
     pub turns: Arc<Turns>,

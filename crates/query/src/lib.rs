@@ -12,6 +12,7 @@ mod error;
 mod execution;
 mod fan_out;
 mod guests;
+mod prefetch;
 mod producer;
 mod repairs;
 mod scan;

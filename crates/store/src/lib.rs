@@ -71,6 +71,10 @@ impl Store {
         self.bucket.backend.control.clone()
     }
 
+    pub fn has_cache(&self) -> bool {
+        self.cache.is_some()
+    }
+
     /// The folder, if the store is one. A folder has no conditional update.
     pub fn folder(&self) -> Option<&Path> {
         self.bucket.backend.folder.as_deref()

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
-use stratum_format::{Key, KeyClass};
+use stratum_format::{Bloom,Key, KeyClass};
 use stratum_model::{Entry, TimeRange, TimeRanges};
 
 use super::{Scan, places::Places};
@@ -61,7 +61,7 @@ async fn in_object(scan: &Scan, entry: &Entry, keys: &[Key]) -> Result<Vec<(Key,
     let is_trace = |key: &Key| key.class() == KeyClass::Trace;
     if let Some(extent) = index.trace_filter() {
         let filter = match keys.iter().copied().filter(is_trace).count() {
-            ..FILTERED_TRACES_MIN => directories.bloom_if_held(entry, extent),
+            ..FILTERED_TRACES_MIN => directories.held::<Bloom>(entry, extent),
             _ => Some(directories.bloom(entry, extent, &query.reads).await?),
         };
         keys.retain(|key| !is_trace(key) || filter.as_ref().is_none_or(|filter| filter.may_contain(*key)));

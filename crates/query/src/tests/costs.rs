@@ -134,3 +134,15 @@ async fn a_join_on_traces_reads_only_the_partners_of_its_small_side() {
     let stats = fixture.sql(sql).await.unwrap().stats;
     assert!((2..=16).contains(&stats.files_read), "{stats:?}");
 }
+
+#[tokio::test]
+async fn a_new_file_is_opened_before_a_query_needs_it() {
+    let mut fixture = Fixture::new(4).await;
+    fixture.lines("SELECT count(*) FROM logs").await;
+    let minute = (fixture.catalog.clock().unwrap().now - fixture.start) / MINUTE;
+    let file = fixture.flush(Signal::Logs, 10, minute - 1..minute, 10).await;
+    while !fixture.engine.has_opened(&file) {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    assert_eq!(fixture.sql("SELECT max(body) FROM logs").await.unwrap().stats.requests, 1);
+}
