@@ -93,6 +93,7 @@ impl Terms {
 }
 
 impl Engine {
+    /// It opens new files ahead of queries, in a task on the current runtime.
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         // The rest is slack for what the pool cannot see: batches in passing, and answers being written.
         let [pool_bytes, read_ahead_bytes, directory_bytes] =

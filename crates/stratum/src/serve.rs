@@ -199,6 +199,7 @@ impl Server {
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
         };
+        let _runtime = self.background.queries.enter();
         Ok(Engine::new(catalog.clone(), store, config))
     }
 }

@@ -138,7 +138,8 @@ impl<O: Output> Runs<O> {
         let sizes: Vec<_> = candidates.iter().map(|candidate| size(candidate, self.output.columns())).collect();
         let all: usize = sizes.iter().sum();
         // Where the index sent us, the filter will leave rows nearly everywhere.
-        let filters_first = self.scan.filter.tests_more()
+        let has_cutoff = self.leaders.as_ref().is_some_and(|leaders| leaders.window() != TimeRange::ALL);
+        let filters_first = (self.scan.filter.tests_more() || has_cutoff)
             && !self.scan.filter.names_ids()
             && all > FILTER_FIRST_BYTES_MIN
             && all > 3 * candidates.iter().map(|candidate| size(candidate, &[])).sum::<usize>();
