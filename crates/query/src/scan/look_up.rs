@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
-use stratum_format::{Bloom,Key, KeyClass};
+use stratum_format::{Bloom, Key, KeyClass};
 use stratum_model::{Entry, TimeRange, TimeRanges};
 
 use super::{Scan, places::Places};
