@@ -34,22 +34,28 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 #[derive(Clone)]
 pub struct Peers {
     client: reqwest::Client,
+    calling: ClientConfig,
     server: Arc<ServerConfig>,
 }
 
 impl Peers {
     pub fn new(secret: &str) -> Self {
         let (client, server) = tls(secret, secret).expect("any 32 bytes are an Ed25519 key");
-        Self::with(client, server)
+        Self::with(client, Arc::new(server))
     }
 
-    fn with(client: ClientConfig, server: ServerConfig) -> Self {
+    /// A connection runs on the threads that opened it, so callers that may be starved must not lend theirs to others.
+    pub fn with_own_connections(&self) -> Self {
+        Self::with(self.calling.clone(), self.server.clone())
+    }
+
+    fn with(calling: ClientConfig, server: Arc<ServerConfig>) -> Self {
         let client = reqwest::Client::builder()
             .no_proxy()
-            .tls_backend_preconfigured(client)
+            .tls_backend_preconfigured(calling.clone())
             .connect_timeout(Duration::from_secs(2))
             .pool_idle_timeout(Duration::from_secs(20));
-        Self { client: client.build().expect("these settings are valid"), server: Arc::new(server) }
+        Self { client: client.build().expect("these settings are valid"), calling, server }
     }
 
     /// A call to the node that advertises `address`. It has no deadline until the caller gives it one.
@@ -172,7 +178,7 @@ mod tests {
     /// Knows whom to expect, but not the secret itself.
     fn impostor() -> Peers {
         let (client, server) = tls("guess", "secret").unwrap();
-        Peers::with(client, server)
+        Peers::with(client, Arc::new(server))
     }
 
     async fn is_answered(caller: Peers, called: Peers) -> bool {

@@ -116,7 +116,7 @@ impl Engine {
             partials: Memory::new(config.cache_bytes),
             interest: Default::default(),
             repairs: Repairs::new(catalog.clone()),
-            team: Team::new(catalog.clone(), config.fan_out_above_bytes),
+            team: Team::new(&catalog.peers(), config.fan_out_above_bytes),
             turns: Turns::new(config.cores),
             cores: config.cores,
         };

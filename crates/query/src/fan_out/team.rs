@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
-use stratum_catalog::Catalog;
+use stratum_net::Peers;
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::wire::{PATH, Parcel, Refusal, Reply};
@@ -13,7 +13,7 @@ use super::wire::{PATH, Parcel, Refusal, Reply};
 const CALLS_MAX: usize = 1024;
 
 pub(crate) struct Team {
-    catalog: Catalog,
+    peers: Peers,
     /// A scan stays on this node until it has this much to read.
     pub above_bytes: usize,
     members: Mutex<Members>,
@@ -53,8 +53,13 @@ impl Setback {
 }
 
 impl Team {
-    pub fn new(catalog: Catalog, above_bytes: usize) -> Self {
-        Self { catalog, above_bytes, members: Mutex::default(), calls: Semaphore::new(CALLS_MAX) }
+    pub fn new(peers: &Peers, above_bytes: usize) -> Self {
+        Self {
+            peers: peers.with_own_connections(),
+            above_bytes,
+            members: Mutex::default(),
+            calls: Semaphore::new(CALLS_MAX),
+        }
     }
 
     pub fn set(&self, own: &str, others: &[String]) {
@@ -84,7 +89,7 @@ impl Team {
         let _call = self.calls.acquire().await;
         let lost = |error: &dyn std::error::Error| Setback::Lost(error.to_string());
         let request = postcard::to_stdvec(parcel).map_err(|error| lost(&error))?;
-        let response = self.catalog.peers().post(peer, PATH).body(request).send().await;
+        let response = self.peers.post(peer, PATH).body(request).send().await;
         let response = response.and_then(|response| response.error_for_status()).map_err(|error| lost(&error))?;
         // Once as it came, and once decoded.
         memory.try_grow(2 * response.content_length().unwrap_or(0) as usize).map_err(|_| Setback::NoRoom)?;
