@@ -36,6 +36,7 @@ async fn ready_node() -> Node {
         cache_bytes: 0,
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,
+        peer_patience: Default::default(),
     };
     let engine = Engine::new(catalog.clone(), store.clone(), query);
     node.open(Parts {

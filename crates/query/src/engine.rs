@@ -47,6 +47,8 @@ pub struct Config {
     pub spill_dir: PathBuf,
     /// A scan shares with its peers only what it has to read beyond this.
     pub fan_out_above_bytes: usize,
+    /// The least that a peer is waited for, before its parcels are read elsewhere.
+    pub peer_patience: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -116,7 +118,7 @@ impl Engine {
             partials: Memory::new(config.cache_bytes),
             interest: Default::default(),
             repairs: Repairs::new(catalog.clone()),
-            team: Team::new(&catalog.peers(), config.fan_out_above_bytes),
+            team: Team::new(&catalog.peers(), config.fan_out_above_bytes, config.peer_patience),
             turns: Turns::new(config.cores),
             cores: config.cores,
         };

@@ -31,6 +31,8 @@ use crate::{
 const FLUSH_TIME_MAX: Duration = Duration::from_secs(15);
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
+/// A slow read from the bucket stays under it, and a query that meets a paused node is late by no more.
+const PEER_PATIENCE: Duration = Duration::from_millis(750);
 /// For a machine that does not tell its size.
 const MEMORY_BYTES_FALLBACK: u64 = 4 << 30;
 const SECONDS_BUCKETS: &[f64] = &[0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 5.0, 10.0, 30.0, 300.0];
@@ -198,6 +200,7 @@ impl Server {
             cache_bytes: results as usize,
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
+            peer_patience: PEER_PATIENCE,
         };
         let _runtime = self.background.queries.enter();
         Ok(Engine::new(catalog.clone(), store, config))

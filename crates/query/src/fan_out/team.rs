@@ -16,6 +16,7 @@ pub(crate) struct Team {
     peers: Peers,
     /// A scan stays on this node until it has this much to read.
     pub above_bytes: usize,
+    pub patience: Duration,
     members: Mutex<Members>,
     calls: Semaphore,
 }
@@ -53,10 +54,11 @@ impl Setback {
 }
 
 impl Team {
-    pub fn new(peers: &Peers, above_bytes: usize) -> Self {
+    pub fn new(peers: &Peers, above_bytes: usize, patience: Duration) -> Self {
         Self {
             peers: peers.with_own_connections(),
             above_bytes,
+            patience,
             members: Mutex::default(),
             calls: Semaphore::new(CALLS_MAX),
         }

@@ -25,8 +25,6 @@ const PARCELS_PER_CORE: usize = 8;
 const PARCELS_PER_NODE_MAX: usize = 48;
 /// Pruning waits while this many runs are queued.
 const QUEUED_RUNS_MAX: usize = 16_384;
-/// A peer is overdue after this long, and after three times what a parcel usually takes. Slow reads stay under it.
-const PATIENCE_MIN: Duration = Duration::from_millis(750);
 const TICK: Duration = Duration::from_millis(50);
 const REST_WHEN_BUSY: Duration = Duration::from_millis(250);
 /// By then the catalog has struck a dead or paused node off its list.
@@ -99,7 +97,7 @@ impl<O: Output> Spread<O> {
             let Some(away) = &mut self.away else { break };
             match timeout(TICK, away.flights.join_next()).await {
                 Ok(Some(landing)) => away.land(&self.scan, landing??),
-                Ok(None) | Err(_) => away.recall_overdue(),
+                Ok(None) | Err(_) => away.recall_overdue(self.scan.query.resources.team.patience),
             }
         }
         Ok(())
@@ -171,9 +169,9 @@ impl Away {
         }
     }
 
-    /// Only once this node has nothing to do: until then, waiting costs nothing.
-    fn recall_overdue(&mut self) {
-        let patience = PATIENCE_MIN.max(3 * self.done.1 / self.done.0.max(1));
+    /// Overdue is three times what a parcel usually takes. But while this node has work, waiting costs nothing.
+    fn recall_overdue(&mut self, patience_min: Duration) {
+        let patience = patience_min.max(3 * self.done.1 / self.done.0.max(1));
         for (node, (last_sent, recall)) in self.lanes.iter().enumerate().skip(HERE + 1) {
             let is_overdue = self.schedule.in_flight(node) > 0 && last_sent.is_some_and(|at| at.elapsed() > patience);
             if is_overdue && self.schedule.in_flight(HERE) == 0 {

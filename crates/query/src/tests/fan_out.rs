@@ -45,7 +45,8 @@ async fn check(conducts: &'static [Conduct], engine_refuses: bool) {
         fixture.fan_out_to([]);
         let alone = fixture.lines(sql).await;
         let peers = [fixture.peer(conducts).await, fixture.peer(&[Sound]).await];
-        fixture.fan_out_to(&peers);
+        let peer_patience = if conducts == [IsPaused] { Duration::from_millis(750) } else { config().peer_patience };
+        fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 0, peer_patience, ..config() });
         assert_eq!(fixture.lines(sql).await, alone, "{sql}");
         assert!(peers.iter().all(|peer| peer.asked.load(Relaxed) > 0), "{sql}");
         assert_eq!(peers.each_ref().map(|peer| peer.failed.load(Relaxed) > 0), [engine_refuses, false], "{sql}");
@@ -148,7 +149,6 @@ async fn an_answer_that_ran_out_of_time_says_how_far_it_got() {
     let mut fixture = logs().await;
     let peers = [fixture.peer(&[IsPaused]).await];
     fixture.fan_out_to(&peers);
-    // Too short for the peer to become overdue.
     let sql = "SELECT count(span_id) FROM logs";
     let request = SqlRequest { allow_partial: true, timeout: Duration::from_millis(900), ..Fixture::request(sql) };
     let answer = fixture.engine.sql(&Tenant::default(), request).await.unwrap();

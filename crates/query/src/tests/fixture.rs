@@ -33,8 +33,16 @@ pub struct Fixture {
 }
 
 pub fn config() -> Config {
-    let spill_dir = std::env::temp_dir();
-    Config { memory_bytes: 4 << 30, cores: 4, cache_bytes: 64 << 20, spill_dir, fan_out_above_bytes: 16 << 20 }
+    // So that taking parcels back can hide no other failure, nor a busy machine bring it about.
+    let (spill_dir, peer_patience) = (std::env::temp_dir(), Duration::MAX);
+    Config {
+        memory_bytes: 4 << 30,
+        cores: 4,
+        cache_bytes: 64 << 20,
+        spill_dir,
+        fan_out_above_bytes: 16 << 20,
+        peer_patience,
+    }
 }
 
 impl Fixture {
