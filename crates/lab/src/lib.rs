@@ -7,4 +7,5 @@ pub mod cluster;
 pub mod demo;
 pub mod kestrel;
 pub mod load;
+pub mod process;
 pub mod s3;

@@ -17,13 +17,13 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    aggregate::Memory,
     directories::Directories,
     error::{QueryError, Result},
     execution::{Execution, Resources, Stats},
     fan_out::Team,
     guests::Guests,
     prefetch,
+    remembered::Remembered,
     repairs::Repairs,
     sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
@@ -115,7 +115,7 @@ impl Engine {
             store,
             memory: runtime.memory_pool.clone(),
             read_ahead: Arc::new(GreedyMemoryPool::new(read_ahead_bytes)),
-            partials: Memory::new(config.cache_bytes),
+            remembered: Remembered::new(config.cache_bytes),
             interest: Default::default(),
             repairs: Repairs::new(catalog.clone()),
             team: Team::new(&catalog.peers(), config.fan_out_above_bytes, config.peer_patience),

@@ -18,11 +18,11 @@ use stratum_store::{Reads, Store};
 use tokio::time::Instant;
 
 use crate::{
-    aggregate::Memory,
     directories::Directories,
     error::{QueryError, Result},
     fan_out::{Statement, Team},
-    prefetch::Interest,
+    interest::Interest,
+    remembered::Remembered,
     repairs::Repairs,
     turns::{Account, Turn, Turns},
 };
@@ -35,7 +35,7 @@ pub(crate) struct Resources {
     /// For bytes fetched and not yet decoded. Scans take all that they can of it, so it is apart from what others need.
     pub read_ahead: Arc<dyn MemoryPool>,
     /// `None` if caching is off.
-    pub partials: Option<Memory>,
+    pub remembered: Option<Remembered>,
     pub interest: Interest,
     pub repairs: Repairs,
     pub team: Team,

@@ -3,43 +3,20 @@
 //! Every query in an incident reads the newest minutes, whose objects change every second. This is done only for tenants
 //! that have just been asked about, so an idle node reads nothing.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use stratum_catalog::{Catalog, Snapshot};
 use stratum_model::{Entry, Kind, MINUTE, Nanos, Signal, Tenant, TimeRange};
 use stratum_store::Reads;
-use tokio::{task::JoinSet, time::Instant};
+use tokio::task::JoinSet;
 
 use crate::{error::Result, execution::Resources};
 
-/// Longer than a dashboard's refresh, or a person's pause for thought.
-const INTEREST: Duration = Duration::from_secs(120);
 const NEWEST: Nanos = 15 * MINUTE;
 /// Between looks at the catalog, each of which asks the leader once.
 const PAUSE: Duration = Duration::from_millis(50);
 /// Beyond this, objects are left for the queries that need them.
 const OPENS_MAX: usize = 256;
-
-/// When each tenant last asked something of this node.
-#[derive(Default)]
-pub(crate) struct Interest(Mutex<HashMap<Tenant, Instant>>);
-
-impl Interest {
-    pub fn note(&self, tenant: &Tenant) {
-        self.0.lock().insert(tenant.clone(), Instant::now());
-    }
-
-    fn tenants(&self) -> Vec<Tenant> {
-        let mut asked = self.0.lock();
-        asked.retain(|_, at| at.elapsed() < INTEREST);
-        asked.keys().cloned().collect()
-    }
-}
 
 /// Runs until it is dropped. Failures are left for a query to meet and report.
 pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>) {

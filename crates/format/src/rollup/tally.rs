@@ -20,7 +20,7 @@ use crate::{
 /// Cells are cut by time into stretches, and each stretch by service into blocks. So one moment of every service is
 /// one stretch, and one service over a long time is one block of each.
 const STRETCH_CELLS: usize = 65_536;
-const BLOCK_CELLS: usize = 8_192;
+const BLOCK_CELLS: usize = 2_048;
 
 #[derive(Default)]
 pub(crate) struct Tally {

@@ -10,8 +10,9 @@ use nix::unistd::Pid;
 use super::args::{CacheSize, Fault, RigArgs};
 use super::system::System;
 use crate::client::{Client, Fleet, Status};
-use crate::cluster::{Cluster, NodeSpec, Store, Usage};
+use crate::cluster::{Cluster, NodeSpec, Store};
 use crate::load::Exporter;
+use crate::process::Usage;
 use crate::s3::{self, Control, Counters};
 
 /// In a kept store's folder: the stand-in's objects, and what ClickHouse keeps on its own disk.

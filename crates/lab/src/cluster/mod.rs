@@ -4,7 +4,7 @@
 
 mod node;
 mod port;
-mod process;
+
 mod store;
 
 use std::path::{Path, PathBuf};
@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 pub use node::{Node, NodeSpec};
 pub use port::Port;
-pub use process::{Process, Usage};
+
 pub use store::Store;
 
 use crate::client::Fleet;

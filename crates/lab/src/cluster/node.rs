@@ -10,9 +10,9 @@ use anyhow::{Context, bail, ensure};
 use nix::sys::signal::Signal;
 
 use super::port::Port;
-use super::process::{Process, Usage};
 use super::store::Store;
 use crate::client::Client;
+use crate::process::{Process, Usage};
 
 /// Far beyond any healthy start or drain, even on a crowded machine.
 const PATIENCE: Duration = Duration::from_secs(120);

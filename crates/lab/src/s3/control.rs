@@ -26,7 +26,7 @@ use super::counters::Counters;
 use super::gate::Gate;
 use super::objects::{Description, Entry, Objects};
 use super::request::{Family, locate};
-use crate::cluster::Usage;
+use crate::process::Usage;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectInfo {

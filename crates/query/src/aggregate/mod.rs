@@ -3,12 +3,11 @@
 //! It yields partial states, which DataFusion's second half adds up. They come from three places:
 //!
 //! - `rollups`, for covered files and whole periods, if the query needs only what they count by;
-//! - `memory`, for a run of row groups that some query with the same plan has aggregated before;
+//! - `crate::remembered`, for a run of row groups that some query with the same plan has aggregated before;
 //! - `partial`, which aggregates a run's rows.
 //!
 //! Invariant: each row goes into exactly one state.
 
-mod memory;
 mod partial;
 mod rollups;
 mod shape;
@@ -21,7 +20,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 
-pub(crate) use self::{memory::Memory, partial::Partial, shape::Shape};
+pub(crate) use self::{partial::Partial, shape::Shape};
 use crate::{
     error::Result,
     scan::{Scan, Share},

@@ -11,10 +11,11 @@ use datafusion::{
 use stratum_format::Column;
 use tokio::sync::mpsc;
 
-use super::{Memory, Shape};
+use super::Shape;
 use crate::{
     error::Result,
     execution::Execution,
+    remembered::Remembered,
     scan::{Output, Projection, Run},
     table::compacted,
 };
@@ -43,8 +44,8 @@ impl Partial {
     }
 
     /// Where the states of a run are remembered, if they can be.
-    fn place<'a>(&self, query: &'a Execution, run: &Run) -> Option<(&'a Memory, u128)> {
-        let memory = query.resources.partials.as_ref()?;
+    fn place<'a>(&self, query: &'a Execution, run: &Run) -> Option<(&'a Remembered, u128)> {
+        let memory = query.resources.remembered.as_ref()?;
         Some((memory, memory.key(self.shape.fingerprint, run.identity()?)))
     }
 

@@ -146,3 +146,12 @@ async fn a_new_file_is_opened_before_a_query_needs_it() {
     }
     assert_eq!(fixture.sql("SELECT max(body) FROM logs").await.unwrap().stats.requests, 1);
 }
+
+#[tokio::test]
+async fn explain_analyze_shows_what_each_step_skipped_and_read() {
+    let sql = format!("EXPLAIN ANALYZE SELECT body FROM logs WHERE trace_id = '{}'", trace_id(50_000));
+    let plan = covered_logs().await.lines(&sql).await.concat();
+    for step in ["index_blocks_read=1", "index_sightings=0", "files_opened=0", "row_groups_read=0"] {
+        assert!(plan.contains(step), "no {step} in {plan}");
+    }
+}

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use stratum_lab::cluster::Process;
+use stratum_lab::process::Process;
 
 pub use self::collector::Collector;
 

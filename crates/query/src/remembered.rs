@@ -19,7 +19,7 @@ use crate::error::Result;
 const OVERHEAD_BYTES: usize = 256;
 const SHARDS: usize = 4;
 
-pub(crate) struct Memory {
+pub(crate) struct Remembered {
     states: Cache<u128, RecordBatch>,
     /// A larger batch has hardly been aggregated, and would push out many that have.
     batch_bytes_max: usize,
@@ -27,7 +27,7 @@ pub(crate) struct Memory {
     working: Mutex<HashMap<u128, Weak<tokio::sync::Mutex<()>>>>,
 }
 
-impl Memory {
+impl Remembered {
     /// `None` if there is no room for one.
     pub fn new(bytes: usize) -> Option<Self> {
         let cache = CacheBuilder::new(bytes)
@@ -41,14 +41,14 @@ impl Memory {
         })
     }
 
-    pub(super) fn key(&self, plan: u128, rows: impl Hash) -> u128 {
+    pub fn key(&self, plan: u128, rows: impl Hash) -> u128 {
         let mut hasher = Xxh3::new();
         (plan, rows).hash(&mut hasher);
         hasher.digest128()
     }
 
     /// Also says whether the states were remembered.
-    pub(super) async fn recall_or(
+    pub async fn recall_or(
         &self,
         key: u128,
         aggregate: impl Future<Output = Result<RecordBatch>>,
@@ -74,11 +74,11 @@ impl Memory {
         Ok((states, false))
     }
 
-    pub(super) fn has(&self, key: u128) -> bool {
+    pub fn has(&self, key: u128) -> bool {
         self.states.contains(&key)
     }
 
-    pub(super) fn remember(&self, key: u128, states: RecordBatch) -> Result<RecordBatch> {
+    pub fn remember(&self, key: u128, states: RecordBatch) -> Result<RecordBatch> {
         let (schema, mut columns, _) = states.into_parts();
         columns.iter_mut().for_each(Array::shrink_to_fit);
         let states = RecordBatch::try_new(schema, columns)?;
