@@ -11,14 +11,14 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build page test test-page tools demo toolchain linters go node chromium
+.PHONY: build page test test-page deny tools demo toolchain linters go node chromium
 
 build: toolchain
 	@$(MAKE) --no-print-directory page || rm -rf $(dir $(PAGE))
 	cargo build --release --locked --workspace
 	@test -f $(PAGE) || echo "The server is built, but its web page is left out. Run 'make page' to see why." >&2
 
-test: linters tools page chromium
+test: linters deny tools page chromium
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace --no-fail-fast
@@ -26,6 +26,13 @@ test: linters tools page chromium
 
 test-page: page chromium build
 	cd web && npm run --silent check && npm run --silent e2e
+
+deny: .tools/bin/cargo-deny
+	$< --locked check licenses sources
+
+# Unoptimised, which builds in a fraction of the time.
+.tools/bin/cargo-deny: | toolchain
+	CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --root .tools cargo-deny@0.22.3
 
 demo: build
 	target/release/stratum-lab demo $(DEMO_FLAGS)
@@ -41,7 +48,15 @@ linters: toolchain
 		|| $(call missing,rustfmt and clippy for this Rust toolchain)
 
 # Other people's programs, which the end-to-end tests use as clients and references.
-tools: go .venv/installed .tools/collector .tools/jaeger .tools/telemetrygen
+tools: go .venv/installed .tools/collector .tools/jaeger .tools/telemetrygen .tools/promtool
+
+# Unpacked rather than installed, since installing Debian's package starts a server.
+.tools/promtool:
+	@mkdir -p .tools/prometheus
+	@cp "$$(command -v promtool)" $@ 2>/dev/null \
+		|| (cd .tools/prometheus && apt-get download -qq prometheus && dpkg -x *.deb . && mv usr/bin/promtool ..) \
+		|| $(call missing,promtool from Prometheus. On Debian: apt-get update and try again)
+	@rm -rf .tools/prometheus
 
 go:
 	@go version 2>/dev/null | awk '{ print "$(basename $(GO_VERSION))"; print substr($$3, 3) } END { if (!NR) print "1\n0" }' \

@@ -27,7 +27,7 @@ impl CatalogError {
     }
 
     pub(crate) fn unavailable(cause: impl ToString) -> Self {
-        Self::Unavailable(cause.to_string())
+        Self::Unavailable(stratum_store::without_echo(&cause.to_string()))
     }
 
     pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {

@@ -222,6 +222,7 @@ impl Engine {
                 None => catalog.snapshot(terms.snapshot).await?,
                 Some(after) => catalog.arrivals(after, terms.snapshot).await?,
             };
+            metrics::histogram!("stratum_query_wait_seconds", "kind" => terms.kind).record(started.elapsed());
             let partial_at = terms.allow_partial.then(|| started + timeout.mul_f32(0.8));
             let query =
                 Arc::new(Execution::new(resources.clone(), tenant.clone(), snapshot, started + timeout, partial_at));

@@ -26,6 +26,11 @@ pub(crate) struct Backend {
 
 impl Backend {
     pub fn open(url: &str) -> Result<Self> {
+        if holds_password(url) || std::env::var("AWS_ENDPOINT_URL").is_ok_and(|endpoint| holds_password(&endpoint)) {
+            let cure =
+                "take them out of --store and AWS_ENDPOINT_URL, and use AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+            return Err(StoreError::Config(format!("credentials in a URL would end up in logs: {cure}")));
+        }
         match url.split_once("://") {
             Some(("s3", location)) => Self::s3(location),
             Some(("file", folder)) => Self::folder(folder),
@@ -81,4 +86,10 @@ impl Backend {
         let data = client(builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h"), 0)?;
         Ok(Self { name: format!("s3://{location}"), control, ..Self::of(data) })
     }
+}
+
+/// Looks past slashes, which secret keys have.
+fn holds_password(url: &str) -> bool {
+    let before_host = url.split_once("://").and_then(|(_, rest)| rest.split_once('@'));
+    before_host.is_some_and(|(user, _)| user.contains(':'))
 }

@@ -35,15 +35,21 @@ impl StoreError {
 impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+        let cause = without_echo(&error.to_string());
         match error {
             NotFound { .. } => Self::Config(format!(
-                "the bucket does not exist: create it, or correct --store and AWS_ENDPOINT_URL ({error})"
+                "the bucket does not exist: create it, or correct --store and AWS_ENDPOINT_URL ({cause})"
             )),
             PermissionDenied { .. } | Unauthenticated { .. } => Self::Config(format!(
                 "the object store denied access: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they \
-                 may get, put, list and delete under the prefix ({error})"
+                 may get, put, list and delete under the prefix ({cause})"
             )),
-            error => Self::Unavailable(error.to_string()),
+            _ => Self::Unavailable(cause),
         }
     }
+}
+
+/// After the message, an error from S3 may quote the request, session token and all.
+pub fn without_echo(error: &str) -> String {
+    error.split_inclusive("</Message>").next().unwrap_or_default().to_owned()
 }

@@ -27,7 +27,7 @@ use stratum_model::{Extent, Kind, Nanos, ObjectName};
 use crate::{backend::Backend, bucket::Bucket, cache::Cache, reader::Reader};
 pub use crate::{
     cache::CacheConfig,
-    error::{Result, StoreError},
+    error::{Result, StoreError, without_echo},
     reads::Reads,
 };
 

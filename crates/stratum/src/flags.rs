@@ -146,6 +146,15 @@ mod tests {
     }
 
     #[test]
+    fn the_containers_set_only_variables_that_exist() {
+        let files = concat!(include_str!("../../../Dockerfile"), include_str!("../../../deploy/kubernetes.yaml"));
+        let words = files.split(|letter: char| !letter.is_ascii_uppercase() && letter != '_');
+        for variable in words.filter(|word| word.strip_prefix("STRATUM_").is_some_and(|flag| !flag.is_empty())) {
+            assert!(Flags::command().get_arguments().any(|flag| flag.get_env().unwrap() == variable), "{variable}");
+        }
+    }
+
+    #[test]
     fn without_keys_a_node_stays_on_loopback() {
         let check = |flags: &str, allowed| {
             let parsed = Flags::parse_from(["serve"].into_iter().chain(flags.split_whitespace()));

@@ -4,7 +4,6 @@ use std::{fmt::Display, net::SocketAddr, path::PathBuf, sync::Arc, time::Duratio
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use stratum_api::{Node, Parts, Queries};
 use stratum_catalog::{Catalog, CatalogError, Settings};
 use stratum_compact::Compactor;
@@ -25,6 +24,7 @@ use crate::{
     runtimes::{Background, Runtimes},
     scratch::Scratch,
     shares::{MEMORY_BYTES_MIN, Shares, affordable_cores},
+    vitals,
 };
 
 // Together these stay under the 30 s that Kubernetes allows by default.
@@ -35,7 +35,6 @@ const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 const PEER_PATIENCE: Duration = Duration::from_millis(750);
 /// For a machine that does not tell its size.
 const MEMORY_BYTES_FALLBACK: u64 = 4 << 30;
-const SECONDS_BUCKETS: &[f64] = &[0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 5.0, 10.0, 30.0, 300.0];
 
 pub fn run(flags: Flags) -> anyhow::Result<()> {
     flags.check_exposure()?;
@@ -78,12 +77,12 @@ impl Server {
     async fn live(&self) -> anyhow::Result<()> {
         let flags = &self.flags;
         let leaving = on_signal()?;
-        let render_metrics = install_metrics()?;
+        let render_metrics = vitals::install()?;
         let (gate, listening) = (access::gate(flags)?, access::listening(flags, self.memory_bytes)?);
         let (http, grpc) = (listen("--http", flags.http)?, listen("--grpc", flags.grpc)?);
         let peer = listen("--peer", flags.peer)?;
         let memory = ByteSize(self.memory_bytes);
-        tracing::info!(http = %http.local_addr()?, grpc = %grpc.local_addr()?, store = flags.store, %memory, "listening");
+        tracing::info!(http = %http.local_addr()?, grpc = %grpc.local_addr()?, %memory, "listening");
 
         let node = Node::new(gate, render_metrics);
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
@@ -118,9 +117,13 @@ impl Server {
         let flags = &self.flags;
         let shares = Shares::of(self.memory_bytes, &flags.roles);
         let store = Store::open(&flags.store)?;
+        tracing::info!(store = flags.store, "joining");
         outlast_outage(|| store.check(), StoreError::is_retryable).await?;
 
         let advertise = flags.advertise.clone().unwrap_or(peer.local_addr()?.to_string());
+        if flags.advertise.is_none() && flags.peer.ip().is_unspecified() {
+            tracing::warn!("other machines cannot reach this node at {advertise}: pass --advertise HOST:PORT");
+        }
         let join = || Catalog::start(store.clone(), self.catalog_config(advertise.clone()), CancellationToken::new());
         let catalog = outlast_outage(join, CatalogError::is_retryable).await?;
         let background_store = self.open_in_background()?;
@@ -134,6 +137,8 @@ impl Server {
         }
         // Until the process ends, since a leader that is leaving still has peers to answer.
         tokio::spawn(catalog.peers().serve(peer, peer_routes));
+
+        tokio::spawn(vitals::watch(catalog.clone()));
 
         let ingest = stratum_ingest::Config {
             flush_interval: flags.flush_interval,
@@ -260,22 +265,6 @@ fn on_signal() -> anyhow::Result<CancellationToken> {
         }
     });
     Ok(token)
-}
-
-/// Returns what renders `/metrics`.
-fn install_metrics() -> anyhow::Result<impl Fn() -> String + use<>> {
-    let builder =
-        PrometheusBuilder::new().set_buckets_for_metric(Matcher::Suffix("_seconds".into()), SECONDS_BUCKETS)?;
-    let metrics = builder.install_recorder()?;
-    let upkeep = metrics.clone();
-    // Samples pile up until they are folded into their buckets, even if nobody scrapes.
-    tokio::spawn(async move {
-        loop {
-            sleep(Duration::from_secs(5)).await;
-            upkeep.run_upkeep();
-        }
-    });
-    Ok(move || metrics.render())
 }
 
 async fn within(limit: Duration, what: &str, step: impl Future) {

@@ -28,6 +28,13 @@ pub struct Status {
 }
 
 impl Catalog {
+    /// How long ago this node last knew itself to be current. About a second while all is well.
+    pub fn snapshot_age(&self) -> Option<Duration> {
+        let link = &self.link;
+        let heard = link.contact.read(|contact| if link.holds_files() { contact.confirmed } else { contact.latest })?;
+        Some(link.around.host.since(heard.answered))
+    }
+
     pub async fn totals_of(&self, tenant: &Tenant) -> Result<Totals> {
         if self.link.holds_files() {
             return Ok(self.snapshot(None).await?.totals(tenant));

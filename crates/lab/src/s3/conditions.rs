@@ -86,6 +86,10 @@ pub enum Outage {
     Reset,
     /// No answer until the outage ends; then the connection closes.
     Silence,
+    /// 403, as for wrong credentials. Like S3's, the reply quotes the request's session token.
+    Denied,
+    /// 404, as for a bucket that does not exist.
+    NoBucket,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

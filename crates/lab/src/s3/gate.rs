@@ -66,7 +66,7 @@ impl Gate {
         let held = if let Some(Fault::Hang(duration)) = fate.fault { duration } else { Duration::ZERO };
         let received = arrived + fate.bandwidth.time_for(body.len() as u64) + held;
         let answered = received + fate.latency;
-        if let Some(failure) = self.fail(fate.fault).await {
+        if let Some(failure) = self.fail(fate.fault, &head.headers).await {
             wait_until(answered).await;
             return failure;
         }
@@ -109,11 +109,13 @@ impl Gate {
     }
 
     /// The outcome of a fault that keeps the request from being applied.
-    async fn fail(&self, fault: Option<Fault>) -> Option<io::Result<Response<Body>>> {
+    async fn fail(&self, fault: Option<Fault>, headers: &HeaderMap) -> Option<io::Result<Response<Body>>> {
         Some(match fault? {
             Fault::Error => Ok(error_reply(StatusCode::INTERNAL_SERVER_ERROR, "InternalError")),
             Fault::SlowDown => Ok(error_reply(StatusCode::SERVICE_UNAVAILABLE, "SlowDown")),
             Fault::Outage(Outage::Refuse) => Ok(error_reply(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable")),
+            Fault::Outage(Outage::Denied) => Ok(denial(headers)),
+            Fault::Outage(Outage::NoBucket) => Ok(error_reply(StatusCode::NOT_FOUND, "NoSuchBucket")),
             Fault::Reset | Fault::Outage(Outage::Reset) => Err(reset()),
             Fault::Outage(Outage::Silence) => {
                 self.conditions.subscribe().wait_for(|now| now.faults.outage != Some(Outage::Silence)).await.ok();
@@ -211,6 +213,13 @@ fn error_reply(status: StatusCode, code: &str) -> Response<Body> {
     let mut response = Response::new(format!("<Error><Code>{code}</Code><Message>Injected.</Message></Error>").into());
     *response.status_mut() = status;
     response
+}
+
+fn denial(headers: &HeaderMap) -> Response<Body> {
+    let cause = "<Code>SignatureDoesNotMatch</Code><Message>Injected.</Message>";
+    let body =
+        format!("<Error>{cause}<CanonicalRequest>{:?}</CanonicalRequest></Error>", headers.get("x-amz-security-token"));
+    error_reply(StatusCode::FORBIDDEN, "").map(|_| body.into())
 }
 
 fn reset() -> io::Error {

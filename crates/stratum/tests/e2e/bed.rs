@@ -45,6 +45,21 @@ impl Bed {
         Self { cluster, bucket: s3.control(), _s3: s3 }
     }
 
+    /// Its nodes have not been started.
+    pub fn stopped(nodes: impl IntoIterator<Item = NodeSpec>) -> Self {
+        let s3 = s3::Server::start(s3::Config::fast()).unwrap();
+        let mut cluster = Cluster::new(BINARY, Store::s3(s3.endpoint())).unwrap();
+        for spec in nodes {
+            cluster.add(spec).unwrap();
+        }
+        Self { cluster, bucket: s3.control(), _s3: s3 }
+    }
+
+    /// All that a node has logged.
+    pub fn log(&self, node: usize) -> String {
+        String::from_utf8_lossy(&std::fs::read(self.cluster.nodes[node].log_path()).unwrap()).into_owned()
+    }
+
     pub fn client(&self, node: usize) -> &Client {
         self.cluster.nodes[node].client()
     }

@@ -16,6 +16,7 @@ mod faults;
 mod fidelity;
 mod go;
 mod jaeger;
+mod operation;
 mod overload;
 mod python;
 mod records;

@@ -1,0 +1,71 @@
+# For `promtool test rules`: twenty minutes of a healthy cluster, and of one with every trouble at once.
+rule_files: [../../../../../deploy/alerts.yaml]
+tests:
+  - name: healthy
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stratum"}', values: 1x20 }
+      - { series: 'stratum_catalog_leader{instance="a"}', values: 1x20 }
+      - { series: 'stratum_catalog_uncompacted_files{instance="a"}', values: 40x20 }
+      # What a former leader last counted.
+      - { series: 'stratum_catalog_leader{instance="b"}', values: 0x20 }
+      - { series: 'stratum_catalog_uncompacted_files{instance="b"}', values: 9000x20 }
+      - { series: stratum_catalog_terms_total, values: 0x10 1x10 }
+      - { series: stratum_snapshot_age_seconds, values: 1x20 }
+      - { series: 'stratum_request_seconds_bucket{route="/v1/logs", status="200", le="1"}', values: 0+1000x20 }
+      - { series: 'stratum_request_seconds_bucket{route="/v1/logs", status="200", le="+Inf"}', values: 0+1000x20 }
+      - { series: 'stratum_request_seconds_count{route="/v1/logs", status="200"}', values: 0+1000x20 }
+      - { series: 'stratum_request_seconds_count{route="/v1/logs", status="429"}', values: 0+10x20 }
+      - { series: 'stratum_request_seconds_count{route="/api/v1/sql", status="400"}', values: 0+10x20 }
+      - { series: stratum_store_requests_total, values: 0+1000x20 }
+      - { series: stratum_store_failures_total, values: 0+1x20 }
+      - { series: stratum_store_checksum_mismatches_total, values: 0x20 }
+      - { series: stratum_reload_failing, values: 0x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 20m, exp_samples: [] }
+
+  - name: troubled
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stratum"}', values: 0x20 }
+      - { series: stratum_catalog_leader, values: 1x20 }
+      - { series: stratum_catalog_uncompacted_files, values: 9000x20 }
+      - { series: stratum_catalog_terms_total, values: 0+1x20 }
+      - { series: stratum_snapshot_age_seconds, values: 0+60x20 }
+      - { series: 'stratum_request_seconds_bucket{route="/v1/logs", status="200", le="10"}', values: 0+90x20 }
+      - { series: 'stratum_request_seconds_bucket{route="/v1/logs", status="200", le="+Inf"}', values: 0+100x20 }
+      - { series: 'stratum_request_seconds_count{route="/v1/logs", status="401"}', values: 0+10x20 }
+      - { series: 'stratum_request_seconds_count{route="/x.LogsService/Export", status="503"}', values: 0+10x20 }
+      - { series: 'stratum_request_seconds_count{route="/api/v1/sql", status="504"}', values: 0+10x20 }
+      - { series: 'stratum_query_wait_seconds_bucket{kind="sql", le="2"}', values: 0+90x20 }
+      - { series: 'stratum_query_wait_seconds_bucket{kind="sql", le="+Inf"}', values: 0+100x20 }
+      - { series: stratum_store_requests_total, values: 0+1000x20 }
+      - { series: stratum_store_failures_total, values: 0+100x20 }
+      - { series: stratum_store_checksum_mismatches_total, values: 0x10 1x10 }
+      - { series: stratum_reload_failing, values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="StratumNodeDown"}', value: 1 }
+          - { labels: '{alertname="StratumLeaderChanging"}', value: 1 }
+          - { labels: '{alertname="StratumSnapshotStale"}', value: 1 }
+          - { labels: '{alertname="StratumAcksSlow"}', value: 1 }
+          - { labels: '{alertname="StratumWritesRefused"}', value: 1 }
+          - { labels: '{alertname="StratumDataDropped"}', value: 1 }
+          - { labels: '{alertname="StratumBacklog"}', value: 1 }
+          - { labels: '{alertname="StratumStoreErrors"}', value: 1 }
+          - { labels: '{alertname="StratumDamagedData"}', value: 1 }
+          - { labels: '{alertname="StratumQueriesWaiting"}', value: 1 }
+          - { labels: '{alertname="StratumQueriesFailing"}', value: 1 }
+          - { labels: '{alertname="StratumReloadFailing"}', value: 1 }
+
+  - name: no node has ever led
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stratum"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="StratumNoLeader"}', value: 1 }

@@ -1,0 +1,5 @@
+//! What operators rely on.
+
+mod alerts;
+mod logs;
+mod starting;

@@ -1,0 +1,85 @@
+# For Prometheus, with one cluster scraped as the job "stratum". docs/runbook.md has a section for each alert.
+groups:
+  - name: stratum
+    rules:
+      - alert: StratumNodeDown
+        expr: up{job="stratum"} == 0 or absent(up{job="stratum"})
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: A node cannot be scraped. }
+
+      - alert: StratumNoLeader
+        expr: (sum(stratum_catalog_leader) or vector(0)) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No node leads the catalog, so writes and queries are refused." }
+
+      - alert: StratumLeaderChanging
+        expr: sum(increase(stratum_catalog_terms_total[15m])) > 5
+        labels: { severity: ticket }
+        annotations: { summary: The catalog keeps changing its leader. }
+
+      - alert: StratumSnapshotStale
+        expr: stratum_snapshot_age_seconds > 15
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: A node is cut off from the catalog. }
+
+      - alert: StratumAcksSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(stratum_request_seconds_bucket{route=~"/v1/.*|.*/Export", status="200"}[5m]))) > 5
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: One write in a hundred waits over 5 s for its ack. }
+
+      - alert: StratumWritesRefused
+        expr: |
+          sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export", status=~"429|503"}[5m]))
+            / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export"}[5m])) > 0.05
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "Over 5% of writes are told to retry, so senders' queues are filling." }
+
+      - alert: StratumDataDropped
+        expr: |
+          sum by (status) (rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export", status=~"4..", status!="429"}[5m])) > 0
+            or sum by (reason) (rate(stratum_ingest_rejected_records_total[5m])) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: A sender's data is being refused for good. }
+
+      - alert: StratumBacklog
+        expr: max(stratum_catalog_uncompacted_files and stratum_catalog_leader == 1) > 2000
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "Compaction is behind, so queries on recent data are slow." }
+
+      - alert: StratumStoreErrors
+        expr: sum by (instance) (rate(stratum_store_failures_total[5m])) / sum by (instance) (rate(stratum_store_requests_total[5m])) > 0.05
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: Over 5% of a node's requests to the bucket fail. }
+
+      - alert: StratumDamagedData
+        expr: increase(stratum_store_checksum_mismatches_total[30m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: The bucket returned other bytes than were written. }
+
+      - alert: StratumQueriesWaiting
+        expr: histogram_quantile(0.99, sum by (kind, le) (rate(stratum_query_wait_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: One query in a hundred waits over a second before it starts. }
+
+      - alert: StratumQueriesFailing
+        expr: |
+          sum(rate(stratum_request_seconds_count{route=~"/api/.*", status=~"429|5.."}[5m]))
+            / sum(rate(stratum_request_seconds_count{route=~"/api/.*"}[5m])) > 0.05
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: Over 5% of queries fail through no mistake of their own. }
+
+      - alert: StratumReloadFailing
+        expr: stratum_reload_failing == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: A node still uses its old keys or certificate. }
