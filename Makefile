@@ -11,7 +11,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build page test test-page deny tools demo toolchain linters go node chromium
+.PHONY: build page test test-page deny sample tools demo toolchain linters go node chromium
 
 build: toolchain
 	@$(MAKE) --no-print-directory page || rm -rf $(dir $(PAGE))
@@ -26,6 +26,10 @@ test: linters deny tools page chromium
 
 test-page: page chromium build
 	cd web && npm run --silent check && npm run --silent e2e
+
+# See docs/formats.md.
+sample: toolchain
+	WRITE_SAMPLE=1 cargo test --release --locked --workspace --test e2e the_current_format_has_a_sample
 
 deny: .tools/bin/cargo-deny
 	$< --locked check licenses sources

@@ -13,6 +13,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [search-language.md](search-language.md) | search as SQL, pages, the tail, samples, and loading a file twice |
 | [page.md](page.md) | what the web page asks and shows, and why |
 | [clients.md](clients.md) | what the Collector, Jaeger and ADBC taught |
+| [access.md](access.md) | keys, TLS between nodes, slow clients, and keeping old stores readable |
 | [simulation.md](simulation.md), [checker.md](checker.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
 | [benchmark.md](benchmark.md), [s3-stand-in.md](s3-stand-in.md) | how speed is measured |
 | [clickhouse.md](clickhouse.md) | how ClickHouse is set up for comparison |

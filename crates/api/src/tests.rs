@@ -37,6 +37,7 @@ async fn ready_node() -> Node {
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,
         peer_patience: Default::default(),
+        slow_query: Duration::MAX,
     };
     let engine = Engine::new(catalog.clone(), store.clone(), query);
     node.open(Parts {

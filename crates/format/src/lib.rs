@@ -18,6 +18,7 @@ mod outcome;
 mod rollup;
 mod rows;
 mod sealed;
+mod verify;
 
 pub use bloom::Bloom;
 pub use column::{Bag, Column, Fixed, Storage};
@@ -31,3 +32,4 @@ pub use keys::{Key, KeyClass};
 pub use outcome::{Outcome, Outcomes};
 pub use rollup::{Counts, Grain, RollupBlock, RollupDirectory, merge_rollups};
 pub use rows::{Rows, RowsBuilder};
+pub use verify::verify;

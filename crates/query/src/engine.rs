@@ -25,6 +25,7 @@ use crate::{
     prefetch,
     remembered::Remembered,
     repairs::Repairs,
+    slow::Stopwatch,
     sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
     turns::Turns,
@@ -49,6 +50,8 @@ pub struct Config {
     pub fan_out_above_bytes: usize,
     /// The least that a peer is waited for, before its parcels are read elsewhere.
     pub peer_patience: Duration,
+    /// Queries that take this long are logged.
+    pub slow_query: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -78,10 +81,13 @@ struct Inner {
     admitted: Semaphore,
     running: Semaphore,
     _prefetch: AbortOnDropHandle<()>,
+    slow_query: Duration,
 }
 
 struct Terms {
     kind: &'static str,
+    /// What was asked, for the slow-query log.
+    text: String,
     timeout: Duration,
     allow_partial: bool,
     snapshot: Option<Version>,
@@ -89,8 +95,8 @@ struct Terms {
 }
 
 impl Terms {
-    fn of(kind: &'static str) -> Self {
-        Self { kind, timeout: TIMEOUT_DEFAULT, allow_partial: false, snapshot: None, arrived_after: None }
+    fn of(kind: &'static str, text: String) -> Self {
+        Self { kind, text, timeout: TIMEOUT_DEFAULT, allow_partial: false, snapshot: None, arrived_after: None }
     }
 }
 
@@ -128,6 +134,7 @@ impl Engine {
             catalog,
             resources,
             planner: Arc::new(Planner::new(runtime)),
+            slow_query: config.slow_query,
             admitted: Semaphore::new(QUERIES_MAX),
             running: Semaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
         }))
@@ -160,7 +167,7 @@ impl Engine {
         arrived_after: Option<Version>,
     ) -> Result<Answer<Table>> {
         let SqlRequest { sql, timeout, allow_partial, snapshot } = request;
-        let terms = Terms { kind: "sql", timeout, allow_partial, snapshot, arrived_after };
+        let terms = Terms { kind: "sql", text: sql.clone(), timeout, allow_partial, snapshot, arrived_after };
         self.answer(tenant, terms, |query| async move { self.0.planner.sql(&query, &sql, self.now()).await }).await
     }
 
@@ -178,29 +185,30 @@ impl Engine {
             }
             consume(self.0.planner.start(&query, sql, self.now()).await?).await
         };
-        self.answer(tenant, Terms { timeout: Duration::MAX, ..Terms::of("sql_stream") }, work).await
+        self.answer(tenant, Terms { timeout: Duration::MAX, ..Terms::of("sql_stream", sql.to_owned()) }, work).await
     }
 
     pub async fn trace(&self, tenant: &Tenant, id: TraceId) -> Result<Answer<Option<Trace>>> {
         let work = |query| async move { Ok(traces::fetch(&query, &[id]).await?.pop()) };
-        self.answer(tenant, Terms::of("trace"), work).await
+        self.answer(tenant, Terms::of("trace", id.to_string()), work).await
     }
 
     /// Newest first.
     pub async fn search_traces(&self, tenant: &Tenant, search: TraceSearch) -> Result<Answer<Vec<Trace>>> {
+        let terms = Terms::of("trace_search", format!("{search:?}"));
         let work = |query| async move { traces::search(&self.0.planner, &query, &search).await };
-        self.answer(tenant, Terms::of("trace_search"), work).await
+        self.answer(tenant, terms, work).await
     }
 
     /// Those that have spans.
     pub async fn services(&self, tenant: &Tenant) -> Result<Answer<Vec<String>>> {
         let work = |query| async move { traces::services(&self.0.planner, &query).await };
-        self.answer(tenant, Terms::of("services"), work).await
+        self.answer(tenant, Terms::of("services", String::new()), work).await
     }
 
     pub async fn operations(&self, tenant: &Tenant, service: &str) -> Result<Answer<Vec<(String, SpanKind)>>> {
         let work = |query| async move { traces::operations(&self.0.planner, &query, service).await };
-        self.answer(tenant, Terms::of("operations"), work).await
+        self.answer(tenant, Terms::of("operations", service.to_owned()), work).await
     }
 
     async fn answer<T, F: Future<Output = Result<T>>>(
@@ -216,6 +224,7 @@ impl Engine {
         let timeout = terms.timeout.min(catalog.settings().query_timeout_max);
         let overloaded = |_| QueryError::Overloaded("too many queries are waiting on this node: try again".to_owned());
         let _admitted = admitted.try_acquire().map_err(overloaded)?;
+        let stopwatch = Stopwatch::start(self.0.slow_query, tenant, terms.kind, &terms.text);
         let run = async {
             let _running = running.acquire().await;
             let snapshot = match terms.arrived_after {
@@ -241,6 +250,7 @@ impl Engine {
             Ok(answer) => answer,
             Err(_) => Err(QueryError::Deadline),
         };
+        stopwatch.stop(answer.as_ref().map(|answer| &answer.stats));
         let outcome = if answer.is_ok() { "answered" } else { "failed" };
         metrics::histogram!("stratum_query_seconds", "kind" => terms.kind, "outcome" => outcome)
             .record(started.elapsed());

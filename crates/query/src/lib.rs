@@ -18,6 +18,7 @@ mod producer;
 mod remembered;
 mod repairs;
 mod scan;
+mod slow;
 mod sql;
 mod table;
 #[cfg(test)]

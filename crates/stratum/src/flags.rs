@@ -74,6 +74,9 @@ pub struct Flags {
     /// The longest that a record waits for others to share its file
     #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "500ms")]
     pub flush_interval: Duration,
+    /// Queries that take this long are logged, with their SQL
+    #[arg(long, env = "STRATUM_SLOW_QUERY", value_parser = parse_duration, default_value = "5s")]
+    pub slow_query: Duration,
     /// For a new store: older records are refused and expire. Later, use `stratum retention`
     #[arg(long, env = "STRATUM_RETENTION", value_parser = parse_duration, default_value = "30d")]
     pub retention: Duration,

@@ -11,6 +11,8 @@ mod runtimes;
 mod scratch;
 mod serve;
 mod shares;
+mod verify;
+mod visit;
 mod vitals;
 
 use std::{io::IsTerminal, process::ExitCode};
@@ -26,6 +28,8 @@ enum Command {
     Serve(Box<flags::Flags>),
     /// Changes how long an existing store keeps records. What has expired does not come back.
     Retention(retention::Args),
+    /// Checks every live file of a store against the catalog and its checksums.
+    Verify(verify::Args),
     /// Manages the file of --keys.
     #[command(subcommand)]
     Key(key::Command),
@@ -45,6 +49,10 @@ fn main() -> ExitCode {
         Command::Retention(args) => {
             start_logging("error");
             retention::run(args)
+        }
+        Command::Verify(args) => {
+            start_logging("error");
+            verify::run(args)
         }
         Command::Client(command) => return command.run(),
         Command::Completion { shell } => {

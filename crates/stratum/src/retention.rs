@@ -2,16 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use serde_json::json;
-use stratum_catalog::{Catalog, Config};
-use stratum_store::{Store, StoreError};
-use tokio_util::sync::CancellationToken;
 
-use crate::flags::STORE_DEFAULT;
+use crate::{flags::STORE_DEFAULT, visit};
 
-/// Long enough to wait out the lease of a leader that has died.
-const PATIENCE: Duration = Duration::from_secs(60);
 /// Nodes hear of the change with their next heartbeat. Whoever goes on to load old records should find them accepted.
 const SPREAD_TIME: Duration = Duration::from_millis(1500);
 
@@ -38,7 +33,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             None => through_store(&args.store, *args.duration).await,
         }
     };
-    tokio::time::timeout(PATIENCE, change).await.context("no answer; the retention may or may not have changed")??;
+    tokio::time::timeout(visit::PATIENCE, change)
+        .await
+        .context("no answer; the retention may or may not have changed")??;
     tokio::time::sleep(SPREAD_TIME).await;
     println!("The retention is now {}.", args.duration);
     Ok(())
@@ -55,14 +52,7 @@ async fn through_node(url: &str, key: Option<&str>, retention: humantime::Durati
     Ok(())
 }
 
-/// Asks the leader if there is one, and otherwise leads for a moment.
 async fn through_store(url: &str, retention: Duration) -> anyhow::Result<()> {
-    let store = Store::open(url)?;
-    let contents = store.raw().list_with_delimiter(None).await.map_err(StoreError::from)?;
-    ensure!(!contents.common_prefixes.is_empty(), "there is no store at {url}: pass the --store that the nodes have");
-    let catalog = Catalog::start(store, Config::default(), CancellationToken::new()).await?;
-    catalog.ready().await;
-    let changed = catalog.set_retention(retention).await;
-    catalog.shutdown().await;
-    Ok(changed?)
+    let store = visit::open_existing(url).await?;
+    visit::with_catalog(&store, async |catalog| catalog.set_retention(retention).await).await
 }

@@ -206,6 +206,7 @@ impl Server {
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
             peer_patience: PEER_PATIENCE,
+            slow_query: self.flags.slow_query,
         };
         let _runtime = self.background.queries.enter();
         Ok(Engine::new(catalog.clone(), store, config))

@@ -79,6 +79,10 @@ impl Group {
     /// A look-up fetches and decodes whole row groups, so they are small; but each has dictionaries and a footer entry
     /// of its own, so not smaller. journal/file-layout.md has the numbers.
     pub const ROWS_MAX: usize = 16_384;
+
+    fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.chunks.iter().flatten().map(|chunk| chunk.extent).chain(self.filter)
+    }
 }
 
 /// The length of each of the 256 slices of `times`.
@@ -172,6 +176,10 @@ impl Directory {
         extents
     }
 
+    pub(crate) fn all_extents(&self) -> impl Iterator<Item = Extent> {
+        self.groups().iter().flat_map(Group::extents)
+    }
+
     /// Whether some row of the group may have a value for `column`.
     pub fn may_have(&self, group: usize, column: &Column) -> bool {
         self.leaves(column).any(|leaf| self.groups()[group].chunks[leaf].is_some())
@@ -206,8 +214,7 @@ impl Contents {
         for group in &self.groups {
             Damage::check((1..=Group::ROWS_MAX).contains(&(group.rows as usize)), "a row group's size is absurd")?;
             Damage::check(group.chunks.len() == self.layout.leaf_count(), "a row group has the wrong columns")?;
-            let extents = group.chunks.iter().flatten().map(|chunk| chunk.extent).chain(group.filter);
-            Damage::check(entry.holds(extents), "a chunk lies beyond its end")?;
+            Damage::check(entry.holds(group.extents()), "a chunk lies beyond its end")?;
             let is_tiled = group.stretches.is_sorted_by(|a, b| a.end < b.end && a.service <= b.service)
                 && group.stretches.first().is_some_and(|first| first.end > 0)
                 && (group.stretches.last())

@@ -21,6 +21,12 @@ pub(super) struct Contents {
     pub trace_filter: Option<Extent>,
 }
 
+impl Contents {
+    fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.blocks.iter().map(|block| block.1).chain(self.trace_filter)
+    }
+}
+
 /// Somewhere that a key may occur.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sighting<'a> {
@@ -33,8 +39,7 @@ impl IndexDirectory {
     /// `bytes` are those at `entry.directory`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
         let contents: Contents = sealed::open(entry, bytes)?;
-        let extents = contents.blocks.iter().map(|block| block.1).chain(contents.trace_filter);
-        let is_sound = contents.blocks.is_sorted_by(|a, b| a.0 < b.0) && entry.holds(extents);
+        let is_sound = contents.blocks.is_sorted_by(|a, b| a.0 < b.0) && entry.holds(contents.extents());
         Damage::check(is_sound, "its blocks are out of place").map_err(|damage| damage.of(&entry.object))?;
         Ok(Self {
             object: entry.object.clone(),
@@ -59,6 +64,10 @@ impl IndexDirectory {
 
     pub fn extent(&self, block: usize) -> Extent {
         self.contents.blocks[block].1
+    }
+
+    pub(crate) fn all_extents(&self) -> impl Iterator<Item = Extent> {
+        self.contents.extents()
     }
 
     /// `keys` must be in order.

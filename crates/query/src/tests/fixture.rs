@@ -42,6 +42,7 @@ pub fn config() -> Config {
         spill_dir,
         fan_out_above_bytes: 16 << 20,
         peer_patience,
+        slow_query: Duration::MAX,
     }
 }
 

@@ -27,7 +27,7 @@ pub fn forgetful_node(roles: &str) -> NodeSpec {
 pub struct Bed {
     pub cluster: Cluster,
     pub bucket: s3::Control,
-    _s3: s3::Server,
+    s3: s3::Server,
 }
 
 impl Bed {
@@ -42,7 +42,7 @@ impl Bed {
     pub async fn start_on(config: s3::Config, nodes: impl IntoIterator<Item = NodeSpec>) -> Self {
         let s3 = s3::Server::start(config).unwrap();
         let cluster = Cluster::start(BINARY, Store::s3(s3.endpoint()), nodes).await.unwrap();
-        Self { cluster, bucket: s3.control(), _s3: s3 }
+        Self { cluster, bucket: s3.control(), s3 }
     }
 
     /// Its nodes have not been started.
@@ -52,7 +52,7 @@ impl Bed {
         for spec in nodes {
             cluster.add(spec).unwrap();
         }
-        Self { cluster, bucket: s3.control(), _s3: s3 }
+        Self { cluster, bucket: s3.control(), s3 }
     }
 
     /// All that a node has logged.
@@ -79,6 +79,13 @@ impl Bed {
 
     pub async fn count(&self, from: &str) -> u64 {
         self.rows(&format!("SELECT count(*) FROM {from}")).await[0][0].as_u64().unwrap()
+    }
+
+    /// Writes an object into the store, behind the nodes' backs.
+    pub async fn put(&self, path: &str, bytes: Vec<u8>) {
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let put = client.put(format!("{}/{}{path}", self.s3.endpoint(), Store::S3_PREFIX)).body(bytes);
+        put.send().await.unwrap().error_for_status().unwrap();
     }
 
     /// What the nodes of this store know each other by.

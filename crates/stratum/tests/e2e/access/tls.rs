@@ -28,10 +28,11 @@ fn text(path: &Path) -> &str {
 }
 
 #[tokio::test]
-async fn the_sdk_exports_with_a_key_over_tls_and_a_renewed_certificate_is_taken_up() {
+async fn real_clients_use_keys_over_tls_and_a_renewed_certificate_is_taken_up() {
     let (dir, keys) = (tempfile::tempdir().unwrap(), KeyFile::new());
     let files = ["certificate.pem", "key.pem"].map(|name| dir.path().join(name));
     let (client, key) = (issue(&files), keys.add("acme", "read,write"));
+    let strangers_key = keys.add("globex", "read");
     let mut cluster = Cluster::new(BINARY, Store::folder(dir.path().join("store"))).unwrap();
     let node =
         cluster.add(keys.node("all").flag("tls-cert", text(&files[0])).flag("tls-key", text(&files[1]))).unwrap();
@@ -55,6 +56,20 @@ async fn the_sdk_exports_with_a_key_over_tls_and_a_renewed_certificate_is_taken_
     let query = client.post(format!("https://{}/api/v1/sql", node.http())).bearer_auth(&key);
     let answer = query.json(&json!({ "sql": "SELECT service FROM logs ORDER BY 1" })).send().await.unwrap();
     assert_eq!(answer.json::<Value>().await.unwrap()["rows"], json!([["python-grpc"], ["python-http"]]));
+
+    for (key, count) in [(&key, "2"), (&strangers_key, "0")] {
+        let options = json!({
+            "adbc.flight.sql.authorization_header": format!("Bearer {key}"),
+            "adbc.flight.sql.client_option.tls_root_certs": std::fs::read_to_string(&files[0]).unwrap(),
+        });
+        let arguments = [&format!("grpc+tls://{}", node.grpc()), "frame", "SELECT body FROM logs", "len(frame)"];
+        assert_eq!(python_with(&[("OPTIONS", &options.to_string())], "flight.py", &arguments), count);
+
+        let mut command = Command::new(BINARY);
+        command.args(["sql", "SELECT count(*) FROM logs", "--key", key, "--url", &format!("https://{}", node.http())]);
+        let output = command.env_clear().env("SSL_CERT_FILE", &files[0]).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), count, "{output:?}");
+    }
 
     let renewed = issue(&files);
     eventually("the new certificate is shown", async || is_ready(&renewed).await, |ready| *ready).await;

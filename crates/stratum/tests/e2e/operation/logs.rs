@@ -1,9 +1,11 @@
 //! What is in a node's log, and what never is.
 
+use std::time::Duration;
+
 use stratum_lab::s3::{Faults, Outage};
 
 use crate::access::KeyFile;
-use crate::bed::{Bed, eventually};
+use crate::bed::{Bed, eventually, node};
 use crate::records::{now, numbered};
 
 #[tokio::test]
@@ -37,4 +39,25 @@ async fn no_secret_is_logged_at_any_level() {
     for secret in [&key, &unknown, &secret, "sesame"] {
         assert_eq!(said.lines().find(|line| line.contains(secret)), None);
     }
+}
+
+#[tokio::test]
+async fn slow_queries_are_logged_even_if_their_clients_give_up() {
+    let bed = Bed::start([node("all").flag("slow-query", "0s"), node("query").flag("slow-query", "1h")]).await;
+    bed.store(&numbered(now(), 0..2000)).await;
+    for node in 0..2 {
+        bed.client(node).sql("SELECT max(body)\nFROM logs").await.unwrap();
+    }
+    let has_line = |words: &[&str]| bed.log(0).lines().any(|line| words.iter().all(|word| line.contains(word)));
+    assert!(
+        has_line(&["slow query", "tenant=default", "answered", "bytes_read=", r"max(body)\nFROM"]),
+        "{}",
+        bed.log(0)
+    );
+    assert!(!bed.log(1).contains("slow query"));
+
+    let endless = "SELECT max(a.body || b.body || c.body) FROM logs a, logs b, logs c";
+    let impatient = bed.client(0).clone().with_timeout(Duration::from_secs(1));
+    let ask = async || (impatient.sql(endless).await.is_err(), has_line(&["abandoned", endless]));
+    eventually("it is logged", ask, |seen| *seen == (true, true)).await;
 }

@@ -2,4 +2,6 @@
 
 mod alerts;
 mod logs;
+mod samples;
 mod starting;
+mod verify;

@@ -5,7 +5,7 @@ use stratum_lab::s3::{Faults, Outage};
 
 use crate::bed::{Bed, eventually, node};
 
-async fn check_refusal(mut bed: Bed, expected: &[&str]) {
+pub async fn check_refusal(bed: &mut Bed, expected: &[&str]) {
     bed.cluster.nodes[0].start().unwrap();
     let status = eventually("it ends", async || bed.cluster.nodes[0].exit_status(), Option::is_some).await;
     let log = bed.log(0);
@@ -22,9 +22,9 @@ async fn with_outage(outage: Outage, spec: NodeSpec) -> Bed {
 
 #[tokio::test]
 async fn wrong_credentials_and_a_missing_bucket_are_told_apart() {
-    let denied = with_outage(Outage::Denied, node("all").env("AWS_SESSION_TOKEN", "hunter2")).await;
-    check_refusal(denied, &["denied access", "SignatureDoesNotMatch", "check AWS_ACCESS_KEY_ID"]).await;
-    check_refusal(with_outage(Outage::NoBucket, node("all")).await, &["does not exist", "create it"]).await;
+    let mut denied = with_outage(Outage::Denied, node("all").env("AWS_SESSION_TOKEN", "hunter2")).await;
+    check_refusal(&mut denied, &["denied access", "SignatureDoesNotMatch", "check AWS_ACCESS_KEY_ID"]).await;
+    check_refusal(&mut with_outage(Outage::NoBucket, node("all")).await, &["does not exist", "create it"]).await;
 }
 
 #[tokio::test]
@@ -38,10 +38,10 @@ async fn an_outage_is_waited_out() {
 
 #[tokio::test]
 async fn a_port_in_use_is_named_with_its_flag() {
-    let bed = Bed::stopped([node("all")]);
+    let mut bed = Bed::stopped([node("all")]);
     let address = bed.cluster.nodes[0].grpc();
     let _squatter = tokio::net::TcpListener::bind(address).await.unwrap();
-    check_refusal(bed, &[&address.to_string(), "already in use", "choose another with --grpc"]).await;
+    check_refusal(&mut bed, &[&address.to_string(), "already in use", "choose another with --grpc"]).await;
 }
 
 #[tokio::test]
@@ -49,7 +49,7 @@ async fn unusable_settings_are_named_but_not_quoted() {
     let junk = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&junk, "\nhunter2").unwrap();
     let junk = junk.path().display();
-    let check = async |spec, expected: &[&str]| check_refusal(Bed::stopped([spec]), expected).await;
+    let check = async |spec, expected: &[&str]| check_refusal(&mut Bed::stopped([spec]), expected).await;
     check(node("all").flag("keys", "/nowhere"), &["/nowhere", "No such file", "stratum key new"]).await;
     check(node("all").flag("keys", &junk), &["--keys", "line 2"]).await;
     check(node("all").flag("tls-cert", &junk).flag("tls-key", &junk), &["--tls-cert", "no certificate"]).await;

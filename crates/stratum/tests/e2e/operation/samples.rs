@@ -1,0 +1,149 @@
+//! A whole store is kept for each format, and every later release must be able to carry on from it.
+//!
+//! `make sample` writes the one for the current format. Once released, a sample never changes, nor do its records below.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use opentelemetry_proto::tonic::trace::v1::{Span, Status, span::Event};
+use serde_json::{Value, json};
+use stratum_lab::client::Export;
+use stratum_lab::cluster::Store;
+use stratum_lab::s3::Family;
+
+use super::verify::verify;
+use crate::bed::{Bed, eventually, node};
+use crate::records::{attributes, log, logs_of, rfc3339, span, spans_of, trace_id};
+
+/// 2024-01-01.
+const START: u64 = 1_704_067_200_000_000_000;
+const SECOND: u64 = 1_000_000_000;
+
+/// By their paths in the store, in hex.
+type Objects = BTreeMap<String, String>;
+
+/// A hundred logs and spans, one a second.
+fn exports(batch: u64) -> [Export; 2] {
+    let numbers = batch * 100 + 1..=batch * 100 + 100;
+    let line = |number: u64| LogRecord {
+        severity_number: if number.is_multiple_of(10) { 17 } else { 9 },
+        trace_id: u128::from(number).to_be_bytes().into(),
+        attributes: attributes(&[("route", "/pay"), (&format!("rare{}", number % 70), "x")]),
+        ..log(START + number * SECOND, &format!("charged order-{number:08x}ab"))
+    };
+    let call = |number: u64| Span {
+        attributes: attributes(&[("route", "/pay")]),
+        events: vec![Event { name: "retried".into(), ..Event::default() }],
+        status: number.is_multiple_of(10).then(|| Status { code: 2, message: "declined".into() }),
+        ..span(number.into(), number, "charge", START + number * SECOND)
+    };
+    [logs_of("shop", numbers.clone().map(line)), spans_of("shop", numbers.map(call))]
+}
+
+/// A stopped store in which each signal has a merged file, an index, a rollup and a file as it was flushed.
+pub async fn fill() -> Bed {
+    let mut bed = Bed::start([node("all").flag("retention", "100years")]).await;
+    for export in exports(0) {
+        bed.store(&export).await;
+    }
+    let look = async || (bed.objects(&[Family::Index]).await.len(), bed.client(0).status().await.unwrap());
+    eventually("both are indexed", look, |(indexes, status)| *indexes >= 2 && status.compaction_backlog == 0).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.cluster.nodes[0].spec = node("ingest,query,catalog");
+    bed.cluster.start_stopped().await.unwrap();
+    for export in exports(1) {
+        bed.store(&export).await;
+    }
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed
+}
+
+pub async fn check_answers(bed: &Bed) {
+    let check = async |sql: &str, expected: Value| assert_eq!(bed.rows(sql).await, expected, "{sql}");
+    check("SELECT level, count(*) FROM logs GROUP BY 1 ORDER BY 1", json!([["ERROR", 20], ["INFO", 180]])).await;
+    check("SELECT name, count(*) FROM spans WHERE status = 'ERROR' GROUP BY 1", json!([["charge", 20]])).await;
+    check("SELECT count(attributes['rare7']), sum(length(body)) FROM logs", json!([[3, 200 * 24]])).await;
+    for number in [30, 130] {
+        let (id, time) = (trace_id(number.into()), rfc3339(START + number * SECOND));
+        for condition in [format!("has_token(body, 'order-{number:08x}ab')"), format!("trace_id = '{id}'")] {
+            let sql = format!("SELECT time, service, attributes['route'], trace_id FROM logs WHERE {condition}");
+            check(&sql, json!([[time, "shop", "/pay", id]])).await;
+        }
+        let trace = bed.client(0).trace_as_otlp(&id).await.unwrap().body;
+        let span = &trace["result"]["resourceSpans"][0]["scopeSpans"][0]["spans"][0];
+        assert_eq!(json!([span["events"][0]["name"], span["status"]["message"]]), json!(["retried", "declined"]));
+    }
+}
+
+async fn objects_of(bed: &Bed) -> Objects {
+    let mut objects = Objects::new();
+    for object in bed.bucket.objects(Store::S3_PREFIX).await.unwrap() {
+        let bytes = bed.bucket.read(&object.path).await.unwrap();
+        objects.insert(object.path[Store::S3_PREFIX.len()..].to_owned(), hex::encode(bytes));
+    }
+    objects
+}
+
+async fn restore(objects: &Objects) -> Bed {
+    let bed = Bed::stopped([node("ingest,query,catalog")]);
+    for (path, bytes) in objects {
+        bed.put(path, hex::decode(bytes).unwrap()).await;
+    }
+    bed
+}
+
+fn charter(objects: &Objects) -> Value {
+    serde_json::from_slice(&hex::decode(&objects["cluster/charter.json"]).unwrap()).unwrap()
+}
+
+fn samples() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/e2e/operation/samples")
+}
+
+#[tokio::test]
+async fn the_current_format_has_a_sample() {
+    let objects = objects_of(&fill().await).await;
+    let path = samples().join(format!("format-{}.json.zst", charter(&objects)["format"]));
+    if std::env::var_os("WRITE_SAMPLE").is_some() {
+        std::fs::write(&path, zstd::encode_all(&*serde_json::to_vec(&objects).unwrap(), 19).unwrap()).unwrap();
+    }
+    assert!(path.exists(), "run `make sample`");
+}
+
+#[tokio::test]
+async fn every_sample_can_be_read_and_carried_on() {
+    for sample in std::fs::read_dir(samples()).unwrap() {
+        let sample = sample.unwrap().path();
+        println!("If this fails, a format has changed: see docs/formats.md. Reading {}", sample.display());
+        let json = zstd::decode_all(&*std::fs::read(&sample).unwrap()).unwrap();
+        let mut bed = restore(&serde_json::from_slice(&json).unwrap()).await;
+        // First, since queries would quietly work around an index that they cannot read.
+        let (is_sound, said) = verify(&bed, &[]).await;
+        assert!(is_sound && said.contains("4 data files, 2 indexes and 2 rollups"), "{said}");
+
+        bed.cluster.start_stopped().await.unwrap();
+        for retry in [0, 1].map(exports).as_flattened() {
+            bed.store(retry).await;
+        }
+        check_answers(&bed).await;
+
+        bed.cluster.add(node("compact")).unwrap();
+        bed.cluster.start_stopped().await.unwrap();
+        let backlog = async || bed.client(0).status().await.unwrap().compaction_backlog;
+        eventually("its files are merged", backlog, |backlog| *backlog == 0).await;
+        check_answers(&bed).await;
+        assert!(![bed.log(0), bed.log(1)].concat().contains("damaged"));
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_is_too_new_is_refused_and_left_alone() {
+    let mut objects = objects_of(&fill().await).await;
+    let newer = json!({ "format": charter(&objects)["format"].as_u64().unwrap() + 1 });
+    objects.insert("cluster/charter.json".into(), hex::encode(newer.to_string()));
+    let mut bed = restore(&objects).await;
+    super::starting::check_refusal(&mut bed, &["upgrade Stratum"]).await;
+    assert!(verify(&bed, &["--repair"]).await.1.contains("upgrade Stratum"));
+    assert!(objects_of(&bed).await == objects);
+}

@@ -1,0 +1,61 @@
+# Access and operation
+
+## Where keys are checked
+
+Routes were being added by several people while this was written, so a check in each handler would have been forgotten somewhere.
+It is one layer around the router, with a table in which an unlisted GET needs `read` and anything else `admin`. A handler can name a
+tenant only through what that layer hands it, so a route that is added outside the layer refuses everyone.
+
+- `/metrics` needs a key, since its counters tell each tenant how much the others write. `admin` would do, but then Prometheus could shorten
+  the retention. Hence a fourth scope.
+- The status needs `read`, because the page shows it, and counts only the caller's tenant. An ingest-only node holds no list of files, so it
+  asks the leader. `snapshot` and `compaction_backlog` stay shared: versions for each tenant would mean a catalog for each.
+- The write rate is charged after decompression. Bytes on the wire are known sooner, but a sender could then multiply its limit by
+  compressing. The size is unknown at admission, so a request goes in on credit. That also lets in one that is larger than the burst.
+- Queries over the limit are refused, not queued: a queue would need a bound and a deadline of its own, and clients retry a 429 already.
+- Limits are for each node. Exact ones for the cluster would put the leader on the path of every refusal.
+
+## TLS between nodes
+
+At first the secret from the bucket went as a bearer token, in the clear.
+
+| option | against it |
+|---|---|
+| the operator's certificate, and the token inside | nodes advertise pod addresses, which no certificate names; off until configured; expiry would split a cluster |
+| an authority kept in the bucket, and a certificate for each node | validity depends on clocks, and no node's wall clock may decide anything |
+| **one Ed25519 key derived from the secret, as a raw public key on both ends** | nodes cannot be told apart, but each can write the whole bucket anyway |
+
+The last needs no flag, so it is always on and every fault test runs through it. Its price is a verifier of our own: a comparison with one
+key, with the signature checked by rustls. The test's impostor trusts the right key and only lacks it, in each direction. A node that merely
+had another secret would fail its own check first, and prove nothing about ours. PEERCOST
+
+## Slow clients
+
+hyper's header timeout covered HTTP/1 only. Three holes were left: an HTTP/2 connection that answers pings lived for ever; nothing bounded the
+number of connections; and a client that never read a large reply kept its share of the reply memory, so that others got a 429.
+
+A timeout on the socket was the first idea, and is wrong twice: pings keep a socket lively, and a write waiting for its ack is silent. So a
+connection counts requests under way, and a large piece of a reply carries an alarm that goes when hyper drops those bytes. At the limit the
+longest-idle connection makes room. Refusing the newcomer would have let idle sockets shut everyone out.
+
+## Secrets in logs
+
+Our own code logged none. The ways in were other people's error messages: the TOML parser quotes the line into which someone pasted a key, and
+S3's errors can quote the request, session token included. The stand-in for S3 now does that too. The test logs at `trace` and searches it all.
+
+## Samples
+
+Each sample is a whole store, not a file for each format. A file can decode and still be misread: a change to the hash of index keys, or of
+request ids, breaks no parser. The test queries through the index and sends the old requests again. It verifies first, because queries rebuild an
+index that they cannot read, and would pass.
+
+`stratum verify` holds the catalog only to take a snapshot. With no node running it has to lead, and nobody can reach it, so staying for hours
+would block a node that started meanwhile. The price is that a file may be rightly deleted under it, so it looks again before it calls one missing.
+
+## Tools
+
+`cargo-deny` took 2 min 12 s to build as it ships, and 40 s (105 CPU-seconds, with the check) unoptimised, each once on a busy machine. So `make`
+builds it unoptimised. `rcgen` would have made the tests' certificates, but brought 16 crates into the lock file; the tests call `openssl`.
+
+Two wrong guesses, both in tests. Python's exporter seemed to fail over TLS: `REQUESTS_CA_BUNDLE` overrides its own setting. And a lone leader
+that is denied by the bucket does not step down, as a test waited for: it keeps trying to renew, and only stops answering.
