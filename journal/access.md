@@ -27,7 +27,7 @@ At first the secret from the bucket went as a bearer token, in the clear.
 
 The last needs no flag, so it is always on and every fault test runs through it. Its price is a verifier of our own: a comparison with one
 key, with the signature checked by rustls. The test's impostor trusts the right key and only lacks it, in each direction. A node that merely
-had another secret would fail its own check first, and prove nothing about ours. PEERCOST
+had another secret would fail its own check first, and prove nothing about ours. The cost of the encryption has not been measured.
 
 ## Slow clients
 
