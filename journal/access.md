@@ -59,3 +59,6 @@ builds it unoptimised. `rcgen` would have made the tests' certificates, but brou
 
 Two wrong guesses, both in tests. Python's exporter seemed to fail over TLS: `REQUESTS_CA_BUNDLE` overrides its own setting. And a lone leader
 that is denied by the bucket does not step down, as a test waited for: it keeps trying to renew, and only stops answering.
+
+The sample met a real change within the hour: request ids began to carry their rejections, and the test no longer got through with the older
+sample. It fails slowly, by running out of patience, where a clear error would be better.
