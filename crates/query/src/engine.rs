@@ -126,6 +126,7 @@ impl Engine {
             repairs: Repairs::new(catalog.clone()),
             team: Team::new(&catalog.peers(), config.fan_out_above_bytes, config.peer_patience),
             turns: Turns::new(config.cores),
+            working_memory: crate::sql::working_memory(pool_bytes),
             cores: config.cores,
         };
         let resources = Arc::new(resources);

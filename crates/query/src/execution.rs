@@ -40,6 +40,8 @@ pub(crate) struct Resources {
     pub repairs: Repairs,
     pub team: Team,
     pub turns: Arc<Turns>,
+    /// For the results of functions and windows, which live briefly.
+    pub working_memory: Arc<dyn MemoryPool>,
     pub cores: usize,
 }
 

@@ -57,7 +57,10 @@ impl Bucket for SimulatedBucket {
 
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
         let path = path.to_owned();
-        self.request(move |universe| universe.stored.lock().control.get(&path).map(|it| (it.clone(), tag(it)))).await
+        self.request(move |universe| {
+            universe.stored.lock().control.get(&path).map(|it| (universe.garble(it.clone()), tag(it)))
+        })
+        .await
     }
 
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {
@@ -87,7 +90,7 @@ impl Bucket for SimulatedBucket {
         let objects = objects.to_vec();
         self.request(move |universe| {
             universe.note("deletion");
-            objects.iter().for_each(|object| universe.oracle.lock().deleted(object));
+            objects.iter().filter(|_| universe.is_judged()).for_each(|object| universe.oracle.lock().deleted(object));
         })
         .await
     }

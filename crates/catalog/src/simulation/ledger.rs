@@ -50,14 +50,14 @@ impl Ledger for SimulatedLedger {
         if self.universe.chance(0.1) {
             self.fetch().await?;
         }
-        Ok(value)
+        Ok(value.map(|value| self.universe.garble(value)))
     }
 
     async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>> {
         self.fetch().await?;
         let (view, family) = (self.view.lock(), first[0]);
         let rows = view.range(first..).take_while(|(key, _)| key[0] == family);
-        Ok(stream::iter(rows.map(|(_, value)| Ok(value.clone())).collect::<Vec<_>>()).boxed())
+        Ok(stream::iter(rows.map(|(_, value)| Ok(self.universe.garble(value.clone()))).collect::<Vec<_>>()).boxed())
     }
 
     async fn write(&self, batch: Batch) -> Result<()> {
@@ -68,7 +68,9 @@ impl Ledger for SimulatedLedger {
                 universe.note("fenced write");
                 return Err(CatalogError::unavailable("fenced"));
             }
-            universe.oracle.lock().became_durable(&batch, universe.bucket_time());
+            if universe.is_judged() {
+                universe.oracle.lock().became_durable(&batch, universe.bucket_time());
+            }
             for (key, value) in batch {
                 match value {
                     Some(value) => stored.ledger.insert(key, value),

@@ -10,6 +10,7 @@ mod bucket;
 mod cluster;
 mod contract;
 mod faults;
+mod fuzz;
 mod ledger;
 mod oracle;
 mod process;

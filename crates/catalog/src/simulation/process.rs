@@ -99,14 +99,15 @@ impl Host for Process {
     }
 
     async fn call(&self, address: &str, request: &Request) -> Result<Reply> {
-        let peer: usize = address.parse().expect("an address is a node's number");
-        let (listeners, request) = (self.listeners.clone(), decode(&encode(request))?);
+        let peer: usize = address.parse().map_err(CatalogError::unavailable)?;
+        let (listeners, universe) = (self.listeners.clone(), self.universe.clone());
+        let request = decode(&universe.garble(encode(request)))?;
         let serve = async move {
             let link = listeners.lock().get(&peer).and_then(Weak::upgrade);
             let link = link.ok_or_else(|| CatalogError::unavailable("connection refused"))?;
             let (reply, replied) = oneshot::channel();
             link.around.host.clone().spawn(Box::pin(async move { drop(reply.send(link.answer(request).await)) }));
-            decode(&encode(&replied.await.map_err(CatalogError::unavailable)?))
+            decode(&universe.garble(encode(&replied.await.map_err(CatalogError::unavailable)?)))
         };
         self.universe.exchange((Place::Node(self.node), Place::Node(peer)), 0..3, serve).await
     }

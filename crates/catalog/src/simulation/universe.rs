@@ -5,7 +5,7 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
     ops::Range,
     panic::AssertUnwindSafe,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -60,6 +60,8 @@ pub struct Universe {
     /// What happened at least once, to show that the runs reach the cases that matter.
     pub seen: Mutex<BTreeSet<&'static str>>,
     pub panic: Mutex<Option<String>>,
+    /// The chance that bytes are garbled as they are read. Where it is set, the oracle does not judge.
+    pub garbling: OnceLock<f64>,
 }
 
 impl Universe {
@@ -72,6 +74,7 @@ impl Universe {
             oracle: Mutex::default(),
             seen: Mutex::default(),
             panic: Mutex::default(),
+            garbling: OnceLock::new(),
         })
     }
 
@@ -89,6 +92,19 @@ impl Universe {
 
     pub fn chance(&self, probability: f64) -> bool {
         (self.roll(0..1_000_000) as f64) < probability * 1e6
+    }
+
+    pub fn garble(&self, bytes: Bytes) -> Bytes {
+        if !self.garbling.get().is_some_and(|&chance| self.chance(chance)) {
+            return bytes;
+        }
+        let mut bytes = bytes.to_vec();
+        stratum_fuzz::mutate(&mut bytes, &mut self.dice.lock().0);
+        bytes.into()
+    }
+
+    pub fn is_judged(&self) -> bool {
+        self.garbling.get().is_none()
     }
 
     pub fn millis(&self, range: Range<u64>) -> Duration {

@@ -148,7 +148,7 @@ impl Worker {
         Ok(())
     }
 
-    async fn upload(&self, rows: Vec<Row>, merges: u8) -> Result<Entry> {
+    pub async fn upload(&self, rows: Vec<Row>, merges: u8) -> Result<Entry> {
         let entry = Entry {
             object: self.catalog.new_object(&Tenant::default(), Kind::Data)?,
             signal: Signal::Logs,

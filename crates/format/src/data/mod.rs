@@ -7,6 +7,8 @@ mod chunk;
 mod cover;
 mod directory;
 mod encoding;
+#[cfg(test)]
+mod fuzz;
 mod gather;
 mod layout;
 mod merge;

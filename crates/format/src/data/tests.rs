@@ -13,8 +13,8 @@ use stratum_model::*;
 
 use crate::*;
 
-type Stored = (Arc<Entry>, Bytes);
-type Sent = (Arc<Origin<'static>>, Span<'static>);
+pub(super) type Stored = (Arc<Entry>, Bytes);
+pub(super) type Sent = (Arc<Origin<'static>>, Span<'static>);
 
 fn text(text: String) -> Value<'static> {
     Value::Text(text.into())
@@ -45,7 +45,7 @@ fn random_span(random: &mut SmallRng, number: u64) -> Sent {
     (Arc::new(origin), span)
 }
 
-fn random_file(seed: u64, rows: u64) -> (Vec<Sent>, Stored) {
+pub(super) fn random_file(seed: u64, rows: u64) -> (Vec<Sent>, Stored) {
     let mut random = SmallRng::seed_from_u64(seed);
     let sent: Vec<_> = (0..rows).map(|row| random_span(&mut random, seed << 32 | row)).collect();
     let batch = |spans: &[Sent]| {
@@ -60,7 +60,7 @@ fn random_file(seed: u64, rows: u64) -> (Vec<Sent>, Stored) {
     (sent, stored(&file))
 }
 
-fn stored(file: &EncodedFile) -> Stored {
+pub(super) fn stored(file: &EncodedFile) -> Stored {
     let object = ObjectName { tenant: Tenant::default(), kind: file.kind, began: Version(1), unique: 1 };
     (Arc::new(file.entry(object)), file.bytes.clone())
 }
@@ -99,7 +99,7 @@ fn assert_same(mut found: Vec<Sent>, mut expected: Vec<Sent>) {
     found.iter().zip(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
 }
 
-fn hourly(keep_since: Nanos, file_bytes_max: u64) -> MergeOptions<'static> {
+pub(super) fn hourly(keep_since: Nanos, file_bytes_max: u64) -> MergeOptions<'static> {
     MergeOptions { keep_since, window_of: &|time| TimeRange::window(time, HOUR), file_bytes_max }
 }
 

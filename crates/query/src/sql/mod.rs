@@ -1,5 +1,6 @@
 //! SQL, by DataFusion: parse, optimise, put our scans in place of the tables, run, and collect.
 
+mod guard;
 mod has_token;
 mod interrupt;
 mod leaf;
@@ -17,7 +18,7 @@ use datafusion::{
     datasource::provider_as_source,
     execution::{
         SessionState, SessionStateBuilder,
-        context::{SQLOptions, SessionConfig, SessionContext},
+        context::{SessionConfig, SessionContext},
         memory_pool::MemoryLimit,
         runtime_env::RuntimeEnv,
     },
@@ -28,7 +29,7 @@ use datafusion::{
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use stratum_model::Signal;
 
-pub(crate) use self::{has_token::HasToken, leaf::Leaf};
+pub(crate) use self::{guard::working_memory, has_token::HasToken, leaf::Leaf};
 use self::{leaf::AggregateInLeaf, pipeline::SignalTable};
 use crate::{
     error::{QueryError, Result},
@@ -37,8 +38,6 @@ use crate::{
     table::compacted,
 };
 
-/// Planning cannot be interrupted, and takes time and stack in proportion to the text.
-const SQL_BYTES_MAX: usize = 256 << 10;
 /// An answer is held whole, so that a failure can still be reported as one.
 const RESULT_BYTES_MAX: usize = 256 << 20;
 /// Fewer rows are done sooner on one thread than they can be dealt out to several.
@@ -79,6 +78,7 @@ impl Planner {
         rules.insert(0, Arc::new(AggregateInLeaf(state().build().task_ctx())));
         let state = state().with_physical_optimizer_rules(rules);
         let context = SessionContext::new_with_state(state.build());
+        guard::limit_folding(&context);
         context.register_udf(ScalarUDF::from(HasToken::default()));
         for signal in Signal::ALL {
             context.register_table(signal.name(), Arc::new(SignalTable::new(signal))).expect("the name is free");
@@ -109,15 +109,10 @@ impl Planner {
 
     async fn parse(&self, query: &Execution, statement: Statement) -> Result<(SessionState, LogicalPlan)> {
         let Statement { sql, now } = query.statement.get_or_init(|| statement);
-        if sql.len() > SQL_BYTES_MAX {
-            return Err(QueryError::Invalid(format!("the SQL is longer than {SQL_BYTES_MAX} bytes")));
-        }
         let mut state = self.state.clone();
         state.mark_start_execution();
         state.execution_props_mut().query_execution_start_time = Some(*now);
-        let plan = state.create_logical_plan(sql).await?;
-        let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
-        read_only.verify_plan(&plan).map_err(|_| QueryError::Invalid("SQL can only read: use SELECT".to_owned()))?;
+        let plan = guard::plan(&state, sql, query.deadline).await?;
         Ok((state, plan))
     }
 
@@ -142,11 +137,14 @@ async fn prepare(
         state.config_mut().options_mut().optimizer.enable_leaf_expression_pushdown = false;
         state.optimize(plan)
     })?;
+    let meter = guard::Meter::new(query);
+    let optimized = guard::meter(optimized, state, &meter)?;
     let (lowered, rows_expected) = lower::lower(optimized, query, state.execution_props())?;
     let partitions = (rows_expected / ROWS_PER_PARTITION).clamp(1, query.resources.cores.min(8) as u64);
     state.config_mut().options_mut().execution.target_partitions = partitions as usize;
     let lowered = interrupt::check_deadline_in_joins(lowered, query.deadline)?;
-    Ok(interrupt::yield_after_joins(state.query_planner().create_physical_plan(&lowered, state).await?)?)
+    let physical = interrupt::yield_after_joins(state.query_planner().create_physical_plan(&lowered, state).await?)?;
+    Ok(guard::tap_operators(physical, &meter)?)
 }
 
 async fn collect(query: &Execution, Batches { schema, mut stream }: Batches) -> Result<Table> {

@@ -135,7 +135,8 @@ impl Fixture {
 
     /// Shares none of the engine's code but `has_token`.
     pub fn plain(&self) -> SessionContext {
-        let context = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
+        let config = SessionConfig::new().with_target_partitions(1).set_str("datafusion.execution.time_zone", "UTC");
+        let context = SessionContext::new_with_config(config);
         context.register_udf(ScalarUDF::from(HasToken::default()));
         let (mut logs, mut spans) = (Vec::new(), Vec::new());
         for record in &self.records {

@@ -4,6 +4,8 @@ mod costs;
 mod failures;
 mod fan_out;
 mod fixture;
+mod fuzz;
+mod hostile;
 mod peers;
 mod random;
 mod records;

@@ -1,5 +1,6 @@
 //! The decoders answer to prost, and to the examples of OTLP's specification.
 
+mod fuzz;
 mod random;
 mod reference;
 

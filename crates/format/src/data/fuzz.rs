@@ -1,0 +1,190 @@
+//! Objects damaged behind their checksums: each change is compressed and sealed again, as a bug in a writer would.
+//! Reading and merging them may fail or give nonsense, but may not panic or take much memory.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::buffer::BooleanBuffer;
+use bytes::Bytes;
+use stratum_fuzz::{IndexedRandom, Rng, SmallRng, mutate};
+use stratum_model::*;
+
+use super::tests::{Stored, hourly, random_file, stored};
+use crate::{encoded::verified, *};
+
+/// The objects are under 100 KB. A damaged length may ask for as much as a sound object could need.
+const BYTES_MAX: usize = 256 << 20;
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+
+/// Flushed files of both signals, and all that merging them makes.
+static SAMPLES: LazyLock<Vec<Stored>> = LazyLock::new(|| {
+    let (spans, of_spans) = random_file(1, 400);
+    let mut logs = RowsBuilder::new(Signal::Logs);
+    for (origin, span) in &spans {
+        let (time, attributes, trace_id) = (span.start, span.attributes.clone(), Some(span.trace_id));
+        let body = Value::Text(format!("request {} failed", span.span_id).into());
+        logs.set_origin(origin);
+        logs.push_log(&Log { time, attributes, trace_id, body, severity_number: (time % 24) as i32, ..Log::default() });
+    }
+    let flushed = [of_spans, random_file(2, 20).1, stored(&encode_file(&[logs.finish()]).unwrap())];
+    let merge = |file: &Stored| merge_files(std::slice::from_ref(file), &hourly(0, u64::MAX)).unwrap();
+    flushed.iter().flat_map(merge).map(|file| stored(&file)).chain(flushed.clone()).collect()
+});
+
+fn encoded(value: impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&value).unwrap()
+}
+
+/// Replaces the last `old` in `bytes`, if there is one.
+fn replace_last(bytes: &mut Vec<u8>, old: &[u8], new: &[u8]) {
+    if let Some(at) = bytes.windows(old.len()).rposition(|window| window == old) {
+        bytes.splice(at..at + old.len(), new.iter().copied());
+    }
+}
+
+/// Changes the bytes themselves, or those inside one of their zstd frames.
+fn damage(bytes: &[u8], random: &mut SmallRng) -> Vec<u8> {
+    let starts: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(&ZSTD_MAGIC)).collect();
+    let frame = starts.choose(random).filter(|_| random.random_ratio(3, 4)).and_then(|&start| {
+        let length = zstd::zstd_safe::find_frame_compressed_size(&bytes[start..]).ok()?;
+        Some((start, length, zstd::decode_all(&bytes[start..start + length]).ok()?))
+    });
+    let Some((start, length, mut plain)) = frame else {
+        let mut damaged = bytes.to_vec();
+        mutate(&mut damaged, random);
+        return damaged;
+    };
+    let plain_length = plain.len();
+    mutate(&mut plain, random);
+    let (mut before, frame) = (bytes[..start].to_vec(), zstd::bulk::compress(&plain, 1).unwrap());
+    if before.ends_with(&encoded(length)) {
+        replace_last(&mut before, &encoded(length), &encoded(frame.len()));
+    } else {
+        // A page's header has both its lengths, as signed numbers.
+        let lengths = |plain: usize, packed: usize| [encoded(plain as i32), encoded(packed as i32)].join(&0x15);
+        replace_last(&mut before, &lengths(plain_length, length), &lengths(plain.len(), frame.len()));
+    }
+    [&before, &frame, &bytes[start + length..]].concat()
+}
+
+fn blocks((entry, bytes): &Stored) -> Vec<Extent> {
+    let directory = verified(&entry.object, bytes, entry.directory).unwrap();
+    match entry.object.kind {
+        Kind::Data => {
+            let directory = Directory::decode(entry, &directory).unwrap();
+            [directory.extents(0, &Directory::all_columns(entry.signal)), Vec::from_iter(directory.filter(0))].concat()
+        }
+        Kind::Index => {
+            let directory = IndexDirectory::decode(entry, &directory).unwrap();
+            [directory.extent(0)].into_iter().chain(directory.trace_filter()).collect()
+        }
+        Kind::Rollup => {
+            RollupDirectory::decode(entry, &directory).unwrap().blocks().iter().map(|block| block.extent).collect()
+        }
+    }
+}
+
+/// The changed part goes at the end of the object, followed by a new directory.
+fn damaged(sample: &Stored, random: &mut SmallRng) -> Stored {
+    let (mut entry, mut bytes) = (Entry::clone(&sample.0), sample.1.to_vec());
+    let part = |extent| verified(&sample.0.object, &sample.1, extent).unwrap();
+    let mut append = |part: &[u8]| {
+        bytes.extend(part);
+        Extent::of((bytes.len() - part.len()) as u64, part)
+    };
+    let sealed = part(entry.directory);
+    let directory = match random.random_range(0..10) {
+        0 => {
+            let mut described = encoded(&entry);
+            mutate(&mut described, random);
+            return (postcard::from_bytes(&described).unwrap_or(sample.0.clone()), sample.1.clone());
+        }
+        1..4 => damage(&sealed, random),
+        _ => {
+            let (old, mut plain) = (*blocks(sample).choose(random).unwrap(), zstd::decode_all(&sealed[1..]).unwrap());
+            replace_last(&mut plain, &encoded(old), &encoded(append(&damage(&part(old), random))));
+            [&sealed[..1], &zstd::bulk::compress(&plain, 1).unwrap()].concat()
+        }
+    };
+    entry.directory = append(&directory);
+    entry.bytes = bytes.len() as u64;
+    (Arc::new(entry), bytes.into())
+}
+
+type Fetch<'a> = &'a dyn Fn(Extent) -> Result<Bytes, FormatError>;
+
+fn read_data(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), FormatError> {
+    let directory = Arc::new(Directory::decode(entry, &fetch(entry.directory)?)?);
+    let stretches: Vec<_> = directory.stretches().chain(directory.stretches_of("service-3")).collect();
+    let Some((group, stretch)) = stretches.choose(random) else { return Ok(()) };
+    if let Some(filter) = directory.filter(*group) {
+        Bloom::decode(&fetch(filter)?).may_contain(Key::of_resource_value("7"));
+    }
+    let mut reader = match random.random() {
+        true => GroupReader::of_rows(directory.clone(), *group, std::slice::from_ref(&stretch.rows)),
+        false => GroupReader::new(directory.clone(), *group),
+    };
+    let mut columns = Directory::all_columns(entry.signal);
+    columns.extend(["common", "rare-7"].map(|key| Column::attribute(Bag::Attributes, key)));
+    for extent in reader.missing(&columns) {
+        reader.supply([(extent, fetch(extent)?)]);
+    }
+    if random.random() {
+        reader.keep(&(0..reader.rows()).map(|row| row == 0 || random.random()).collect::<BooleanBuffer>());
+    }
+    for column in &columns {
+        // Arrow's kernels do not check their indexes.
+        reader.read(column)?.to_data().validate_full().expect("an array is sound");
+    }
+    if entry.signal == Signal::Spans { reader.spans().map(drop) } else { Ok(()) }
+}
+
+fn read_index(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), FormatError> {
+    let directory = IndexDirectory::decode(entry, &fetch(entry.directory)?)?;
+    let key = Key::of_resource_value(&random.random_range(0..50).to_string());
+    let Some(block) = directory.block_of(key) else { return Ok(()) };
+    directory.find(block, &fetch(directory.extent(block))?, &[key]).map(drop)
+}
+
+fn read_rollup(entry: &Entry, fetch: Fetch, _: &mut SmallRng) -> Result<(), FormatError> {
+    let directory = RollupDirectory::decode(entry, &fetch(entry.directory)?)?;
+    for block in directory.blocks() {
+        let counts = directory.counts(block, &fetch(block.extent)?, &[TimeRange::ALL], |_| true)?;
+        assert!(Counts::DIMENSIONS.iter().all(|&column| counts.column(column).len() == counts.len()));
+    }
+    Ok(())
+}
+
+fn fuzz(
+    kind: Kind,
+    cases: u64,
+    read: fn(&Entry, Fetch, &mut SmallRng) -> Result<(), FormatError>,
+    merge: fn(&[Stored], bool) -> Result<Vec<EncodedFile>, FormatError>,
+) {
+    let samples: Vec<_> = SAMPLES.iter().filter(|(entry, _)| entry.object.kind == kind).collect();
+    stratum_fuzz::run(cases, BYTES_MAX, |random| {
+        let sound = *samples.choose(random).unwrap();
+        let (entry, bytes) = damaged(sound, random);
+        let is_read = read(&entry, &|extent| verified(&entry.object, &bytes, extent), random).is_ok();
+        let merged = merge(&[(entry, bytes), sound.clone()], random.random());
+        assert!(!matches!(merged, Err(FormatError::Encode(_))), "damage is taken for a bug: {:?}", merged.err());
+        is_read
+    });
+}
+
+#[test]
+fn fuzz_data_files() {
+    fuzz(Kind::Data, 1000, read_data, |inputs, _| {
+        sample_times(inputs, 10)?;
+        merge_files(inputs, &hourly(Nanos::MIN, u64::MAX))
+    });
+}
+
+#[test]
+fn fuzz_indexes() {
+    fuzz(Kind::Index, 2000, read_index, merge_indexes);
+}
+
+#[test]
+fn fuzz_rollups() {
+    fuzz(Kind::Rollup, 2000, read_rollup, merge_rollups);
+}

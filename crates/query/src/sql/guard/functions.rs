@@ -1,0 +1,308 @@
+//! Has each function, and each operator or constant that acts like one, ask for memory before it takes any.
+
+use std::{
+    fmt,
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use arrow::{
+    array::{Array, RecordBatch, make_array},
+    compute::concat,
+    datatypes::{DataType, Field, FieldRef, Schema},
+};
+use datafusion::{
+    common::{
+        Result, ScalarValue, internal_err, plan_err,
+        scalar::copy_array_data,
+        tree_node::{Transformed, TreeNode},
+    },
+    logical_expr::{
+        ColumnarValue, Documentation, Expr, LogicalPlan, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+        ScalarUDFImpl, Signature, Volatility, expr_rewriter::NamePreserver,
+    },
+    physical_expr::{PhysicalExpr, expressions},
+    prelude::SessionContext,
+};
+
+use super::{
+    cost,
+    meter::Meter,
+    sizes::{Views, is_fixed_width, runs, sizes},
+    windows,
+};
+use crate::error::QueryError;
+
+/// A larger constant is left to be worked out when the query runs, and can be charged for it.
+const FOLDED_BYTES_MAX: usize = 1024;
+/// A call that could return more is made in slices, since the worst case is seldom near the truth.
+const WHOLE_BYTES_MAX: usize = 24 << 20;
+const SLICE_BYTES: usize = 8 << 20;
+/// Of one value. It bounds the time of one step too, which nothing can interrupt.
+const VALUE_BYTES_MAX: usize = 128 << 20;
+/// A shorter constant costs no more than any column when it is copied to every row.
+const SHORT_BYTES: usize = 64;
+/// Each group allocates that many centroids, however few its values.
+const CENTROIDS_MAX: i64 = 10_000;
+const DELIMITER_BYTES_MAX: usize = 1024;
+/// They cannot amplify, and the scan and the optimiser must still recognise them.
+const UNMETERED: [&str; 4] = ["get_field", "has_token", "date_bin", "date_trunc"];
+
+/// The optimiser calls functions of constants while planning, before there is a query to charge.
+pub(in crate::sql) fn limit_folding(context: &SessionContext) {
+    let state = context.state();
+    let amplifiers = state.scalar_functions().values().filter(|function| cost::of_amplifier(function.name()).is_some());
+    for function in amplifiers {
+        context.register_udf(Metered { inner: function.clone(), meter: None }.into());
+    }
+}
+
+/// For an optimised plan.
+pub(super) fn meter_calls(plan: LogicalPlan, meter: &Arc<Meter>) -> Result<LogicalPlan> {
+    let metered = plan.transform_up_with_subqueries(|node| {
+        let names = NamePreserver::new(&node);
+        let makes_columns = !matches!(node, LogicalPlan::Values(_) | LogicalPlan::Limit(_));
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let expr = expr.transform_up(|expr| meter_node(expr, meter))?;
+            let expr = if makes_columns { expr.transform_data(|expr| meter_spread(expr, meter))? } else { expr };
+            Ok(expr.update_data(|expr| name.restore(expr)))
+        })
+    });
+    Ok(metered?.data)
+}
+
+fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
+    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch, StringConcat};
+    let spread = |expr| meter_spread(expr, meter);
+    Ok(Transformed::yes(match expr {
+        Expr::ScalarFunction(call) if !UNMETERED.contains(&call.name()) => {
+            let folding = call.func.inner().downcast_ref::<Metered>();
+            metered(folding.map_or(&call.func, |folding| &folding.inner).clone(), call.args, meter)
+        }
+        Expr::BinaryExpr(binary)
+            if binary.op == StringConcat
+                || matches!(binary.op, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch)
+                    && binary.right.as_literal().is_none() =>
+        {
+            metered(AsFunction::of(Some(binary.op)), vec![*binary.left, *binary.right], meter)
+        }
+        Expr::Case(_) => expr.map_children(spread)?.data,
+        Expr::AggregateFunction(ref call) => {
+            check_parameters(call.func.name(), &call.params.args)?;
+            if call.func.name() == "string_agg" { expr } else { expr.map_children(spread)?.data }
+        }
+        Expr::WindowFunction(mut call) => {
+            check_parameters(call.fun.name(), &call.params.args)?;
+            call.fun = windows::metered(call.fun, meter);
+            Expr::WindowFunction(call)
+        }
+        _ => return Ok(Transformed::no(expr)),
+    }))
+}
+
+/// For a place where a constant is copied to every row.
+fn meter_spread(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
+    match &expr {
+        Expr::Alias(_) | Expr::Cast(_) | Expr::TryCast(_) => return expr.map_children(|it| meter_spread(it, meter)),
+        Expr::Literal(value, _) if value.size() > size_of_val(value) + SHORT_BYTES => {}
+        Expr::ScalarSubquery(query) if !is_fixed_width(query.subquery.schema().field(0).data_type()) => {}
+        _ => return Ok(Transformed::no(expr)),
+    }
+    Ok(Transformed::yes(metered(AsFunction::of(None), vec![expr], meter)))
+}
+
+fn metered(inner: Arc<ScalarUDF>, arguments: Vec<Expr>, meter: &Arc<Meter>) -> Expr {
+    ScalarUDF::from(Metered { inner, meter: Some(meter.clone()) }).call(arguments)
+}
+
+fn check_parameters(aggregate: &str, arguments: &[Expr]) -> Result<()> {
+    let Some(last) = arguments.iter().skip(1).next_back() else { return Ok(()) };
+    let last = last.clone().unalias();
+    let count = || last.as_literal()?.cast_to(&DataType::Int64).ok().and_then(|count| i64::try_from(count).ok());
+    match aggregate {
+        "string_agg" if last.as_literal().is_some_and(|delimiter| delimiter.size() > DELIMITER_BYTES_MAX) => {
+            plan_err!("the delimiter of string_agg is too long")
+        }
+        "approx_percentile_cont" | "approx_percentile_cont_with_weight"
+            if last.as_literal().is_some() && count().is_none_or(|centroids| centroids > CENTROIDS_MAX) =>
+        {
+            plan_err!("{aggregate} takes at most {CENTROIDS_MAX} centroids")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// It prints, hashes and compares as the function inside, so that equal plans of two queries stay equal.
+struct Metered {
+    inner: Arc<ScalarUDF>,
+    /// `None` while planning.
+    meter: Option<Arc<Meter>>,
+}
+
+impl ScalarUDFImpl for Metered {
+    fn name(&self) -> &str {
+        self.inner.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.inner.aliases()
+    }
+
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        self.inner.schema_name(arguments)
+    }
+
+    fn signature(&self) -> &Signature {
+        self.inner.signature()
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        self.inner.coerce_types(types)
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.inner.return_type(types)
+    }
+
+    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
+        self.inner.return_field_from_args(arguments)
+    }
+
+    fn documentation(&self) -> Option<&Documentation> {
+        self.inner.documentation()
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let (name, rows) = (self.name(), call.number_rows);
+        let cost = cost::of_amplifier(name).unwrap_or_else(|| cost::of_other(name, is_fixed_width(call.return_type())));
+        // Constants are worked out once even if there are no rows.
+        let costs = cost::by_row(cost, &call.args, if has_columns(&call) { rows } else { rows.max(1) })?;
+        let dearest = costs.iter().copied().max().unwrap_or(0);
+        let Some(meter) = &self.meter else {
+            let is_small = dearest <= FOLDED_BYTES_MAX;
+            return if is_small { self.inner.invoke_with_args(call) } else { plan_err!("{name} is too large here") };
+        };
+        if dearest > VALUE_BYTES_MAX {
+            let limit = VALUE_BYTES_MAX >> 20;
+            return Err(QueryError::TooLarge(format!("one value of {name} could take over {limit} MiB")).into());
+        }
+
+        let (mut charge, mut made_bytes, mut parts) = (meter.no_charge(), 0, Vec::new());
+        let slices =
+            runs(&costs, if costs.iter().sum::<usize>() <= WHOLE_BYTES_MAX { WHOLE_BYTES_MAX } else { SLICE_BYTES });
+        for &(start, length, bytes) in &slices {
+            charge.resize(made_bytes + bytes, name)?;
+            let length = length.min(rows);
+            let part = match self.inner.invoke_with_args(slice(&call, start, length))? {
+                ColumnarValue::Scalar(value)
+                    if slices.len() == 1 && !has_columns(&call) && value.size() <= FOLDED_BYTES_MAX =>
+                {
+                    return Ok(ColumnarValue::Scalar(value));
+                }
+                part => part.into_array(length)?,
+            };
+            // What a view points to is shared, with the argument or with other views.
+            made_bytes += bytes.min(part.get_buffer_memory_size());
+            parts.push(part);
+        }
+        let whole = match &parts[..] {
+            [whole] => whole.clone(),
+            _ => concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?,
+        };
+        // But whatever takes the result may write out each of them.
+        charge.resize(made_bytes.max(sizes(&whole, Views::WithText).iter().sum()), name)?;
+        charge.keep_while_alive(&whole);
+        Ok(ColumnarValue::Array(whole))
+    }
+}
+
+fn has_columns(call: &ScalarFunctionArgs) -> bool {
+    call.args.iter().any(|argument| matches!(argument, ColumnarValue::Array(_)))
+}
+
+fn slice(call: &ScalarFunctionArgs, start: usize, rows: usize) -> ScalarFunctionArgs {
+    let mut part = ScalarFunctionArgs { number_rows: rows, ..call.clone() };
+    for argument in &mut part.args {
+        if let ColumnarValue::Array(array) = argument
+            && rows < array.len()
+        {
+            // A copy, because some functions size their result by all the bytes behind a slice.
+            *array = make_array(copy_array_data(&array.slice(start, rows).to_data()));
+        }
+    }
+    part
+}
+
+impl fmt::Debug for Metered {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.inner.fmt(formatter)
+    }
+}
+
+impl PartialEq for Metered {
+    fn eq(&self, other: &Self) -> bool {
+        self.inner == other.inner
+    }
+}
+
+impl Eq for Metered {}
+
+impl Hash for Metered {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.inner.hash(hasher);
+    }
+}
+
+/// An operator, or with none, its one operand as it is.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct AsFunction {
+    operator: Option<Operator>,
+    name: String,
+    signature: Signature,
+}
+
+impl AsFunction {
+    fn of(operator: Option<Operator>) -> Arc<ScalarUDF> {
+        let name = operator.map_or("a constant".to_owned(), |operator| operator.to_string());
+        Arc::new(Self { operator, name, signature: Signature::variadic_any(Volatility::Immutable) }.into())
+    }
+
+    /// Over a table of its operands.
+    fn physical(&self, operands: &[FieldRef]) -> (Arc<dyn PhysicalExpr>, Schema) {
+        let column = |at: usize| Arc::new(expressions::Column::new(operands[at].name(), at));
+        let expr: Arc<dyn PhysicalExpr> = match self.operator {
+            Some(operator) => Arc::new(expressions::BinaryExpr::new(column(0), operator, column(1))),
+            None => column(0),
+        };
+        (expr, Schema::new(operands))
+    }
+}
+
+impl ScalarUDFImpl for AsFunction {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        internal_err!("the field is asked for instead")
+    }
+
+    fn return_field_from_args(&self, operands: ReturnFieldArgs) -> Result<FieldRef> {
+        let (expr, schema) = self.physical(operands.arg_fields);
+        expr.return_field(&schema)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let rows = if has_columns(&call) { call.number_rows } else { 1 };
+        let columns = call.args.iter().map(|operand| operand.to_array(rows)).collect::<Result<Vec<_>>>()?;
+        let fields = columns.iter().map(|column| Field::new("", column.data_type().clone(), true));
+        let (expr, schema) = self.physical(&fields.map(Arc::new).collect::<Vec<_>>());
+        let result = expr.evaluate(&RecordBatch::try_new(Arc::new(schema), columns)?)?.into_array(rows)?;
+        Ok(if has_columns(&call) { result.into() } else { ScalarValue::try_from_array(&result, 0)?.into() })
+    }
+}

@@ -1,0 +1,171 @@
+//! Measures a statement as the planner will see it: with each `WITH` table, alias and named window copied to its uses.
+
+use std::{collections::HashMap, ops::ControlFlow};
+
+use datafusion::sql::{
+    parser::Statement,
+    sqlparser::ast::{
+        self, Expr, GroupByExpr, Ident, ObjectName, Query, Select, TableFactor, Visit, Visitor, visit_expressions,
+    },
+};
+
+use super::{breadth, not_a_read, too_complex};
+use crate::error::{QueryError, Result};
+
+/// Several steps of planning take time in the square of this.
+const DEPTH_MAX: usize = 500;
+/// In nodes of an expression.
+const SIZE_MAX: u64 = 100_000;
+/// What a table, a `SELECT` or a window counts as. Each becomes operators, which every rule of the optimiser visits.
+const OPERATOR_SIZE: u64 = 250;
+const COLUMNS_MAX: usize = 1000;
+const JOINED_TABLES_MAX: usize = 32;
+
+pub(super) fn check(statement: &Statement) -> Result<()> {
+    match statement {
+        Statement::Explain(explain) => check(&explain.statement),
+        Statement::Statement(statement) => match statement.visit(&mut Measure::default()) {
+            Flow::Break(refusal) => Err(refusal),
+            Flow::Continue(()) if breadth::is_bounded(statement) => Ok(()),
+            Flow::Continue(()) => Err(too_complex("its structs could have too many fields")),
+        },
+        _ => Err(not_a_read()),
+    }
+}
+
+#[derive(Default)]
+struct Measure {
+    size: u64,
+    /// Those of `WITH`, each of which is planned once whether or not it is used.
+    size_of_tables: u64,
+    /// The size on entering each query and expression that the visit is inside.
+    entered_at: Vec<u64>,
+    /// The `WITH` tables met so far, by the address of their queries.
+    names: HashMap<*const Query, String>,
+    /// Scopes are ignored: a name costs the most that it has ever stood for.
+    sizes: HashMap<String, u64>,
+}
+
+type Flow = ControlFlow<QueryError>;
+
+fn require(holds: bool, otherwise: impl std::fmt::Display) -> Flow {
+    if holds { Flow::Continue(()) } else { Flow::Break(too_complex(otherwise)) }
+}
+
+impl Measure {
+    fn add(&mut self, size: u64) -> Flow {
+        self.size = self.size.saturating_add(size);
+        require(self.size <= SIZE_MAX, "it is too large once each WITH and alias is written out where it is used")
+    }
+
+    fn enter(&mut self, size: u64) -> Flow {
+        self.entered_at.push(self.size);
+        require(self.entered_at.len() <= DEPTH_MAX, format_args!("it is over {DEPTH_MAX} operators deep; try IN"))?;
+        self.add(size)
+    }
+
+    /// Gives the size of what is left.
+    fn leave(&mut self) -> u64 {
+        self.size - self.entered_at.pop().expect("it was entered")
+    }
+}
+
+impl Visitor for Measure {
+    type Break = QueryError;
+
+    fn pre_visit_query(&mut self, query: &Query) -> Flow {
+        let tables = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.names.extend(tables.map(|table| (&raw const *table.query, key(&table.alias.name))));
+        self.enter(query.pipe_operators.len() as u64 * OPERATOR_SIZE)
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> Flow {
+        let size = self.leave();
+        if let Some(name) = self.names.remove(&&raw const *query) {
+            // It counts where it is used.
+            self.size -= size;
+            self.size_of_tables += size;
+            self.sizes.entry(name).and_modify(|known| *known = size.max(*known)).or_insert(size);
+        }
+        require(self.size_of_tables <= 8 * SIZE_MAX, "its WITH tables are too large together")
+    }
+
+    fn pre_visit_relation(&mut self, table: &ObjectName) -> Flow {
+        let name = table.0.iter().filter_map(|part| part.as_ident()).map(key).collect::<Vec<_>>().join(".");
+        self.add(self.sizes.get(&name).copied().unwrap_or(0))
+    }
+
+    fn pre_visit_table_factor(&mut self, _: &TableFactor) -> Flow {
+        self.add(OPERATOR_SIZE)
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> Flow {
+        require(select.projection.len() <= COLUMNS_MAX, format_args!("it has over {COLUMNS_MAX} columns"))?;
+        let tables: usize = select.from.iter().map(|table| 1 + table.joins.len()).sum();
+        require(tables <= JOINED_TABLES_MAX, format_args!("it joins over {JOINED_TABLES_MAX} tables"))?;
+        self.add(OPERATOR_SIZE)
+    }
+
+    // Afterwards, when the depth of what `nodes` walks has been checked.
+    fn post_visit_select(&mut self, select: &Select) -> Flow {
+        let largest_column = select.projection.iter().map(nodes).max().unwrap_or(0);
+        let may_name_a_column = nodes(&select.group_by) + nodes(&select.having) + nodes(&select.qualify);
+        self.add(largest_column * may_name_a_column)?;
+        self.add(nodes(&select.named_window) * (nodes(&select.projection) + nodes(&select.qualify)))?;
+        let GroupByExpr::Expressions(keys, _) = &select.group_by else { return Flow::Continue(()) };
+        let sets = keys.iter().map(grouping_sets).fold(1, u64::saturating_mul);
+        self.add((sets - 1).saturating_mul(OPERATOR_SIZE + nodes(keys)))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> Flow {
+        let is_window = matches!(expr, Expr::Function(call) if call.over.is_some());
+        self.enter(if is_window { OPERATOR_SIZE } else { 1 })
+    }
+
+    fn post_visit_expr(&mut self, expr: &Expr) -> Flow {
+        require(!names_a_fixed_size(expr), "a type is too long, or has a fixed size")?;
+        let size = self.leave();
+        match expr {
+            // Planned as a `CASE` that repeats the operands.
+            Expr::AnyOp { .. } | Expr::AllOp { .. } => self.add(size * 7),
+            _ => Flow::Continue(()),
+        }
+    }
+}
+
+fn key(name: &Ident) -> String {
+    name.value.to_lowercase()
+}
+
+fn nodes(tree: &impl Visit) -> u64 {
+    let mut nodes = 0;
+    let _ = visit_expressions(tree, |_| {
+        nodes += 1;
+        ControlFlow::<()>::Continue(())
+    });
+    nodes
+}
+
+fn grouping_sets(key: &Expr) -> u64 {
+    match key {
+        Expr::Cube(keys) => 2_u64.saturating_pow(keys.len() as u32),
+        Expr::Rollup(sets) | Expr::GroupingSets(sets) => sets.len() as u64 + 1,
+        _ => 1,
+    }
+}
+
+/// A NULL of the type `BIGINT[1000000000]` takes 8 GB. Arrow's own names of types are parsed by recursion, too.
+fn names_a_fixed_size(expr: &Expr) -> bool {
+    let has_length = |data_type: &ast::DataType| {
+        data_type.to_string().split('[').skip(1).any(|after_bracket| !after_bracket.starts_with(']'))
+    };
+    match expr {
+        Expr::Cast { data_type, .. } => has_length(data_type),
+        Expr::TypedString(typed) => has_length(&typed.data_type),
+        Expr::Function(call) if call.name.to_string().to_lowercase().contains("arrow_") => {
+            let ast::FunctionArguments::List(list) = &call.args else { return false };
+            list.args.iter().skip(1).map(ToString::to_string).any(|name| name.len() > 256 || name.contains("FixedSize"))
+        }
+        _ => false,
+    }
+}

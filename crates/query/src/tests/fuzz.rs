@@ -1,0 +1,196 @@
+//! Random SQL, of every function that DataFusion has. With mild arguments it must get DataFusion's own answer; with
+//! extreme ones, or with its words shuffled, any answer or refusal that stays within the node's memory.
+
+use std::{collections::HashMap, time::Duration};
+
+use datafusion::{execution::SessionState, logical_expr::Volatility, sql::sqlparser::keywords::ALL_KEYWORDS};
+use stratum_fuzz::{IndexedRandom, Rng, SmallRng, edge};
+
+use super::hostile::{BYTES_MAX, Target, nest, sorted_lines, tower};
+use crate::QueryError;
+
+/// `@` is an expression, and `#` a literal number.
+#[rustfmt::skip]
+const OPERATORS: &[&str] = &[
+    "(@ || @)", "(@ + @)", "(@ * @)", "(@ % @)", "(@ << @)", "(@ = @)", "(@ AND @)", "(@ ~ @)", "(@ LIKE @)",
+    "(@ ILIKE @)", "(@ SIMILAR TO @)", "(@ @> @)", "(@ BETWEEN @ AND @)", "(@ IN (@, @))", "(@ IS NULL)", "[@, @]",
+    "(@)[@]", "(@)[@:@]", "{'a': @, 'b': @}", "MAP {'a': @}", "CASE WHEN @ IS NULL THEN @ ELSE @ END", "(@)::text",
+    "(@)::bytea", "TRY_CAST(@ AS BIGINT)", "(@)::timestamp", "(@)::decimal(#, #)", "(@ = ANY(@))", "(-@)",
+    "(SELECT max(@) FROM t)", "(@ AT TIME ZONE 'Asia/Tokyo')",
+];
+/// `$` is a call of an aggregate, and `^` of a window function. Each gives the same rows in whatever order it reads.
+const ORDERLESS: &[&str] = &[
+    "SELECT @ FROM t",
+    "SELECT @ FROM t",
+    "SELECT @",
+    "SELECT v FROM t WHERE (@) IS NOT NULL",
+    "SELECT @ k, count(*) FROM t GROUP BY k",
+    "SELECT unnest(@), v FROM t",
+    "SELECT DISTINCT @ FROM t, (SELECT @ c FROM t WHERE v < 3)",
+    "SELECT v, c FROM t JOIN (SELECT v w, @ c FROM t) ON v % 7 = w",
+];
+const OTHERS: &[&str] = &[
+    "SELECT $ FROM t",
+    "SELECT @ k, $ m FROM t GROUP BY k ORDER BY m LIMIT #",
+    "SELECT $ OVER (ORDER BY v ROWS BETWEEN # PRECEDING AND # FOLLOWING) FROM t",
+    "SELECT $ OVER (PARTITION BY @) FROM t",
+    "SELECT ^ OVER (ORDER BY @) FROM t",
+    "SELECT * FROM t ORDER BY @ LIMIT # OFFSET #",
+    "SELECT DISTINCT ON (@) * FROM t LIMIT #",
+    "SELECT count(*) FROM generate_series(#, #, #)",
+    "SELECT v FROM t WHERE s IN (SELECT @ FROM t) OR EXISTS (SELECT @ FROM t u WHERE u.v = t.v)",
+    "EXPLAIN ANALYZE SELECT @ FROM t",
+];
+#[rustfmt::skip]
+const MILD: &[&str] = &[
+    "v", "v", "s", "s", "l", "l", "time", "1", "2", "0", "NULL", "0.5", "'a'", "'é,b'", "'%Y'", "'(.)'", "'g'", "'hex'",
+    "'day'", "true", "[1, 2]", "['a', NULL]", "[l, l]", "interval '1 day'", "date '2020-01-01'",
+];
+#[rustfmt::skip]
+const EXTREME: &[&str] = &[
+    "#", "#", "#", "-#", "(v * #)", "1e308", "'NaN'::double", "''", "repeat(s, #)", "repeat('%+', #)", "range(#)",
+    "array_repeat(s, #)", "interval '# seconds'", "'#'", "'%#Y'", "'.{#}'", "to_timestamp(#)",
+];
+const TABLES: [&str; 2] = [
+    "SELECT v, 'row ' || v s, [v, 1] l, to_timestamp(v) AS time FROM generate_series(1, 300) g(v)",
+    "SELECT length(body)::bigint v, body s, [service, host] l, time FROM logs",
+];
+
+struct Writer<'a> {
+    random: &'a mut SmallRng,
+    names: &'a Names,
+    is_mild: bool,
+}
+
+struct Names {
+    functions: Vec<String>,
+    aggregates: Vec<String>,
+    windows: Vec<String>,
+}
+
+impl Names {
+    fn of(state: &SessionState) -> Self {
+        fn sorted<T>(all: &HashMap<String, T>, wanted: impl Fn(&str, &T) -> bool) -> Vec<String> {
+            let mut names: Vec<_> = all.iter().filter(|(name, it)| wanted(name, it)).map(|it| it.0.clone()).collect();
+            names.sort();
+            names
+        }
+        Self {
+            functions: sorted(state.scalar_functions(), |name, function| {
+                // The others differ from one engine to the next.
+                name == function.name() && function.signature().volatility == Volatility::Immutable
+            }),
+            aggregates: sorted(state.aggregate_functions(), |_, _| true),
+            windows: sorted(state.window_functions(), |_, _| true),
+        }
+    }
+}
+
+impl Writer<'_> {
+    fn fill(&mut self, template: &str, depth: usize) -> String {
+        let mut sql = String::new();
+        for (at, piece) in template.split("@>").enumerate() {
+            sql += if at > 0 { "@>" } else { "" };
+            for character in piece.chars() {
+                match character {
+                    '@' => sql += &self.expression(depth),
+                    '#' if self.is_mild => sql += &self.random.random_range(1..10).to_string(),
+                    '#' if self.random.random() => sql += &(edge(self.random) >> 1).to_string(),
+                    '#' => sql += &(1_u64 << self.random.random_range(0..24)).to_string(),
+                    '$' => sql += &self.call(&self.names.aggregates, depth),
+                    '^' => sql += &self.call(&self.names.windows, depth),
+                    other => sql.push(other),
+                }
+            }
+        }
+        sql
+    }
+
+    fn one_of(&mut self, templates: &[&str], depth: usize) -> String {
+        let template = templates.choose(self.random).unwrap();
+        self.fill(template, depth)
+    }
+
+    fn expression(&mut self, depth: usize) -> String {
+        match self.random.random_range(0..8) {
+            0..5 if depth == 0 => self.call(&self.names.functions, 1),
+            0 if depth < 3 => self.call(&self.names.functions, depth + 1),
+            1 | 5 | 6 if depth < 1 + self.random.random_range(0..2) => self.one_of(OPERATORS, depth + 1),
+            2..5 if !self.is_mild => self.one_of(EXTREME, depth),
+            _ => self.one_of(MILD, depth),
+        }
+    }
+
+    fn call(&mut self, names: &[String], depth: usize) -> String {
+        let (name, count) = (names.choose(self.random).unwrap(), *[1, 1, 2, 2, 3, 3, 4].choose(self.random).unwrap());
+        format!("{name}({})", self.fill(&["@"; 4][..count].join(", "), depth.max(1)))
+    }
+
+    fn query(&mut self) -> String {
+        let table = TABLES.choose(self.random).unwrap();
+        let height = self.random.random_range(1..40);
+        // A step that is given its own result.
+        let step = self.expression(0);
+        let query = match self.random.random_range(0..10) {
+            _ if self.is_mild => self.one_of(ORDERLESS, 0),
+            0 => {
+                let chain =
+                    tower("SELECT * FROM t", &format!("SELECT v, {step} s, l, time FROM @"), height, "SELECT * FROM @");
+                format!("SELECT * FROM ({chain}) WHERE s IS NOT NULL")
+            }
+            1 if step.matches("(s").count() == 1 => {
+                format!("SELECT {} FROM t", nest(&step.replace('@', "").replace("(s", "(@"), height, "s"))
+            }
+            2..6 => self.one_of(OTHERS, 0),
+            _ => self.one_of(ORDERLESS, 0),
+        };
+        match query.strip_prefix("EXPLAIN ANALYZE") {
+            Some(query) => format!("EXPLAIN ANALYZE WITH t AS ({table}) {query}"),
+            None => format!("WITH t AS ({table}) {query}"),
+        }
+    }
+
+    /// Repeats some words, and puts keywords among them.
+    fn garble(&mut self, sql: &str) -> String {
+        let mut words: Vec<_> = sql.split_inclusive([' ', '(', ')', '[', ']']).map(str::to_owned).collect();
+        for _ in 0..self.random.random_range(1..3) {
+            let at = self.random.random_range(0..words.len());
+            if self.random.random() {
+                let after = [" ", " ", "(", "<"].choose(self.random).unwrap();
+                words.insert(at, format!("{}{after}", ALL_KEYWORDS.choose(self.random).unwrap()));
+            }
+            let end = words.len().min(at + self.random.random_range(1..8));
+            let repeated = words[at..end].concat().repeat(*[0, 2, 20, 45, 120, 2000].choose(self.random).unwrap());
+            words.splice(at..end, [repeated]);
+        }
+        words.concat()
+    }
+}
+
+#[test]
+fn fuzz_sql() {
+    Target::with(|target| {
+        let plain = target.fixture.plain();
+        let names = Names::of(&plain.state());
+        stratum_fuzz::run(1500, BYTES_MAX, |random| {
+            let mut writer = Writer { is_mild: random.random_ratio(1, 3), random, names: &names };
+            let mut sql = writer.query();
+            if !writer.is_mild && writer.random.random_ratio(1, 4) {
+                sql = writer.garble(&sql);
+            }
+            stratum_fuzz::show(&sql);
+            let answer = target.ask(&sql, Duration::from_millis(if writer.is_mild { 300_000 } else { 200 }));
+            match &answer {
+                Ok(batches) if writer.is_mild => {
+                    let expected = target.expected(&plain, &sql);
+                    assert!(expected.is_none_or(|lines| lines == sorted_lines(batches)), "a wrong answer to {sql}");
+                }
+                Err(QueryError::Invalid(error)) if writer.is_mild => {
+                    assert!(target.expected(&plain, &sql).is_none(), "{error:.200}, for {sql}");
+                }
+                _ => {}
+            }
+            answer.is_ok()
+        });
+    });
+}

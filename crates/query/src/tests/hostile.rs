@@ -1,0 +1,217 @@
+//! SQL that once crashed a node, exhausted its memory or held a thread for ever, and plain SQL that the cures must
+//! leave alone.
+
+use std::time::Duration;
+
+use stratum_model::{Signal, Tenant};
+use tokio::runtime::Runtime;
+
+use super::fixture::{Fixture, lines};
+use crate::{Config, Engine, QueryError, SqlRequest};
+
+/// Of a node with `--memory 512MiB`, all that queries may use at their worst.
+pub const BYTES_MAX: usize = 320 << 20;
+
+/// The engine of a small node, on one thread with a node's stack, so that all its memory is counted.
+pub struct Target {
+    runtime: Runtime,
+    pub fixture: Fixture,
+}
+
+impl Target {
+    pub fn with(test: impl FnOnce(&Self) + Send) {
+        let run = || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            let fixture = runtime.block_on(async {
+                let mut fixture = Fixture::new(1).await;
+                fixture.flush(Signal::Logs, 1000, 0..60, 100).await;
+                let config =
+                    Config { memory_bytes: 80 << 20, cache_bytes: 8 << 20, cores: 1, spill_dir: std::env::temp_dir() };
+                Fixture { engine: Engine::new(fixture.catalog.clone(), fixture.store.clone(), config), ..fixture }
+            });
+            test(&Self { runtime, fixture });
+        };
+        let thread = std::thread::Builder::new().stack_size(16 << 20);
+        std::thread::scope(|scope| thread.spawn_scoped(scope, run).unwrap().join().unwrap());
+    }
+
+    pub fn ask(&self, sql: &str, timeout: Duration) -> Result<Vec<arrow::array::RecordBatch>, QueryError> {
+        let request = SqlRequest { timeout, ..Fixture::request(sql) };
+        Ok(self.runtime.block_on(self.fixture.engine.sql(&Tenant::default(), request))?.value.batches)
+    }
+
+    /// What DataFusion alone answers, in order of the rows' text.
+    pub fn expected(&self, plain: &datafusion::prelude::SessionContext, sql: &str) -> Option<Vec<String>> {
+        let batches = self.runtime.block_on(async { plain.sql(sql).await?.collect().await }).ok()?;
+        Some(sorted_lines(&batches))
+    }
+}
+
+pub fn sorted_lines(batches: &[arrow::array::RecordBatch]) -> Vec<String> {
+    let mut lines = lines(batches);
+    lines.sort();
+    lines
+}
+
+/// `template` put in place of its own `@`, `depth` times over.
+pub fn nest(template: &str, depth: usize, core: &str) -> String {
+    (0..depth).fold(core.to_owned(), |inner, _| template.replace('@', &inner))
+}
+
+/// A chain of `WITH` tables, each made of the one before, which is `@`.
+pub fn tower(first: &str, step: &str, height: usize, last: &str) -> String {
+    let on = |template: &str, floor: usize| template.replace('@', &format!("t{floor}"));
+    let steps: String = (0..height).map(|floor| format!(", t{} AS ({})", floor + 1, on(step, floor))).collect();
+    format!("WITH t0 AS ({first}){steps} {}", on(last, height))
+}
+
+fn list(count: usize, item: impl Fn(usize) -> String) -> String {
+    (0..count).map(item).collect::<Vec<_>>().join(", ")
+}
+
+const ROWS: &str = "generate_series(1, 8192) g(v)";
+const LONG: &str = "(SELECT max(repeat('x', 500000 + v)) s FROM generate_series(1, 1) g(v))";
+
+fn check(target: &Target, sql: &str, refusal: &str) {
+    let timeout = Duration::from_millis(if refusal == "out of time" { 300 } else { 300_000 });
+    let (outcome, bytes) = stratum_fuzz::peak_bytes(0, || target.ask(sql, timeout).map(drop));
+    let outcome = outcome.map_or_else(|error| error.to_string(), |()| "answered".to_owned());
+    assert!(outcome.contains(refusal) && bytes < BYTES_MAX, "{sql:.300}: {outcome:.300}, in {bytes} bytes");
+}
+
+#[test]
+fn sql_that_planning_could_not_survive_is_refused() {
+    let all = "SELECT * FROM @";
+    Target::with(|target| {
+        let check = |sql: String, refusal| check(target, &sql, refusal);
+        check(format!("SELECT 1{}", "+1".repeat(120_000)), "names and operators");
+        check(format!("SELECT 1{}", "+1".repeat(8000)), "operators deep");
+        check(format!("SELECT 1{}", " UNION SELECT 1".repeat(4000)), "each WITH");
+        check(format!("SELECT NULL::INT{}", "[]".repeat(1000)), "nested too deeply");
+        check(format!("SELECT NULL::{}", "ARRAY<".repeat(4000)), "nested too deeply");
+        check(format!("{}SELECT 1", "EXPLAIN ".repeat(8000)), "nested too deeply");
+        for opening in ["CAST(", "position(", "ARRAY[", "INTERVAL ", "a.not-"] {
+            check(format!("SELECT {}", opening.repeat(45)), "deeply nested");
+        }
+        check(format!("SELECT 1 FROM {}", list(100, |at| format!("logs a{at}"))), "joins over");
+        check(format!("SELECT {}", list(30_000, |at| at.to_string())), "columns");
+        check(tower("SELECT 1 x", "SELECT * FROM @ UNION ALL SELECT * FROM @", 40, all), "each WITH");
+        check(tower("SELECT 1 x", "SELECT (SELECT x FROM @) + (SELECT x FROM @) x", 40, all), "each WITH");
+        check(format!("SELECT 1 FROM {ROWS} GROUP BY CUBE({})", list(30, |at| format!("v + {at}"))), "each WITH");
+        let ones = list(20_000, |_| "1".into());
+        check(format!("SELECT v IN ({ones}) FROM {ROWS} GROUP BY {ones}"), "each WITH");
+        check(format!("SELECT {} FROM {ROWS}", nest("(@ > ALL([true, v > 1]))", 15, "(v > 0)")), "each WITH");
+        let numbers = format!("SELECT v x FROM {ROWS}");
+        check(tower(&numbers, "SELECT x+x+x+x x FROM @", 16, "SELECT * FROM @ WHERE x > 1"), "each column's");
+        check(tower(&numbers, "SELECT struct(x, x, x, x) x FROM @", 16, all), "too many fields");
+        check(format!("SELECT {} FROM {ROWS}", nest("(@ BETWEEN true AND v > 2)", 22, "(v > 0)")), "each column's");
+        check(format!("SELECT {} FROM logs", nest("coalesce(@, host)", 24, "host")), "each column's");
+        check("SELECT NULL::BIGINT[1000000000]".into(), "fixed size");
+        check(format!("SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') FROM {ROWS}"), "fixed size");
+        check("SELECT * FROM generate_series(1, length(repeat('x', 2000000000)))".into(), "must be an INTEGER");
+    });
+}
+
+#[test]
+fn sql_that_would_outgrow_the_node_is_refused() {
+    let (long_literal, texts) = (format!("'{}'", "x".repeat(200_000)), format!("SELECT 'row ' || v x FROM {ROWS}"));
+    Target::with(|target| {
+        let check = |sql: String, refusal| check(target, &sql, refusal);
+        for call in [
+            "repeat('x', 2000000000)",
+            "lpad('x', 2000000000)",
+            "range(1000000000)",
+            "generate_series(timestamp '2000-01-01', timestamp '2100-01-01', interval '1 second')",
+            "array_repeat(1, 500000000)",
+            "array_resize([1], 500000000, 0)",
+            "array_to_string(range(100000), repeat('x', 20000))",
+            "array_replace_all(array_repeat('a', 50000), 'a', repeat('x', 40000))",
+            "array_has_all(range(300000), range(300000))",
+            "levenshtein(repeat('a', 500000), repeat('b', 500000))",
+            &nest("replace(@, 'x', 'xxxxxxxxxx')", 9, "'xx'"),
+        ] {
+            check(format!("SELECT {call}"), "one value of");
+        }
+        for value in [
+            "rpad('x', 200000 + v)",
+            "range(50000)",
+            &nest("regexp_replace(@, '.', 'xxxxxxxxxx', 'g')", 5, "v::text"),
+            &nest("encode(@::bytea, 'hex')", 16, "v::text"),
+            &long_literal,
+            &format!("v || {long_literal}"),
+            &format!("CASE WHEN v > 0 THEN {long_literal} END"),
+            LONG,
+            "array_agg(v) OVER (ORDER BY v)",
+            "string_agg(v::text, ',') OVER ()",
+        ] {
+            check(format!("SELECT {value} FROM {ROWS}"), "working memory");
+        }
+        for step in ["x || x || x || x", "concat(x, x, x, x)", "[x, x, x, x]"] {
+            check(tower(&texts, &format!("SELECT {step} x FROM @"), 6, "SELECT * FROM @"), "working memory");
+        }
+        for sql in [
+            format!("SELECT {}", list(900, |at| format!("repeat('x', {})", 1_000_000 + at))),
+            format!("SELECT v, s FROM {LONG}, {ROWS}"),
+            format!("SELECT v, s FROM {LONG} JOIN {ROWS} ON v / 100000 = length(s) % 1"),
+            format!("SELECT unnest(a), a FROM (SELECT array_agg(v) a FROM {ROWS})"),
+            format!("SELECT first_value(repeat('x', 500000 / (v * v))) OVER (ORDER BY v) FROM {ROWS}"),
+            "SELECT max(s) FROM (SELECT sum(v) OVER () s FROM generate_series(1, 1000000000) g(v))".into(),
+        ] {
+            check(sql, "working memory");
+        }
+        let doubling = format!("SELECT 'x' UNION ALL SELECT {} FROM r", ["s"; 200].join(" || "));
+        check(format!("WITH RECURSIVE r(s) AS ({doubling}) SELECT count(s) FROM r"), "working memory");
+        check(format!("SELECT string_agg(body, {long_literal}) FROM logs"), "delimiter");
+        check(format!("SELECT approx_percentile_cont(v, 0.5, 100000000000) FROM {ROWS}"), "centroids");
+        check(format!("SELECT v, max(v + 1) m FROM {ROWS} GROUP BY v ORDER BY m DESC LIMIT 10000000000"), "answered");
+    });
+}
+
+#[test]
+fn the_deadline_stops_work_within_a_batch() {
+    let frame = "ORDER BY v ROWS BETWEEN 200000 PRECEDING AND 200000 FOLLOWING";
+    Target::with(|target| {
+        for sql in [
+            format!("SELECT max(m) FROM (SELECT median(v) OVER ({frame}) m FROM generate_series(1, 400000) g(v))"),
+            format!(r"SELECT count(*) FROM {ROWS} WHERE regexp_like('a', '\w{{100}}' || v)"),
+            format!(r"SELECT count(*) FROM {ROWS} WHERE 'a' ~ ('\w{{100}}' || v)"),
+        ] {
+            check(target, &sql, "out of time");
+        }
+    });
+}
+
+#[test]
+fn plain_sql_is_answered_as_datafusion_answers_it() {
+    let ids = list(7000, |at| format!("'{at:032x}'"));
+    let terms = (0..400).map(|at| format!("body = 'text {at}'")).collect::<Vec<_>>().join(" OR ");
+    let long = "x".repeat(300);
+    let queries = [
+        format!("SELECT count(*) FROM logs WHERE trace_id IN ({ids})"),
+        format!("SELECT count(*) FROM logs WHERE {terms}"),
+        format!("SELECT 0{}", " UNION ALL SELECT count(*) FROM logs".repeat(100)),
+        tower("SELECT length(body) x FROM logs", "SELECT x + 1 x FROM @ WHERE x > 0", 20, "SELECT sum(x) FROM @"),
+        format!("SELECT '{long}', max('{long}'), max(CASE WHEN level = 'INFO' THEN '{long}' END) FROM logs"),
+        format!("SELECT v, '{long}' FROM {ROWS} UNION ALL VALUES (0, '{long}') ORDER BY 2, 1"),
+        // Its worst case is many slices.
+        format!("SELECT regexp_replace(rpad(v::text, 200, 'ab'), '[0-9]+', '{long}', 'g') FROM {ROWS}"),
+        "SELECT service || '/' || host, count(*) FILTER (WHERE body ~ host) FROM logs GROUP BY 1".into(),
+        "SELECT lower(level), upper(host), count(*) FROM logs GROUP BY CUBE(lower(level), upper(host))".into(),
+        "SELECT DISTINCT concat(service, (SELECT max(body) FROM logs)), (SELECT min(host) FROM logs) FROM logs".into(),
+        "SELECT length(repeat('ab', 1000000)), cardinality(range(100000)), uuid() = uuid()".into(),
+        "SELECT unnest(string_to_array(body, ' ')) word, count(*) FROM logs GROUP BY word".into(),
+        "SELECT a.body, b.body FROM logs a JOIN logs b ON lower(a.trace_id) = b.trace_id".into(),
+        "SELECT v, array_agg(v) OVER (ORDER BY v ROWS 3 PRECEDING), count(*) OVER () FROM range(100000) g(v)".into(),
+        "SELECT max(s) FROM (SELECT sum(v) OVER (ORDER BY v DESC) s FROM range(1000000) g(v))".into(),
+        "WITH RECURSIVE r(n, s) AS (SELECT 1, 'a' UNION ALL SELECT n + 1, s || n FROM r WHERE n < 50) SELECT * FROM r"
+            .into(),
+    ];
+    Target::with(|target| {
+        let plain = target.fixture.plain();
+        for sql in queries {
+            let answer = target.ask(&sql, Duration::from_secs(300)).map(|batches| sorted_lines(&batches));
+            let expected = target.expected(&plain, &sql).unwrap_or_else(|| panic!("{sql:.200} is not valid"));
+            assert!(answer.as_ref() == Ok(&expected), "{sql:.200}: {:.300}", format!("{answer:?}"));
+        }
+    });
+}
