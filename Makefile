@@ -11,7 +11,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build page test test-page deny sample tools demo toolchain linters go node chromium
+.PHONY: build page test test-page fuzz deny sample tools demo toolchain linters go node chromium
 
 build: toolchain
 	@$(MAKE) --no-print-directory page || rm -rf $(dir $(PAGE))
@@ -37,6 +37,12 @@ deny: .tools/bin/cargo-deny
 # Unoptimised, which builds in a fraction of the time.
 .tools/bin/cargo-deny: | toolchain
 	CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --root .tools cargo-deny@0.22.3
+
+# Each fuzz test for this long, from a new seed. crates/fuzz says how to replay a failure.
+FUZZ_SECONDS ?= 600
+fuzz: toolchain
+	STRATUM_FUZZ_SECONDS=$(FUZZ_SECONDS) STRATUM_FUZZ_SEED=$$(date +%s)000000 \
+		cargo test --release --locked --workspace --lib --no-fail-fast fuzz_ -- --show-output
 
 demo: build
 	target/release/stratum-lab demo $(DEMO_FLAGS)

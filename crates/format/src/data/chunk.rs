@@ -30,6 +30,7 @@ use parquet::{
 use super::{
     encoding::PAGE_BYTES_MAX,
     layout::{map_type, stored_type, string_map_type},
+    page,
 };
 use crate::{Storage, compression, error::Damage};
 
@@ -124,7 +125,8 @@ impl RowGroups for OneField<'_> {
         let chunk = ColumnChunkMetaData::builder(self.decoder.metadata.file_metadata().schema_descr().column(leaf))
             .set_total_compressed_size(bytes.len() as i64)
             .build()?;
-        let pages = Decompressing(SerializedPageReader::new(Arc::new(bytes), &chunk, self.rows, None)?);
+        let pages = SerializedPageReader::new(Arc::new(bytes), &chunk, self.rows, None)?;
+        let pages = Decompressing { pages, is_of_map: chunk.column_descr().max_rep_level() > 0 };
         Ok(Box::new(OneChunk(Some(Box::new(pages)))))
     }
 
@@ -150,26 +152,27 @@ impl Iterator for OneChunk {
 impl PageIterator for OneChunk {}
 
 /// Parquet's reader is told that the pages are not compressed, or it would make zstd contexts for every chunk.
-struct Decompressing(SerializedPageReader<Bytes>);
+struct Decompressing {
+    pages: SerializedPageReader<Bytes>,
+    is_of_map: bool,
+}
 
 impl PageReader for Decompressing {
     fn get_next_page(&mut self) -> ParquetResult<Option<Page>> {
-        let mut page = self.0.get_next_page()?;
-        if let Some(Page::DataPage { buf, .. } | Page::DataPageV2 { buf, .. } | Page::DictionaryPage { buf, .. }) =
-            &mut page
-        {
-            let plain = compression::decompress(buf, PAGE_BYTES_MAX as u64);
-            *buf = plain.map_err(|damage| ParquetError::General(format!("{damage:?}")))?.into();
-        }
-        Ok(page)
+        let damaged = |damage| ParquetError::General(format!("{damage:?}"));
+        let Some(mut page) = self.pages.get_next_page()? else { return Ok(None) };
+        let (Page::DataPage { buf, .. } | Page::DataPageV2 { buf, .. } | Page::DictionaryPage { buf, .. }) = &mut page;
+        *buf = compression::decompress(buf, PAGE_BYTES_MAX as u64).map_err(damaged)?.into();
+        page::check(&page, self.is_of_map).map_err(damaged)?;
+        Ok(Some(page))
     }
 
     fn peek_next_page(&mut self) -> ParquetResult<Option<PageMetadata>> {
-        self.0.peek_next_page()
+        self.pages.peek_next_page()
     }
 
     fn skip_next_page(&mut self) -> ParquetResult<()> {
-        self.0.skip_next_page()
+        self.pages.skip_next_page()
     }
 }
 

@@ -12,6 +12,7 @@ mod fuzz;
 mod gather;
 mod layout;
 mod merge;
+mod page;
 mod reader;
 #[cfg(test)]
 mod tests;

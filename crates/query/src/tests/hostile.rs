@@ -104,7 +104,7 @@ fn sql_that_planning_could_not_survive_is_refused() {
         let numbers = format!("SELECT v x FROM {ROWS}");
         check(tower(&numbers, "SELECT x+x+x+x x FROM @", 16, "SELECT * FROM @ WHERE x > 1"), "each column's");
         check(tower(&numbers, "SELECT struct(x, x, x, x) x FROM @", 16, all), "too many fields");
-        check(format!("SELECT {} FROM {ROWS}", nest("(@ BETWEEN true AND v > 2)", 22, "(v > 0)")), "each column's");
+        check(format!("SELECT {} FROM {ROWS}", nest("(@ BETWEEN true AND (v > 2))", 22, "(v > 0)")), "each column's");
         check(format!("SELECT {} FROM logs", nest("coalesce(@, host)", 24, "host")), "each column's");
         check("SELECT NULL::BIGINT[1000000000]".into(), "fixed size");
         check(format!("SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') FROM {ROWS}"), "fixed size");

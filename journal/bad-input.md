@@ -1,0 +1,60 @@
+# Bad input
+
+No request and no stored byte may crash a node, exhaust its memory or hold one of its threads.
+
+## SQL
+
+111 hand-written queries were sent to a node with `--memory 512MiB`, 10,001 rows and a deadline of 1.5 s. A watchdog killed it at
+1,000 MiB. Before this work **68 of them did harm**; the shortest was `SELECT repeat('x', 2000000000)`.
+
+| harm | queries | examples |
+|---|---|---|
+| abort | 10 | `1+1+...` and `EXPLAIN EXPLAIN ...` (stack); `GROUP BY ... ORDER BY max(..) LIMIT 10000000000` and a large centroid count (one allocation) |
+| over `--memory` | 37 | `repeat`, `lpad`, `range`, towers of `replace`; a 200 KB literal copied to each row; `sum(v) OVER ()` on a long input; `CUBE` of 30 keys |
+| a thread held past the deadline | 21 | 45 unclosed `CAST(`, which the parser tries in two ways each; `WITH` tables that double; `median` over a wide frame |
+
+None could write, change a setting or read a file.
+
+### Options
+
+- **Stop the query in the allocator.** It would catch everything. But an allocator may not unwind, and returning null aborts. Not built.
+- **Run SQL in a child process.** Also complete, but the scan, the cache and the snapshot would all have to cross a pipe. Not built.
+- **Remove the functions that amplify.** `||`, a long literal and a join amplify too, and `replace` is everyday SQL.
+- **Bound each stage before it starts.** Chosen; `crates/query/src/sql/guard/mod.rs` has the map. It is a list, so it can have gaps, and
+  each new DataFusion must be fuzzed again. The generator takes its functions from DataFusion's registry for that reason.
+
+Three things were not obvious.
+
+- A worst case is useless as a verdict: `regexp_replace(body, '[0-9]+', '<n>', 'g')` could triple its input and never does. So a call whose
+  worst case is large is made in slices, and only what it really returned stays charged. Slices also let the deadline in.
+- Nothing says when a function's result has been used. The meter keeps a weak reference, and stops charging when that is dead.
+- The optimiser calls functions on constants before the query has a meter. They refuse to make over 1 KiB there, and DataFusion then
+  leaves the call for run time, where it is charged.
+
+With the first version, 3 of the 111 still did harm. Two are cured (the grouping limit, and a join's pieces that never yielded).
+
+### Wrong guesses
+
+- Weighing the plan would catch `struct(x, x)` doubling through `WITH` tables. It did with 40 steps only because that is many tables;
+  16 steps of four fields hung inside the planner, before there was a plan. Hence `breadth.rs`.
+- Slices are free. `concat` sizes its result by all the bytes behind a slice, and a test held 346 MB against a limit of 64 MiB. They are now copied.
+- Counting a `WITH` table both where it is defined and where it is used is close enough. It refused a plain chain of 20.
+
+### Still open
+
+- **One regular expression on one long value cannot be interrupted.** `regexp_count(body, 'y*z|y')` is quadratic, and on a body of
+  500,000 `y` it holds a query thread past its deadline. Pricing every search at its worst would refuse ordinary ones.
+- Planning still cannot be interrupted. The slowest that was found within the limits, 490 additions, took 1.4 s on a busy machine.
+- Working memory is at least 128 MiB for all queries together, so on a node under about 512 MiB it is not inside `--memory`.
+
+## Fuzzing
+
+The harnesses are tests named `fuzz_*`, on `crates/fuzz`. They mutate valid input with knowledge of its structure, and an allocator counts
+what each case holds. None is guided by coverage, which would need a second build of every dependency.
+
+- **OTLP**: one message is changed, however deep, and the lengths around it are mended. What is accepted is also stored, merged and read back.
+- **Stored objects**: the change is made inside a zstd frame or beside it, and lengths and checksums are then made to fit.
+- **Catalog**: the simulated cluster, with charter, lease, ledger rows and peer messages garbled as they are read. SlateDB's own files are not fuzzed.
+- **SQL**: with mild arguments the answer must be plain DataFusion's, which is what shows that the guards change no answer.
+
+RUNS
