@@ -23,7 +23,7 @@ async fn work(worker: &Worker) -> Result<()> {
     let Worker { catalog, universe, .. } = worker;
     let row = Row { request: 0, time: catalog.clock()?.now };
     let id = RequestId { newest: None, hash: [universe.roll(0..20) as u8; 16] };
-    catalog.commit(worker.upload(vec![row], 0).await?, vec![id]).await?;
+    catalog.commit(worker.upload(vec![row], 0).await?, vec![id.into()]).await?;
     catalog.status().await;
     let snapshot = catalog.snapshot(None).await?;
     let entries: Vec<_> = snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL).collect();

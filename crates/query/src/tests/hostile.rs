@@ -25,8 +25,13 @@ impl Target {
             let fixture = runtime.block_on(async {
                 let mut fixture = Fixture::new(1).await;
                 fixture.flush(Signal::Logs, 1000, 0..60, 100).await;
-                let config =
-                    Config { memory_bytes: 80 << 20, cache_bytes: 8 << 20, cores: 1, spill_dir: std::env::temp_dir() };
+                let config = Config {
+                    memory_bytes: 80 << 20,
+                    cache_bytes: 8 << 20,
+                    cores: 1,
+                    fan_out_above_bytes: 1 << 30,
+                    spill_dir: std::env::temp_dir(),
+                };
                 Fixture { engine: Engine::new(fixture.catalog.clone(), fixture.store.clone(), config), ..fixture }
             });
             test(&Self { runtime, fixture });
