@@ -57,4 +57,22 @@ what each case holds. None is guided by coverage, which would need a second buil
 - **Catalog**: the simulated cluster, with charter, lease, ledger rows and peer messages garbled as they are read. SlateDB's own files are not fuzzed.
 - **SQL**: with mild arguments the answer must be plain DataFusion's, which is what shows that the guards change no answer.
 
-RUNS
+Each was meant to run for ten CPU-minutes. **None did**: the machine was busy, and these are the times that they got. `make fuzz` runs them all.
+
+| test | cases | accepted | CPU seconds | most held | found |
+|---|---|---|---|---|---|
+| protobuf | 1,223,125 | 58% | 149 | 46 MB | nothing |
+| JSON | 1,340,040 | 17% | 136 | 37 MB | nothing |
+| gzip and zstd | 481,345 | 5% | 139 | 83 MB | nothing |
+| data files, before the cure | 8,191 | | 62 | | a hang |
+| data files, after | 80,706 | 37% | 137 | 56 MB | nothing |
+| indexes | 1,229,879 | 55% | 405 | 60 MB | nothing |
+| rollups | 2,046,695 | 36% | 395 | 67 MB | nothing |
+| catalog | 136,330 | 73% | 411 | 0.5 MB | nothing |
+| SQL | 92,650 | 14% of the first 15,444 | 137 | 160 MB in those | a hang, which ended the run |
+
+- A map's page that claims more values than its repetition levels hold makes Parquet's reader loop for ever. `data/page.rs` now counts them first,
+  and bounds the other counts that the reader allocates by. Parquet also panics on malformed pages in ten places or more; those were already caught.
+- The planner reads the arguments of `map(...)` twice, so nested calls took exponential time. `syntax.rs` now counts them twice.
+
+Not fuzzed: the messages by which query nodes share a scan, Flight SQL's framing, the search language and Jaeger's parameters.

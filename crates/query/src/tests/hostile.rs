@@ -106,6 +106,7 @@ fn sql_that_planning_could_not_survive_is_refused() {
         let ones = list(20_000, |_| "1".into());
         check(format!("SELECT v IN ({ones}) FROM {ROWS} GROUP BY {ones}"), "each WITH");
         check(format!("SELECT {} FROM {ROWS}", nest("(@ > ALL([true, v > 1]))", 15, "(v > 0)")), "each WITH");
+        check(format!("SELECT {}", nest("length(map(@, 'a', 'b', 'c'))", 23, "'a'")), "each WITH");
         let numbers = format!("SELECT v x FROM {ROWS}");
         check(tower(&numbers, "SELECT x+x+x+x x FROM @", 16, "SELECT * FROM @ WHERE x > 1"), "each column's");
         check(tower(&numbers, "SELECT struct(x, x, x, x) x FROM @", 16, all), "too many fields");

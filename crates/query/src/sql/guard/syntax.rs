@@ -128,6 +128,8 @@ impl Visitor for Measure {
         match expr {
             // Planned as a `CASE` that repeats the operands.
             Expr::AnyOp { .. } | Expr::AllOp { .. } => self.add(size * 7),
+            // Its arguments are planned twice.
+            Expr::Function(call) if call.name.to_string().to_lowercase().contains("map") => self.add(size),
             _ => Flow::Continue(()),
         }
     }
