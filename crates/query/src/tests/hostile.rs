@@ -6,7 +6,7 @@ use std::time::Duration;
 use stratum_model::{Signal, Tenant};
 use tokio::runtime::Runtime;
 
-use super::fixture::{Fixture, lines};
+use super::fixture::{Fixture, config, lines};
 use crate::{Config, Engine, QueryError, SqlRequest};
 
 /// Of a node with `--memory 512MiB`, all that queries may use at their worst.
@@ -25,13 +25,7 @@ impl Target {
             let fixture = runtime.block_on(async {
                 let mut fixture = Fixture::new(1).await;
                 fixture.flush(Signal::Logs, 1000, 0..60, 100).await;
-                let config = Config {
-                    memory_bytes: 80 << 20,
-                    cache_bytes: 8 << 20,
-                    cores: 1,
-                    fan_out_above_bytes: 1 << 30,
-                    spill_dir: std::env::temp_dir(),
-                };
+                let config = Config { memory_bytes: 80 << 20, cache_bytes: 8 << 20, cores: 1, ..config() };
                 Fixture { engine: Engine::new(fixture.catalog.clone(), fixture.store.clone(), config), ..fixture }
             });
             test(&Self { runtime, fixture });
