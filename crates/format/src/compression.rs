@@ -15,7 +15,15 @@ thread_local! {
 }
 
 pub(crate) fn compress(plain: &[u8]) -> Vec<u8> {
-    COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain)).expect("compressing in memory cannot fail")
+    compress_at(1, plain)
+}
+
+pub(crate) fn compress_at(level: i32, plain: &[u8]) -> Vec<u8> {
+    let compress = |compressor: &mut Compressor| {
+        compressor.set_compression_level(level)?;
+        compressor.compress(plain)
+    };
+    COMPRESSOR.with_borrow_mut(compress).expect("compressing in memory cannot fail")
 }
 
 /// `bytes_max` keeps damaged bytes from asking for all the memory.

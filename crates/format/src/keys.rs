@@ -80,9 +80,10 @@ impl Key {
         for_each_id_text(text, |id| visit(Self::folded(KeyClass::Id, id)));
     }
 
-    pub fn for_each_word(text: &str, mut visit: impl FnMut(Self)) {
-        let words = tokens(text.as_bytes()).filter(|token| token.kinds == LETTER);
-        words.for_each(|word| visit(Self::folded(KeyClass::Word, &text.as_bytes()[word.range])));
+    pub fn for_each_word(text: impl AsRef<[u8]>, mut visit: impl FnMut(Self)) {
+        let text = text.as_ref();
+        let words = tokens(text).filter(|token| token.kinds == LETTER);
+        words.for_each(|word| visit(Self::folded(KeyClass::Word, &text[word.range])));
     }
 }
 

@@ -28,7 +28,7 @@ use parquet::{
 };
 
 use super::{
-    encoding::PAGE_BYTES_MAX,
+    pages::PAGE_BYTES_MAX,
     layout::{map_type, stored_type, string_map_type},
     page,
 };

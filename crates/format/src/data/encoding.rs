@@ -1,120 +1,95 @@
-//! How each column chunk is encoded, which is decided chunk by chunk from its values.
+//! Parquet's encodings of numbers. The `parquet` crate keeps its own private; its reader checks these in the tests.
 
-use std::{collections::hash_map::Entry, sync::Arc};
-
-use ahash::{AHashMap, AHashSet};
-use arrow::{
-    array::{Array, ArrayRef, AsArray, StringArray},
-    datatypes::{FieldRef, Schema},
-};
-use parquet::{
-    arrow::{
-        ArrowSchemaConverter,
-        arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves},
-    },
-    basic::{Compression, Encoding, ZstdLevel},
-    errors::Result,
-    file::{
-        properties::{EnabledStatistics, WriterProperties},
-        writer::SerializedFileWriter,
-    },
-};
-
-use super::Group;
-use crate::{Fixed, Storage};
-
-/// Pages without a wanted row are not decompressed. Smaller ones compress markedly worse.
-const PAGE_ROWS_MAX: usize = 4096;
-/// More than a row group ever holds, so that Parquet never gives up a dictionary half way.
-pub(super) const PAGE_BYTES_MAX: usize = 64 << 20;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Style {
-    /// No values at all. It is not compressed, since starting zstd would be most of the work.
-    Empty,
-    Dictionary,
-    Plain,
-}
-
-/// Parquet's writer takes a column's encoding from its file's properties. So each field is written as if it were alone
-/// in a file with the properties that suit it, and the chunk is then put into the real one.
-pub(super) struct Encoder {
-    zstd_level: i32,
-    factories: AHashMap<(FieldRef, Style), ArrowRowGroupWriterFactory>,
-}
-
-impl Encoder {
-    pub fn new(zstd_level: i32) -> Self {
-        Self { zstd_level, factories: AHashMap::new() }
-    }
-
-    /// A chunk for each of the field's leaves, with whether it has any values.
-    pub fn encode(
-        &mut self,
-        field: &FieldRef,
-        fixed: Option<Fixed>,
-        array: &ArrayRef,
-    ) -> Result<Vec<(ArrowColumnChunk, bool)>> {
-        let style = style(fixed, array.as_map_opt().map_or(array, |map| map.keys()));
-        let factory = match self.factories.entry((field.clone(), style)) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => {
-                let schema = Arc::new(Schema::new([field.clone()]));
-                let root = ArrowSchemaConverter::new().convert(&schema)?.root_schema_ptr();
-                let alone =
-                    SerializedFileWriter::new(Vec::new(), root, Arc::new(properties(fixed, style, self.zstd_level)?))?;
-                new.insert(ArrowRowGroupWriterFactory::new(&alone, schema))
-            }
-        };
-        let mut chunks = Vec::new();
-        for (leaf, mut writer) in compute_leaves(field, array)?.iter().zip(factory.create_column_writers(0)?) {
-            writer.write(leaf)?;
-            chunks.push((writer.close()?, style != Style::Empty));
+/// Small numbers, such as levels and dictionary codes: eight equal ones or more as a run, the rest packed in `width` bits.
+pub(super) fn hybrid<T: Copy + Eq + Default + Into<u32>>(numbers: &[T], width: u32, out: &mut Vec<u8>) {
+    let (mut rest, is_run) = (numbers, |eight: &[T; 8]| *eight == [eight[0]; 8]);
+    while let Some(&first) = rest.first() {
+        let eights = rest.as_chunks::<8>().0;
+        let run = 8 * eights.iter().take_while(|&eight| *eight == [first; 8]).count();
+        // A short run of narrow numbers saves no bytes, and slows the reader.
+        let run_min = if width <= 2 { 4 } else { 1 };
+        if run >= 8 * run_min {
+            let run = run + rest[run..].iter().take_while(|&&number| number == first).count();
+            varint((run as u64) << 1, out);
+            out.extend_from_slice(&first.into().to_le_bytes()[..width.div_ceil(8) as usize]);
+            rest = &rest[run..];
+        } else {
+            let starts_run = |eights: &[[T; 8]]| is_run(&eights[0]) && eights.iter().all(|eight| *eight == eights[0]);
+            let count = eights.windows(run_min).position(starts_run).map_or(rest.len(), |eights| 8 * eights);
+            varint((count.div_ceil(8) as u64) << 1 | 1, out);
+            pack_narrow(&rest[..count], width, out);
+            rest = &rest[count..];
         }
-        Ok(chunks)
     }
 }
 
-fn style(fixed: Option<Fixed>, values: &ArrayRef) -> Style {
-    match fixed.map_or(Storage::Label, Fixed::storage) {
-        _ if values.null_count() == values.len() => Style::Empty,
-        Storage::Label if repeats(values.as_string()) => Style::Dictionary,
-        Storage::Integer if fixed != Some(Fixed::Duration) => Style::Dictionary,
-        _ => Style::Plain,
+/// Pads to a multiple of eight numbers.
+fn pack_narrow<T: Copy + Default + Into<u32>>(numbers: &[T], width: u32, out: &mut Vec<u8>) {
+    let (eights, last) = numbers.as_chunks::<8>();
+    let padded = (!last.is_empty()).then(|| std::array::from_fn(|at| last.get(at).copied().unwrap_or_default()));
+    for eight in eights.iter().chain(&padded) {
+        if width > 16 {
+            pack(&eight.map(|number| number.into().into()), width, out);
+            continue;
+        }
+        let four = |four: &[T]| four.iter().rev().fold(0, |bits, &number| bits << width | u64::from(number.into()));
+        let bits = u128::from(four(&eight[..4])) | u128::from(four(&eight[4..])) << (4 * width);
+        // A copy of a fixed length is a single instruction.
+        out.extend_from_slice(&bits.to_le_bytes());
+        out.truncate(out.len() - 16 + width as usize);
     }
 }
 
-/// Judges by the first values. Among 512 drawn from 10,000 distinct ones, about 13 repeat.
-fn repeats(values: &StringArray) -> bool {
-    const SAMPLE: usize = 512;
-    const REPEATS_MIN: usize = 12;
-    let mut seen = AHashSet::with_capacity(SAMPLE / 4);
-    let repeated = values.iter().flatten().take(SAMPLE).filter(|value| !seen.insert(*value)).take(REPEATS_MIN).count();
-    repeated == REPEATS_MIN || repeated >= seen.len()
+/// Lowest bits first. There must be a multiple of eight numbers.
+fn pack(numbers: &[u64], width: u32, out: &mut Vec<u8>) {
+    let (mut pending, mut bits) = (0u128, 0);
+    for &number in numbers {
+        pending |= u128::from(number) << bits;
+        bits += width;
+        if bits >= 64 {
+            out.extend_from_slice(&(pending as u64).to_le_bytes());
+            (pending, bits) = (pending >> 64, bits - 64);
+        }
+    }
+    out.extend_from_slice(&pending.to_le_bytes()[..bits as usize / 8]);
 }
 
-fn properties(fixed: Option<Fixed>, style: Style, zstd_level: i32) -> Result<WriterProperties> {
-    let zstd = Compression::ZSTD(ZstdLevel::try_new(zstd_level)?);
-    let properties = WriterProperties::builder()
-        .set_compression(if style == Style::Empty { Compression::UNCOMPRESSED } else { zstd })
-        .set_dictionary_enabled(style == Style::Dictionary)
-        .set_dictionary_page_size_limit(PAGE_BYTES_MAX)
-        .set_data_page_size_limit(PAGE_BYTES_MAX)
-        .set_data_page_row_count_limit(if style == Style::Plain { PAGE_ROWS_MAX } else { Group::ROWS_MAX })
-        .set_write_batch_size(PAGE_ROWS_MAX)
-        .set_statistics_enabled(EnabledStatistics::None);
-    // Statistics and bloom filters are for other readers, and only where they can rule something out.
-    let properties = match fixed {
-        Some(Fixed::Time) => {
-            properties.set_statistics_enabled(EnabledStatistics::Page).set_encoding(Encoding::DELTA_BINARY_PACKED)
-        }
-        Some(Fixed::Duration) => {
-            properties.set_statistics_enabled(EnabledStatistics::Page).set_encoding(Encoding::BYTE_STREAM_SPLIT)
-        }
-        Some(Fixed::Service) => properties.set_statistics_enabled(EnabledStatistics::Page),
-        Some(Fixed::ObservedTime) => properties.set_encoding(Encoding::DELTA_BINARY_PACKED),
-        Some(Fixed::TraceId) => properties.set_bloom_filter_max_ndv(Group::ROWS_MAX as u64).set_bloom_filter_fpp(0.05),
-        _ => properties,
-    };
-    Ok(properties.build())
+/// `DELTA_BINARY_PACKED`: the steps between numbers, above the least of their block, in as few bits as they need.
+pub(super) fn deltas(numbers: &[i64], out: &mut Vec<u8>) {
+    const MINIBLOCKS: usize = 4;
+    const MINIBLOCK: usize = 64;
+    let zigzag = |number: i64| (number << 1 ^ number >> 63) as u64;
+    let first = zigzag(numbers.first().copied().unwrap_or_default());
+    for field in [(MINIBLOCKS * MINIBLOCK) as u64, MINIBLOCKS as u64, numbers.len() as u64, first] {
+        varint(field, out);
+    }
+    let steps: Vec<_> = numbers.windows(2).map(|pair| pair[1].wrapping_sub(pair[0])).collect();
+    for block in steps.chunks(MINIBLOCKS * MINIBLOCK) {
+        let least = block.iter().copied().fold(i64::MAX, i64::min);
+        let mut miniblocks = [[0; MINIBLOCK]; MINIBLOCKS];
+        let excesses = block.iter().map(|step| step.wrapping_sub(least) as u64);
+        miniblocks.as_flattened_mut().iter_mut().zip(excesses).for_each(|(slot, excess)| *slot = excess);
+        let widths = miniblocks.each_ref().map(|miniblock| width_of(miniblock.iter().fold(0, |all, one| all | one)));
+        varint(zigzag(least), out);
+        out.extend(widths.map(|width| width as u8));
+        miniblocks.iter().zip(widths).for_each(|(miniblock, width)| pack(miniblock, width, out));
+    }
+}
+
+/// `BYTE_STREAM_SPLIT`: all the lowest bytes, then all the next, and so on.
+pub(super) fn byte_planes(numbers: &[i64], out: &mut Vec<u8>) {
+    (0..8).for_each(|byte| out.extend(numbers.iter().map(|number| (number >> (8 * byte)) as u8)));
+}
+
+/// How many bits it takes.
+pub(super) fn width_of(number: u64) -> u32 {
+    u64::BITS - number.leading_zeros()
+}
+
+fn varint(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
 }

@@ -1,17 +1,20 @@
-//! Collects one row group: copies rows from several tables, in a given order, into the columns of a file's layout.
+//! Collects one row group: copies rows from several tables, in a given order, into the leaves of a file's layout.
 
-use std::sync::Arc;
+use ahash::AHashMap;
+use parquet::{basic::Encoding, bloom_filter::Sbbf, errors::Result, schema::types::SchemaDescriptor};
 
-use arrow::{
-    array::{ArrayBuilder, ArrayRef, FixedSizeBinaryBuilder, Int64Builder, MapBuilder, MapFieldNames, StringBuilder},
-    datatypes::TimestampNanosecondType,
+use super::{
+    Group, encoding,
+    layout::{KeyCounts, Layout},
+    pages::{ChunkWriter, EncodedChunk, Levels},
+    texts::Texts,
 };
-
-use super::layout::{KeyCounts, Layout, stored_type};
 use crate::{
     Bag, Fixed, Storage,
-    rows::{Place, Source, Table},
+    rows::{Cell, Place, Source, Table},
 };
+
+const TRACE_FILTER_ERROR_RATE: f64 = 0.05;
 
 pub(super) fn count_keys(table: &Table, counts: &mut KeyCounts) {
     for bag in Bag::ALL {
@@ -23,124 +26,272 @@ pub(super) fn count_keys(table: &Table, counts: &mut KeyCounts) {
 }
 
 pub(super) struct GroupBuilder {
-    pub rows: usize,
-    /// Bytes of text, before compression.
-    pub weight: usize,
-    fixed: Vec<(Fixed, FixedBuilder)>,
+    rows: usize,
+    fixed: Vec<FixedBuilder>,
     bags: [BagBuilder; 2],
 }
 
-enum FixedBuilder {
-    Texts(StringBuilder),
-    Integers(Int64Builder),
-    Ids(FixedSizeBinaryBuilder, usize),
+/// A flat column is padded with NULLs only when it gets its next value, so a key that few rows have costs the others
+/// nothing.
+#[derive(Default)]
+struct Presence(Vec<u8>);
+
+struct FixedBuilder {
+    column: Fixed,
+    presence: Presence,
+    values: FixedValues,
+}
+
+enum FixedValues {
+    Texts(Texts),
+    Integers(Vec<i64>),
+    /// With the width of each.
+    Ids(Vec<u8>, usize),
 }
 
 struct BagBuilder {
-    /// Each is padded with NULLs only when it gets its next value, so a key that few rows have costs the others nothing.
-    promoted: Vec<StringBuilder>,
-    others: MapBuilder<StringBuilder, StringBuilder>,
-}
-
-pub(super) fn string_map_builder() -> MapBuilder<StringBuilder, StringBuilder> {
-    let names = MapFieldNames { entry: "key_value".into(), key: "key".into(), value: "value".into() };
-    MapBuilder::new(Some(names), StringBuilder::new(), StringBuilder::new())
+    promoted: Vec<(Presence, Texts)>,
+    /// Of the keys without a column, and their values. For each row, how many it has.
+    other_counts: Vec<u32>,
+    others: [Texts; 2],
 }
 
 impl GroupBuilder {
     pub fn new(layout: &Layout) -> Self {
-        let builder = |column: Fixed| match column.storage() {
-            Storage::Time | Storage::Integer => FixedBuilder::Integers(Int64Builder::new()),
-            Storage::Label | Storage::Prose => FixedBuilder::Texts(StringBuilder::new()),
-            Storage::Id(bytes) => FixedBuilder::Ids(FixedSizeBinaryBuilder::new(bytes as i32), bytes),
-        };
         let bag_builder = |bag| BagBuilder {
-            promoted: layout.promoted(bag).iter().map(|_| StringBuilder::with_capacity(0, 0)).collect(),
-            others: string_map_builder(),
+            promoted: layout.promoted(bag).iter().map(|_| (Presence::default(), Texts::labels())).collect(),
+            other_counts: Vec::new(),
+            others: [Texts::labels(), Texts::labels()],
         };
-        let fixed = layout.fixed().iter().map(|&column| (column, builder(column))).collect();
-        Self { rows: 0, weight: 0, fixed, bags: Bag::ALL.map(bag_builder) }
+        let fixed = layout.fixed().iter().copied().map(FixedBuilder::new).collect();
+        Self { rows: 0, fixed, bags: Bag::ALL.map(bag_builder) }
     }
 
-    pub fn last_service(&self) -> Option<&str> {
-        let (_, FixedBuilder::Texts(services)) = self.fixed.iter().find(|(column, _)| *column == Fixed::Service)?
-        else {
-            return None;
-        };
-        let start = *services.offsets_slice().iter().nth_back(1)?;
-        str::from_utf8(&services.values_slice()[start as usize..]).ok()
+    /// Keeps about the room that the last rows took.
+    pub fn clear(&mut self) {
+        self.rows = 0;
+        self.fixed.iter_mut().for_each(FixedBuilder::clear);
+        self.bags.iter_mut().for_each(BagBuilder::clear);
     }
 
     pub fn append(&mut self, sources: &[&Source], places: &[Place]) {
-        let rows = || places.iter().map(|place| (sources[place.source as usize].table(), place.row as usize));
-        for (column, builder) in &mut self.fixed {
-            match builder {
-                FixedBuilder::Texts(texts) => {
-                    rows().for_each(|(table, row)| texts.append_option(table.text_at(*column, row)));
-                }
-                FixedBuilder::Integers(integers) => {
-                    rows().for_each(|(table, row)| integers.append_option(table.integers(*column)[row]));
-                }
-                FixedBuilder::Ids(ids, bytes) => rows().for_each(|(table, row)| match table.ids(*column)[row] {
-                    0 => ids.append_null(),
-                    id => ids.append_value(&id.to_le_bytes()[..*bytes]).expect("the id has the column's width"),
-                }),
-            }
-        }
+        let rows = || places.iter().map(|place| (sources[place.source as usize], place.row as usize));
+        self.fixed.iter_mut().for_each(|builder| builder.append(rows()));
         for (bag, builder) in Bag::ALL.into_iter().zip(&mut self.bags) {
-            for (position, place) in places.iter().enumerate() {
-                builder.append(bag, sources[place.source as usize], place.row as usize, self.rows + position);
-            }
+            rows().for_each(|(source, row)| builder.append(bag, source, row));
         }
         self.rows += places.len();
-        self.weight += places.iter().map(|place| sources[place.source as usize].weight(place.row)).sum::<usize>();
     }
 
-    /// One array for each field of the layout's schema.
-    pub fn finish(self) -> Vec<ArrayRef> {
-        let mut arrays: Vec<ArrayRef> = Vec::new();
-        for (column, builder) in self.fixed {
-            arrays.push(match builder {
-                FixedBuilder::Texts(mut texts) => Arc::new(texts.finish()),
-                FixedBuilder::Ids(mut ids, _) => Arc::new(ids.finish()),
-                FixedBuilder::Integers(mut integers) if column.storage() == Storage::Time => {
-                    let times = integers.finish().reinterpret_cast::<TimestampNanosecondType>();
-                    Arc::new(times.with_data_type(stored_type(Storage::Time)))
-                }
-                FixedBuilder::Integers(mut integers) => Arc::new(integers.finish()),
-            });
+    /// Those that are not NULL. Empty if the signal has no such column.
+    pub fn integers(&self, column: Fixed) -> &[i64] {
+        match self.values(column) {
+            Some(FixedValues::Integers(integers)) => integers,
+            _ => &[],
         }
-        for mut bag in self.bags {
-            for mut values in bag.promoted {
-                values.append_nulls(self.rows - values.len());
-                arrays.push(Arc::new(values.finish()));
+    }
+
+    pub fn bodies(&self) -> impl Iterator<Item = &[u8]> {
+        let bodies = if let Some(FixedValues::Texts(texts)) = self.values(Fixed::Body) { Some(texts) } else { None };
+        bodies.into_iter().flat_map(Texts::iter)
+    }
+
+    fn values(&self, column: Fixed) -> Option<&FixedValues> {
+        self.fixed.iter().find(|builder| builder.column == column).map(|builder| &builder.values)
+    }
+
+    pub fn count_keys(&self, layout: &Layout, counts: &mut KeyCounts) {
+        for (bag, builder) in Bag::ALL.into_iter().zip(&self.bags) {
+            for (key, (_, values)) in layout.promoted(bag).iter().zip(&builder.promoted) {
+                counts.add(bag, key, values.len() as u64);
             }
-            arrays.push(Arc::new(bag.others.finish()));
+            builder.others[0].iter().flat_map(str::from_utf8).for_each(|key| counts.add(bag, key, 1));
         }
-        arrays
+    }
+
+    /// A chunk for each leaf of `schema`, which is that of the layout.
+    pub fn encode(&mut self, schema: &SchemaDescriptor, zstd_level: i32) -> Result<Vec<EncodedChunk>> {
+        let mut chunks = Vec::new();
+        for FixedBuilder { column, presence, values } in &mut self.fixed {
+            let chunk = ChunkWriter::new(schema.column(chunks.len()), presence.levels(self.rows), zstd_level);
+            chunks.push(values.encode(*column, chunk)?);
+        }
+        let mut encode = |texts: &mut Texts, levels: Levels| -> Result<()> {
+            let mut chunk = ChunkWriter::new(schema.column(chunks.len()), levels, zstd_level);
+            texts.write(&mut chunk)?;
+            chunks.push(chunk.finish()?);
+            Ok(())
+        };
+        for bag in &mut self.bags {
+            for (presence, values) in &mut bag.promoted {
+                encode(values, presence.levels(self.rows))?;
+            }
+            // A value could be NULL, so it lies one level deeper than its key.
+            let (mut definitions, repetitions) = map_levels(&bag.other_counts);
+            encode(&mut bag.others[0], Levels { definitions: &definitions, repetitions: &repetitions })?;
+            definitions.iter_mut().for_each(|level| *level *= 2);
+            encode(&mut bag.others[1], Levels { definitions: &definitions, repetitions: &repetitions })?;
+        }
+        Ok(chunks)
     }
 }
 
-impl BagBuilder {
-    fn append(&mut self, bag: Bag, source: &Source, row: usize, position: usize) {
-        let (table, slots) = (source.table(), &source.slots[bag as usize]);
-        let pairs = table.bag(bag);
-        for pair in pairs.of_row(row) {
-            match slots[pair.key as usize].map(|slot| &mut self.promoted[slot as usize]) {
-                // Only a file that we did not write can give a row the same key twice.
-                Some(values) if values.len() > position => {}
-                Some(values) => {
-                    if values.len() < position {
-                        values.append_nulls(position - values.len());
-                    }
-                    values.append_value(table.str(pair.value));
-                }
-                None => {
-                    self.others.keys().append_value(table.str(pairs.keys[pair.key as usize]));
-                    self.others.values().append_value(table.str(pair.value));
+/// The definitions and repetitions of the keys of maps of these sizes.
+fn map_levels(counts: &[u32]) -> (Vec<u8>, Vec<u8>) {
+    let length = counts.iter().map(|&count| count.max(1) as usize).sum();
+    let (mut definitions, mut repetitions, mut first) = (vec![1; length], vec![1; length], 0);
+    for &count in counts {
+        (definitions[first], repetitions[first]) = (u8::from(count > 0), 0);
+        first += count.max(1) as usize;
+    }
+    (definitions, repetitions)
+}
+
+impl Presence {
+    /// False if the row has a value already.
+    #[inline(always)]
+    fn mark(&mut self, row: usize) -> bool {
+        if row >= self.0.len() {
+            self.0.resize((row + 1).next_multiple_of(1024), 0);
+        }
+        std::mem::replace(&mut self.0[row], 1) == 0
+    }
+
+    fn levels(&mut self, rows: usize) -> Levels<'_> {
+        self.0.resize(rows, 0);
+        Levels { definitions: &self.0, repetitions: &[] }
+    }
+}
+
+impl FixedBuilder {
+    fn new(column: Fixed) -> Self {
+        let values = match column.storage() {
+            Storage::Time | Storage::Integer => FixedValues::Integers(Vec::new()),
+            Storage::Label => FixedValues::Texts(Texts::labels()),
+            Storage::Prose => FixedValues::Texts(Texts::prose()),
+            Storage::Id(width) => FixedValues::Ids(Vec::new(), width),
+        };
+        Self { column, presence: Presence::default(), values }
+    }
+
+    fn clear(&mut self) {
+        self.presence.0.clear();
+        match &mut self.values {
+            FixedValues::Texts(texts) if self.column.storage() == Storage::Prose => {
+                *texts = Texts::prose().sized_like(texts);
+            }
+            FixedValues::Texts(texts) => *texts = Texts::labels().sized_like(texts),
+            FixedValues::Integers(integers) => integers.clear(),
+            FixedValues::Ids(ids, _) => ids.clear(),
+        }
+    }
+
+    fn append<'a>(&mut self, rows: impl Iterator<Item = (&'a Source, usize)>) {
+        let (column, presence) = (self.column, &mut self.presence.0);
+        match &mut self.values {
+            FixedValues::Texts(texts) => {
+                // Apart from the copying, so that the processor can wait for many cells at once.
+                let cells: Vec<_> = rows.map(|(source, row)| (source, source.table().texts(column)[row])).collect();
+                presence.extend(cells.iter().map(|(_, cell)| u8::from(*cell != Cell::NULL)));
+                for (source, cell) in cells.into_iter().filter(|(_, cell)| *cell != Cell::NULL) {
+                    texts.push(source, cell);
                 }
             }
+            FixedValues::Integers(integers) => presence.extend(rows.map(|(source, row)| {
+                u8::from(source.table().integers(column)[row].inspect(|&integer| integers.push(integer)).is_some())
+            })),
+            FixedValues::Ids(ids, width) => presence.extend(rows.map(|(source, row)| {
+                let (id, start) = (source.table().ids(column)[row], ids.len());
+                ids.extend_from_slice(&id.to_le_bytes());
+                ids.truncate(start + usize::from(id != 0) * *width);
+                u8::from(id != 0)
+            })),
         }
-        self.others.append(true).expect("every key got a value");
+    }
+}
+
+impl FixedValues {
+    /// Statistics and bloom filters are for other readers, and only where they can rule something out.
+    fn encode(&mut self, column: Fixed, mut chunk: ChunkWriter) -> Result<EncodedChunk> {
+        match self {
+            Self::Texts(texts) => texts.write(&mut chunk)?,
+            Self::Integers(times) if column.storage() == Storage::Time => {
+                chunk.write(Encoding::DELTA_BINARY_PACKED, |values, page| encoding::deltas(&times[values], page))?;
+            }
+            Self::Integers(integers) if column == Fixed::Duration || integers.is_empty() => {
+                let encode = |values, page: &mut _| encoding::byte_planes(&integers[values], page);
+                chunk.write(Encoding::BYTE_STREAM_SPLIT, encode)?;
+            }
+            Self::Integers(integers) => write_coded(integers, &mut chunk)?,
+            Self::Ids(ids, width) => chunk.write(Encoding::PLAIN, |values, page| {
+                page.extend_from_slice(&ids[values.start * *width..values.end * *width]);
+            })?,
+        }
+        let mut chunk = chunk.finish()?;
+        match (column, &*self) {
+            (Fixed::Service, Self::Texts(names)) => {
+                chunk.with_bounds(|rows| (names.get(rows.start), names.get(rows.end - 1)))
+            }
+            (Fixed::Time | Fixed::Duration, Self::Integers(integers))
+                if integers.len() as u64 == chunk.description.rows_written =>
+            {
+                chunk.with_bounds(|rows| bounds(&integers[rows]))
+            }
+            (Fixed::TraceId, Self::Ids(ids, width)) => {
+                let mut filter = Sbbf::new_with_ndv_fpp(Group::ROWS_MAX as u64, TRACE_FILTER_ERROR_RATE)?;
+                ids.chunks(*width).for_each(|id| filter.insert(id));
+                filter.fold_to_target_fpp(TRACE_FILTER_ERROR_RATE);
+                chunk.description.bloom_filter = Some(filter);
+                Ok(chunk)
+            }
+            _ => Ok(chunk),
+        }
+    }
+}
+
+/// The least and the greatest.
+pub(super) fn bounds(integers: &[i64]) -> (i64, i64) {
+    integers.iter().fold((i64::MAX, i64::MIN), |(min, max), &integer| (min.min(integer), max.max(integer)))
+}
+
+fn write_coded(integers: &[i64], chunk: &mut ChunkWriter) -> Result<()> {
+    let (mut known, mut dictionary, mut codes) = (AHashMap::new(), Vec::new(), Vec::with_capacity(integers.len()));
+    for same in integers.chunk_by(i64::eq) {
+        let next = known.len() as u32;
+        let code = *known.entry(same[0]).or_insert_with(|| {
+            dictionary.extend_from_slice(&same[0].to_le_bytes());
+            next
+        });
+        codes.resize(codes.len() + same.len(), code);
+    }
+    chunk.write_coded(&dictionary, known.len(), &codes)
+}
+
+impl BagBuilder {
+    fn clear(&mut self) {
+        self.other_counts.clear();
+        self.promoted.iter_mut().for_each(|(presence, _)| presence.0.clear());
+        for texts in self.promoted.iter_mut().map(|(_, texts)| texts).chain(&mut self.others) {
+            *texts = Texts::labels().sized_like(texts);
+        }
+    }
+
+    fn append(&mut self, bag: Bag, source: &Source, row: usize) {
+        let (pairs, slots) = (source.table().bag(bag), &source.slots[bag as usize]);
+        let (position, mut others) = (self.other_counts.len(), 0);
+        for pair in pairs.of_row(row) {
+            if let Some(slot) = slots[pair.key as usize] {
+                let (presence, values) = &mut self.promoted[slot as usize];
+                // Only a file that we did not write can give a row the same key twice.
+                if presence.mark(position) {
+                    values.push(source, pair.value);
+                }
+            } else {
+                self.others[0].push(source, pairs.keys[pair.key as usize]);
+                self.others[1].push(source, pair.value);
+                others += 1;
+            }
+        }
+        self.other_counts.push(others);
     }
 }

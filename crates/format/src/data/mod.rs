@@ -13,9 +13,11 @@ mod gather;
 mod layout;
 mod merge;
 mod page;
+mod pages;
 mod reader;
 #[cfg(test)]
 mod tests;
+mod texts;
 mod writer;
 
 pub use directory::{Directory, Group, Stretch};

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapArray, StringArray, StringViewArray, new_null_array,
+        Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapArray, MapBuilder, MapFieldNames, StringArray, StringBuilder, StringViewArray, new_null_array,
     },
     buffer::BooleanBuffer,
     datatypes::{DataType, Int32Type, Int64Type, TimestampNanosecondType},
@@ -16,7 +16,6 @@ use stratum_model::{Extent, Origin, Span};
 use super::{
     chunk::Decoder,
     directory::{Chunk, Directory, Group},
-    gather::string_map_builder,
     layout::Layout,
 };
 use crate::{
@@ -189,7 +188,8 @@ impl GroupReader {
 
     fn whole(&self, bag: Bag) -> Result<ArrayRef, Damage> {
         let table = self.table(if bag == Bag::Resource { &[Fixed::Host] } else { &[] }, &[bag])?;
-        let mut map = string_map_builder();
+        let names = MapFieldNames { entry: "key_value".into(), key: "key".into(), value: "value".into() };
+        let mut map = MapBuilder::new(Some(names), StringBuilder::new(), StringBuilder::new());
         for row in 0..self.rows() {
             for (key, value) in table.sorted_pairs(bag, row) {
                 map.keys().append_value(key);

@@ -3,17 +3,12 @@
 use std::sync::Arc;
 
 use ahash::AHashSet;
-use arrow::{
-    array::{Array, ArrayRef, AsArray},
-    compute::{max, min},
-    datatypes::{Int64Type, SchemaRef, TimestampNanosecondType},
-};
-
 use parquet::{
     arrow::ArrowSchemaConverter,
+    basic::Compression,
     errors::ParquetError,
     file::{
-        metadata::{ColumnChunkMetaData, SortingColumn},
+        metadata::SortingColumn,
         properties::WriterProperties,
         writer::SerializedFileWriter,
     },
@@ -22,12 +17,11 @@ use stratum_model::{Extent, Kind, Part, ServiceRange, Signal, TimeRanges};
 
 use super::{
     directory::{Chunk, Contents, Filters, Group, StoredStretch, slice_length},
-    encoding::Encoder,
-    gather::GroupBuilder,
+    gather::{GroupBuilder, bounds},
     layout::{KeyCounts, Layout},
 };
 use crate::{
-    Bag, Bloom, EncodedFile, Fixed, FormatError, Key, Outcome, Outcomes,
+    Bag, Bloom, EncodedFile, Fixed, FormatError, Key, Outcomes,
     names::Names,
     rows::{Place, Source},
     sealed,
@@ -49,10 +43,13 @@ pub(super) enum Purpose {
 
 pub(super) struct FileWriter {
     layout: Layout,
-    schema: SchemaRef,
     parquet: SerializedFileWriter<Vec<u8>>,
-    encoder: Encoder,
+    zstd_level: i32,
     open_group: GroupBuilder,
+    /// Bytes of text, before compression.
+    open_weight: usize,
+    /// Their times are known only when the group closes.
+    open_stretches: Vec<StoredStretch>,
     /// What the open group's bloom filter is to hold.
     open_keys: AHashSet<Key>,
     filters: Filters,
@@ -66,8 +63,7 @@ pub(super) struct FileWriter {
 impl FileWriter {
     pub fn new(layout: Layout, purpose: Purpose) -> Result<Self, FormatError> {
         let (zstd_level, filters) = if purpose == Purpose::Flush { (1, Filters::Ids) } else { (3, Filters::Words) };
-        let schema = Arc::new(layout.schema());
-        let root = ArrowSchemaConverter::new().convert(&schema)?.root_schema_ptr();
+        let root = ArrowSchemaConverter::new().convert(&layout.schema())?.root_schema_ptr();
         let by_service = SortingColumn {
             column_idx: layout.fixed_leaf(Fixed::Service) as i32,
             descending: false,
@@ -76,7 +72,9 @@ impl FileWriter {
         let properties = WriterProperties::builder().set_sorting_columns(Some(vec![by_service])).build();
         let parquet = SerializedFileWriter::new(Vec::new(), root, Arc::new(properties))?;
         Ok(Self {
-            encoder: Encoder::new(zstd_level),
+            zstd_level,
+            open_weight: 0,
+            open_stretches: Vec::new(),
             open_group: GroupBuilder::new(&layout),
             open_keys: AHashSet::new(),
             filters,
@@ -85,7 +83,6 @@ impl FileWriter {
             services: Names::default(),
             key_counts: KeyCounts::default(),
             layout,
-            schema,
             parquet,
         })
     }
@@ -96,19 +93,11 @@ impl FileWriter {
 
     /// Takes rows up to the end of the open row group, and returns the rest.
     pub fn append<'p>(&mut self, sources: &[&Source], places: &'p [Place]) -> Result<&'p [Place], FormatError> {
-        let rows_max = if self.layout.signal == Signal::Spans { SPAN_GROUP_ROWS_MAX } else { Group::ROWS_MAX };
-        let (mut rows, mut weight) = (self.open_group.rows, self.open_group.weight);
-        let mut service = self.open_group.last_service();
-        let fits = |place: &&Place| {
-            let source = sources[place.source as usize];
-            let last_service =
-                std::mem::replace(&mut service, source.table().text_at(Fixed::Service, place.row as usize));
-            let fits =
-                rows < rows_max && weight < GROUP_WEIGHT_MAX && (rows < GROUP_ROWS_MIN || service == last_service);
-            (rows, weight) = (rows + 1, weight + source.weight(place.row));
-            fits
-        };
-        let (taken, rest) = places.split_at(places.iter().take_while(fits).count());
+        let mut rest = places;
+        while let count @ 1.. = self.admit_stretch(sources, rest) {
+            rest = &rest[count..];
+        }
+        let taken = &places[..places.len() - rest.len()];
         self.open_group.append(sources, taken);
         for place in taken.iter().filter(|_| self.filters == Filters::Ids) {
             let table = sources[place.source as usize].table();
@@ -120,54 +109,72 @@ impl FileWriter {
         Ok(rest)
     }
 
-    fn close_group(&mut self) -> Result<(), FormatError> {
-        let arrays = std::mem::replace(&mut self.open_group, GroupBuilder::new(&self.layout)).finish();
-        self.count_keys(&arrays);
+    /// Counts the first stretch of `places` into the open group, as far as it fits, and says how many rows did.
+    fn admit_stretch(&mut self, sources: &[&Source], places: &[Place]) -> usize {
+        let Some(first) = places.first() else { return 0 };
+        let outcome = |place: &Place| sources[place.source as usize].table().outcome_at(place.row as usize);
+        let kind = |place: &Place| {
+            let service = sources[place.source as usize].table().text_at(Fixed::Service, place.row as usize);
+            (service.unwrap_or_default(), outcome(place).is_error())
+        };
+        let (service, is_error) = kind(first);
+        let last = self.open_stretches.last().copied();
+        let rows = last.map_or(0, |last| last.end as usize);
+        if rows >= GROUP_ROWS_MIN && last.is_some_and(|last| self.services.get(last.service) != service) {
+            return 0;
+        }
 
+        let rows_max = if self.layout.signal == Signal::Spans { SPAN_GROUP_ROWS_MAX } else { Group::ROWS_MAX };
+        let length = places.partition_point(|place| kind(place) == (service, is_error)).min(rows_max - rows);
+        let (mut count, mut outcomes) = (0, Outcomes::default());
+        while count < length && self.open_weight < GROUP_WEIGHT_MAX {
+            let place = &places[count];
+            self.open_weight += sources[place.source as usize].weight(place.row);
+            (count, outcomes) = (count + 1, outcomes.with(outcome(place)));
+        }
+        if count > 0 {
+            let (service, end) = (self.services.push(service), (rows + count) as u32);
+            let goes_on = |last: &mut StoredStretch| {
+                last.service == service && last.outcomes.meets(Outcomes::ERRORS) == is_error
+            };
+            outcomes.0 |= self.open_stretches.pop_if(goes_on).map_or(0, |last| last.outcomes.0);
+            self.open_stretches.push(StoredStretch { service, end, outcomes, times: [0; 2] });
+        }
+        count
+    }
+
+    fn close_group(&mut self) -> Result<(), FormatError> {
+        let encoded = self.open_group.encode(self.parquet.schema_descr(), self.zstd_level)?;
         let mut group_writer = self.parquet.next_row_group()?;
-        let mut has_values = Vec::new();
-        for (position, (field, array)) in self.schema.fields().iter().zip(&arrays).enumerate() {
-            for (chunk, has) in self.encoder.encode(field, self.layout.fixed().get(position).copied(), array)? {
-                chunk.append_to_row_group(&mut group_writer)?;
-                has_values.push(has);
-            }
+        for chunk in encoded {
+            group_writer.append_column(&chunk.bytes, chunk.description)?;
         }
         let metadata = group_writer.close()?;
 
         self.parquet.flush().map_err(ParquetError::from)?;
-        let written = self.parquet.inner();
-        let extent = |start: u64, length: u64| Extent::of(start, &written[start as usize..][..length as usize]);
-        let chunk = |column: &ColumnChunkMetaData| {
+        let chunks = metadata.columns().iter().map(|column| {
             let (start, length) = column.byte_range();
-            Chunk { extent: extent(start, length), has_dictionary: column.dictionary_page_offset().is_some() }
-        };
-        let chunks: Vec<_> =
-            metadata.columns().iter().zip(has_values).map(|(column, has)| has.then(|| chunk(column))).collect();
-        self.groups.push(describe(&self.layout, &arrays, &mut self.services, chunks));
+            let extent = Extent::of(start, &self.parquet.inner()[start as usize..][..length as usize]);
+            let has_values = column.compression() != Compression::UNCOMPRESSED;
+            has_values.then_some(Chunk { extent, has_dictionary: column.dictionary_page_offset().is_some() })
+        });
+        self.groups.push(describe(&self.open_group, std::mem::take(&mut self.open_stretches), chunks.collect()));
+        self.open_group.count_keys(&self.layout, &mut self.key_counts);
 
-        if self.filters == Filters::Words && self.layout.signal == Signal::Logs {
-            for body in arrays[self.layout.fixed_leaf(Fixed::Body)].as_string::<i32>().iter().flatten() {
+        if self.filters == Filters::Words {
+            for body in self.open_group.bodies() {
                 Key::for_each_word(body, |key| _ = self.open_keys.insert(key));
             }
         }
         self.blooms.push((!self.open_keys.is_empty()).then(|| Bloom::encode(self.open_keys.drain())));
+        self.open_group.clear();
+        self.open_weight = 0;
         Ok(())
-    }
-
-    fn count_keys(&mut self, arrays: &[ArrayRef]) {
-        let mut arrays = arrays[self.layout.fixed().len()..].iter();
-        for bag in Bag::ALL {
-            for (key, values) in self.layout.promoted(bag).iter().zip(&mut arrays) {
-                self.key_counts.add(bag, key, (values.len() - values.null_count()) as u64);
-            }
-            let others = arrays.next().expect("each bag ends with its map").as_map();
-            others.keys().as_string::<i32>().iter().flatten().for_each(|key| self.key_counts.add(bag, key, 1));
-        }
     }
 
     /// There must be at least one row.
     pub fn finish(mut self) -> Result<EncodedFile, FormatError> {
-        if self.open_group.rows > 0 {
+        if !self.open_stretches.is_empty() {
             self.close_group()?;
         }
         let mut write = |bytes: &[u8]| {
@@ -198,25 +205,17 @@ impl FileWriter {
     }
 }
 
-fn describe(layout: &Layout, arrays: &[ArrayRef], services: &mut Names, chunks: Vec<Option<Chunk>>) -> Group {
-    let array = |column| &arrays[layout.fixed_leaf(column)];
-    let row_times = array(Fixed::Time).as_primitive::<TimestampNanosecondType>().values();
+fn describe(group: &GroupBuilder, mut stretches: Vec<StoredStretch>, chunks: Vec<Option<Chunk>>) -> Group {
+    let row_times = group.integers(Fixed::Time);
     let times = TimeRanges::of_times(row_times.iter().copied());
     let hull = times.hull();
-    let slice = |row: usize| (row_times[row].abs_diff(hull.min) / slice_length(hull)) as u8;
-
-    let names = array(Fixed::Service).as_string::<i32>().iter().flatten();
-    let outcomes = array(Fixed::outcome(layout.signal)).as_string::<i32>().iter().map(Outcome::of);
-    let rows: Vec<_> = names.map(|name| services.push(name)).zip(outcomes).collect();
-    let mut stretches = Vec::new();
-    let mut end = 0;
-    for rows in rows.chunk_by(|a, b| a.0 == b.0 && a.1.is_error() == b.1.is_error()) {
-        let outcomes = rows.iter().fold(Outcomes::default(), |outcomes, row| outcomes.with(row.1));
-        let times = [slice(end), slice(end + rows.len() - 1)];
-        end += rows.len();
-        stretches.push(StoredStretch { service: rows[0].0, end: end as u32, outcomes, times });
+    let slice = |row: u32| (row_times[row as usize].abs_diff(hull.min) / slice_length(hull)) as u8;
+    let mut rows = 0;
+    for stretch in &mut stretches {
+        stretch.times = [slice(rows), slice(stretch.end - 1)];
+        rows = stretch.end;
     }
-    let durations = (layout.signal == Signal::Spans).then(|| array(Fixed::Duration).as_primitive::<Int64Type>());
-    let durations = durations.and_then(|durations| Some(min(durations)?..=max(durations)?));
-    Group { rows: end as u32, times, durations, stretches, filter: None, chunks }
+    let (shortest, longest) = bounds(group.integers(Fixed::Duration));
+    let durations = (shortest <= longest).then_some(shortest..=longest);
+    Group { rows, times, durations, stretches, filter: None, chunks }
 }

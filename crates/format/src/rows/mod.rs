@@ -159,6 +159,11 @@ impl Table {
         self.get(cell).unwrap_or_default()
     }
 
+    /// Like `str`, and quicker, since it does not look at the text.
+    pub fn bytes(&self, cell: Cell) -> &[u8] {
+        self.text.as_bytes().get(cell.start as usize..cell.start as usize + cell.length as usize).unwrap_or_default()
+    }
+
     pub fn text_at(&self, column: Fixed, row: usize) -> Option<&str> {
         self.get(self.texts(column)[row])
     }

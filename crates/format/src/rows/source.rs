@@ -1,12 +1,14 @@
 //! Rows on their way into a file, with what is worked out once for all of them.
 
-use std::sync::OnceLock;
+use std::sync::{OnceLock, atomic::{AtomicU32, Ordering}};
 
 use super::{Rows, Table};
 use crate::{Bag, Fixed, Key};
 
 pub(crate) struct Source {
     rows: Rows,
+    /// Tells its cells from those of every other source that a file is written from.
+    pub serial: u32,
     /// By bag and key number: which of the file's promoted columns the key has, if any.
     pub slots: [Vec<Option<u16>>; 2],
     weights: Vec<u32>,
@@ -16,9 +18,10 @@ pub(crate) struct Source {
 
 impl Source {
     pub fn new(rows: Rows, slot: impl Fn(Bag, &str) -> Option<usize>) -> Self {
-        let table = rows.table();
+        static SOURCES: AtomicU32 = AtomicU32::new(0);
+        let (table, serial) = (rows.table(), SOURCES.fetch_add(1, Ordering::Relaxed));
         let slots = by_key(table, |bag, name| slot(bag, name).map(|slot| slot as u16));
-        Self { slots, weights: table.row_weights(), name_keys: OnceLock::new(), rows }
+        Self { serial, slots, weights: table.row_weights(), name_keys: OnceLock::new(), rows }
     }
 
     pub fn table(&self) -> &Table {
