@@ -8,7 +8,10 @@ use std::ops::Range;
 use stratum_model::{TraceId, token::is_token_byte};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Bag;
+use crate::{
+    Bag,
+    tokens::{Token, for_each_token},
+};
 
 /// A hash, whose two lowest bits say what of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,87 +75,79 @@ impl Key {
     /// The most telling id in a needle, if it has any.
     pub fn of_needle(needle: &str) -> Option<Self> {
         let mut best: Option<&[u8]> = None;
-        for_each_id_text(needle, |id| best = best.filter(|best| best.len() >= id.len()).or(Some(id)));
+        for_each_id_text(needle.as_bytes(), |id| best = best.filter(|best| best.len() >= id.len()).or(Some(id)));
         best.map(|id| Self::folded(KeyClass::Id, id))
     }
 
-    pub(crate) fn for_each_id(text: &str, mut visit: impl FnMut(Self)) {
+    pub(crate) fn for_each_id(text: &[u8], mut visit: impl FnMut(Self)) {
         for_each_id_text(text, |id| visit(Self::folded(KeyClass::Id, id)));
     }
 
-    pub fn for_each_word(text: impl AsRef<[u8]>, mut visit: impl FnMut(Self)) {
-        let text = text.as_ref();
-        let words = tokens(text).filter(|token| token.kinds == LETTER);
-        words.for_each(|word| visit(Self::folded(KeyClass::Word, &text[word.range])));
+    pub fn for_each_word(text: &str, mut visit: impl FnMut(Self)) {
+        for_each_word_range(text.as_bytes(), |word| visit(Self::folded(KeyClass::Word, &text.as_bytes()[word])));
+    }
+
+    /// The words of all the texts, leaving out most repeats before they are hashed.
+    pub(crate) fn for_each_new_word<'a>(texts: impl Iterator<Item = &'a [u8]>, mut visit: impl FnMut(Self)) {
+        const RECENT_BITS: u32 = 11;
+        let mut recent = vec![0; 1 << RECENT_BITS];
+        for text in texts {
+            for_each_word_range(text, |word| {
+                let is_repeat = as_number(text, &word).is_some_and(|number| {
+                    let hash = (number as u64 ^ (number >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                    std::mem::replace(&mut recent[(hash >> (64 - RECENT_BITS)) as usize], number) == number
+                });
+                if !is_repeat {
+                    visit(Self::folded(KeyClass::Word, &text[word]));
+                }
+            });
+        }
     }
 }
 
-fn for_each_id_text<'a>(text: &'a str, mut visit: impl FnMut(&'a [u8])) {
-    let text = text.as_bytes();
-    // Without a digit only a long token can be an id.
-    if text.len() < ID_WITHOUT_DIGIT_BYTES_MIN && !text.iter().any(u8::is_ascii_digit) {
-        return;
-    }
-    let mut previous = Token { range: 0..0, kinds: 0 };
-    // The starts of the last four numbers, and how many have come in a row with only a dot between.
-    let (mut starts, mut dotted) = ([0; 4], 0);
-    for token in tokens(text) {
-        let Range { start, end } = token.range;
-        let has_digit = token.kinds & DIGIT != 0;
-        let separator = (previous.kinds != 0 && previous.range.end + 1 == start).then(|| text[start - 1]);
+#[inline(always)]
+fn for_each_word_range(text: &[u8], mut visit: impl FnMut(Range<usize>)) {
+    for_each_token(text, |ends| ends.with_letter & !ends.with_digit, |token| visit(token.range));
+}
+
+/// The bytes of a word of up to 16, if they can be had in one load. Never zero.
+fn as_number(text: &[u8], word: &Range<usize>) -> Option<u128> {
+    let start = word.start.min(text.len().checked_sub(16)?);
+    let bytes = u128::from_le_bytes(*text[start..].first_chunk()?) >> (8 * (word.start - start));
+    Some(bytes << (8 * 16usize.checked_sub(word.len())?))
+}
+
+fn for_each_id_text<'a>(text: &'a [u8], mut visit: impl FnMut(&'a [u8])) {
+    // The starts of the last four numbers, how many have come in a row with only a dot between, and where they end.
+    let (mut starts, mut dotted, mut dotted_end) = ([0; 4], 0, 0);
+    let judge = |Token { range: Range { start, end }, has_digit, has_letter }| {
         if end - start >= if has_digit { ID_BYTES_MIN } else { ID_WITHOUT_DIGIT_BYTES_MIN } {
             visit(&text[start..end]);
         } else if has_digit
             && end - start >= SUFFIX_BYTES_MIN
-            && previous.kinds == LETTER
-            && matches!(separator, Some(b'_' | b'-'))
+            && let Some(prefix) = prefix_start(&text[..start])
         {
-            visit(&text[previous.range.start..end]);
+            visit(&text[prefix..end]);
         }
-        if token.kinds == DIGIT && end - start <= 3 {
-            dotted = if separator == Some(b'.') { dotted + 1 } else { 1 };
-            starts = [starts[1], starts[2], starts[3], start];
+        if !has_letter && end - start <= 3 {
+            dotted = if dotted_end + 1 == start && text[dotted_end] == b'.' { dotted + 1 } else { 1 };
+            (starts, dotted_end) = ([starts[1], starts[2], starts[3], start], end);
             if dotted >= 4 {
                 visit(&text[starts[0]..end]);
             }
-        } else {
-            dotted = 0;
         }
-        previous = token;
+    };
+    // No id is shorter than `a_123`.
+    if text.len() >= SUFFIX_BYTES_MIN + 2 {
+        for_each_token(text, |ends| ends.with_digit | ends.long, judge);
     }
 }
 
-const LETTER: u8 = 1;
-const DIGIT: u8 = 2;
-
-struct Token {
-    range: Range<usize>,
-    /// `LETTER`, `DIGIT` or both.
-    kinds: u8,
-}
-
-fn tokens(text: &[u8]) -> impl Iterator<Item = Token> {
-    const KINDS: [u8; 256] = {
-        let (mut kinds, mut byte) = ([0; 256], 0);
-        while byte < 256 {
-            if is_token_byte(byte as u8) {
-                kinds[byte] = if (byte as u8).is_ascii_digit() { DIGIT } else { LETTER };
-            }
-            byte += 1;
-        }
-        kinds
-    };
-    let mut at = 0;
-    std::iter::from_fn(move || {
-        let start = at + text[at..].iter().position(|&byte| KINDS[byte as usize] != 0)?;
-        let mut kinds = 0;
-        at = start;
-        while let Some(kind @ 1..) = text.get(at).map(|&byte| KINDS[byte as usize]) {
-            kinds |= kind;
-            at += 1;
-        }
-        Some(Token { range: start..at, kinds })
-    })
+/// Where the `user_` starts that `before` ends with, if it does: a token without digits, and `_` or `-`.
+fn prefix_start(before: &[u8]) -> Option<usize> {
+    let [before @ .., b'_' | b'-'] = before else { return None };
+    let start = before.iter().rposition(|&byte| !is_token_byte(byte)).map_or(0, |separator| separator + 1);
+    (start < before.len() && !before[start..].iter().any(u8::is_ascii_digit)).then_some(start)
 }
 
 #[cfg(test)]
@@ -166,7 +161,7 @@ mod tests {
     fn ids_are_told_from_words_and_small_numbers() {
         let check = |text, expected: &[&str]| {
             let mut found = Vec::new();
-            for_each_id_text(text, |id| found.push(str::from_utf8(id).unwrap()));
+            for_each_id_text(str::as_bytes(text), |id| found.push(str::from_utf8(id).unwrap()));
             assert_eq!(found, expected);
         };
         check("payment pay_8f3a77c1 declined after 1500ms, status 503", &["8f3a77c1", "1500ms"]);
@@ -186,8 +181,8 @@ mod tests {
             let part: String = text.chars().skip(from).take(length).collect();
             if let Ok(needle) = Needle::new(&part) && needle.is_in(&text, &mut Vec::new()) {
                 let mut keys = Vec::new();
-                Key::for_each_id(&text, |key| keys.push(key));
-                Key::for_each_word(&text, |key| keys.push(key));
+                Key::for_each_id(text.as_bytes(), |key| keys.push(key));
+                Key::for_each_new_word([text.as_bytes(); 2].into_iter(), |key| keys.push(key));
                 let mut wanted = Vec::from_iter(Key::of_needle(needle.as_str()));
                 Key::for_each_word(needle.as_str(), |key| wanted.push(key));
                 prop_assert!(wanted.iter().all(|key| keys.contains(key)));

@@ -18,6 +18,7 @@ mod outcome;
 mod rollup;
 mod rows;
 mod sealed;
+mod tokens;
 mod verify;
 
 pub use bloom::Bloom;

@@ -21,16 +21,16 @@ impl Outcome {
     ];
     const ERROR: Self = Self(7);
 
-    pub(crate) fn of(name: Option<&str>) -> Self {
+    pub(crate) fn of(name: &[u8]) -> Self {
         Self(match name {
-            Some("UNSET") => 1,
-            Some("OK") => 2,
-            Some("TRACE") => 3,
-            Some("DEBUG") => 4,
-            Some("INFO") => 5,
-            Some("WARN") => 6,
-            Some("ERROR") => 7,
-            Some("FATAL") => 8,
+            b"UNSET" => 1,
+            b"OK" => 2,
+            b"TRACE" => 3,
+            b"DEBUG" => 4,
+            b"INFO" => 5,
+            b"WARN" => 6,
+            b"ERROR" => 7,
+            b"FATAL" => 8,
             _ => 0,
         })
     }
@@ -55,10 +55,10 @@ impl Outcomes {
     /// All that a signal's records can have.
     pub fn of(signal: Signal) -> Self {
         let names: Vec<_> = match signal {
-            Signal::Logs => Level::ALL.iter().map(|level| Some(level.name())).chain([None]).collect(),
-            Signal::Spans => SpanStatus::ALL.iter().map(|status| Some(status.name())).collect(),
+            Signal::Logs => Level::ALL.iter().map(|level| level.name()).chain([""]).collect(),
+            Signal::Spans => SpanStatus::ALL.iter().map(|status| status.name()).collect(),
         };
-        names.into_iter().map(Outcome::of).fold(Self::default(), Self::with)
+        names.into_iter().map(|name| Outcome::of(name.as_bytes())).fold(Self::default(), Self::with)
     }
 
     pub(crate) fn with(self, outcome: Outcome) -> Self {
@@ -80,7 +80,7 @@ mod tests {
 
     #[test]
     fn every_level_and_status_has_its_own_number() {
-        assert!(Outcome::NAMES.into_iter().all(|name| Outcome::of(name).name() == name));
+        assert!(Outcome::NAMES.into_iter().all(|name| Outcome::of(name.unwrap_or_default().as_bytes()).name() == name));
         assert_eq!(Signal::ALL.map(|signal| Outcomes::of(signal).0.count_ones()), [7, 3]);
     }
 }

@@ -67,6 +67,10 @@ impl GroupBuilder {
         Self { rows: 0, fixed, bags: Bag::ALL.map(bag_builder) }
     }
 
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
     /// Keeps about the room that the last rows took.
     pub fn clear(&mut self) {
         self.rows = 0;
@@ -93,7 +97,20 @@ impl GroupBuilder {
 
     pub fn bodies(&self) -> impl Iterator<Item = &[u8]> {
         let bodies = if let Some(FixedValues::Texts(texts)) = self.values(Fixed::Body) { Some(texts) } else { None };
-        bodies.into_iter().flat_map(Texts::iter)
+        bodies.into_iter().flat_map(Texts::distinct)
+    }
+
+    pub fn trace_ids(&self) -> impl Iterator<Item = &[u8]> {
+        let Some(FixedValues::Ids(ids, width)) = self.values(Fixed::TraceId) else {
+            unreachable!("both signals have it")
+        };
+        ids.chunks(*width)
+    }
+
+    /// Each at least once.
+    pub fn attribute_values(&self) -> impl Iterator<Item = &[u8]> {
+        let BagBuilder { promoted, others: [_, others], .. } = &self.bags[Bag::Attributes as usize];
+        promoted.iter().map(|(_, values)| values).chain([others]).flat_map(Texts::distinct)
     }
 
     fn values(&self, column: Fixed) -> Option<&FixedValues> {

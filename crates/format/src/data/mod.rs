@@ -7,6 +7,7 @@ mod chunk;
 mod cover;
 mod directory;
 mod encoding;
+mod filter;
 #[cfg(test)]
 mod fuzz;
 mod gather;

@@ -4,10 +4,11 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapArray, MapBuilder, MapFieldNames, StringArray, StringBuilder, StringViewArray, new_null_array,
+        Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapArray, MapBuilder, MapFieldNames, StringArray,
+        StringBuilder, StringViewArray, new_null_array,
     },
     buffer::BooleanBuffer,
-    datatypes::{DataType, Int32Type, Int64Type, TimestampNanosecondType},
+    datatypes::{ArrowPrimitiveType, DataType, Int32Type, Int64Type, TimestampNanosecondType},
 };
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
@@ -205,12 +206,11 @@ impl GroupReader {
         for &column in columns {
             let array = self.fixed(column)?;
             table.fixed[column as usize] = match column.storage() {
-                Storage::Time => Values::Integers(array.as_primitive::<TimestampNanosecondType>().iter().collect()),
-                Storage::Integer => Values::Integers(array.as_primitive::<Int64Type>().iter().collect()),
+                Storage::Time => Values::Integers(integers::<TimestampNanosecondType>(&array)),
+                Storage::Integer => Values::Integers(integers::<Int64Type>(&array)),
                 Storage::Label | Storage::Prose => Values::Texts(store_texts(&mut table, &array)),
-                Storage::Id(_) => {
-                    Values::Ids(array.as_fixed_size_binary().iter().map(|id| id.map_or(0, id_to_number)).collect())
-                }
+                Storage::Id(8) => Values::Ids(ids::<8>(&array)),
+                Storage::Id(_) => Values::Ids(ids::<16>(&array)),
             };
         }
         for &bag in bags {
@@ -225,7 +225,7 @@ impl GroupReader {
         for (slot, key) in self.layout().promoted(bag).iter().enumerate() {
             if self.group().chunks[self.layout().bag_leaves(bag).start + slot].is_some() {
                 keys.push(table.store(key));
-                columns.push(store_texts(table, &self.promoted(bag, slot)?));
+                columns.push(self.promoted(bag, slot)?);
             }
         }
         let others = self.others(bag)?.map(|map| {
@@ -237,33 +237,71 @@ impl GroupReader {
             (map.offsets().clone(), other_keys.keys().values().iter().zip(values).map(pair).collect::<Vec<_>>())
         });
 
-        let mut pairs = Pairs { keys, offsets: vec![0], pairs: Vec::new() };
-        for row in 0..self.rows() {
-            for (key, cells) in columns.iter().enumerate().filter(|(_, cells)| cells[row] != Cell::NULL) {
-                pairs.pairs.push(Pair { key: key as u32, value: cells[row] });
-            }
-            if let Some((offsets, others)) = &others {
-                pairs.pairs.extend_from_slice(&others[offsets[row] as usize..offsets[row + 1] as usize]);
-            }
-            pairs.end_row();
+        // Each row's pairs are counted and then put in place, so a key that few rows have costs the others nothing.
+        let mut offsets = vec![0; self.rows() + 1];
+        if let Some((bounds, _)) = &others {
+            offsets[1..].iter_mut().zip(bounds.lengths()).for_each(|(count, others)| *count = others as u32);
         }
-        Ok(pairs)
+        columns.iter().for_each(|values| for_each_valid(values, |row| offsets[row + 1] += 1));
+        (1..offsets.len()).for_each(|row| offsets[row] += offsets[row - 1]);
+
+        let mut pairs = vec![Pair { key: 0, value: Cell::NULL }; offsets[self.rows()] as usize];
+        let mut next = offsets.clone();
+        let mut put = |row: usize, pair| {
+            pairs[next[row] as usize] = pair;
+            next[row] += 1;
+        };
+        for (key, values) in (0..).zip(&columns) {
+            store_each(table, values, |row, value| put(row, Pair { key, value }));
+        }
+        if let Some((bounds, others)) = &others {
+            for (row, bounds) in bounds.windows(2).enumerate() {
+                others[bounds[0] as usize..bounds[1] as usize].iter().for_each(|&pair| put(row, pair));
+            }
+        }
+        Ok(Pairs { keys, offsets, pairs })
     }
 }
 
+#[inline(always)]
+fn for_each_valid(array: &ArrayRef, visit: impl FnMut(usize)) {
+    match array.nulls() {
+        Some(nulls) => nulls.valid_indices().for_each(visit),
+        None => (0..array.len()).for_each(visit),
+    }
+}
+
+fn integers<T: ArrowPrimitiveType<Native = i64>>(array: &ArrayRef) -> Vec<Option<i64>> {
+    let (stored, mut integers) = (array.as_primitive::<T>().values(), vec![None; array.len()]);
+    for_each_valid(array, |row| integers[row] = Some(stored[row]));
+    integers
+}
+
+fn ids<const WIDTH: usize>(array: &ArrayRef) -> Vec<u128> {
+    let (stored, mut ids) = (array.as_fixed_size_binary().value_data().as_chunks::<WIDTH>().0, vec![0; array.len()]);
+    for_each_valid(array, |row| ids[row] = id_to_number(&stored[row]));
+    ids
+}
+
 fn store_texts(table: &mut Table, array: &ArrayRef) -> Vec<Cell> {
+    let mut cells = vec![Cell::NULL; array.len()];
+    store_each(table, array, |row, cell| cells[row] = cell);
+    cells
+}
+
+/// Visits the rows that are not NULL. Those with the same value of a dictionary mostly get the same cell.
+fn store_each(table: &mut Table, array: &ArrayRef, mut visit: impl FnMut(usize, Cell)) {
     let Some(dictionary) = array.as_dictionary_opt::<Int32Type>() else {
-        return array.as_string_view().iter().map(|text| text.map_or(Cell::NULL, |text| table.store(text))).collect();
+        let texts = array.as_string_view();
+        table.text.reserve(texts.lengths().map(|length| length as usize).sum());
+        return for_each_valid(array, |row| visit(row, table.store(texts.value(row))));
     };
-    let values = dictionary.values().as_string::<i32>();
+    let (codes, values) = (dictionary.keys().values(), dictionary.values().as_string::<i32>());
     if array.len() < values.len() {
-        return dictionary
-            .keys_iter()
-            .map(|key| key.map_or(Cell::NULL, |key| table.store(values.value(key))))
-            .collect();
+        return for_each_valid(array, |row| visit(row, table.store(values.value(codes[row] as usize))));
     }
     let cells = store_all(table, values);
-    dictionary.keys().iter().map(|key| key.map_or(Cell::NULL, |key| cells[key as usize])).collect()
+    for_each_valid(array, |row| visit(row, cells[codes[row] as usize]));
 }
 
 fn store_all(table: &mut Table, texts: &StringArray) -> Vec<Cell> {

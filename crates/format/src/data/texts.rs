@@ -76,10 +76,15 @@ impl Texts {
         (0..self.len()).map(|position| self.get(position))
     }
 
+    /// Without a dictionary, there may be repeats.
+    pub fn distinct(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.plain.len()).map(|position| self.plain.get(position))
+    }
+
     #[inline(always)]
     pub fn push(&mut self, source: &Source, cell: Cell) {
         let Some(dictionary) = &mut self.dictionary else { return self.plain.push(source.table().bytes(cell)) };
-        let slot = ((cell.start ^ source.serial << 16).wrapping_mul(0x9e37_79b1) >> (32 - RECENT_BITS)) as usize;
+        let slot = cell.slot(source.serial, RECENT_BITS);
         let code = match dictionary.recent.get(slot) {
             Some(recent) if recent.cell == cell && recent.source == source.serial => recent.code,
             _ => dictionary.look_up(source, cell, slot, &mut self.plain),

@@ -2,26 +2,22 @@
 
 use std::sync::Arc;
 
-use ahash::AHashSet;
 use parquet::{
     arrow::ArrowSchemaConverter,
     basic::Compression,
     errors::ParquetError,
-    file::{
-        metadata::SortingColumn,
-        properties::WriterProperties,
-        writer::SerializedFileWriter,
-    },
+    file::{metadata::SortingColumn, properties::WriterProperties, writer::SerializedFileWriter},
 };
 use stratum_model::{Extent, Kind, Part, ServiceRange, Signal, TimeRanges};
 
 use super::{
     directory::{Chunk, Contents, Filters, Group, StoredStretch, slice_length},
+    filter,
     gather::{GroupBuilder, bounds},
     layout::{KeyCounts, Layout},
 };
 use crate::{
-    Bag, Bloom, EncodedFile, Fixed, FormatError, Key, Outcomes,
+    Bag, EncodedFile, Fixed, FormatError, Outcomes,
     names::Names,
     rows::{Place, Source},
     sealed,
@@ -50,8 +46,6 @@ pub(super) struct FileWriter {
     open_weight: usize,
     /// Their times are known only when the group closes.
     open_stretches: Vec<StoredStretch>,
-    /// What the open group's bloom filter is to hold.
-    open_keys: AHashSet<Key>,
     filters: Filters,
     groups: Vec<Group>,
     /// By group. They are written together at the end, to be read together.
@@ -76,7 +70,6 @@ impl FileWriter {
             open_weight: 0,
             open_stretches: Vec::new(),
             open_group: GroupBuilder::new(&layout),
-            open_keys: AHashSet::new(),
             filters,
             groups: Vec::new(),
             blooms: Vec::new(),
@@ -97,12 +90,7 @@ impl FileWriter {
         while let count @ 1.. = self.admit_stretch(sources, rest) {
             rest = &rest[count..];
         }
-        let taken = &places[..places.len() - rest.len()];
-        self.open_group.append(sources, taken);
-        for place in taken.iter().filter(|_| self.filters == Filters::Ids) {
-            let table = sources[place.source as usize].table();
-            table.for_each_exact_key(place.row as usize, |key| _ = self.open_keys.insert(key));
-        }
+        self.open_group.append(sources, &places[..places.len() - rest.len()]);
         if !rest.is_empty() {
             self.close_group()?;
         }
@@ -134,9 +122,8 @@ impl FileWriter {
         }
         if count > 0 {
             let (service, end) = (self.services.push(service), (rows + count) as u32);
-            let goes_on = |last: &mut StoredStretch| {
-                last.service == service && last.outcomes.meets(Outcomes::ERRORS) == is_error
-            };
+            let goes_on =
+                |last: &mut StoredStretch| last.service == service && last.outcomes.meets(Outcomes::ERRORS) == is_error;
             outcomes.0 |= self.open_stretches.pop_if(goes_on).map_or(0, |last| last.outcomes.0);
             self.open_stretches.push(StoredStretch { service, end, outcomes, times: [0; 2] });
         }
@@ -160,13 +147,7 @@ impl FileWriter {
         });
         self.groups.push(describe(&self.open_group, std::mem::take(&mut self.open_stretches), chunks.collect()));
         self.open_group.count_keys(&self.layout, &mut self.key_counts);
-
-        if self.filters == Filters::Words {
-            for body in self.open_group.bodies() {
-                Key::for_each_word(body, |key| _ = self.open_keys.insert(key));
-            }
-        }
-        self.blooms.push((!self.open_keys.is_empty()).then(|| Bloom::encode(self.open_keys.drain())));
+        self.blooms.push(filter::of_group(&self.open_group, self.filters));
         self.open_group.clear();
         self.open_weight = 0;
         Ok(())

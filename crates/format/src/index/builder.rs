@@ -3,58 +3,131 @@
 use std::collections::hash_map::Entry;
 
 use ahash::AHashMap;
-use stratum_model::{Part, Signal, TimeRanges};
+use stratum_model::{Part, Signal, TimeRanges, TraceId};
 
 use super::{
     posting::{Posting, normalise},
     writer::IndexWriter,
 };
-use crate::{EncodedFile, Fixed, Key, names::Numbering, rows::Source};
+use crate::{
+    Bag, EncodedFile, Fixed, Key,
+    names::Numbering,
+    rows::{Cell, Pair, Source},
+};
 
-/// For rows of one UTC day. It is quickest if those of a service come together.
+/// For rows of one UTC day. It is quickest if those of a service come together, in order of time.
 #[derive(Default)]
 pub(crate) struct IndexBuilder {
     services: Numbering,
     service: Option<u32>,
-    postings: Vec<Posting>,
-    /// Where in `postings` the current service last had each key.
+    postings: Postings,
+    seen: Seen,
+}
+
+#[derive(Default)]
+struct Postings {
+    all: Vec<Posting>,
+    /// Where in `all` the current service last had each key.
     latest: AHashMap<Key, u32>,
 }
 
 /// A larger map would miss the processor's cache, and what it forgets is joined by the final sort anyway.
 const LATEST_MAX: usize = 14_000;
 
+/// Some of the cells whose keys have been posted. Rows that share a resource or a label share its cell, which need be
+/// read only once for each service and second.
+struct Seen(Vec<Option<Sight>>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Sight {
+    cell: Cell,
+    source: u32,
+    service: u32,
+    second: u32,
+    role: Role,
+}
+
+/// Empty texts can share a cell whatever they are for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Name(Bag),
+    Value(Bag),
+}
+
+impl Seen {
+    const BITS: u32 = 11;
+
+    #[inline(always)]
+    fn is_new(&mut self, sight: Sight) -> bool {
+        let slot = sight.cell.slot(sight.source, Self::BITS);
+        self.0[slot].replace(sight) != Some(sight)
+    }
+}
+
+impl Default for Seen {
+    fn default() -> Self {
+        Self(vec![None; 1 << Self::BITS])
+    }
+}
+
+impl Postings {
+    fn add(&mut self, posting: Posting) {
+        match self.latest.entry(posting.key) {
+            Entry::Occupied(latest) if self.all[*latest.get() as usize].absorb(posting) => {}
+            latest => {
+                latest.insert_entry(self.all.len() as u32);
+                self.all.push(posting);
+            }
+        }
+    }
+}
+
 impl IndexBuilder {
     pub fn add(&mut self, source: &Source, row: usize) {
         let table = source.table();
         let name = table.text_at(Fixed::Service, row).unwrap_or_default();
         let known = self.service.filter(|&service| self.services.names.get(service) == name);
-        if known.is_none() || self.latest.len() > LATEST_MAX {
-            self.latest.clear();
+        if known.is_none() || self.postings.latest.len() > LATEST_MAX {
+            self.postings.latest.clear();
         }
         let service = *self.service.insert(known.unwrap_or_else(|| self.services.number(name)));
 
         let here = Posting::at(Key(0), service, table.time_at(row));
-        let mut add = |key| {
-            let posting = Posting { key, ..here };
-            match self.latest.entry(key) {
-                Entry::Occupied(latest) if self.postings[*latest.get() as usize].absorb(posting) => {}
-                latest => {
-                    latest.insert_entry(self.postings.len() as u32);
-                    self.postings.push(posting);
+        let mut add = |key| self.postings.add(Posting { key, ..here });
+        let mut is_new =
+            |cell, role| self.seen.is_new(Sight { cell, source: source.serial, service, second: here.first, role });
+        if let Some(trace) = TraceId::from_bytes(&table.ids(Fixed::TraceId)[row].to_le_bytes()) {
+            add(Key::of_trace(trace));
+        }
+        if table.signal == Signal::Logs {
+            Key::for_each_id(table.bytes(table.texts(Fixed::Body)[row]), &mut add);
+        }
+        let host = table.texts(Fixed::Host)[row];
+        if host != Cell::NULL && is_new(host, Role::Value(Bag::Resource)) {
+            add(Key::of_resource_value(table.str(host)));
+        }
+        for bag in Bag::ALL {
+            let pairs = table.bag(bag);
+            for &Pair { key, value } in pairs.of_row(row) {
+                if is_new(pairs.keys[key as usize], Role::Name(bag)) {
+                    add(Key::of_name(bag, table.str(pairs.keys[key as usize])));
+                }
+                match bag {
+                    _ if !is_new(value, Role::Value(bag)) => {}
+                    Bag::Resource => add(Key::of_resource_value(table.str(value))),
+                    Bag::Attributes => Key::for_each_id(table.bytes(value), &mut add),
                 }
             }
-        };
-        table.for_each_exact_key(row, &mut add);
-        source.for_each_trait(row, &mut add);
+        }
     }
 
     /// `times` are those of the rows. `None` if they have no keys.
-    pub fn finish(mut self, signal: Signal, times: &TimeRanges) -> Option<EncodedFile> {
-        self.postings.sort_unstable_by_key(|posting| posting.key);
-        normalise(&mut self.postings);
+    pub fn finish(self, signal: Signal, times: &TimeRanges) -> Option<EncodedFile> {
+        let mut postings = self.postings.all;
+        postings.sort_unstable_by_key(|posting| posting.key);
+        normalise(&mut postings);
         let mut writer = IndexWriter::new(signal, Part::WHOLE);
-        writer.append(&self.postings);
+        writer.append(&postings);
         writer.finish(&self.services.names, times)
     }
 }

@@ -14,9 +14,9 @@ use std::sync::Arc;
 pub use builder::RowsBuilder;
 pub(crate) use order::{Place, SortKey, sorted};
 pub(crate) use source::Source;
-use stratum_model::{Nanos, Signal, TraceId};
+use stratum_model::{Nanos, Signal};
 
-use crate::{Bag, Fixed, Key, Outcome, Storage};
+use crate::{Bag, Fixed, Outcome, Storage};
 
 #[derive(Clone, Debug)]
 pub struct Rows(Arc<Table>);
@@ -58,6 +58,11 @@ pub(crate) struct Cell {
 
 impl Cell {
     pub const NULL: Self = Self { start: u32::MAX, length: 0 };
+
+    /// Its place in a cache of `2^bits` cells of many sources.
+    pub fn slot(self, source: u32, bits: u32) -> usize {
+        ((self.start ^ source << 16).wrapping_mul(0x9e37_79b1) >> (32 - bits)) as usize
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -173,17 +178,7 @@ impl Table {
     }
 
     pub fn outcome_at(&self, row: usize) -> Outcome {
-        Outcome::of(self.text_at(Fixed::outcome(self.signal), row))
-    }
-
-    /// The row's keys of the classes `Trace` and `Id`.
-    pub fn for_each_exact_key(&self, row: usize, mut visit: impl FnMut(Key)) {
-        if let Some(trace) = TraceId::from_bytes(&self.ids(Fixed::TraceId)[row].to_le_bytes()) {
-            visit(Key::of_trace(trace));
-        }
-        let body = if self.signal == Signal::Logs { self.text_at(Fixed::Body, row) } else { None };
-        let values = self.bag(Bag::Attributes).of_row(row).iter().map(|pair| self.str(pair.value));
-        values.chain(body).for_each(|text| Key::for_each_id(text, &mut visit));
+        Outcome::of(self.bytes(self.texts(Fixed::outcome(self.signal))[row]))
     }
 
     pub fn texts(&self, column: Fixed) -> &[Cell] {
