@@ -21,6 +21,7 @@ impl Outcome {
     ];
     const ERROR: Self = Self(7);
 
+    #[inline]
     pub(crate) fn of(name: &[u8]) -> Self {
         Self(match name {
             b"UNSET" => 1,

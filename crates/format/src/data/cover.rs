@@ -16,13 +16,16 @@ use crate::{
 pub(super) struct Cover(BTreeMap<Nanos, (IndexBuilder, Tally)>);
 
 impl Cover {
-    /// The places are of one day.
-    pub fn add(&mut self, sources: &[&Source], places: &[Place]) {
+    /// The places are of one day, and in the order of a file.
+    pub fn add(&mut self, sources: &[&Source], mut places: &[Place]) {
         let (index, tally) = self.0.entry(places[0].time.div_euclid(DAY)).or_default();
-        for place in places {
-            let source = sources[place.source as usize];
-            index.add(source, place.row as usize);
-            tally.add(source.table(), place.row as usize);
+        let row_of = |place: &Place| (sources[place.source as usize], place.row as usize);
+        let service_of = |place: &Place| sources[place.source as usize].table().service_at(place.row as usize);
+        while let Some(service) = places.first().map(service_of) {
+            let (rows, rest) = places.split_at(places.partition_point(|place| service_of(place) == service));
+            index.add(service, rows.iter().map(row_of));
+            tally.add(service, rows.iter().map(row_of));
+            places = rest;
         }
     }
 

@@ -14,13 +14,17 @@ use crate::{
     rows::{Cell, Place, Source, Table},
 };
 
+/// Rows are copied column by column, so many at a time that their texts stay in the processor's cache.
+const BLOCK_ROWS: usize = 1024;
 const TRACE_FILTER_ERROR_RATE: f64 = 0.05;
 
 pub(super) fn count_keys(table: &Table, counts: &mut KeyCounts) {
     for bag in Bag::ALL {
         let pairs = table.bag(bag);
         let mut rows = vec![0; pairs.keys.len()];
-        pairs.pairs.iter().for_each(|pair| rows[pair.key as usize] += 1);
+        for (count, pairs) in pairs.runs() {
+            pairs.iter().for_each(|pair| rows[pair.key as usize] += count as u64);
+        }
         pairs.keys.iter().zip(rows).for_each(|(&key, rows)| counts.add(bag, table.str(key), rows));
     }
 }
@@ -79,10 +83,16 @@ impl GroupBuilder {
     }
 
     pub fn append(&mut self, sources: &[&Source], places: &[Place]) {
-        let rows = || places.iter().map(|place| (sources[place.source as usize], place.row as usize));
-        self.fixed.iter_mut().for_each(|builder| builder.append(rows()));
-        for (bag, builder) in Bag::ALL.into_iter().zip(&mut self.bags) {
-            rows().for_each(|(source, row)| builder.append(bag, source, row));
+        let is_used = |column| sources.iter().any(|source| source.table().fixed[column as usize].len() > 0);
+        let mut used: Vec<_> = self.fixed.iter_mut().filter(|builder| is_used(builder.column)).collect();
+        used.iter_mut().for_each(|builder| builder.presence.0.resize(self.rows, 0));
+        for block in places.chunks(BLOCK_ROWS) {
+            let rows = || block.iter().map(|place| (sources[place.source as usize], place.row as usize));
+            rows().for_each(|(source, row)| source.table().warm(row));
+            used.iter_mut().for_each(|builder| builder.append(rows()));
+            for (bag, builder) in Bag::ALL.into_iter().zip(&mut self.bags) {
+                rows().for_each(|(source, row)| builder.append(bag, source, row));
+            }
         }
         self.rows += places.len();
     }
@@ -208,17 +218,17 @@ impl FixedBuilder {
         match &mut self.values {
             FixedValues::Texts(texts) => {
                 // Apart from the copying, so that the processor can wait for many cells at once.
-                let cells: Vec<_> = rows.map(|(source, row)| (source, source.table().texts(column)[row])).collect();
+                let cells: Vec<_> = rows.map(|(source, row)| (source, source.table().cell(column, row))).collect();
                 presence.extend(cells.iter().map(|(_, cell)| u8::from(*cell != Cell::NULL)));
                 for (source, cell) in cells.into_iter().filter(|(_, cell)| *cell != Cell::NULL) {
                     texts.push(source, cell);
                 }
             }
             FixedValues::Integers(integers) => presence.extend(rows.map(|(source, row)| {
-                u8::from(source.table().integers(column)[row].inspect(|&integer| integers.push(integer)).is_some())
+                u8::from(source.table().integer(column, row).inspect(|&integer| integers.push(integer)).is_some())
             })),
             FixedValues::Ids(ids, width) => presence.extend(rows.map(|(source, row)| {
-                let (id, start) = (source.table().ids(column)[row], ids.len());
+                let (id, start) = (source.table().id(column, row), ids.len());
                 ids.extend_from_slice(&id.to_le_bytes());
                 ids.truncate(start + usize::from(id != 0) * *width);
                 u8::from(id != 0)

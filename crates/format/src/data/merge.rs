@@ -187,10 +187,11 @@ impl Outputs<'_> {
 
     fn append_to(&mut self, window: TimeRange, sources: &[&Source], mut places: &[Place]) -> Result<(), FormatError> {
         self.cover.iter_mut().for_each(|cover| cover.add(sources, places));
+        let purpose = if self.cover.is_some() { Purpose::FirstMerge } else { Purpose::LaterMerge };
         while !places.is_empty() {
             let mut writer = match self.open.entry(window) {
                 btree_map::Entry::Occupied(open) => open,
-                vacant => vacant.insert_entry(FileWriter::new(self.layout.clone(), Purpose::Merge)?),
+                vacant => vacant.insert_entry(FileWriter::new(self.layout.clone(), purpose)?),
             };
             places = writer.get_mut().append(sources, places)?;
             if writer.get().bytes_written() >= self.options.file_bytes_max {

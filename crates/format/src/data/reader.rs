@@ -203,7 +203,8 @@ impl GroupReader {
 
     fn table(&self, columns: &[Fixed], bags: &[Bag]) -> Result<Table, Damage> {
         let mut table = Table::new(self.directory.signal());
-        for &column in columns {
+        let has_values = |column: Fixed| self.group().chunks[self.layout().fixed_leaf(column)].is_some();
+        for &column in columns.iter().filter(|&&column| has_values(column) || !column.is_nullable()) {
             let array = self.fixed(column)?;
             table.fixed[column as usize] = match column.storage() {
                 Storage::Time => Values::Integers(integers::<TimestampNanosecondType>(&array)),
@@ -259,7 +260,7 @@ impl GroupReader {
                 others[bounds[0] as usize..bounds[1] as usize].iter().for_each(|&pair| put(row, pair));
             }
         }
-        Ok(Pairs { keys, offsets, pairs })
+        Ok(Pairs { keys, rows: offsets.windows(2).map(|bounds| bounds[0]..bounds[1]).collect(), pairs })
     }
 }
 

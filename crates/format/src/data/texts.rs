@@ -157,6 +157,7 @@ impl Plain {
         &self.bytes[self.starts[texts.start] as usize..self.starts[texts.end] as usize]
     }
 
+    #[inline]
     fn get(&self, position: usize) -> &[u8] {
         &self.encoded(position..position + 1)[4..]
     }

@@ -30,11 +30,13 @@ const GROUP_ROWS_MIN: usize = 4096;
 /// Spans are mostly fetched a few at a time with all their columns.
 const SPAN_GROUP_ROWS_MAX: usize = 8192;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(super) enum Purpose {
     /// The file lives for seconds, so the time to write it matters more than its size.
     Flush,
-    Merge,
+    /// The file is likely to be merged again.
+    FirstMerge,
+    LaterMerge,
 }
 
 pub(super) struct FileWriter {
@@ -56,7 +58,11 @@ pub(super) struct FileWriter {
 
 impl FileWriter {
     pub fn new(layout: Layout, purpose: Purpose) -> Result<Self, FormatError> {
-        let (zstd_level, filters) = if purpose == Purpose::Flush { (1, Filters::Ids) } else { (3, Filters::Words) };
+        let (zstd_level, filters) = match purpose {
+            Purpose::Flush => (1, Filters::Ids),
+            Purpose::FirstMerge => (1, Filters::Words),
+            Purpose::LaterMerge => (3, Filters::Words),
+        };
         let root = ArrowSchemaConverter::new().convert(&layout.schema())?.root_schema_ptr();
         let by_service = SortingColumn {
             column_idx: layout.fixed_leaf(Fixed::Service) as i32,
@@ -102,8 +108,7 @@ impl FileWriter {
         let Some(first) = places.first() else { return 0 };
         let outcome = |place: &Place| sources[place.source as usize].table().outcome_at(place.row as usize);
         let kind = |place: &Place| {
-            let service = sources[place.source as usize].table().text_at(Fixed::Service, place.row as usize);
-            (service.unwrap_or_default(), outcome(place).is_error())
+            (sources[place.source as usize].table().service_at(place.row as usize), outcome(place).is_error())
         };
         let (service, is_error) = kind(first);
         let last = self.open_stretches.last().copied();

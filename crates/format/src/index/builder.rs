@@ -83,26 +83,30 @@ impl Postings {
 }
 
 impl IndexBuilder {
-    pub fn add(&mut self, source: &Source, row: usize) {
-        let table = source.table();
-        let name = table.text_at(Fixed::Service, row).unwrap_or_default();
-        let known = self.service.filter(|&service| self.services.names.get(service) == name);
-        if known.is_none() || self.postings.latest.len() > LATEST_MAX {
+    pub fn add<'a>(&mut self, service: &str, rows: impl Iterator<Item = (&'a Source, usize)>) {
+        let service = self.services.number(service);
+        if self.service.replace(service) != Some(service) {
             self.postings.latest.clear();
         }
-        let service = *self.service.insert(known.unwrap_or_else(|| self.services.number(name)));
+        rows.for_each(|(source, row)| self.add_row(service, source, row));
+    }
 
+    fn add_row(&mut self, service: u32, source: &Source, row: usize) {
+        if self.postings.latest.len() > LATEST_MAX {
+            self.postings.latest.clear();
+        }
+        let table = source.table();
         let here = Posting::at(Key(0), service, table.time_at(row));
         let mut add = |key| self.postings.add(Posting { key, ..here });
         let mut is_new =
             |cell, role| self.seen.is_new(Sight { cell, source: source.serial, service, second: here.first, role });
-        if let Some(trace) = TraceId::from_bytes(&table.ids(Fixed::TraceId)[row].to_le_bytes()) {
+        if let Some(trace) = TraceId::from_bytes(&table.id(Fixed::TraceId, row).to_le_bytes()) {
             add(Key::of_trace(trace));
         }
         if table.signal == Signal::Logs {
-            Key::for_each_id(table.bytes(table.texts(Fixed::Body)[row]), &mut add);
+            Key::for_each_id(table.bytes(table.cell(Fixed::Body, row)), &mut add);
         }
-        let host = table.texts(Fixed::Host)[row];
+        let host = table.cell(Fixed::Host, row);
         if host != Cell::NULL && is_new(host, Role::Value(Bag::Resource)) {
             add(Key::of_resource_value(table.str(host)));
         }

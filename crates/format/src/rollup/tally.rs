@@ -11,10 +11,10 @@ use super::{
     block::{self, Cell, Series},
 };
 use crate::{
-    EncodedFile, Fixed, FormatError,
+    EncodedFile, Fixed, FormatError, Outcome,
     encoded::{Blocks, Description, verified},
     names::Numbering,
-    rows::Table,
+    rows::Source,
 };
 
 /// Cells are cut by time into stretches, and each stretch by service into blocks. So one moment of every service is
@@ -36,15 +36,27 @@ pub(crate) struct Tally {
 
 impl Tally {
     /// It is quickest if the rows of a series come in order of time.
-    pub fn add(&mut self, table: &Table, row: usize) {
-        let text = |column| table.text_at(column, row).unwrap_or_default();
-        let (name, kind) = match table.signal {
-            Signal::Logs => ("", 0),
-            Signal::Spans => (text(Fixed::Name), SpanKind::from_name(text(Fixed::Kind)).unwrap_or_default() as u8),
-        };
-        let (service, name) = (self.names.number(text(Fixed::Service)), self.names.number(name));
-        let (outcome, time) = (table.outcome_at(row), table.time_at(row));
-        let series = self.number(Series { service, name, kind, outcome });
+    pub fn add<'a>(&mut self, service: &str, rows: impl Iterator<Item = (&'a Source, usize)>) {
+        let (service, nameless) = (self.names.number(service), self.names.number(""));
+        let mut last: Option<(Series, u32)> = None;
+        for (source, row) in rows {
+            let table = source.table();
+            let text = |column| table.text_at(column, row).unwrap_or_default();
+            let (name, kind) = match table.signal {
+                Signal::Logs => (nameless, 0),
+                Signal::Spans => {
+                    let kind = SpanKind::from_name(text(Fixed::Kind)).unwrap_or_default();
+                    (self.names.number(text(Fixed::Name)), kind as u8)
+                }
+            };
+            let series = Series { service, name, kind, outcome: table.outcome_at(row) };
+            let number = last.filter(|last| last.0 == series).map_or_else(|| self.number(series), |last| last.1);
+            last = Some((series, number));
+            self.count(number, series.outcome, table.time_at(row));
+        }
+    }
+
+    fn count(&mut self, series: u32, outcome: Outcome, time: Nanos) {
         if outcome.is_error() {
             self.cells.entry((Grain::Exact, true)).or_default().push(Cell { series, time, count: 1 });
         }

@@ -1,6 +1,8 @@
 //! Turns records into rows.
 
-use ahash::AHashMap;
+use std::ops::Range;
+
+use ahash::{AHashMap, RandomState};
 use stratum_model::{Attributes, Level, Log, Origin, Signal, Span, UNKNOWN_SERVICE, Value, attribute};
 
 use super::{Cell, Pair, Rows, Table, Values, details, id_to_number};
@@ -14,11 +16,14 @@ const SERVICE_BYTES_MAX: usize = 255;
 
 pub struct RowsBuilder {
     table: Table,
+    /// Those that are complete.
+    rows: usize,
+    shared: SharedCells,
     /// The number of each key seen so far, by bag.
     key_numbers: [AHashMap<Box<str>, u32>; 2],
     /// What the current origin gives to each of its rows.
     origin_cells: [(Fixed, Cell); 5],
-    origin_pairs: Vec<Pair>,
+    origin_pairs: Range<u32>,
     signature: String,
     scratch: String,
     positions: Vec<usize>,
@@ -28,9 +33,11 @@ impl RowsBuilder {
     pub fn new(signal: Signal) -> Self {
         let mut builder = Self {
             table: Table::new(signal),
+            rows: 0,
+            shared: SharedCells::new(),
             key_numbers: Default::default(),
             origin_cells: [(Fixed::Service, Cell::NULL); 5],
-            origin_pairs: Vec::new(),
+            origin_pairs: 0..0,
             signature: String::new(),
             scratch: String::new(),
             positions: Vec::new(),
@@ -40,7 +47,7 @@ impl RowsBuilder {
     }
 
     pub fn len(&self) -> usize {
-        self.table.len()
+        self.rows
     }
 
     pub fn is_empty(&self) -> bool {
@@ -59,25 +66,25 @@ impl RowsBuilder {
 
     /// Applies to the records pushed from now on.
     pub fn set_origin(&mut self, origin: &Origin) {
-        let mut pairs = std::mem::take(&mut self.origin_pairs);
-        pairs.clear();
         self.signature.clear();
-        self.store_attributes(Bag::Resource, &origin.resource, &mut pairs);
+        let start = self.store_attributes(Bag::Resource, &origin.resource).start;
 
         let host_number = self.key_numbers[Bag::Resource as usize].get(HOST_KEY).copied();
-        let host = pairs.iter().position(|pair| Some(pair.key) == host_number).map(|at| pairs.remove(at).value);
-        self.origin_pairs = pairs;
+        let pairs = &mut self.table.bags[Bag::Resource as usize].pairs;
+        let host = (start as usize..pairs.len()).find(|&at| Some(pairs[at].key) == host_number);
+        let host = host.map(|at| pairs.remove(at).value);
+        self.origin_pairs = start..pairs.len() as u32;
 
         let service = match attribute(&origin.resource, SERVICE_KEY) {
             None | Some(Value::Empty) => UNKNOWN_SERVICE,
             Some(name) => name.text(&mut self.scratch),
         };
-        let service = self.table.store(&service[..service.floor_char_boundary(SERVICE_BYTES_MAX)]);
+        let service = self.shared.store(&mut self.table, &service[..service.floor_char_boundary(SERVICE_BYTES_MAX)]);
         details::write_origin(origin, &mut self.signature);
         self.origin_cells = [
             (Fixed::Service, service),
             (Fixed::Host, host.unwrap_or(Cell::NULL)),
-            (Fixed::Origin, self.table.store(&self.signature)),
+            (Fixed::Origin, self.shared.store(&mut self.table, &self.signature)),
             (Fixed::ScopeName, self.store_unless_empty(&origin.scope_name)),
             (Fixed::ScopeVersion, self.store_unless_empty(&origin.scope_version)),
         ];
@@ -100,7 +107,7 @@ impl RowsBuilder {
         self.start_row(span.start, &span.attributes, span.dropped_attributes, span.flags);
         self.push_value(Fixed::Events, &details::events_to_value(&span.events));
         self.push_value(Fixed::Links, &details::links_to_value(&span.links));
-        let name = self.table.store(&span.name);
+        let name = self.shared.store(&mut self.table, &span.name);
         self.push_cell(Fixed::Name, name);
         self.push_label(Fixed::Kind, span.kind.name());
         self.push_label(Fixed::Status, span.status.name());
@@ -122,22 +129,22 @@ impl RowsBuilder {
         for (column, cell) in self.origin_cells {
             self.push_cell(column, cell);
         }
-        self.table.bags[Bag::Resource as usize].pairs.extend_from_slice(&self.origin_pairs);
+        self.table.bags[Bag::Resource as usize].rows.push(self.origin_pairs.clone());
 
         self.signature.clear();
-        let mut pairs = std::mem::take(&mut self.table.bags[Bag::Attributes as usize].pairs);
-        self.store_attributes(Bag::Attributes, attributes, &mut pairs);
-        self.table.bags[Bag::Attributes as usize].pairs = pairs;
+        let pairs = self.store_attributes(Bag::Attributes, attributes);
+        self.table.bags[Bag::Attributes as usize].rows.push(pairs);
     }
 
     fn end_row(&mut self) {
-        let types = self.table.store(&self.signature);
+        let types = self.shared.store(&mut self.table, &self.signature);
         self.push_cell(Fixed::Types, types);
-        self.table.bags.iter_mut().for_each(super::Pairs::end_row);
+        self.rows += 1;
     }
 
     /// Adds the types to the signature in the order of the keys, which is the one order that a reader can know.
-    fn store_attributes(&mut self, bag: Bag, attributes: &Attributes, pairs: &mut Vec<Pair>) {
+    fn store_attributes(&mut self, bag: Bag, attributes: &Attributes) -> Range<u32> {
+        let start = self.table.bag(bag).pairs.len() as u32;
         let mut positions = std::mem::take(&mut self.positions);
         positions.clear();
         // Backwards and with a stable sort, so that of equal keys the last is kept.
@@ -148,9 +155,11 @@ impl RowsBuilder {
             let (key, value) = &attributes[position];
             value.write_signature(&mut self.signature);
             let key = self.key_number(bag, key);
-            pairs.push(Pair { key, value: self.table.store(value.text(&mut self.scratch)) });
+            let value = self.shared.store(&mut self.table, value.text(&mut self.scratch));
+            self.table.bags[bag as usize].pairs.push(Pair { key, value });
         }
         self.positions = positions;
+        start..self.table.bag(bag).pairs.len() as u32
     }
 
     fn key_number(&mut self, bag: Bag, key: &str) -> u32 {
@@ -172,7 +181,7 @@ impl RowsBuilder {
     }
 
     fn store_unless_empty(&mut self, text: &str) -> Cell {
-        if text.is_empty() { Cell::NULL } else { self.table.store(text) }
+        if text.is_empty() { Cell::NULL } else { self.shared.store(&mut self.table, text) }
     }
 
     fn push_label(&mut self, column: Fixed, text: &str) {
@@ -186,17 +195,54 @@ impl RowsBuilder {
 
     fn push_cell(&mut self, column: Fixed, cell: Cell) {
         let Values::Texts(cells) = &mut self.table.fixed[column as usize] else { wrong_signal(column) };
-        cells.push(cell);
+        put(cells, self.rows, cell, Cell::NULL);
     }
 
     fn push_integer(&mut self, column: Fixed, integer: Option<i64>) {
         let Values::Integers(integers) = &mut self.table.fixed[column as usize] else { wrong_signal(column) };
-        integers.push(integer);
+        put(integers, self.rows, integer, None);
     }
 
     fn push_id(&mut self, column: Fixed, id: &[u8]) {
         let Values::Ids(ids) = &mut self.table.fixed[column as usize] else { wrong_signal(column) };
-        ids.push(id_to_number(id));
+        put(ids, self.rows, id_to_number(id), 0);
+    }
+}
+
+#[inline]
+fn put<T: Copy + PartialEq>(column: &mut Vec<T>, row: usize, value: T, null: T) {
+    if value != null {
+        if column.len() < row {
+            column.resize(row, null);
+        }
+        column.push(value);
+    }
+}
+
+/// Gives a text that came lately the same cell again. Whoever writes the rows then knows it without reading it, by which
+/// time it has left the processor's cache.
+struct SharedCells {
+    hasher: RandomState,
+    recent: Box<[Cell; 1024]>,
+}
+
+impl SharedCells {
+    /// Longer texts seldom repeat, and memory is charged by what a table holds.
+    const BYTES_MAX: usize = 64;
+
+    fn new() -> Self {
+        Self { hasher: RandomState::new(), recent: Box::new([Cell::NULL; _]) }
+    }
+
+    fn store(&mut self, table: &mut Table, text: &str) -> Cell {
+        if text.len() > Self::BYTES_MAX {
+            return table.store(text);
+        }
+        let cell = &mut self.recent[self.hasher.hash_one(text.as_bytes()) as usize % self.recent.len()];
+        if *cell == Cell::NULL || cell.length as usize != text.len() || table.bytes(*cell) != text.as_bytes() {
+            *cell = table.store(text);
+        }
+        *cell
     }
 }
 

@@ -9,7 +9,7 @@ mod order;
 mod restore;
 mod source;
 
-use std::sync::Arc;
+use std::{hint::black_box, ops::Range, sync::Arc};
 
 pub use builder::RowsBuilder;
 pub(crate) use order::{Place, SortKey, sorted};
@@ -60,11 +60,13 @@ impl Cell {
     pub const NULL: Self = Self { start: u32::MAX, length: 0 };
 
     /// Its place in a cache of `2^bits` cells of many sources.
+    #[inline]
     pub fn slot(self, source: u32, bits: u32) -> usize {
         ((self.start ^ source << 16).wrapping_mul(0x9e37_79b1) >> (32 - bits)) as usize
     }
 }
 
+/// Rows beyond the end are NULL, so a column that a sender never fills costs nothing.
 #[derive(Clone, Debug)]
 pub(crate) enum Values {
     Texts(Vec<Cell>),
@@ -73,11 +75,22 @@ pub(crate) enum Values {
     Ids(Vec<u128>),
 }
 
-/// One bag of every row: row `n` has the pairs from `offsets[n]` up to `offsets[n + 1]`, in any order.
-#[derive(Clone, Debug)]
+impl Values {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Texts(cells) => cells.len(),
+            Self::Integers(integers) => integers.len(),
+            Self::Ids(ids) => ids.len(),
+        }
+    }
+}
+
+/// One bag of every row.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Pairs {
     pub keys: Vec<Cell>,
-    pub offsets: Vec<u32>,
+    /// Which of `pairs` each row has, in any order. Rows of one resource may have the same.
+    pub rows: Vec<Range<u32>>,
     pub pairs: Vec<Pair>,
 }
 
@@ -89,12 +102,19 @@ pub(crate) struct Pair {
 }
 
 impl Pairs {
+    #[inline]
     pub fn of_row(&self, row: usize) -> &[Pair] {
-        &self.pairs[self.offsets[row] as usize..self.offsets[row + 1] as usize]
+        self.within(&self.rows[row])
     }
 
-    pub fn end_row(&mut self) {
-        self.offsets.push(self.pairs.len() as u32);
+    /// Each run of rows that have the same pairs: its length, and those.
+    pub fn runs(&self) -> impl Iterator<Item = (usize, &[Pair])> {
+        self.rows.chunk_by(PartialEq::eq).map(|rows| (rows.len(), self.within(&rows[0])))
+    }
+
+    #[inline]
+    fn within(&self, range: &Range<u32>) -> &[Pair] {
+        &self.pairs[range.start as usize..range.end as usize]
     }
 }
 
@@ -118,12 +138,11 @@ impl Table {
                 Storage::Id(_) => Values::Ids(Vec::new()),
             };
         }
-        let bags = Bag::ALL.map(|_| Pairs { keys: Vec::new(), offsets: vec![0], pairs: Vec::new() });
-        Self { signal, text: String::new(), fixed, bags }
+        Self { signal, text: String::new(), fixed, bags: Default::default() }
     }
 
     pub fn len(&self) -> usize {
-        self.integers(Fixed::Time).len()
+        self.fixed[Fixed::Time as usize].len()
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -134,7 +153,7 @@ impl Table {
         };
         let bag_bytes = |bag: &Pairs| {
             bag.keys.capacity() * size_of::<Cell>()
-                + bag.offsets.capacity() * size_of::<u32>()
+                + bag.rows.capacity() * size_of::<Range<u32>>()
                 + bag.pairs.capacity() * size_of::<Pair>()
         };
         self.text.capacity()
@@ -148,6 +167,7 @@ impl Table {
         self.bags.iter_mut().for_each(|bag| bag.pairs.shrink_to_fit());
     }
 
+    #[inline]
     pub fn store(&mut self, text: &str) -> Cell {
         let start = self.text.len();
         self.text.push_str(text);
@@ -155,55 +175,76 @@ impl Table {
         Cell { start: start as u32, length: text.len() as u32 }
     }
 
+    #[inline]
     pub fn get(&self, cell: Cell) -> Option<&str> {
         self.text.get(cell.start as usize..cell.start as usize + cell.length as usize)
     }
 
     /// Like `get`, where NULL and empty mean the same.
+    #[inline]
     pub fn str(&self, cell: Cell) -> &str {
         self.get(cell).unwrap_or_default()
     }
 
     /// Like `str`, and quicker, since it does not look at the text.
+    #[inline]
     pub fn bytes(&self, cell: Cell) -> &[u8] {
         self.text.as_bytes().get(cell.start as usize..cell.start as usize + cell.length as usize).unwrap_or_default()
     }
 
+    #[inline]
     pub fn text_at(&self, column: Fixed, row: usize) -> Option<&str> {
-        self.get(self.texts(column)[row])
+        self.get(self.cell(column, row))
     }
 
+    pub fn service_at(&self, row: usize) -> &str {
+        self.text_at(Fixed::Service, row).unwrap_or_default()
+    }
+
+    #[inline]
     pub fn time_at(&self, row: usize) -> Nanos {
-        self.integers(Fixed::Time)[row].unwrap_or_default()
+        self.integer(Fixed::Time, row).unwrap_or_default()
     }
 
+    #[inline]
     pub fn outcome_at(&self, row: usize) -> Outcome {
-        Outcome::of(self.bytes(self.texts(Fixed::outcome(self.signal))[row]))
+        Outcome::of(self.bytes(self.cell(Fixed::outcome(self.signal), row)))
     }
 
-    pub fn texts(&self, column: Fixed) -> &[Cell] {
-        match &self.fixed[column as usize] {
-            Values::Texts(cells) => cells,
-            _ => unreachable!("{column:?} holds no text"),
-        }
+    #[inline]
+    pub fn cell(&self, column: Fixed, row: usize) -> Cell {
+        let Values::Texts(cells) = &self.fixed[column as usize] else { unreachable!("{column:?} holds no text") };
+        cells.get(row).copied().unwrap_or(Cell::NULL)
     }
 
-    pub fn integers(&self, column: Fixed) -> &[Option<i64>] {
-        match &self.fixed[column as usize] {
-            Values::Integers(integers) => integers,
-            _ => unreachable!("{column:?} holds no integers"),
-        }
+    #[inline]
+    pub fn integer(&self, column: Fixed, row: usize) -> Option<i64> {
+        let Values::Integers(all) = &self.fixed[column as usize] else { unreachable!("{column:?} holds no integers") };
+        all.get(row).copied().flatten()
     }
 
-    pub fn ids(&self, column: Fixed) -> &[u128] {
-        match &self.fixed[column as usize] {
-            Values::Ids(ids) => ids,
-            _ => unreachable!("{column:?} holds no ids"),
-        }
+    #[inline]
+    pub fn id(&self, column: Fixed, row: usize) -> u128 {
+        let Values::Ids(ids) = &self.fixed[column as usize] else { unreachable!("{column:?} holds no ids") };
+        ids.get(row).copied().unwrap_or(0)
     }
 
+    #[inline]
     pub fn bag(&self, bag: Bag) -> &Pairs {
         &self.bags[bag as usize]
+    }
+
+    /// Asks for the row's attributes and body. In a loop that does nothing else, the processor waits for many rows at once.
+    #[inline]
+    pub fn warm(&self, row: usize) {
+        for bag in &self.bags {
+            let pairs = bag.of_row(row);
+            black_box((pairs.first().map(|pair| pair.key), pairs.last().map(|pair| pair.key)));
+        }
+        if self.signal == Signal::Logs {
+            let body = self.bytes(self.cell(Fixed::Body, row));
+            black_box((body.first().copied(), body.last().copied()));
+        }
     }
 
     /// The bytes of text in each row, shared values counted for every row that has them.
@@ -215,9 +256,11 @@ impl Table {
             }
         }
         for bag in &self.bags {
-            for (row, weight) in weights.iter_mut().enumerate() {
-                let lengths = bag.of_row(row).iter().map(|pair| pair.value.length + bag.keys[pair.key as usize].length);
-                *weight = lengths.fold(*weight, u32::saturating_add);
+            let mut weights = weights.iter_mut();
+            for (rows, pairs) in bag.runs() {
+                let lengths = pairs.iter().map(|pair| pair.value.length + bag.keys[pair.key as usize].length);
+                let length = lengths.fold(0, u32::saturating_add);
+                weights.by_ref().take(rows).for_each(|weight| *weight = weight.saturating_add(length));
             }
         }
         weights

@@ -5,7 +5,7 @@ use std::ops::Range;
 use ahash::AHashMap;
 use stratum_model::Nanos;
 
-use super::{Cell, Table};
+use super::Table;
 use crate::Fixed;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,8 +17,7 @@ pub(crate) struct SortKey<'a> {
 
 impl<'a> SortKey<'a> {
     pub fn of(table: &'a Table, row: usize) -> Self {
-        let service = table.text_at(Fixed::Service, row).unwrap_or_default();
-        Self { service, is_error: table.outcome_at(row).is_error(), time: table.time_at(row) }
+        Self { service: table.service_at(row), is_error: table.outcome_at(row).is_error(), time: table.time_at(row) }
     }
 }
 
@@ -35,14 +34,14 @@ pub(crate) fn sorted(sources: &[(&Table, Range<usize>)]) -> Vec<Place> {
     // Dealing rows out by service first leaves only integers to compare.
     let mut piles: AHashMap<&str, [Vec<Place>; 2]> = AHashMap::new();
     for (source, (table, rows)) in sources.iter().enumerate() {
-        let mut row = rows.start;
-        for run in table.texts(Fixed::Service)[rows.clone()].chunk_by(Cell::eq) {
-            let pile = piles.entry(table.str(run[0])).or_default();
-            for row in row..row + run.len() {
+        let mut rows = rows.clone().peekable();
+        while let Some(&first) = rows.peek() {
+            let (pile, service) =
+                (piles.entry(table.service_at(first)).or_default(), table.cell(Fixed::Service, first));
+            while let Some(row) = rows.next_if(|&row| table.cell(Fixed::Service, row) == service) {
                 let place = Place { time: table.time_at(row), source: source as u32, row: row as u32 };
                 pile[usize::from(table.outcome_at(row).is_error())].push(place);
             }
-            row += run.len();
         }
     }
     let mut piles: Vec<_> = piles.into_iter().collect();

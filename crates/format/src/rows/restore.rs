@@ -35,8 +35,8 @@ impl Table {
         let attributes = self.attributes(Bag::Attributes, row, &mut signature)?;
         let mut value = |column| Value::restore(self.text_at(column, row).unwrap_or_default(), &mut signature);
         let (events, links) = (value(Fixed::Events)?, value(Fixed::Links)?);
-        let id = |column| self.ids(column)[row].to_le_bytes();
-        let count = |column| self.integers(column)[row].unwrap_or(0) as u32;
+        let id = |column| self.id(column, row).to_le_bytes();
+        let count = |column| self.integer(column, row).unwrap_or(0) as u32;
         Some(Span {
             trace_id: TraceId::from_bytes(&id(Fixed::TraceId))?,
             span_id: SpanId::from_bytes(&id(Fixed::SpanId)[..8])?,
@@ -46,7 +46,7 @@ impl Table {
             name: self.owned(Fixed::Name, row),
             kind: SpanKind::from_name(self.text_at(Fixed::Kind, row)?)?,
             start: self.time_at(row),
-            duration_ns: self.integers(Fixed::Duration)[row]?,
+            duration_ns: self.integer(Fixed::Duration, row)?,
             attributes,
             dropped_attributes: count(Fixed::DroppedAttributes),
             events: details::events_from_value(events),
