@@ -18,8 +18,8 @@ use crate::{
     memory::Budget,
 };
 
-/// About 100,000 records, which take a tenth of a second to encode. More would lengthen the wait for an ack.
-const BATCH_BYTES_MAX: usize = 32 << 20;
+/// About 80,000 records, which take a tenth of a second to encode. More would lengthen the wait for an ack.
+const BATCH_BYTES_MAX: usize = 24 << 20;
 const DECODING_IS_BEHIND: WriteError = WriteError::Overloaded("requests are waiting to be decoded");
 
 #[derive(Clone, Debug)]

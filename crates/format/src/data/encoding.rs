@@ -2,7 +2,7 @@
 
 /// Small numbers, such as levels and dictionary codes: eight equal ones or more as a run, the rest packed in `width` bits.
 pub(super) fn hybrid<T: Copy + Eq + Default + Into<u32>>(numbers: &[T], width: u32, out: &mut Vec<u8>) {
-    let (mut rest, is_run) = (numbers, |eight: &[T; 8]| *eight == [eight[0]; 8]);
+    let mut rest = numbers;
     while let Some(&first) = rest.first() {
         let eights = rest.as_chunks::<8>().0;
         let run = 8 * eights.iter().take_while(|&eight| *eight == [first; 8]).count();
@@ -14,7 +14,7 @@ pub(super) fn hybrid<T: Copy + Eq + Default + Into<u32>>(numbers: &[T], width: u
             out.extend_from_slice(&first.into().to_le_bytes()[..width.div_ceil(8) as usize]);
             rest = &rest[run..];
         } else {
-            let starts_run = |eights: &[[T; 8]]| is_run(&eights[0]) && eights.iter().all(|eight| *eight == eights[0]);
+            let starts_run = |eights: &[[T; 8]]| eights.iter().all(|eight| *eight == [eights[0][0]; 8]);
             let count = eights.windows(run_min).position(starts_run).map_or(rest.len(), |eights| 8 * eights);
             varint((count.div_ceil(8) as u64) << 1 | 1, out);
             pack_narrow(&rest[..count], width, out);

@@ -17,6 +17,8 @@ mod page;
 mod pages;
 mod reader;
 #[cfg(test)]
+mod stock_tests;
+#[cfg(test)]
 mod tests;
 mod texts;
 mod writer;
