@@ -128,7 +128,9 @@ impl IndexBuilder {
     /// `times` are those of the rows. `None` if they have no keys.
     pub fn finish(self, signal: Signal, times: &TimeRanges) -> Option<EncodedFile> {
         let mut postings = self.postings.all;
+        // By key and then within each, which is quicker than comparing whole postings throughout.
         postings.sort_unstable_by_key(|posting| posting.key);
+        postings.chunk_by_mut(|a, b| a.key == b.key).for_each(<[_]>::sort_unstable);
         normalise(&mut postings);
         let mut writer = IndexWriter::new(signal, Part::WHOLE);
         writer.append(&postings);
