@@ -17,6 +17,11 @@ fn entries(snapshot: &Snapshot, kind: Kind) -> impl Iterator<Item = Arc<Entry>> 
     snapshot.entries(&Tenant::default(), Signal::Logs, kind, TimeRange::ALL)
 }
 
+/// Of data files, indexes and rollups.
+fn counts(snapshot: &Snapshot) -> [usize; 3] {
+    [Kind::Data, Kind::Index, Kind::Rollup].map(|kind| entries(snapshot, kind).count())
+}
+
 struct Cluster {
     backlog: Backlog,
     store: Store,
@@ -96,7 +101,7 @@ async fn racing_compactors_leave_a_file_a_day_with_every_row_once() {
     }
     let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 0).await;
     assert_eq!(cluster.merged(&settled).await, [(0..60).collect(), (-DAY..60 - DAY).collect()].into());
-    assert_eq!(settled.totals_of_all().files, 4, "a file and a rollup for each day; these rows have no keys to index");
+    assert_eq!(counts(&settled), [2, 0, 2], "a file and a rollup for each day; these rows have no keys to index");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -127,5 +132,5 @@ async fn unreadable_files_stay_and_hold_up_no_others() {
     let _compactor = cluster.start_compactor();
     let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 2).await;
     assert_eq!(cluster.merged(&settled).await, [vec![0, 2, 4]].into());
-    assert_eq!((settled.totals_of_all().files, settled.totals_of_all().rows), (4, 5));
+    assert_eq!((counts(&settled), settled.totals_of_all().rows), ([3, 0, 1], 5));
 }
