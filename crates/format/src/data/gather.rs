@@ -6,7 +6,7 @@ use parquet::{basic::Encoding, bloom_filter::Sbbf, errors::Result, schema::types
 use super::{
     Group, encoding,
     layout::{KeyCounts, Layout},
-    pages::{ChunkWriter, EncodedChunk, Levels},
+    pages::{ChunkWriter, EncodedChunk, Levels, Paging},
     texts::Texts,
 };
 use crate::{
@@ -137,14 +137,14 @@ impl GroupBuilder {
     }
 
     /// A chunk for each leaf of `schema`, which is that of the layout.
-    pub fn encode(&mut self, schema: &SchemaDescriptor, zstd_level: i32) -> Result<Vec<EncodedChunk>> {
+    pub fn encode(&mut self, schema: &SchemaDescriptor, paging: Paging) -> Result<Vec<EncodedChunk>> {
         let mut chunks = Vec::new();
         for FixedBuilder { column, presence, values } in &mut self.fixed {
-            let chunk = ChunkWriter::new(schema.column(chunks.len()), presence.levels(self.rows), zstd_level);
+            let chunk = ChunkWriter::new(schema.column(chunks.len()), presence.levels(self.rows), paging);
             chunks.push(values.encode(*column, chunk)?);
         }
         let mut encode = |texts: &mut Texts, levels: Levels| -> Result<()> {
-            let mut chunk = ChunkWriter::new(schema.column(chunks.len()), levels, zstd_level);
+            let mut chunk = ChunkWriter::new(schema.column(chunks.len()), levels, paging);
             texts.write(&mut chunk)?;
             chunks.push(chunk.finish()?);
             Ok(())

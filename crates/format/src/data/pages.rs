@@ -26,10 +26,15 @@ use parquet::{
 use super::{Group, encoding};
 use crate::compression;
 
-/// Pages without a wanted row are not decompressed. Smaller ones compress markedly worse.
-const PAGE_ROWS_MAX: usize = 4096;
 /// More than a row group ever holds.
 pub(super) const PAGE_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Clone, Copy)]
+pub(super) struct Paging {
+    pub zstd_level: i32,
+    /// For a chunk without a dictionary.
+    pub rows_max: usize,
+}
 
 /// Which rows have a value, in Parquet's terms. A flat column has a definition for each row, 1 or 0, and no repetitions.
 #[derive(Clone, Copy)]
@@ -50,7 +55,7 @@ pub(super) struct ChunkWriter<'a> {
     column: ColumnDescPtr,
     levels: Levels<'a>,
     /// `None` for a chunk without values, which we never read.
-    zstd_level: Option<i32>,
+    paging: Option<Paging>,
     sink: TrackedWrite<Vec<u8>>,
     plain_bytes: usize,
     data_start: usize,
@@ -60,12 +65,12 @@ pub(super) struct ChunkWriter<'a> {
 }
 
 impl<'a> ChunkWriter<'a> {
-    pub fn new(column: ColumnDescPtr, levels: Levels<'a>, zstd_level: i32) -> Self {
+    pub fn new(column: ColumnDescPtr, levels: Levels<'a>, paging: Paging) -> Self {
         let has_values = levels.definitions.contains(&(column.max_def_level().max(1) as u8));
         Self {
             column,
             levels,
-            zstd_level: has_values.then_some(zstd_level),
+            paging: has_values.then_some(paging),
             sink: TrackedWrite::new(Vec::new()),
             plain_bytes: 0,
             data_start: 0,
@@ -91,8 +96,8 @@ impl<'a> ChunkWriter<'a> {
 
     /// `encode` adds a range of the values to a page. NULLs are not values.
     pub fn write(&mut self, encoding: Encoding, encode: impl FnMut(Range<usize>, &mut Vec<u8>)) -> Result<()> {
-        match self.zstd_level {
-            Some(_) => self.write_pages(encoding, PAGE_ROWS_MAX, encode),
+        match self.paging {
+            Some(paging) => self.write_pages(encoding, paging.rows_max, encode),
             None => self.write_pages(Encoding::PLAIN, Group::ROWS_MAX, |_, _| {}),
         }
     }
@@ -131,7 +136,7 @@ impl<'a> ChunkWriter<'a> {
     }
 
     fn compress(&self, plain: &[u8]) -> Bytes {
-        self.zstd_level.map_or_else(|| plain.to_vec(), |level| compression::compress_at(level, plain)).into()
+        self.paging.map_or_else(|| plain.to_vec(), |paging| compression::compress_at(paging.zstd_level, plain)).into()
     }
 
     fn write_page(&mut self, page: Page, plain_bytes: usize) -> Result<PageWriteSpec> {
@@ -142,7 +147,7 @@ impl<'a> ChunkWriter<'a> {
 
     pub fn finish(self) -> Result<EncodedChunk> {
         let bytes = Bytes::from(self.sink.into_inner()?);
-        let codec = self.zstd_level.map_or(Compression::UNCOMPRESSED, |_| Compression::ZSTD(Default::default()));
+        let codec = self.paging.map_or(Compression::UNCOMPRESSED, |_| Compression::ZSTD(Default::default()));
         let metadata = ColumnChunkMetaData::builder(self.column)
             .set_compression(codec)
             .set_encodings(self.encodings)

@@ -15,6 +15,7 @@ use super::{
     filter,
     gather::{GroupBuilder, bounds},
     layout::{KeyCounts, Layout},
+    pages::Paging,
 };
 use crate::{
     Bag, EncodedFile, Fixed, FormatError, Outcomes,
@@ -29,6 +30,10 @@ const GROUP_WEIGHT_MAX: usize = 16 << 20;
 const GROUP_ROWS_MIN: usize = 4096;
 /// Spans are mostly fetched a few at a time with all their columns.
 const SPAN_GROUP_ROWS_MAX: usize = 8192;
+/// Pages without a wanted row are not decompressed. Half as many rows would make logs 3.5% larger.
+const LOG_PAGE_ROWS_MAX: usize = 4096;
+/// Spans are mostly random ids, so small pages cost them little.
+const SPAN_PAGE_ROWS_MAX: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
@@ -42,7 +47,7 @@ pub(super) enum Purpose {
 pub(super) struct FileWriter {
     layout: Layout,
     parquet: SerializedFileWriter<Vec<u8>>,
-    zstd_level: i32,
+    paging: Paging,
     open_group: GroupBuilder,
     /// Bytes of text, before compression.
     open_weight: usize,
@@ -63,6 +68,7 @@ impl FileWriter {
             Purpose::FirstMerge => (1, Filters::Words),
             Purpose::LaterMerge => (3, Filters::Words),
         };
+        let rows_max = if layout.signal == Signal::Spans { SPAN_PAGE_ROWS_MAX } else { LOG_PAGE_ROWS_MAX };
         let root = ArrowSchemaConverter::new().convert(&layout.schema())?.root_schema_ptr();
         let by_service = SortingColumn {
             column_idx: layout.fixed_leaf(Fixed::Service) as i32,
@@ -72,7 +78,7 @@ impl FileWriter {
         let properties = WriterProperties::builder().set_sorting_columns(Some(vec![by_service])).build();
         let parquet = SerializedFileWriter::new(Vec::new(), root, Arc::new(properties))?;
         Ok(Self {
-            zstd_level,
+            paging: Paging { zstd_level, rows_max },
             open_weight: 0,
             open_stretches: Vec::new(),
             open_group: GroupBuilder::new(&layout),
@@ -136,7 +142,7 @@ impl FileWriter {
     }
 
     fn close_group(&mut self) -> Result<(), FormatError> {
-        let encoded = self.open_group.encode(self.parquet.schema_descr(), self.zstd_level)?;
+        let encoded = self.open_group.encode(self.parquet.schema_descr(), self.paging)?;
         let mut group_writer = self.parquet.next_row_group()?;
         for chunk in encoded {
             group_writer.append_column(&chunk.bytes, chunk.description)?;
