@@ -28,9 +28,9 @@ use parquet::{
 };
 
 use super::{
+    chunk_writer::PAGE_BYTES_MAX,
     layout::{map_type, stored_type, string_map_type},
     page,
-    pages::PAGE_BYTES_MAX,
 };
 use crate::{Storage, compression, error::Damage};
 

@@ -4,9 +4,10 @@ use ahash::AHashMap;
 use parquet::{basic::Encoding, bloom_filter::Sbbf, errors::Result, schema::types::SchemaDescriptor};
 
 use super::{
-    Group, encoding,
+    Group,
+    chunk_writer::{ChunkWriter, EncodedChunk, Levels, Paging},
+    encoding,
     layout::{KeyCounts, Layout},
-    pages::{ChunkWriter, EncodedChunk, Levels, Paging},
     texts::Texts,
 };
 use crate::{

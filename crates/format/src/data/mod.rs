@@ -4,6 +4,7 @@
 //! read their footer: the directory is a tenth of the size, and carries a checksum for every column chunk.
 
 mod chunk;
+mod chunk_writer;
 mod cover;
 mod directory;
 mod encoding;
@@ -14,7 +15,6 @@ mod gather;
 mod layout;
 mod merge;
 mod page;
-mod pages;
 mod reader;
 #[cfg(test)]
 mod stock_tests;

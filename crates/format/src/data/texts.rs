@@ -6,7 +6,7 @@ use ahash::RandomState;
 use hashbrown::{HashTable, hash_table::Entry};
 use parquet::{basic::Encoding, errors::Result};
 
-use super::pages::ChunkWriter;
+use super::chunk_writer::ChunkWriter;
 use crate::rows::{Cell, Source};
 
 /// Whether texts repeat is judged by the first. Among 512 drawn from 10,000 distinct ones, about 13 repeat.

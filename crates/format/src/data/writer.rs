@@ -11,11 +11,11 @@ use parquet::{
 use stratum_model::{Extent, Kind, Part, ServiceRange, Signal, TimeRanges};
 
 use super::{
+    chunk_writer::Paging,
     directory::{Chunk, Contents, Filters, Group, StoredStretch, slice_length},
     filter,
     gather::{GroupBuilder, bounds},
     layout::{KeyCounts, Layout},
-    pages::Paging,
 };
 use crate::{
     Bag, EncodedFile, Fixed, FormatError, Outcomes,
