@@ -3,7 +3,8 @@
 //! ```text
 //! stress STORE fill ENTRIES TRACE..  adds 30 settled days, with no index part where these traces would be looked up
 //! stress STORE ids COUNT             stores request ids spread over the last day
-//! stress STORE commit RATE SECONDS   commits ten ids at a time, a tenth up to a day late; prints waits and pauses
+//! stress STORE commit RATE SECONDS [LATE_SECONDS]
+//!                                    commits ten ids at a time, a tenth up to a day late; prints waits and pauses
 //! stress STORE read                  loads the list of files, and times snapshots and look-ups
 //! ```
 //!
@@ -19,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stratum_catalog::{Catalog, CommitOutcome, Config, Result};
 use stratum_format::Key;
 use stratum_model::{
-    DAY, Entry, Kind, MINUTE, Nanos, Part, RequestId, ServiceRange, Signal, Tenant, TimeRange, TraceId,
+    DAY, Entry, Kind, MINUTE, Nanos, Part, RequestId, SECOND, ServiceRange, Signal, Tenant, TimeRange, TraceId,
 };
 use stratum_store::Store;
 use tokio_util::sync::CancellationToken;
@@ -41,7 +42,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
                 .await?;
         }
         ["ids", count] => store_ids(&catalog, count.parse()?).await?,
-        ["commit", rate, seconds] => commit(&catalog, rate.parse()?, seconds.parse()?).await?,
+        ["commit", rate, seconds, late @ ..] => {
+            let late_max =
+                late.first().map(|late| late.parse::<Nanos>()).transpose()?.map_or(DAY, |late| late * SECOND);
+            commit(&catalog, rate.parse()?, seconds.parse()?, late_max).await?;
+        }
         ["read"] => read(&catalog).await?,
         _ => return Err("see the top of stress.rs".into()),
     }
@@ -95,13 +100,13 @@ async fn store_ids(catalog: &Catalog, count: i64) -> Result<()> {
     stream::iter(0..commits).map(store).buffer_unordered(16).try_collect().await
 }
 
-async fn commit(catalog: &Catalog, rate: u32, seconds: u32) -> Result<()> {
+async fn commit(catalog: &Catalog, rate: u32, seconds: u32, late_max: Nanos) -> Result<()> {
     let began = Instant::now();
     let commit_one = async |number: u32| {
         let due = began + Duration::from_secs(number.into()) / rate;
         tokio::time::sleep_until(due.into()).await;
         let now = catalog.clock()?.now;
-        let age = || if rand::random_bool(0.1) { rand::random_range(0..DAY) } else { 0 };
+        let age = || if rand::random_bool(0.1) { rand::random_range(0..late_max) } else { 0 };
         let requests = (0..10).map(|_| RequestId { newest: Some(now - age()), hash: rand::random() }.into()).collect();
         let sent = Instant::now();
         let outcome = catalog.commit(entry(catalog, 0)?, requests).await?;

@@ -176,6 +176,7 @@ impl Server {
                 query_timeout_max: flags.query_timeout_max,
                 stale_limit: flags.stale_limit,
             },
+            id_filter_bytes: Shares::of(self.memory_bytes, &flags.roles).id_filters,
             backlog: Arc::new(move |snapshot, now| backlog.count(snapshot, now)),
         }
     }

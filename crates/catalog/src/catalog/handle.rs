@@ -40,7 +40,7 @@ impl Catalog {
     /// Joins the store's cluster, creating it if need be, and returns before a leader is found. `cancel` does what
     /// [`Catalog::shutdown`] does, so writers must have drained by then.
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
-        let bucket = Arc::new(StoreBucket(store));
+        let bucket = Arc::new(StoreBucket { store, id_filter_bytes: config.id_filter_bytes });
         let Charter { secret, settings, .. } = Charter::load(&*bucket, config.new_store).await?;
         // The catalog keeps its connections to itself, so that no commit waits on one that a query opened.
         let (peers, own_peers) = (Peers::new(&secret), Peers::new(&secret));

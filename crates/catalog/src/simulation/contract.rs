@@ -59,6 +59,10 @@ async fn check_conditions(bucket: &dyn Bucket) {
     assert_eq!(bucket.read("cluster/x").await, Ok(Some(("3".into(), second))));
 }
 
+fn bucket_in(store: Store) -> StoreBucket {
+    StoreBucket { store, id_filter_bytes: 1 << 20 }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_simulated_bucket_keeps_it() {
     let bucket = SimulatedBucket::new(Universe::new(0), 0);
@@ -68,14 +72,14 @@ async fn the_simulated_bucket_keeps_it() {
 
 #[tokio::test]
 async fn a_real_bucket_keeps_it() {
-    let bucket = StoreBucket(Store::in_memory());
+    let bucket = bucket_in(Store::in_memory());
     check_ledger(&bucket).await;
     check_conditions(&bucket).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
-    let bucket = StoreBucket(Store::in_memory());
+    let bucket = bucket_in(Store::in_memory());
     let ledger = bucket.open_ledger(bucket.now().await.unwrap()).await.unwrap();
     ledger.forget(Horizon { expired_before: 100, commit_floor: Version(5) });
     let id = |hash| rows::request_key(&Tenant::default(), &RequestId { newest: None, hash: [hash; 16] });
@@ -96,5 +100,5 @@ async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
 #[tokio::test]
 async fn a_folder_keeps_it() {
     let folder = tempfile::tempdir().unwrap();
-    check_ledger(&StoreBucket(Store::open(folder.path().to_str().unwrap()).unwrap())).await;
+    check_ledger(&bucket_in(Store::open(folder.path().to_str().unwrap()).unwrap())).await;
 }

@@ -18,16 +18,19 @@ use crate::{
     world::{Bucket, Condition, Ledger, Tag},
 };
 
-pub struct StoreBucket(pub Store);
+pub struct StoreBucket {
+    pub store: Store,
+    pub id_filter_bytes: u64,
+}
 
 #[async_trait]
 impl Bucket for StoreBucket {
     async fn now(&self) -> Result<Nanos> {
-        self.0.now().await.map_err(CatalogError::unavailable)
+        self.store.now().await.map_err(CatalogError::unavailable)
     }
 
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
-        let found = match self.0.raw().get(&path.into()).await {
+        let found = match self.store.raw().get(&path.into()).await {
             Err(Error::NotFound { .. }) => return Ok(None),
             found => found.map_err(CatalogError::unavailable)?,
         };
@@ -41,7 +44,7 @@ impl Bucket for StoreBucket {
             Condition::Absent => PutMode::Create,
             Condition::Unchanged(Tag(tag)) => PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None }),
         };
-        match self.0.raw().put_opts(&path.into(), bytes.into(), mode.into()).await {
+        match self.store.raw().put_opts(&path.into(), bytes.into(), mode.into()).await {
             Ok(put) => Ok(Some(Tag(put.e_tag.unwrap_or_default()))),
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(None),
             Err(error) => Err(CatalogError::unavailable(error)),
@@ -49,20 +52,20 @@ impl Bucket for StoreBucket {
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
-        stream::select_all(Kind::ALL.map(|kind| self.0.list(kind))).map_err(CatalogError::unavailable).boxed()
+        stream::select_all(Kind::ALL.map(|kind| self.store.list(kind))).map_err(CatalogError::unavailable).boxed()
     }
 
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
-        self.0.delete(objects).await.map_err(CatalogError::unavailable)
+        self.store.delete(objects).await.map_err(CatalogError::unavailable)
     }
 
     async fn open_ledger(&self, now: Nanos) -> Result<Arc<dyn Ledger>> {
         // A half-built database would leak its tasks, so the opening runs to its end even if the caller gives up.
-        let opening = tokio::spawn(Slate::open(self.0.clone(), now));
+        let opening = tokio::spawn(Slate::open(self.store.clone(), now, self.id_filter_bytes));
         Ok(Arc::new(opening.await.map_err(CatalogError::unavailable)??))
     }
 
     fn folder(&self) -> Option<&Path> {
-        self.0.folder()
+        self.store.folder()
     }
 }

@@ -13,7 +13,8 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::{
     StreamExt,
-    future::BoxFuture,
+    channel::mpsc,
+    future::{BoxFuture, ready},
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
@@ -46,8 +47,8 @@ const STORE_RETRIES_MAX: Option<u32> = Some(6);
 /// The next leader replays every write since the last flush of the memtable, one object each.
 const FLUSH_AFTER: (u32, Duration) = (32, Duration::from_secs(3));
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
-/// Filters take 10 bits a request id, so this covers the last five hours of the busiest cluster that we design for.
-const FILTER_CACHE_BYTES: u64 = 256 << 20;
+const SCAN_CHUNK_ROWS: usize = 4096;
+const SCAN_CHUNKS_AHEAD_MAX: usize = 8;
 
 pub struct Slate {
     db: Db,
@@ -63,7 +64,7 @@ struct Unflushed {
 }
 
 impl Slate {
-    pub async fn open(store: Store, now: Nanos) -> Result<Self> {
+    pub async fn open(store: Store, now: Nanos, filter_bytes: u64) -> Result<Self> {
         let clock = Arc::new(BucketClock { at_start: now.into(), start: Instant::now() });
         let obsolete = ObsoleteRows::default();
         let compactor = CompactorBuilder::new(PATH, store.raw())
@@ -72,8 +73,7 @@ impl Slate {
         let cache = |max_capacity| {
             Some(Arc::new(FoyerCache::new_with_opts(FoyerCacheOptions { max_capacity, shards: 1 })) as Arc<dyn DbCache>)
         };
-        let caches =
-            SplitCache::new().with_block_cache(cache(BLOCK_CACHE_BYTES)).with_meta_cache(cache(FILTER_CACHE_BYTES));
+        let caches = SplitCache::new().with_block_cache(cache(BLOCK_CACHE_BYTES)).with_meta_cache(cache(filter_bytes));
         let db = Db::builder(PATH, store.raw())
             .with_settings(settings(store.folder().is_some()))
             .with_system_clock(clock.clone())
@@ -123,7 +123,14 @@ impl Ledger for Slate {
         let values = stream::try_unfold(rows, async |mut rows| {
             Ok(rows.next().await.map_err(CatalogError::unavailable)?.map(|row| (row.value, rows)))
         });
-        Ok(values.boxed())
+        // In a task of its own, for merging the tables takes as long as the caller takes over the rows.
+        let (chunks, received) = mpsc::channel(SCAN_CHUNKS_AHEAD_MAX);
+        self.runtime
+            .spawn(values.chunks(SCAN_CHUNK_ROWS).map(Some).chain(stream::iter([None])).map(Ok).forward(chunks));
+        // A task that died must not pass for the end of the rows.
+        let cut_short = vec![Err(CatalogError::Unavailable("reading the catalog was cut short".into()))];
+        let received = received.chain(stream::iter([Some(cut_short)])).scan((), |(), chunk| ready(chunk));
+        Ok(received.flat_map(stream::iter).boxed())
     }
 
     async fn write(&self, batch: Batch) -> Result<()> {
