@@ -113,7 +113,8 @@ I guessed that a leader which flushes before it leaves spares its successor the 
 without, and the flush made the handover 2.3-2.9 s. It now leaves at once. (Commit 05e7e7f, "Add the catalog: a leased leader on
 SlateDB, snapshots, the feed and the collector", has the flush.)
 
-Not measured: more than 20M ids, expiring a day of 1.4M entries under load, 500 real ingesters, and the leader's memory over hours.
+`catalog-at-scale.md` has 320M ids, expiry under load, and look-ups in the query engine. Not measured: 500 real ingesters, and the
+leader's memory over hours.
 
 ## Known limits
 

@@ -67,7 +67,7 @@ work (load average 35 to 95), so the times are upper bounds. In every run `count
 
 The two compactors of the first row spent 2.9 µs of CPU a row rewritten, transfers included, and peaked at 1.3 GiB of a 1.4 GiB budget.
 A decoded row takes 400 to 420 bytes, but that peak is why the estimate stays at 1 KiB.
-Planning takes 67 ms over 400,000 made-up settled files, and 230 ms over 1.4M.
+Planning takes 67 ms over 400,000 made-up settled files, and 230 ms over 1.4M. So settled days are skipped (`catalog-at-scale.md`).
 
 ## What failed
 - **Merging did not end** with little memory: merges cut their outputs into as many slices as they had inputs. The random

@@ -13,8 +13,7 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::{
     StreamExt,
-    channel::mpsc,
-    future::{BoxFuture, ready},
+    future::BoxFuture,
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
@@ -47,8 +46,6 @@ const STORE_RETRIES_MAX: Option<u32> = Some(6);
 /// The next leader replays every write since the last flush of the memtable, one object each.
 const FLUSH_AFTER: (u32, Duration) = (32, Duration::from_secs(3));
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
-const SCAN_CHUNK_ROWS: usize = 4096;
-const SCAN_CHUNKS_AHEAD_MAX: usize = 8;
 
 pub struct Slate {
     db: Db,
@@ -123,14 +120,7 @@ impl Ledger for Slate {
         let values = stream::try_unfold(rows, async |mut rows| {
             Ok(rows.next().await.map_err(CatalogError::unavailable)?.map(|row| (row.value, rows)))
         });
-        // In a task of its own, for merging the tables takes as long as the caller takes over the rows.
-        let (chunks, received) = mpsc::channel(SCAN_CHUNKS_AHEAD_MAX);
-        self.runtime
-            .spawn(values.chunks(SCAN_CHUNK_ROWS).map(Some).chain(stream::iter([None])).map(Ok).forward(chunks));
-        // A task that died must not pass for the end of the rows.
-        let cut_short = vec![Err(CatalogError::Unavailable("reading the catalog was cut short".into()))];
-        let received = received.chain(stream::iter([Some(cut_short)])).scan((), |(), chunk| ready(chunk));
-        Ok(received.flat_map(stream::iter).boxed())
+        Ok(values.boxed())
     }
 
     async fn write(&self, batch: Batch) -> Result<()> {
