@@ -26,7 +26,7 @@ use crate::{
     remembered::Remembered,
     repairs::Repairs,
     slow::Stopwatch,
-    sql::{Batches, Planner, Table, distributed},
+    sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
     turns::Turns,
 };
@@ -144,15 +144,6 @@ impl Engine {
     /// Takes the advertised addresses of this node and of the other query nodes. A wrong list costs only time.
     pub fn set_peers(&self, own: &str, others: &[String]) {
         self.0.resources.team.set(own, others);
-    }
-
-    pub fn serve_library_tasks(&self, own: &str, runtime: &Handle) {
-        let Inner { catalog, resources, planner, .. } = &*self.0;
-        let host =
-            distributed::Host { catalog: catalog.clone(), resources: resources.clone(), planner: planner.clone() };
-        if *distributed::IS_ON {
-            runtime.spawn(distributed::serve(host, own.to_owned()));
-        }
     }
 
     /// By which peers have this node read parts of their scans, on `runtime`. They check nobody themselves.

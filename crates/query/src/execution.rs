@@ -76,8 +76,6 @@ pub(crate) struct Execution {
     /// Set if the plan came from SQL, so that a peer can make the same one.
     pub statement: OnceLock<Statement>,
     pub account: Arc<Account>,
-    /// In a task of the library: its place among these nodes.
-    pub task: Option<(usize, Vec<Arc<str>>)>,
     rows_searched: AtomicU64,
     rows_left: AtomicU64,
     is_partial: AtomicBool,
@@ -103,7 +101,6 @@ impl Execution {
             partial_at,
             statement,
             account,
-            task: None,
             rows_searched,
             rows_left,
             is_partial,

@@ -132,7 +132,6 @@ impl Server {
         if flags.has(Role::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
             peer_routes = peer_routes.merge(engine.peer_routes(self.background.queries.clone()));
-            engine.serve_library_tasks(&advertise, &self.background.queries);
             tokio::spawn(follow_query_nodes(catalog.clone(), advertise, engine.clone()));
             queries = Some(Queries::new(engine, self.background.queries.clone(), shares.replies as usize));
         }

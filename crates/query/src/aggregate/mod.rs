@@ -29,8 +29,5 @@ use crate::{
 pub(crate) fn states(scan: &Scan, partial: &Arc<Partial>) -> BoxStream<'static, Result<RecordBatch>> {
     let Some(plan) = rollups::Plan::new(scan, partial) else { return scan.run(partial.clone()) };
     let rest = scan.with_share(Share::Besides(plan.counted)).run(partial.clone());
-    if scan.query.task.as_ref().is_some_and(|(node, _)| *node > 0) {
-        return rest;
-    }
     stream::select(plan.run(), rest).boxed()
 }

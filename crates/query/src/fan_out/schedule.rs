@@ -40,16 +40,11 @@ impl<T> Schedule<T> {
     }
 
     pub fn push(&mut self, key: impl Hash, run: T, weight: usize) {
-        let home = self.home(key);
-        self.nodes[home].queue.push_back((run, weight));
-    }
-
-    pub fn home(&self, key: impl Hash) -> usize {
         let mut hasher = Xxh3::new();
         key.hash(&mut hasher);
         let key = hasher.digest().to_le_bytes();
-        let home = (0..self.nodes.len()).max_by_key(|&node| xxh3_64_with_seed(&key, self.nodes[node].seed));
-        home.expect("the asking node is one")
+        let home = self.nodes.iter_mut().max_by_key(|node| xxh3_64_with_seed(&key, node.seed));
+        home.expect("the asking node is one").queue.push_back((run, weight));
     }
 
     pub fn queued(&self) -> usize {

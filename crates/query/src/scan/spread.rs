@@ -66,12 +66,6 @@ impl<O: Output> Spread<O> {
 
     /// Gives the run back if it is better read here and now.
     pub async fn offer(&mut self, run: Run) -> Result<Option<Run>> {
-        if let Some((node, addresses)) = &self.scan.query.task {
-            return Ok((Schedule::<()>::new(addresses, 0).home(run.block()) == *node).then_some(run));
-        }
-        if *crate::sql::distributed::IS_ON {
-            return Ok(Some(run));
-        }
         // Finding an id is a matter of round trips, to which a peer would only add.
         if self.scan.name.is_none() || self.scan.filter.names_ids() || !self.output.is_worth_sending(&run) {
             return Ok(Some(run));

@@ -61,12 +61,6 @@ impl Leaf {
         }
     }
 
-    /// If it aggregates files that hold more than `rows`.
-    pub fn name_if_over(&self, rows: u64) -> Option<u128> {
-        let in_range: u64 = self.scan.entries(stratum_model::Kind::Data).map(|file| file.rows).sum();
-        self.scan.name.filter(|_| matches!(self.yields, Yields::States(_)) && in_range > rows)
-    }
-
     /// For another node, at the cost of `query`.
     pub async fn read_pieces(&self, query: &Arc<Execution>, pieces: Vec<Piece>) -> Result<Done, QueryError> {
         let scan = self.scan.charged_to(query.clone());

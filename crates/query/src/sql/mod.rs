@@ -1,6 +1,5 @@
 //! SQL, by DataFusion: parse, optimise, put our scans in place of the tables, run, and collect.
 
-pub(crate) mod distributed;
 mod guard;
 mod has_token;
 mod interrupt;
@@ -124,9 +123,8 @@ impl Planner {
 
 async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &LogicalPlan) -> Result<Batches> {
     let physical = prepare(&mut state, query, plan).await?;
-    let (physical, context) = distributed::distribute(&physical, query).await?.unwrap_or((physical, state.task_ctx()));
     let schema = physical.schema();
-    Ok(Batches { schema, stream: execute_stream(physical, context)?.err_into().boxed() })
+    Ok(Batches { schema, stream: execute_stream(physical, state.task_ctx())?.err_into().boxed() })
 }
 
 async fn prepare(
