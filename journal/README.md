@@ -7,6 +7,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [catalog.md](catalog.md) | a leased leader on SlateDB, and what it was chosen over |
 | [file-layout.md](file-layout.md) | what is in a data file |
 | [query-engine.md](query-engine.md) | DataFusion above, our own scan below |
+| [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by a library |
 | [ingest.md](ingest.md) | decoding, admission and acks |
 | [compaction.md](compaction.md) | which files merge, and when |
 | [cache.md](cache.md) | reading the bucket |

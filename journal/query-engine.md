@@ -20,7 +20,7 @@ Its code is in commit 8ffcbfd, under `spikes/engine`. GET latency was 30 ms at p
 | Ballista | 68 ms against 19 ms, and no answer a minute after an executor died |
 
 datafusion-distributed as shipped returned 6M of 8M rows when a worker panicked, and 8M rows in place of 8,000 when the stock
-leaf's row selection was sent to a worker. Both need a leaf of our own.
+leaf's row selection was sent to a worker. Both need a leaf of our own. In the end we did without it: [fan-out.md](fan-out.md).
 
 ## What was chosen
 
