@@ -15,7 +15,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [page.md](page.md) | what the web page asks and shows, and why |
 | [clients.md](clients.md) | what the Collector, Jaeger and ADBC taught |
 | [access.md](access.md) | keys, TLS between nodes, slow clients, and keeping old stores readable |
-| [simulation.md](simulation.md), [checker.md](checker.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
+| [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
 | [bad-input.md](bad-input.md) | hostile SQL and fuzzing: what broke, and what is still open |
 | [benchmark.md](benchmark.md), [s3-stand-in.md](s3-stand-in.md) | how speed is measured |
 | [clickhouse.md](clickhouse.md) | how ClickHouse is set up for comparison |

@@ -64,4 +64,4 @@ was wrong in any run.
 3. **The rate under overload** was 139,000 records/s against a peak of 211,000 (open). The machine's load went from 40 to
    100 between the two measurements, so this needs quiet cores to settle.
 
-The server had no indexes or rollups yet, so the fault that damages them found nothing to strike, and is not counted.
+[faults.md](faults.md) takes up the two that were open. The server had no indexes or rollups yet, so the fault that damages them found nothing to strike, and is not counted.

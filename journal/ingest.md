@@ -39,9 +39,9 @@ enters it, so every node computes the same one at any time.
 A request may mix an old stamped record with unstamped ones, which get the time of arrival and outlive it. The first plan
 was to give such ids no time at all. It was not needed: the catalog keeps an id until the last row of its file expires.
 
-One gap is left. `partial_success` is judged by the clock of each attempt. If a record is just over a day ahead, the first
+One gap was left. `partial_success` was judged by the clock of each attempt. If a record is just over a day ahead, the first
 reply is lost, and the retry reaches another node after the record has come within a day, then the retry is recognised,
-stores nothing, and no longer counts that record as rejected. Closing it means storing the verdict with every id.
+stores nothing, and no longer counts that record as rejected. The verdict is now stored with every id.
 
 A retry that reaches the node which holds or lately stored the request shares its answer. On another node it costs a
 refused commit and a rebuilt file. At 200,000 records/s, with every fourth request (40% of the records) a retry:
@@ -89,7 +89,8 @@ CPU-second, and to 171,000 without transparent huge pages. The cost to queries w
 
 The end-to-end test of 400 senders at 512 MiB then failed once, at a load average over 100. Its message was lost, and 13
 more runs passed, so the cause is unknown. With 487 MiB seen above, memory is the likeliest; purging now also begins
-within 512 MiB of the limit, which on so small a node is always.
+within 512 MiB of the limit, which on so small a node is always. That guess was wrong:
+[faults.md](faults.md) has the cause, and how purging and overload went on.
 
 Not charged: the one record that each thread is decoding (a 1 MiB span of empty events took a node to 296 MiB), and
 64 KiB or 2 MiB of buffers for each HTTP/1 or HTTP/2 connection.
