@@ -10,6 +10,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by a library |
 | [ingest.md](ingest.md) | decoding, admission and acks |
 | [compaction.md](compaction.md) | which files merge, and when |
+| [write-cost.md](write-cost.md) | the CPU that a record takes to store |
 | [cache.md](cache.md) | reading the bucket |
 | [search-language.md](search-language.md) | search as SQL, pages, the tail, samples, and loading a file twice |
 | [page.md](page.md) | what the web page asks and shows, and why |

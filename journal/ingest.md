@@ -54,7 +54,7 @@ refused commit and a rebuilt file. At 200,000 records/s, with every fourth reque
 
 ## The flush interval
 
-At 50,000 records/s; at 400,000 a batch fills its 32 MiB first. 500 ms is the longest that keeps p99 clear of 1.5 s.
+At 50,000 records/s; at 400,000 a batch fills first. 500 ms is the longest that keeps p99 clear of 1.5 s.
 
 | interval | ack p50 / p99 | files in 16 s |
 |---|---|---|
