@@ -132,6 +132,9 @@ pub struct Answer {
 }
 
 impl Reading {
+    /// The `node` of an answer that was put together from pages.
+    pub const SEVERAL_NODES: usize = 99;
+
     pub fn answer(&self) -> Option<&Answer> {
         if let Reply::Answer(answer) = &self.reply { Some(answer) } else { None }
     }

@@ -6,11 +6,14 @@ use std::collections::HashMap;
 
 use chrono::{DateTime, SecondsFormat};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::batch::{ALL_TIME, Batch, BatchId, CLASSES, LOOSE, Label, SECOND_NS, Signal, Trace, Window};
 
 /// A census sums times modulo this prime, which cannot overflow.
 const TIME_MODULUS: i64 = 1_000_003;
+/// The records of each batch that the tail matches: few enough to keep up with, and enough for a page to part them.
+const TAILED: [u32; 3] = [0, 12, 499];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Question {
@@ -31,6 +34,23 @@ pub enum Question {
         service: String,
         window: Window,
         limit: usize,
+    },
+    /// The logs in the window that share their trace with record `n` of a batch of spans.
+    Join {
+        spans: BatchId,
+        n: u32,
+        trace: Trace,
+        window: Window,
+    },
+    /// Like `Newest`, but put together from the search API's pages.
+    Pages {
+        service: String,
+        window: Window,
+        limit: usize,
+    },
+    /// All that one tail gave, from a snapshot to that of the answer.
+    Tail {
+        after: u64,
     },
     /// Through Jaeger's API.
     Trace(Trace),
@@ -60,6 +80,8 @@ pub enum Call {
     Sql(String),
     /// A path and its query.
     Jaeger(String),
+    /// A route of the search API, and the request for the first page.
+    Search(&'static str, Value),
 }
 
 impl Question {
@@ -68,6 +90,7 @@ impl Question {
             Self::Census { signal, .. } | Self::Tally(Tally { signal, .. }) => *signal,
             Self::Trace(_) | Self::Search(_) => Signal::Spans,
             Self::Loose | Self::Token { .. } | Self::TraceLogs(_) | Self::Newest { .. } => Signal::Logs,
+            Self::Join { .. } | Self::Pages { .. } | Self::Tail { .. } => Signal::Logs,
         }
     }
 
@@ -82,6 +105,21 @@ impl Question {
             Self::TraceLogs(trace) => format!("{LINES} WHERE trace_id = '{}'", hex::encode(trace.id())),
             Self::Newest { service, window, limit } => {
                 format!("{LINES} WHERE service = '{service}' AND {} ORDER BY time DESC LIMIT {limit}", during(window))
+            }
+            Self::Join { spans, n, window, .. } => {
+                let window = during(window);
+                format!(
+                    "{LINES} JOIN (SELECT trace_id FROM spans WHERE attributes['req'] = '{spans}' \
+                     AND attributes['n'] = '{n}' AND {window}) AS span USING (trace_id) WHERE {window}"
+                )
+            }
+            Self::Pages { service, window, .. } => {
+                let (query, from, to) = (format!("service:{service}"), rfc3339(window.start), rfc3339(window.end));
+                return Call::Search("/api/v1/search", json!({ "query": query, "from": from, "to": to }));
+            }
+            Self::Tail { after } => {
+                let query = format!("attributes.n:({}) -service:{LOOSE}", TAILED.map(|n| n.to_string()).join(" OR "));
+                return Call::Search("/api/v1/search/tail", json!({ "query": query, "after": after, "wait_ms": 1000 }));
             }
             Self::Trace(trace) => return Call::Jaeger(format!("/api/traces/{}", hex::encode(trace.id()))),
             Self::Search(Search { service, errors_only, window, limit }) => {
@@ -104,7 +142,11 @@ impl Question {
             Self::Census { windows, .. } => census_line(batch, windows).into_iter().collect(),
             Self::Token { batch: id, n } if *id == batch.id && *n < batch.records => vec![line(*n)],
             Self::TraceLogs(trace) | Self::Trace(trace) => batch.part_of(*trace).map(line).collect(),
-            Self::Newest { service, window, .. } => {
+            Self::Join { trace, window, .. } => {
+                batch.part_of(*trace).filter(|n| window.contains(&batch.time_ns(*n))).map(line).collect()
+            }
+            Self::Tail { .. } => TAILED.into_iter().filter(|n| *n < batch.records).map(line).collect(),
+            Self::Newest { service, window, .. } | Self::Pages { service, window, .. } => {
                 batch.within(window).filter(|n| batch.label(Label::Service, *n) == service).map(line).collect()
             }
             Self::Token { .. } | Self::Loose | Self::Tally(_) | Self::Search(_) => Vec::new(),

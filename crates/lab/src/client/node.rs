@@ -94,6 +94,11 @@ impl Client {
         json(send(self.post("/api/v1/sql").json(query)).await?).await
     }
 
+    /// `route` is `/api/v1/search` or one below it.
+    pub async fn search(&self, route: &str, request: &Value) -> Result<Value, Failure> {
+        json(send(self.post(route).json(request)).await?).await
+    }
+
     /// In Jaeger's form. An unknown trace is a 404.
     pub async fn trace(&self, id: &str) -> Result<Traced, Failure> {
         jaeger(self.get(&format!("/api/traces/{id}"))).await

@@ -81,8 +81,7 @@ async fn a_snapshot_reads_the_same_after_writes_and_merges() {
     bed.cluster.add(node("compact")).unwrap();
     bed.cluster.start_stopped().await.unwrap();
     join_all((40..60).map(|number| store_batch(&bed, number))).await;
-    // A file, an index and a rollup for each day.
-    wait_until_merged_below(&bed, 40).await;
+    wait_until_merged_below(&bed, 30).await;
 
     // This node never saw the files that were replaced.
     bed.cluster.add(node("query")).unwrap();

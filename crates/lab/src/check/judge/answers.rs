@@ -20,19 +20,32 @@ pub fn check(facts: &Facts, reading: &Reading, answer: &Answer) -> Findings {
         Question::Tally(tally) => trial.tally(tally),
         Question::Loose => trial.loose(),
         Question::Search(search) => trial.search(search, &lines),
-        Question::Newest { service, window, limit } => {
+        Question::Newest { service, window, limit } | Question::Pages { service, window, limit } => {
             let times: Vec<_> = lines.iter().filter_map(|line| trial.record(line)).map(|(b, n)| b.time_ns(n)).collect();
             if lines.len() > *limit || !times.is_sorted_by(|a, b| a >= b) {
-                trial.violate(Promise::ExactLookups, "too many lines, or not newest first".into());
+                trial.violate(promise_of(&reading.question), "too many lines, or not newest first".into());
             }
             // A full page is the whole answer for the time back to its last line.
             let oldest = times.iter().min().filter(|_| lines.len() >= *limit).map_or(window.start, |time| *time);
             let window = oldest.max(window.start)..window.end;
             trial.lines(&Question::Newest { service: service.clone(), window, limit: *limit }, &lines);
         }
+        // With no lines and the span itself in doubt, there may have been nothing to join.
+        Question::Join { spans, .. } if lines.is_empty() && !trial.is_due(*spans) => {}
         question => trial.lines(question, &lines),
     }
     trial.findings
+}
+
+fn promise_of(question: &Question) -> Promise {
+    match question {
+        Question::Census { .. } => Promise::Whole,
+        Question::Trace(_) | Question::Search(_) => Promise::WholeTraces,
+        Question::Join { .. } => Promise::ExactJoins,
+        Question::Pages { .. } => Promise::ExactPages,
+        Question::Tail { .. } => Promise::ExactTail,
+        _ => Promise::ExactLookups,
+    }
 }
 
 struct Trial<'a> {
@@ -45,11 +58,8 @@ struct Trial<'a> {
 
 impl<'a> Trial<'a> {
     fn lines(&mut self, question: &Question, lines: &[&str]) {
-        let promise = match question {
-            Question::Census { .. } => Promise::Whole,
-            Question::Trace(_) => Promise::WholeTraces,
-            _ => Promise::ExactLookups,
-        };
+        let promise = promise_of(&self.reading.question);
+        let start = if let Question::Tail { after } = question { Some(self.facts.view_of(*after)) } else { None };
         self.findings.observe(promise, 1);
         self.findings.observe(Promise::Intact, lines.len());
         let mut by_batch = BTreeMap::<Option<BatchId>, Vec<&str>>::new();
@@ -60,7 +70,17 @@ impl<'a> Trial<'a> {
             let expected = question.lines(life.batch);
             if !expected.is_empty() {
                 let got = by_batch.remove(&Some(life.batch.id)).unwrap_or_default();
-                self.batch_lines(promise, life, &expected, &got);
+                match start.as_ref().map_or(Presence::Absent, |start| start.presence(life)) {
+                    Presence::Absent => self.batch_lines(promise, life, &expected, &got),
+                    _ if got.is_empty() => {}
+                    before if before.is_due() => {
+                        self.violate(
+                            promise,
+                            format!("{:?} is from before the start; {}", got[0], story(life, before)),
+                        );
+                    }
+                    _ => self.batch_lines(promise, life, &expected, &got),
+                }
             }
         }
         if let Some(strangers) = by_batch.values().next() {
@@ -109,6 +129,10 @@ impl<'a> Trial<'a> {
             Presence::Acked => Promise::Durable,
             _ => Promise::OneSnapshot,
         }
+    }
+
+    fn is_due(&self, batch: BatchId) -> bool {
+        self.facts.batches.get(&batch).is_some_and(|life| self.view.presence(life).is_due())
     }
 
     fn freshness(&self) -> Promise {

@@ -23,6 +23,8 @@ pub struct Facts<'a> {
     retentions: Vec<(Moment, f64)>,
     /// Each snapshot holds all that was acked before its moment.
     current_at: BTreeMap<u64, Moment>,
+    /// Each snapshot holds nothing that was made after its moment.
+    first_told: BTreeMap<u64, Moment>,
 }
 
 pub struct Life<'a> {
@@ -92,6 +94,7 @@ impl<'a> Facts<'a> {
             faults: Vec::new(),
             retentions: vec![(f64::MIN, settings.retention_s)],
             current_at: BTreeMap::new(),
+            first_told: BTreeMap::new(),
         };
         for event in events {
             match event {
@@ -134,6 +137,13 @@ impl<'a> Facts<'a> {
         View { snapshot: answer.snapshot, acked_before, ended, horizon_ns: self.horizon_ns(ended) }
     }
 
+    /// What other answers show of a snapshot.
+    pub fn view_of(&self, snapshot: u64) -> View {
+        let acked_before = self.current_at.get(&snapshot).copied().unwrap_or(f64::MIN);
+        let ended = self.first_told.get(&snapshot).copied().unwrap_or(f64::MAX);
+        View { snapshot: Some(snapshot), acked_before, ended, horizon_ns: self.horizon_ns(ended) }
+    }
+
     pub fn answers(&self) -> impl Iterator<Item = (&'a Reading, &'a Answer)> {
         self.readings.iter().filter_map(|reading| Some((*reading, reading.answer()?)))
     }
@@ -142,7 +152,7 @@ impl<'a> Facts<'a> {
     pub fn concerned(&self, question: &Question) -> impl Iterator<Item = &Life<'a>> {
         let ids = match question {
             Question::Token { batch, .. } => *batch..batch + 1,
-            Question::Trace(trace) | Question::TraceLogs(trace) => trace.batches(),
+            Question::Trace(trace) | Question::TraceLogs(trace) | Question::Join { trace, .. } => trace.batches(),
             _ => 0..BatchId::MAX,
         };
         let (signal, loose) = (question.signal(), *question == Question::Loose);
@@ -151,14 +161,16 @@ impl<'a> Facts<'a> {
     }
 
     fn date_snapshots(&mut self) {
-        let mut current_at = BTreeMap::new();
+        let (mut current_at, mut first_told) = (BTreeMap::new(), BTreeMap::new());
         for (reading, answer) in self.answers().filter(|(reading, _)| reading.pinned.is_none()) {
             if let Some(snapshot) = answer.snapshot {
                 let moment = current_at.entry(snapshot).or_insert(f64::MIN);
                 *moment = self.view(reading, answer).acked_before.max(*moment);
+                let told = first_told.entry(snapshot).or_insert(f64::MAX);
+                *told = reading.during.end.min(*told);
             }
         }
-        self.current_at = current_at;
+        (self.current_at, self.first_told) = (current_at, first_told);
     }
 
     fn place_batches(&mut self) {
@@ -181,7 +193,11 @@ impl<'a> Facts<'a> {
         }
         let seen: HashSet<BatchId> = answer.lines.iter().filter_map(|line| field(line, 0)).collect();
         let mut sightings: Vec<_> = seen.iter().map(|id| (*id, *snapshot, true)).collect();
-        if !answer.partial && !matches!(reading.question, Question::Newest { .. }) {
+        let may_leave_out = matches!(
+            reading.question,
+            Question::Newest { .. } | Question::Join { .. } | Question::Pages { .. } | Question::Tail { .. }
+        );
+        if !answer.partial && !may_leave_out {
             let horizon_ns = self.horizon_ns(reading.during.end);
             let unseen = self.concerned(&reading.question).map(|life| life.batch).filter(|b| !seen.contains(&b.id));
             let missed = unseen.filter(|b| b.start_ns >= horizon_ns && !reading.question.lines(b).is_empty());

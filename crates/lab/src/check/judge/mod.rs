@@ -70,7 +70,10 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
 /// Enough about a reading to find it in the nodes' logs and to ask it again.
 fn describe(facts: &Facts, reading: &Reading) -> String {
     let Reading { question, node, pinned, during, reply, .. } = reading;
-    let (Call::Sql(call) | Call::Jaeger(call)) = question.call();
+    let call = match question.call() {
+        Call::Sql(text) | Call::Jaeger(text) => text,
+        Call::Search(route, request) => format!("{route} {request}"),
+    };
     let reply = match reply {
         Reply::Answer(a) => format!("snapshot {:?}, stale {}, partial {}", a.snapshot, a.stale, a.partial),
         failure => format!("{failure:?}"),

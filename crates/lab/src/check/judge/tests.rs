@@ -178,6 +178,44 @@ fn lookups_skip_nothing() {
 }
 
 #[test]
+fn a_join_is_owed_once_its_span_is_there() {
+    let join = |spans| Question::Join { spans, n: 0, trace: logs().trace(0), window: ALL_TIME };
+    let (all, seen) = (join(1).lines(&logs()), saw(9.0, 5, &[logs()]));
+    check(&[said(10.0, join(1), 5, all.clone())], &[]);
+    check(&[said(10.0, join(1), 5, all[1..].to_vec())], &[ExactJoins]);
+    check(&[said(10.0, join(1), 5, [all.clone(), all].concat())], &[Once]);
+    check(&[seen.clone(), said(10.0, join(1), 5, vec![])], &[ExactJoins]);
+    let in_doubt = Event::Made { at: 2.0, batch: batch(3, Signal::Spans) };
+    check(&[seen, in_doubt, said(10.0, join(3), 5, vec![])], &[]);
+}
+
+#[test]
+fn pages_neither_skip_nor_repeat() {
+    let pages = Question::Pages { service: logs().label(Label::Service, 0).into(), window: ALL_TIME, limit: 3 };
+    let all: Vec<_> = pages.lines(&logs()).into_iter().rev().collect();
+    let read = |at: &[usize]| said(10.0, pages.clone(), 5, at.iter().map(|at| all[*at].clone()).collect());
+    check(&[read(&[0, 1, 2])], &[]);
+    check(&[read(&[0, 1, 3])], &[ExactPages]);
+    check(&[read(&[0, 1])], &[ExactPages]);
+    check(&[read(&[0, 1, 1])], &[Once]);
+}
+
+#[test]
+fn the_tail_neither_skips_nor_repeats() {
+    let (tail, later) = (Question::Tail { after: 5 }, batch(4, Signal::Logs));
+    let gave = |lines| {
+        let (start, end) = (saw(10.0, 5, &[logs()]), saw(14.0, 7, &[logs(), unacked(), later]));
+        [start, Event::Made { at: 11.0, batch: later }, acked(later, 11.0), said(13.0, tail.clone(), 7, lines), end]
+    };
+    check(&gave(lines(&tail, &[later, unacked()])), &[]);
+    check(&gave(lines(&tail, &[unacked()])), &[ExactTail]);
+    check(&gave(lines(&tail, &[later])), &[ExactTail]);
+    check(&gave(lines(&tail, &[later, unacked()])[1..].to_vec()), &[ExactTail]);
+    check(&gave(lines(&tail, &[logs(), later, unacked()])), &[ExactTail]);
+    check(&gave(lines(&tail, &[later, later, unacked()])), &[Once]);
+}
+
+#[test]
 fn traces_come_whole_and_newest_first() {
     let trace = |n| Question::Trace(spans().trace(n));
     let whole = |n| trace(n).lines(&spans());

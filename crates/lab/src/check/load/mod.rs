@@ -2,6 +2,7 @@
 
 mod export;
 mod flood;
+mod followers;
 mod readers;
 mod target;
 mod writers;
@@ -19,6 +20,7 @@ use tokio_util::task::TaskTracker;
 
 use super::batch::Batch;
 use super::history::{Event, Moment, Recorder, Settings, Status};
+use super::plan::Scenario;
 pub use target::Target;
 
 /// Writes, or rounds of questions, under way at once. Beyond it the load waits, as a client's full queue would.
@@ -56,6 +58,12 @@ impl Load {
     pub fn start(self: &Arc<Self>, records_per_second: f64) {
         self.repeat(records_per_second / writers::RECORDS_MEAN, 1, Self::write_something);
         self.repeat(ROUNDS_PER_SECOND, 2, Self::read_something);
+        // The other scenarios hold times and rates to limits that were set for the load above.
+        if self.settings.scenario == Scenario::Mixed {
+            self.repeat(0.25, 3, Self::follow_tail);
+            self.repeat(0.5, 4, Self::turn_pages);
+            self.repeat(1.0, 5, Self::join_something);
+        }
     }
 
     /// Returns once every exchange has ended and been recorded.

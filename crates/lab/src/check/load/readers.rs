@@ -29,11 +29,7 @@ impl Load {
         let Reply::Answer(Answer { snapshot: snapshot @ Some(_), stale, .. }) = reply else { return };
 
         if matches!(question, Question::Tally(_)) || rng.random_bool(0.15) {
-            let since = asked - if stale { self.settings.stale_limit_s } else { 0.0 };
-            let (signal, windows) = (question.signal(), self.unsettled(question.signal(), since));
-            if !windows.is_empty() {
-                self.ask(&Question::Census { signal, windows }, self.any_node(rng), snapshot, false).await;
-            }
+            self.call_roll(question.signal(), snapshot, asked, stale, rng).await;
         }
         if rng.random_bool(0.5) {
             // Mostly within the snapshot's lifetime, while its files are being replaced, and sometimes past it.
@@ -42,6 +38,31 @@ impl Load {
                 let again = if is_sql && rng.random_bool(0.6) { question } else { census_around(&batch, rng) };
                 self.ask(&again, self.any_node(rng), snapshot, false).await;
             }
+        }
+    }
+
+    pub(super) async fn join_something(self: Arc<Self>, mut rng: SmallRng) {
+        let rng = &mut rng;
+        let mut batches = (0..20).filter_map(|_| self.batch_of_interest(rng));
+        let Some(batch) = batches.find(|batch| batch.signal == Signal::Spans) else { return };
+        let n = rng.random_range(0..batch.records);
+        let window = window_around(batch.time_ns(n), 10, rng);
+        let question = Question::Join { spans: batch.id, n, trace: batch.trace(n), window };
+        self.ask(&question, self.any_node(rng), None, false).await;
+    }
+
+    /// Asks a snapshot which it holds of the batches that were under way when it was `asked` for.
+    pub(super) async fn call_roll(
+        &self,
+        signal: Signal,
+        snapshot: Option<u64>,
+        asked: Moment,
+        stale: bool,
+        rng: &mut SmallRng,
+    ) {
+        let windows = self.unsettled(signal, asked - if stale { self.settings.stale_limit_s } else { 0.0 });
+        if !windows.is_empty() {
+            self.ask(&Question::Census { signal, windows }, self.any_node(rng), snapshot, false).await;
         }
     }
 
@@ -97,7 +118,13 @@ impl Load {
         questions
     }
 
-    async fn ask(&self, question: &Question, node: usize, pinned: Option<u64>, allow_partial: bool) -> Reply {
+    pub(super) async fn ask(
+        &self,
+        question: &Question,
+        node: usize,
+        pinned: Option<u64>,
+        allow_partial: bool,
+    ) -> Reply {
         let start = self.recorder.now();
         let reply = self.targets[node].ask(question.call(), pinned, allow_partial).await;
         let (question, during) = (question.clone(), start..self.recorder.now());
@@ -111,7 +138,7 @@ impl Load {
     }
 
     /// One that is being written, or being compacted, or of any age.
-    fn batch_of_interest(&self, rng: &mut SmallRng) -> Option<Batch> {
+    pub(super) fn batch_of_interest(&self, rng: &mut SmallRng) -> Option<Batch> {
         let batches = &self.ledger.lock().batches;
         let back = *[15, 400, usize::MAX].choose(rng)?;
         batches[batches.len().saturating_sub(back)..].choose(rng).map(|(batch, _)| *batch)
@@ -169,6 +196,6 @@ fn census_around(batch: &Batch, rng: &mut SmallRng) -> Question {
 }
 
 /// With bounds on no round number.
-fn window_around(time_ns: i64, reach_s: i64, rng: &mut SmallRng) -> Window {
+pub(super) fn window_around(time_ns: i64, reach_s: i64, rng: &mut SmallRng) -> Window {
     time_ns - rng.random_range(0..reach_s * SECOND_NS)..time_ns + rng.random_range(1_000_000..reach_s * SECOND_NS)
 }

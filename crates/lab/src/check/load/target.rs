@@ -25,6 +25,13 @@ pub struct Target {
     query_timeout: Duration,
 }
 
+/// One reply of the search API.
+pub struct Page {
+    pub answer: Answer,
+    pub next: Value,
+    pub behind: bool,
+}
+
 impl Target {
     pub fn new(http_url: &str, grpc_url: Option<String>, query_timeout: Duration) -> anyhow::Result<Self> {
         let grpc = grpc_url.map(Endpoint::from_shared).transpose()?;
@@ -62,17 +69,34 @@ impl Target {
                     self.ask_sql(&Query { sql, timeout_ms, allow_partial, snapshot }).await
                 }
                 Call::Jaeger(path) => self.ask_jaeger(&path).await,
+                Call::Search(route, request) => Ok(self.ask_search(route, request).await?.answer),
             }
         };
-        match tokio::time::timeout(self.query_timeout + REPLY_GRACE, ask).await {
-            Ok(Ok(answer)) => Reply::Answer(answer),
+        self.in_time(ask).await.map_or_else(|failure| failure, Reply::Answer)
+    }
+
+    pub async fn page(&self, route: &str, request: Value) -> Result<Page, Reply> {
+        self.in_time(self.ask_search(route, request)).await
+    }
+
+    async fn in_time<T>(&self, ask: impl Future<Output = Result<T, Failure>>) -> Result<T, Reply> {
+        Err(match tokio::time::timeout(self.query_timeout + REPLY_GRACE, ask).await {
+            Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(Failure::Refused { status, message, retryable, .. })) => {
                 Reply::Failure { status, error: message, retryable }
             }
             Ok(Err(Failure::Malformed(error))) => Reply::Failure { status: 200, error, retryable: None },
             Ok(Err(Failure::NoAnswer(why))) => Reply::Silence(why),
             Err(_) => Reply::Silence("the client hung up".into()),
-        }
+        })
+    }
+
+    async fn ask_search(&self, route: &str, mut request: Value) -> Result<Page, Failure> {
+        request["timeout_ms"] = (self.query_timeout.as_millis() as u64).into();
+        let body = self.client.search(route, &request).await?;
+        let (snapshot, lines) = (body["snapshot"].as_u64(), items(&body["rows"]).map(log_line).collect());
+        let answer = Answer { snapshot, stale: body["stale"] == true, partial: body["partial"] == true, lines };
+        Ok(Page { answer, next: body["next"].clone(), behind: body["behind"] == true })
     }
 
     async fn ask_sql(&self, query: &Query) -> Result<Answer, Failure> {
@@ -97,6 +121,12 @@ impl Target {
         let lines = items(&body["data"]).flat_map(|trace| items(&trace["spans"]).map(|span| span_line(trace, span)));
         Ok(Answer { snapshot, stale: stale || body["stale"] == true, partial: false, lines: lines.collect() })
     }
+}
+
+fn log_line(row: &Value) -> String {
+    let [req, n, route] = ["req", "n", "route"].map(|key| &row["attributes"][key]);
+    let [time, service, host, level] = ["time", "service", "host", "level"].map(|column| &row[column]);
+    line([req, n, time, service, host, level, route, &row["trace_id"], &row["span_id"], &row["body"]])
 }
 
 fn span_line(trace: &Value, span: &Value) -> String {
