@@ -44,6 +44,7 @@ promises! {
     Recovers: "No node dies of itself, and after a fault every node acks and answers again unaided.",
     MemoryBound: "A node stays under --memory.",
     NoOrphans: "After the collection delay the bucket holds just what the catalog knows.",
+    Settles: "Once the load stops, the compaction backlog falls to 0.",
     Failover: "When the leader dies, acks resume within 6 s and queries are answered meanwhile.",
     Handover: "After SIGTERM a node drains, and a leader hands over within 3 s.",
     OverloadRate: "Under fivefold overload the acked rate stays above 80% of its peak.",

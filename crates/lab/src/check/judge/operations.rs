@@ -55,7 +55,10 @@ pub fn check(events: &[Event], facts: &Facts, findings: &mut Findings) -> Measur
             Event::Unanswered { error, damaged: Some(name), .. } => {
                 findings.expect(Promise::DamageNamed, error.contains(name), evidence);
             }
-            Event::Inventory(inventory) => findings.expect(Promise::NoOrphans, inventory.balances(), evidence),
+            Event::Inventory(inventory) => {
+                findings.expect(Promise::NoOrphans, inventory.balances(), evidence);
+                findings.expect(Promise::Settles, inventory.status.compaction_backlog == 0, evidence);
+            }
             Event::Overloaded(overload) => {
                 if facts.settings.scenario == Scenario::Overload {
                     let kept = overload.acked > OVERLOAD_SHARE_MIN * overload.peak;

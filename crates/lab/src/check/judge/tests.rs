@@ -290,6 +290,8 @@ fn operators_get_what_they_were_promised() {
     check(&[inventory(2, 100, vec![]), inventory(3, 130, vec![20, 30])], &[]);
     check(&[inventory(2, 101, vec![30])], &[NoOrphans]);
     check(&[inventory(1, 60, vec![])], &[NoOrphans]);
+    let status = Status { compaction_backlog: 3, ..Status::default() };
+    check(&[Event::Inventory(Inventory { status, data_files: 0, bytes: 0, restored: vec![] })], &[Settles]);
     check(&[Event::Recovery { at: 9.0, stuck: Some("node 1".into()) }], &[Recovers]);
     check(&[Event::Exited { at: 9.0, node: 0, status: String::new(), clean: false, terminated: false }], &[Recovers]);
     check(&[Event::Sampled(Sample { resident_bytes: vec![(10, 1001)], ..Sample::default() })], &[MemoryBound]);

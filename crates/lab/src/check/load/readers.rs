@@ -45,7 +45,8 @@ impl Load {
         let rng = &mut rng;
         let mut batches = (0..20).filter_map(|_| self.batch_of_interest(rng));
         let Some(batch) = batches.find(|batch| batch.signal == Signal::Spans) else { return };
-        let n = rng.random_range(0..batch.records);
+        // Most batches are long enough to have logs in the first traces.
+        let n = rng.random_range(0..batch.records.min(100));
         let window = window_around(batch.time_ns(n), 10, rng);
         let question = Question::Join { spans: batch.id, n, trace: batch.trace(n), window };
         self.ask(&question, self.any_node(rng), None, false).await;

@@ -55,8 +55,9 @@ impl Rig {
                 .flag("cache-size", if index < UNCACHED { format!("{CACHE_MIB}MiB") } else { "0".into() })
                 .flag("memory", format!("{}MiB", args.memory.as_u64() >> 20))
                 .flag("flush-interval", "100ms")
-                // The data is small, so by default no query would leave its node. The first node keeps the default.
-                .env("STRATUM_FAN_OUT_ABOVE", if index == 0 { "16MiB" } else { "0" })
+                // The data is small, so by default no query would leave its node. The node without a cache keeps
+                // its scans, or its peers' caches would hide damage from it.
+                .env("STRATUM_FAN_OUT_ABOVE", if index == UNCACHED { "1TiB" } else { "0" })
                 .flag("retention", args.retention)
                 .flag("snapshot-lifetime", args.snapshot_lifetime)
                 .flag("query-timeout-max", args.query_timeout_max)
