@@ -65,3 +65,35 @@ was wrong in any run.
    100 between the two measurements, so this needs quiet cores to settle.
 
 [faults.md](faults.md) takes up the two that were open. The server had no indexes or rollups yet, so the fault that damages them found nothing to strike, and is not counted.
+
+## A second look
+
+By someone who had written neither the checker nor the server, from the documents and without reading the server's code.
+
+**Promises that nothing held under faults.** Four were added; [docs/checker.md](../docs/checker.md) lists the rest. The new
+readers draw from random streams of their own, and run only in the mixed scenario, so old seeds keep their faults and load.
+
+| promise | how | spoiled on purpose in a real history |
+| --- | --- | --- |
+| `ExactTail` | a cursor goes from node to node for 8 s, and all that it gave is one answer | a request left out of each of 31 tails: 31 violations; a line doubled: 31 |
+| `ExactPages` | up to five pages, from any nodes, seconds apart | a line doubled in each of 77: 77; one left out: caught too |
+| `ExactJoins` | one span joined with the logs of its trace | a line left out of each of 54: 54; doubled: 54 |
+| `Settles` | the backlog is 0 at the end | by hand only. A [soak](faults.md) had ended on 3, and nothing objected |
+
+Judging each reply of a tail alone would be simpler, but a request in flight at a boundary may fall on either side, and so could be
+skipped by both. Over a whole tail only the two ends are in doubt, and a roll call settles the first.
+
+**Every change to the fault tests since the checker landed.**
+
+| change | as strict as before? |
+| --- | --- |
+| Describe the checker, and have it refuse a rig that cannot hurt | Stricter: two more ways to fail |
+| Give each of the checker's runs a process, and ignore the status of a starting node | Yes. A run without a report fails, and a node that never finds a leader still breaks `Recovers` |
+| Find the overload's peak at three levels of concurrency | Stricter: the best of three peaks, if over 10 s each and not 20, and four times the requests under way |
+| Run the checker in the end-to-end tests, and make sure that damage is met | Stricter. It changed what seeds deal, in the commit that first fixed seeds 1 and 2 |
+| Keep the checker's shim from using up the machine's ports, and never miss a failed repair | Stricter |
+| Share large scans among the query nodes | **No; restored.** The node without a cache shared its scans, so its peers' caches hid damage. Under `--seed 511 --alone --faults 40 --kinds lost-file,flipped-bytes`, 5 damages made a query fail; with its scans kept on it, 19. Two nodes still share theirs |
+| Index ids, roll up counts, and remember partial aggregates (`compaction.rs`) | **No; restored.** "Merged below 30 files" became 40 while the status counted indexes, and stayed when it no longer did. It passes at 30 |
+| Set no memory aside on the word of Content-Length (`overload.rs`) | Stricter: one test more, the old one untouched. `faults.rs` never changed |
+| Hedge slow GETs; count claimed files in the backlog (the merge policy's simulation) | **No; open.** Put back, "the backlog is empty while a merge runs" fails `any_workload_settles_with_every_row`. The fix went into the status, but the simulation now adds the running merges by itself, so it would pass without that fix. It needs a test inside the compactor |
+| How `bench` strikes a node | Unchanged, for nodes that it starts. With `--url`, a query moves on from any node that is silent for 3 s, struck or not. The wait counts and the silence is printed, but a node that hangs by itself is not a failure there. `--check-one-in` spares answers only on request, and counts them |

@@ -35,13 +35,15 @@ impl Load {
         let (mut caught_up, mut behind_since, mut reached) = (None, None, Some(after));
         for _ in 0..TAIL_PAGES_MAX {
             let Some((page, during)) = self.page(&question, &cursor, size, reached, rng).await else { break };
+            // Such a node has not vouched for the cursor's snapshot, so that must not seem to live longer.
+            let lags = page.answer.stale && page.answer.snapshot < reached;
             all.stale = page.answer.stale || (all.stale && behind_since.is_some());
             all.partial |= page.answer.partial;
             all.snapshot = all.snapshot.max(page.answer.snapshot);
             all.lines.extend(page.answer.lines);
             cursor = page.next;
             let since = *behind_since.get_or_insert(during.start);
-            if !page.behind {
+            if !page.behind && !lags {
                 (caught_up, behind_since, reached) = (Some((all.clone(), since..during.end)), None, all.snapshot);
                 if during.end > began + TAIL_S {
                     break;
