@@ -120,7 +120,7 @@ async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
         let mut fault_at = None;
         if let Some(fault) = args.rig.fault {
             sleep_until((start + args.crowd.duration / 2).into()).await;
-            crowd.avoid(rig.strike(fault).await?);
+            rig.strike(fault, |victim| crowd.avoid(victim)).await?;
             fault_at = Some(Instant::now());
         } else if timeout_at(period.end.into(), rig.loss()).await.is_ok() {
             fault_at = Some(Instant::now() - LOSS_NOTICED_WITHIN);

@@ -138,15 +138,17 @@ impl Rig {
         }
     }
 
-    /// Strikes the leader, the worst node to lose, and returns its place in the fleet.
-    pub async fn strike(&mut self, fault: Fault) -> Result<usize> {
+    /// Strikes the leader, the worst node to lose. `forewarn` gets its place in the fleet first, or a query that the
+    /// kill cuts off would count as failed by a live node.
+    pub async fn strike(&mut self, fault: Fault, forewarn: impl FnOnce(usize)) -> Result<()> {
         let (cluster, _) = self.own.as_mut().context("only nodes started here can be struck")?;
         let victim = cluster.leader().await.unwrap_or(0);
+        forewarn(victim);
         match fault {
             Fault::Kill => cluster.nodes[victim].kill(),
             Fault::Pause => cluster.nodes[victim].pause(),
         }
-        Ok(victim)
+        Ok(())
     }
 
     pub fn resume(&self) {

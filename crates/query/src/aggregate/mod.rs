@@ -4,13 +4,14 @@
 //!
 //! - `rollups`, for covered files and whole periods, if the query needs only what they count by;
 //! - `crate::remembered`, for a run of row groups that some query with the same plan has aggregated before;
-//! - `partial`, which aggregates a run's rows.
+//! - `partial`, which aggregates a run's rows, by their dictionary codes where it can (`weighted`).
 //!
 //! Invariant: each row goes into exactly one state.
 
 mod partial;
 mod rollups;
 mod shape;
+mod weighted;
 
 use std::sync::Arc;
 

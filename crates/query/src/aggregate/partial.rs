@@ -1,8 +1,12 @@
-//! Aggregates the rows of one run, by DataFusion's own first half of the aggregation.
+//! Aggregates the rows of one run: by counting, or else by DataFusion's own first half of the aggregation.
 
 use std::sync::Arc;
 
-use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
+use arrow::{
+    array::RecordBatch,
+    compute::concat_batches,
+    datatypes::{DataType, SchemaRef},
+};
 use datafusion::{
     datasource::memory::MemorySourceConfig,
     execution::TaskContext,
@@ -11,12 +15,16 @@ use datafusion::{
 use stratum_format::Column;
 use tokio::sync::mpsc;
 
-use super::Shape;
+use super::{
+    Shape,
+    shape::{Countable, Function},
+    weighted::Weighted,
+};
 use crate::{
     error::Result,
     execution::Execution,
     remembered::Remembered,
-    scan::{Output, Projection, Run},
+    scan::{Output, Projection, Run, Selected},
     table::compacted,
 };
 
@@ -43,6 +51,16 @@ impl Partial {
         self.operator.schema()
     }
 
+    pub(super) fn countable(&self) -> Option<&Countable> {
+        let (countable, schema) = (self.shape.countable.as_ref()?, self.schema());
+        let states = &schema.fields()[countable.keys.len()..];
+        // A sum of floats would round otherwise, if made by multiplying.
+        let is_exact = (countable.measures.iter().zip(states)).all(|(measure, state)| {
+            !matches!(measure.function, Function::Sum) || *state.data_type() == DataType::Int64
+        });
+        (is_exact && states.len() == countable.measures.len()).then_some(countable)
+    }
+
     /// Where the states of a run are remembered, if they can be.
     fn place<'a>(&self, query: &'a Execution, run: &Run) -> Option<(&'a Remembered, u128)> {
         let memory = query.resources.remembered.as_ref()?;
@@ -54,13 +72,27 @@ impl Partial {
         let mut fetched = run.fetch(self.input.columns()).await?;
         // One turn for it all, or every run in flight could be left waiting with its rows decoded.
         let _turn = query.turn().await;
-        let mut batches = Vec::new();
+        let (mut states, mut uncounted) = (Vec::new(), Vec::new());
         while let Some(mut rows) = fetched.next()? {
-            batches.push(self.input.project(&mut rows)?);
+            match self.count(&mut rows) {
+                Some(counted) => states.push(counted),
+                None => uncounted.push(self.input.project(&mut rows)?),
+            }
         }
-        if batches.is_empty() {
-            return Ok(RecordBatch::new_empty(self.schema()));
+        if !uncounted.is_empty() {
+            states.extend(self.by_datafusion(uncounted).await?);
         }
+        Ok(compacted(&concat_batches(&self.schema(), &states)?)?)
+    }
+
+    /// Gives up on an error too: it may be in an argument of a row that its measure's `FILTER` leaves out.
+    fn count(&self, rows: &mut Selected) -> Option<RecordBatch> {
+        let countable = self.countable()?;
+        let states = Weighted::of_rows(rows, &countable.columns).ok()??.states(countable).ok()?;
+        RecordBatch::try_new(self.schema(), states).ok()
+    }
+
+    async fn by_datafusion(&self, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
         let operator = &self.operator;
         let rows = MemorySourceConfig::try_new_exec(&[batches], self.input.schema().clone(), None)?;
         let operator = AggregateExec::try_new(
@@ -71,8 +103,7 @@ impl Partial {
             rows,
             operator.input_schema(),
         )?;
-        let states = collect(Arc::new(operator), self.context.clone()).await?;
-        Ok(compacted(&concat_batches(&self.schema(), &states)?)?)
+        Ok(collect(Arc::new(operator), self.context.clone()).await?)
     }
 }
 

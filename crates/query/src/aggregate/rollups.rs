@@ -2,24 +2,17 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch},
-    compute::{FilterBuilder, kernels::numeric::mul_wrapping, not, nullif, prep_null_mask_filter},
-    datatypes::{DataType, Int64Type},
-};
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use stratum_format::{Column, Counts, Grain, Outcomes, RollupDirectory};
+use stratum_format::{Column, Counts, Fixed, Grain, Outcomes, RollupDirectory};
 use stratum_model::{Entry, Kind, TimeRange};
 use tokio::sync::mpsc;
 
-use super::{
-    Partial,
-    shape::{Countable, Function, Measure},
-};
+use super::{Partial, weighted::Weighted};
 use crate::{
     error::{QueryError, Result},
     producer::produce,
@@ -45,19 +38,10 @@ type Fetched = (Arc<RollupDirectory>, Vec<(usize, Bytes)>);
 impl Plan {
     /// `None` if rollups can answer no part of the aggregation.
     pub fn new(scan: &Scan, partial: &Arc<Partial>) -> Option<Self> {
-        let countable = partial.shape.countable.as_ref()?;
-        // A sum of floats would round otherwise, if made by multiplying.
-        let schema = partial.schema();
-        let states = &schema.fields()[countable.keys.len()..];
-        let is_exact = |(measure, state): (&Measure, &Arc<arrow::datatypes::Field>)| {
-            !matches!(measure.function, Function::Sum) || *state.data_type() == DataType::Int64
-        };
-        if states.len() != countable.measures.len() || !countable.measures.iter().zip(states).all(is_exact) {
-            return None;
-        }
+        let coarsest = partial.countable()?.grain?;
         let finest = if scan.filter.outcomes.is_within(Outcomes::ERRORS) { Grain::Exact } else { Grain::Second };
         let cells_max = if finest == Grain::Exact { THIN_CELLS_MAX * 20.0 } else { THIN_CELLS_MAX };
-        let tiles = countable.grain.tile(finest, scan.filter.window, |times| cells_in(scan, times) <= cells_max);
+        let tiles = coarsest.tile(finest, scan.filter.window, |times| cells_in(scan, times) <= cells_max);
         let counted = tiles.iter().map(|tile| tile.1).reduce(TimeRange::hull)?;
         Some(Self { scan: scan.clone(), partial: partial.clone(), counted, tiles, services: scan.filter.services() })
     }
@@ -131,16 +115,23 @@ impl Plan {
         let is_wanted = |service: &str| {
             self.services.as_ref().is_none_or(|names| names.binary_search_by(|name| name.as_str().cmp(service)).is_ok())
         };
+        let is_read = |column: &Fixed| {
+            let column = Column::Fixed(*column);
+            self.partial.countable().is_some_and(|countable| countable.columns.contains(&column))
+                || self.scan.filter.reads(&column)
+        };
+        let columns: Vec<_> = Counts::DIMENSIONS.into_iter().chain([Fixed::Time]).filter(is_read).collect();
         for (directory, blocks) in fetched {
             for (place, bytes) in blocks {
                 let Ok(slot) = results.reserve().await else { return Ok(()) };
                 let _turn = self.scan.query.turn().await;
                 let block = &directory.blocks()[place];
-                let mut cells = Cells::new(directory.counts(block, &bytes, &self.times(block.grain), is_wanted)?);
+                let counts = directory.counts(block, &bytes, &self.times(block.grain), is_wanted)?;
+                let mut cells = Weighted::of_rollup(&counts, &columns);
                 self.scan.filter.test_all(&mut cells)?;
-                if let Some(countable) = self.partial.shape.countable.as_ref().filter(|_| cells.len() > 0) {
+                if let Some(countable) = self.partial.countable().filter(|_| cells.len() > 0) {
                     self.scan.steps.rollup_cells_used.add(cells.len());
-                    slot.send(RecordBatch::try_new(self.partial.schema(), states(countable, &mut cells)?)?);
+                    slot.send(RecordBatch::try_new(self.partial.schema(), cells.states(countable)?)?);
                 }
             }
         }
@@ -155,65 +146,4 @@ fn cells_in(scan: &Scan, times: TimeRange) -> f64 {
         entry.rows as f64 * length(entry.times.hull().intersection(times)) / length(entry.times.hull())
     };
     scan.query.snapshot.entries(&scan.query.tenant, scan.filter.signal, Kind::Rollup, times).map(share).sum()
-}
-
-fn states(countable: &Countable, cells: &mut Cells) -> Result<Vec<ArrayRef>> {
-    let mut columns = countable.keys.iter().map(|key| key.evaluate(cells)).collect::<Result<Vec<_>>>()?;
-    for Measure { function, argument, filter } in &countable.measures {
-        let mut values = argument.evaluate(cells)?;
-        if let Some(filter) = filter {
-            values = nullif(&values, &not(&only_true(filter.evaluate(cells)?.as_boolean()))?)?;
-        }
-        columns.push(match function {
-            Function::Extreme => values,
-            Function::Sum => mul_wrapping(&values, &cells.weights)?,
-            Function::Count => {
-                let nulls = values.logical_nulls();
-                let weights = cells.weights.as_primitive::<Int64Type>().values().iter().enumerate();
-                let count =
-                    |(cell, &weight)| if nulls.as_ref().is_some_and(|nulls| nulls.is_null(cell)) { 0 } else { weight };
-                Arc::new(Int64Array::from_iter_values(weights.map(count)))
-            }
-        });
-    }
-    Ok(columns)
-}
-
-fn only_true(verdicts: &BooleanArray) -> BooleanArray {
-    if verdicts.null_count() > 0 { prep_null_mask_filter(verdicts) } else { verdicts.clone() }
-}
-
-/// The cells of one block that are still in the running.
-struct Cells {
-    counts: Counts,
-    weights: ArrayRef,
-    kept: Vec<BooleanArray>,
-}
-
-impl Cells {
-    fn new(counts: Counts) -> Self {
-        Self { weights: Arc::new(Int64Array::from_iter_values(counts.weights())), counts, kept: Vec::new() }
-    }
-}
-
-impl Columns for Cells {
-    fn len(&self) -> usize {
-        self.weights.len()
-    }
-
-    fn column(&mut self, column: &Column) -> Result<ArrayRef> {
-        let Column::Fixed(column) = column else { unreachable!("a countable aggregation has only fixed columns") };
-        Ok(self
-            .kept
-            .iter()
-            .try_fold(self.counts.column(*column), |array, kept| arrow::compute::filter(&array, kept))?)
-    }
-
-    fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
-        if verdicts.true_count() < self.len() {
-            self.weights = FilterBuilder::new(verdicts).build().filter(&self.weights)?;
-            self.kept.push(verdicts.clone());
-        }
-        Ok(())
-    }
 }

@@ -1,4 +1,4 @@
-//! What an aggregation asks, in terms of a table's columns, and whether counts by period can answer it.
+//! What an aggregation asks, in terms of a table's columns, and whether counts of rows can answer it.
 
 use std::hash::Hash;
 
@@ -10,6 +10,7 @@ use datafusion::{
     },
     logical_expr::{Expr, execution_props::ExecutionProps, expr::AggregateFunction},
 };
+use itertools::Itertools;
 use stratum_format::{Column, Counts, Fixed, Grain};
 use stratum_model::{Nanos, Signal};
 use xxhash_rust::xxh3::Xxh3;
@@ -26,10 +27,12 @@ pub(crate) struct Shape {
     pub(super) countable: Option<Countable>,
 }
 
-/// An aggregation that needs of a row only what rollups count by.
+/// An aggregation that can take equal rows together, knowing only how many they are.
 pub(super) struct Countable {
-    /// The coarsest that tells times apart as finely as the query does.
-    pub grain: Grain,
+    /// The coarsest that tells times apart as finely as the query does. `None` if rollups lack a column that it needs.
+    pub grain: Option<Grain>,
+    /// Those that its keys and measures read.
+    pub columns: Vec<Column>,
     pub keys: Vec<Formula>,
     pub measures: Vec<Measure>,
 }
@@ -70,7 +73,7 @@ impl Countable {
         let mut exprs = filter.exprs.iter().chain(keys).chain(of_calls);
         let grain = exprs.try_fold(Grain::Hour, |grain, expr| Some(grain.min(grain_of(signal, expr)?)));
         let functions: Option<Vec<_>> = calls.iter().map(function_of).collect();
-        let Some((grain, functions)) = grain.zip(functions) else { return Ok(None) };
+        let Some(functions) = functions else { return Ok(None) };
 
         let formula = |expr| Formula::new(signal, expr, props);
         let mut measures = Vec::new();
@@ -78,7 +81,11 @@ impl Countable {
             let filter = call.params.filter.as_deref().map(formula).transpose()?;
             measures.push(Measure { function, argument: formula(&call.params.args[0])?, filter });
         }
-        Ok(Some(Self { grain, keys: keys.iter().map(formula).collect::<Result<_>>()?, measures }))
+        let keys: Vec<_> = keys.iter().map(formula).collect::<Result<_>>()?;
+        let formulas =
+            measures.iter().flat_map(|measure| measure.filter.iter().chain([&measure.argument])).chain(&keys);
+        let columns = formulas.flat_map(|formula| formula.columns.iter().cloned()).unique().collect();
+        Ok(Some(Self { grain, columns, keys, measures }))
     }
 }
 

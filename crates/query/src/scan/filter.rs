@@ -201,6 +201,12 @@ impl Filter {
         apply(&self.other_tests, rows)
     }
 
+    /// Whether `test_all` reads this column.
+    pub fn reads(&self, column: &Column) -> bool {
+        let tests = self.service_tests.iter().chain(&self.outcome_tests).chain(&self.other_tests);
+        tests.flat_map(|test| &test.columns).any(|read| read == column)
+    }
+
     /// All but the window, for rows that no directory has judged. It must name no traces.
     pub fn test_all(&self, rows: &mut impl Columns) -> Result<()> {
         [&self.service_tests, &self.outcome_tests, &self.other_tests]

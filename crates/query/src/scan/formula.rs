@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array},
-    compute::{concat, take},
+    compute::{concat, is_not_null, take},
     datatypes::{Fields, Int32Type, Schema, SchemaRef},
 };
 use datafusion::{
@@ -13,7 +13,10 @@ use datafusion::{
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     logical_expr::{Expr, execution_props::ExecutionProps},
-    physical_expr::{PhysicalExpr, create_physical_expr},
+    physical_expr::{
+        PhysicalExpr, create_physical_expr,
+        expressions::{self, IsNotNullExpr},
+    },
 };
 use stratum_format::Column;
 use stratum_model::Signal;
@@ -61,6 +64,14 @@ impl Formula {
 
     pub fn evaluate(&self, rows: &mut impl Columns) -> Result<ArrayRef> {
         let stored = self.columns.iter().map(|column| rows.column(column)).collect::<Result<Vec<_>>>()?;
+        if let ([only], Some(_)) = (
+            &stored[..],
+            self.physical
+                .downcast_ref::<IsNotNullExpr>()
+                .and_then(|test| test.arg().downcast_ref::<expressions::Column>()),
+        ) {
+            return Ok(Arc::new(is_not_null(only)?));
+        }
         if let [only] = &stored[..]
             && let Some(values) = self.evaluate_by_dictionary(only)
         {
@@ -85,7 +96,8 @@ impl Formula {
         let (mut keys, mut values) = (dictionary.keys().clone(), dictionary.values().clone());
         if keys.null_count() > 0 {
             // NULL is a value like any other to `coalesce` or `IS NULL`.
-            keys = Int32Array::from_iter_values(keys.iter().map(|key| key.unwrap_or(values.len() as i32)));
+            let null = values.len() as i32;
+            keys = Int32Array::from_iter_values(keys.iter().map(|key| key.unwrap_or(null)));
             values = concat(&[&values, &new_null_array(values.data_type(), 1)]).ok()?;
         }
         take(&self.evaluate_on(std::slice::from_ref(&values), values.len()).ok()?, &keys, None).ok()

@@ -33,7 +33,7 @@ impl Projection {
         let arrays = self.formulas.iter().map(|formula| formula.evaluate(rows)).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?;
-        let is_sparse = rows.len() * 4 < rows.reader().group().rows as usize;
+        let is_sparse = rows.len() * 4 < rows.group().rows as usize;
         Ok(if is_sparse { compacted(&batch)? } else { batch })
     }
 }

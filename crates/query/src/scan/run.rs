@@ -108,7 +108,7 @@ impl Run {
                     left.push((rows, None));
                 }
             }
-            let wanted = left.iter().map(|(rows, _)| rows.reader().missing(columns)).collect();
+            let wanted = left.iter_mut().map(|(rows, _)| rows.reader().missing(columns)).collect();
             fetched.run.supply(&mut left, wanted).await?;
             fetched.groups = left;
         }
@@ -125,7 +125,7 @@ impl Run {
         let object = self.candidates[0].directory.object();
         let mut bytes = query.resources.store.read(object, &all, &query.reads).await?.into_iter();
         for ((rows, _), extents) in groups.iter_mut().zip(wanted) {
-            rows.reader_mut().supply(extents.into_iter().zip(&mut bytes));
+            rows.reader().supply(extents.into_iter().zip(&mut bytes));
         }
         Ok(())
     }

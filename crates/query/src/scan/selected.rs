@@ -1,12 +1,12 @@
 //! The rows of one row group that are still in the running, and the columns decoded for them so far.
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray},
+    array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder},
     buffer::{BooleanBuffer, ScalarBuffer},
-    compute::{FilterBuilder, prep_null_mask_filter},
+    compute::{FilterBuilder, filter, prep_null_mask_filter},
     datatypes::TimestampNanosecondType,
 };
-use stratum_format::{Column, Fixed, GroupReader};
+use stratum_format::{Column, Fixed, Group, GroupReader, Storage};
 use stratum_model::{Nanos, TimeRange};
 
 use super::Columns;
@@ -14,20 +14,27 @@ use crate::error::Result;
 
 pub(crate) struct Selected {
     reader: GroupReader,
+    /// Which of the reader's rows are left, if it has not been told. Parquet skips short runs of rows slowly, so
+    /// while many are left, a narrow column is decoded whole and then filtered.
+    untold: Option<BooleanArray>,
     rows: usize,
     decoded: Vec<(Column, ArrayRef)>,
 }
 
 impl Selected {
     pub(super) fn new(reader: GroupReader) -> Self {
-        Self { rows: reader.rows(), reader, decoded: Vec::new() }
+        Self { rows: reader.rows(), reader, untold: None, decoded: Vec::new() }
     }
 
-    pub fn reader(&self) -> &GroupReader {
-        &self.reader
+    pub fn group(&self) -> &Group {
+        self.reader.group()
     }
 
-    pub(super) fn reader_mut(&mut self) -> &mut GroupReader {
+    /// It reads exactly the selected rows.
+    pub fn reader(&mut self) -> &mut GroupReader {
+        if let Some(left) = self.untold.take() {
+            self.reader.keep(left.values());
+        }
         &mut self.reader
     }
 
@@ -64,7 +71,15 @@ impl Columns for Selected {
         if let Some((_, array)) = self.decoded.iter().find(|(other, _)| other == column) {
             return Ok(array.clone());
         }
-        let array = self.reader.read(column)?;
+        let is_wide = match column {
+            Column::Fixed(fixed) => fixed.storage() == Storage::Prose,
+            Column::Attribute(..) => false,
+            Column::Whole(_) => true,
+        };
+        let array = match &self.untold {
+            Some(left) if !is_wide && self.rows * 32 >= left.len() => filter(&self.reader.read(column)?, left)?,
+            _ => self.reader().read(column)?,
+        };
         self.decoded.push((column.clone(), array.clone()));
         Ok(array)
     }
@@ -73,7 +88,15 @@ impl Columns for Selected {
         let verdicts = if verdicts.null_count() > 0 { &prep_null_mask_filter(verdicts) } else { verdicts };
         let kept = verdicts.true_count();
         if kept != 0 && kept != self.rows {
-            self.reader.keep(verdicts.values());
+            self.untold = Some(match self.untold.take() {
+                None => verdicts.clone(),
+                Some(left) => {
+                    let mut still = BooleanBufferBuilder::new(left.len());
+                    still.append_n(left.len(), false);
+                    left.values().set_indices().zip(verdicts.values()).for_each(|(row, kept)| still.set_bit(row, kept));
+                    still.finish().into()
+                }
+            });
             let filter = FilterBuilder::new(verdicts).build();
             for (_, array) in &mut self.decoded {
                 *array = filter.filter(array)?;
