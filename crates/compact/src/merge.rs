@@ -156,8 +156,8 @@ async fn in_background<T: Send + 'static>(
 ) -> Result<T, MergeError> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("merge".into()).spawn(move || {
-        // Starving the early merges would slow the very queries that starve them, so those give way only a little.
-        give_way(if step == Step::Settle { 8 } else { 2 });
+        // Starving first merges would slow the very queries that starve them, so those give way only a little.
+        give_way(if step == Step::First { 2 } else { 8 });
         let _ = sender.send(work());
     })?;
     receiver.await.map_err(|_| MergeError::Bug("a merge panicked".into()))

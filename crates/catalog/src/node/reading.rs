@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use stratum_model::Version;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::link::{Heard, Link};
 use crate::{
@@ -43,24 +43,27 @@ async fn read(link: &Link, at: Option<Version>, after: Option<Version>) -> Resul
         if version > state.version() {
             return Err(doubt.unwrap_or(CatalogError::UnknownVersion(version)));
         }
-        check_unexpired(link, &state, heard, version)?;
+        check_unexpired(link, &state, heard, version).await?;
     }
     let version = at.unwrap_or(state.version());
     let snapshot = after.map_or_else(|| state.snapshot_at(version), |after| state.arrivals(after, version));
     Ok(if at.is_none() && doubt.is_some() { snapshot.into_stale() } else { snapshot })
 }
 
-fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<()> {
+async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<()> {
     // The pulse was taken at some moment between the two, so this node knows the leader's uptime only that well.
     let [may_have_expired, has_expired] = [heard.asked, heard.answered].map(|taken| {
         let uptime = heard.pulse.uptime + link.around.host.since(taken);
         version < state.head().timeline.oldest_readable(uptime, &link.around.settings)
     });
-    match (has_expired, may_have_expired) {
-        (true, _) => Err(CatalogError::Expired(version)),
-        (false, true) => Err(CatalogError::Unavailable(format!("snapshot {version} is about to expire"))),
-        (false, false) => Ok(()),
+    if !may_have_expired {
+        return Ok(());
     }
+    // It can be neither read nor yet called expired, and after this long it has expired by either reckoning.
+    if !has_expired {
+        sleep(heard.answered - heard.asked).await;
+    }
+    Err(CatalogError::Expired(version))
 }
 
 async fn current(link: &Link) -> Result<(State, Heard)> {
