@@ -75,6 +75,9 @@ pub struct DataArgs {
     #[arg(long, default_value = "50k", value_parser = parse_count)]
     #[arg(default_value_ifs = by_preset([("ten-users", "1k"), ("dashboards", "150k"), ("ingest", "400k")]))]
     pub rate: u64,
+    /// Live records are sent this many at a time, in several requests. Hundreds of ingesters need it small [default: up to 32,768].
+    #[arg(long, value_parser = parse_count)]
+    pub slice_records: Option<u64>,
     /// Compress requests.
     #[arg(long, default_value_ifs = by_preset([("ingest", "true")]))]
     pub gzip: bool,
@@ -142,6 +145,9 @@ pub struct RigArgs {
     /// Have these `stratum-lab sender` processes make and send the records.
     #[arg(long = "sender", value_delimiter = ',')]
     pub senders: Vec<String>,
+    /// Send a request again if it has no ack after this long. Must exceed the nodes' flush interval [default: 30s].
+    #[arg(long, value_parser = parse_duration, conflicts_with = "senders")]
+    pub ack_timeout: Option<Duration>,
     #[arg(long, default_value = "target/release/stratum")]
     #[arg(default_value_if("system", "clickhouse", "crates/lab/src/bench/clickhouse/server/run"))]
     pub binary: PathBuf,

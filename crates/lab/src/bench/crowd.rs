@@ -1,5 +1,6 @@
 //! The people and dashboards who ask, and the record of how long they waited.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -82,6 +83,11 @@ impl Crowd {
         askers.join_all().await.into_iter().collect::<Result<()>>()?;
         sleep_until(end.into()).await;
         Ok(std::mem::take(&mut self.samples.lock()))
+    }
+
+    pub fn answered_in<T>(&self, period: &Range<Instant>, read: impl Fn(&Sample) -> T) -> Vec<T> {
+        let is_in = |sample: &&Sample| sample.calls.last().is_some_and(|call| period.contains(&call.answered));
+        self.samples.lock().iter().filter(is_in).map(read).collect()
     }
 
     /// Does what a load balancer would: sends `node` nothing more, and moves its queries elsewhere.

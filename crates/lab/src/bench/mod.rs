@@ -19,6 +19,7 @@ mod table;
 mod verdict;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -43,6 +44,8 @@ const LEAD_IN: Duration = Duration::from_secs(3);
 const MINUTE: Duration = Duration::from_secs(60);
 /// A node that is found silent may have been so for this long.
 const LOSS_NOTICED_WITHIN: Duration = Duration::from_secs(4);
+/// Checking more live records than this takes minutes, so the waits are shown first.
+const SLOW_TO_CHECK_RECORDS: u64 = 100_000_000;
 
 pub async fn run(args: Args) -> Result<()> {
     // Dropping the run ends its nodes and deletes its copy of the store.
@@ -73,6 +76,10 @@ async fn benchmark(args: &Args) -> Result<Report> {
         manifest.streams.push(run.live.clone());
         manifest.write(folder)?;
     }
+    if run.live.records > SLOW_TO_CHECK_RECORDS {
+        let report = run.report(&verdict::take_on_trust(args.rig.system, &run.samples), manifest, &found);
+        eprintln!("NOT CHECKED YET:\n{report}\nchecking");
+    }
     let started = Instant::now();
     let one_in = args.crowd.check_one_in.get();
     let verdict =
@@ -102,7 +109,10 @@ struct Run {
 async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
     // Runs on copies of one store ask alike, and so can be compared. A second run on the same nodes asks anew.
     let (history, seeds) = (&stored[0], Dice::new(args.data.seed, stored.len() as u64));
-    let stream = Stream::live(history.seed, args.data.rate, kestrel::now());
+    let stream = match args.data.slice_records {
+        Some(records) => Stream::live_in_slices(history.seed, args.data.rate, kestrel::now(), records),
+        None => Stream::live(history.seed, args.data.rate, kestrel::now()),
+    };
     let stream = if args.data.rate == 0 { stream.cut(0) } else { stream };
     let (exporter, ledger, stop) = (rig.exporter(args.data.gzip), Ledger::default(), CancellationToken::new());
     let crowd = Crowd::new(&args.crowd, rig.system, &rig.fleet, history.clone(), (stream.clone(), ledger.clone()));
@@ -115,7 +125,7 @@ async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
         sleep(LEAD_IN).await;
         crowd.run(seeds, period.end).await
     };
-    let statuses = tokio::spawn(watch(rig.fleet.clone(), period.clone()));
+    let statuses = tokio::spawn(watch(rig.fleet.clone(), crowd.clone(), period.clone()));
     let directing = async {
         let mut fault_at = None;
         if let Some(fault) = args.rig.fault {
@@ -157,7 +167,7 @@ fn minutes(period: &Range<Instant>) -> impl Iterator<Item = Range<Instant>> {
 }
 
 /// Shows the store's state each minute, so that a long run that has gone wrong can be ended early.
-async fn watch(fleet: Fleet, period: Range<Instant>) -> Vec<Option<Status>> {
+async fn watch(fleet: Fleet, crowd: Arc<Crowd>, period: Range<Instant>) -> Vec<Option<Status>> {
     let (fleet, mut statuses) = (fleet.with_patience(MINUTE / 6), Vec::new());
     for minute in minutes(&period).collect_vec() {
         sleep_until(minute.end.into()).await;
@@ -168,6 +178,11 @@ async fn watch(fleet: Fleet, period: Range<Instant>) -> Vec<Option<Status>> {
                 statuses.len() + 1
             );
         }
+        let answered = crowd.answered_in(&minute, |sample| verdict::outcome(sample, 0));
+        let waits = report::by_kind(answered.iter()).into_iter().map(|it| {
+            format!("{} {:.0}/{:.0} ({} failed of {})", it.kind.name(), it.p50_ms.0, it.p99_ms.0, it.failed, it.queries)
+        });
+        eprintln!("  p50/p99 ms, unchecked: {}", waits.format(", "));
         statuses.push(status);
     }
     statuses

@@ -28,6 +28,7 @@ pub struct Rig {
     pub fleet: Fleet,
     ingesters: Fleet,
     senders: Vec<String>,
+    ack_timeout: Option<Duration>,
     shards: Vec<Control>,
     /// Nodes first, so that they end before their store does.
     own: Option<(Cluster, s3::Server)>,
@@ -56,13 +57,13 @@ impl Meters {
 impl Rig {
     /// The store is kept in `folder`, or else in memory. The nodes may use every core for now.
     pub async fn start(args: &RigArgs, folder: Option<&Path>) -> Result<Self> {
-        let (system, senders) = (args.system, args.senders.clone());
+        let (system, senders, ack_timeout) = (args.system, args.senders.clone(), args.ack_timeout);
         if !args.urls.is_empty() {
             let connect = |urls: &[String]| Fleet::new(urls.iter().map(|url| Client::new(url))).checked();
             let fleet = connect(&args.urls);
             let ingesters = if args.ingest_urls.is_empty() { fleet.clone() } else { connect(&args.ingest_urls) };
             let shards = args.s3_urls.iter().map(|url| Control::new(url)).collect();
-            return Ok(Self { system, fleet, ingesters, senders, shards, own: None });
+            return Ok(Self { system, fleet, ingesters, senders, ack_timeout, shards, own: None });
         }
         let dir = folder.map(|folder| folder.join(BUCKET));
         let server = s3::Server::start(s3::Config { dir, threads: 8, ..Default::default() })?;
@@ -82,11 +83,15 @@ impl Rig {
         }
         cluster.start_stopped().await?;
         let (fleet, ingesters, shards) = (cluster.fleet("all"), cluster.fleet("all"), vec![server.control()]);
-        Ok(Self { system, fleet, ingesters, senders, shards, own: Some((cluster, server)) })
+        Ok(Self { system, fleet, ingesters, senders, ack_timeout, shards, own: Some((cluster, server)) })
     }
 
     pub fn exporter(&self, gzip: bool) -> Exporter {
-        self.system.exporter(&self.ingesters, gzip).through(&self.senders)
+        let exporter = self.system.exporter(&self.ingesters, gzip).through(&self.senders);
+        match self.ack_timeout {
+            Some(timeout) => exporter.with_timeout(timeout),
+            None => exporter,
+        }
     }
 
     /// Returns when a node that was not started here has fallen silent.

@@ -43,13 +43,25 @@ pub fn judge(system: System, sent: &[Sent], samples: &[Sample], census: &[Call],
     Verdict { outcomes: outcomes.collect(), wrong, failed, stale, unchecked }
 }
 
+/// As if every answer were right.
+pub fn take_on_trust(system: System, samples: &[Sample]) -> Verdict {
+    let calls = || samples.iter().flat_map(|sample| &sample.calls);
+    Verdict {
+        outcomes: samples.iter().map(|sample| outcome(sample, 0)).collect(),
+        wrong: 0,
+        failed: show(system, "failed", calls().filter_map(|call| Some((call, call.reply.as_ref().err()?)))),
+        stale: calls().filter(|call| call.reply.as_ref().is_ok_and(|reply| reply.stale)).count(),
+        unchecked: calls().count(),
+    }
+}
+
 fn exchange(call: &Call) -> Option<Exchange<'_>> {
     let reply = call.reply.as_ref().ok()?;
     let asked = if reply.stale { call.asked - STALE_LIMIT } else { call.asked };
     Some(Exchange { question: &call.question, answer: &reply.answer, asked, answered: call.answered })
 }
 
-fn outcome(Sample { kind, due, calls }: &Sample, wrong_calls: usize) -> Outcome {
+pub fn outcome(Sample { kind, due, calls }: &Sample, wrong_calls: usize) -> Outcome {
     let replies = calls.iter().filter_map(|call| call.reply.as_ref().ok());
     let is_right = wrong_calls == 0 && replies.clone().count() == calls.len();
     let wait = calls.iter().map(|call| call.answered - *due).max().unwrap_or_default();

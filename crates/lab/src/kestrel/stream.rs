@@ -45,7 +45,12 @@ impl Stream {
 
     /// `rate` records a second from `start`, without end. The incident goes on throughout.
     pub fn live(seed: u64, rate: u64, start: i64) -> Self {
-        let slice_records = (rate / 2).clamp(1, SLICE_RECORDS_MAX);
+        Self::live_in_slices(seed, rate, start, (rate / 2).min(SLICE_RECORDS_MAX))
+    }
+
+    /// As [`Self::live`]. Smaller slices make more and smaller requests.
+    pub fn live_in_slices(seed: u64, rate: u64, start: i64, slice_records: u64) -> Self {
+        let slice_records = slice_records.max(1);
         let slice_ns = (slice_records * 1_000_000_000 / rate.max(1)) as i64;
         Self { seed, records: u64::MAX, start, slice_records, slice_ns, incident_start: start }
     }
@@ -57,6 +62,10 @@ impl Stream {
 
     pub fn slices(&self) -> u64 {
         self.records.div_ceil(self.slice_records)
+    }
+
+    pub fn slice_records(&self) -> u64 {
+        self.slice_records
     }
 
     pub fn end(&self) -> i64 {

@@ -10,7 +10,7 @@ use crate::client::{self, Export, Fleet};
 use crate::kestrel::{self, Signal, Stream};
 
 /// The Collector's default for OTLP over HTTP.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Gateways do not flush together, so a trace is incomplete for a while.
 const STAGGER: Duration = Duration::from_millis(60);
 
@@ -69,8 +69,8 @@ pub(super) async fn deliver(
     }
     let stream = stream.clone();
     let requests = tokio::task::spawn_blocking(move || prepare(&stream, slice, encode)).await?;
-    let (fleet, attempts) = (fleet.with_timeout(ATTEMPT_TIMEOUT), AtomicU64::new(0));
-    let receipts = try_join_all(requests.iter().map(|request| send(&fleet, request, due, &attempts))).await?;
+    let attempts = AtomicU64::new(0);
+    let receipts = try_join_all(requests.iter().map(|request| send(fleet, request, due, &attempts))).await?;
     let raw_bytes = requests.iter().map(|request| request.raw_bytes).sum();
     Ok(Delivery { retries: attempts.into_inner() - receipts.len() as u64, receipts, raw_bytes })
 }

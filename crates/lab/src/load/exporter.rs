@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::delivery::{Encode, Receipt, deliver, otlp};
+use super::delivery::{ATTEMPT_TIMEOUT, Encode, Receipt, deliver, otlp};
 use super::sender;
 use crate::client::{Client, Fleet};
 use crate::kestrel::Stream;
@@ -25,12 +25,24 @@ pub struct Exporter {
 impl Exporter {
     pub fn new(nodes: &Fleet, gzip: bool) -> Self {
         let (retries, raw_bytes) = Default::default();
-        Self { fleet: nodes.clone(), gzip, encode: otlp(gzip), senders: Arc::default(), retries, raw_bytes }
+        Self {
+            fleet: nodes.with_timeout(ATTEMPT_TIMEOUT),
+            gzip,
+            encode: otlp(gzip),
+            senders: Arc::default(),
+            retries,
+            raw_bytes,
+        }
     }
 
     /// For a store that takes something other than OTLP. Senders cannot do this.
     pub fn encoding(self, encode: Encode) -> Self {
         Self { encode, ..self }
+    }
+
+    /// How long each attempt may take, if that is not a Collector's default. Senders cannot do this.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { fleet: self.fleet.with_timeout(timeout), ..self }
     }
 
     /// Leaves the work to `stratum-lab sender` processes, if there are any.

@@ -15,7 +15,7 @@ use axum::{Json, Router, routing::post};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::delivery::{Delivery, Receipt, deliver, otlp};
+use super::delivery::{ATTEMPT_TIMEOUT, Delivery, Receipt, deliver, otlp};
 use crate::client::{Client, Fleet};
 use crate::kestrel::Stream;
 
@@ -67,7 +67,8 @@ async fn carry_out(known: State<Known>, Json(order): Json<Order>) -> Result<Json
     let fleet = {
         let mut known = known.lock();
         known.take_if(|(urls, _)| *urls != order.urls);
-        let connect = || (order.urls.clone(), Fleet::new(order.urls.iter().map(|url| Client::new(url))).checked());
+        let clients = order.urls.iter().map(|url| Client::new(url));
+        let connect = || (order.urls.clone(), Fleet::new(clients).checked().with_timeout(ATTEMPT_TIMEOUT));
         known.get_or_insert_with(connect).1.clone()
     };
     let delivery =
