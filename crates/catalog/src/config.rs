@@ -6,8 +6,8 @@ use stratum_model::Nanos;
 
 use crate::{settings::Settings, state::Snapshot};
 
-/// Takes the time by the bucket's clock.
-pub type Backlog = Arc<dyn Fn(&Snapshot, Nanos) -> usize + Send + Sync>;
+/// Takes the time by the bucket's clock, and the least [`Config::merge_memory_bytes`] of any live node.
+pub type Backlog = Arc<dyn Fn(&Snapshot, Nanos, Option<u64>) -> usize + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Config {
@@ -15,6 +15,8 @@ pub struct Config {
     pub advertise: String,
     /// Shown in the list of nodes; the catalog does not read them.
     pub roles: Vec<String>,
+    /// What it has for merges, if it compacts. What is worth merging depends on it, so whoever counts the backlog must know.
+    pub merge_memory_bytes: Option<u64>,
     pub may_lead: bool,
     /// Whether to keep the list of files in memory, which snapshots need. A node that may lead always does.
     pub holds_files: bool,
@@ -32,11 +34,12 @@ impl Default for Config {
         Self {
             advertise: "127.0.0.1:0".into(),
             roles: Vec::new(),
+            merge_memory_bytes: None,
             may_lead: true,
             holds_files: true,
             new_store: Settings::default(),
             id_filter_bytes: 256 << 20,
-            backlog: Arc::new(|_, _| 0),
+            backlog: Arc::new(|_, _, _| 0),
         }
     }
 }

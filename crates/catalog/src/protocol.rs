@@ -64,6 +64,11 @@ pub enum Reply {
 pub struct Node {
     pub address: String,
     pub roles: Vec<String>,
+    pub merge_memory_bytes: Option<u64>,
+}
+
+pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
+    nodes.iter().filter_map(|node| node.merge_memory_bytes).min()
 }
 
 /// What was true on the leader at some moment between a request and its reply.

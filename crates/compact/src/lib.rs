@@ -14,7 +14,8 @@ mod policy;
 mod slots;
 mod watchlist;
 
-pub use backlog::Backlog;
+use backlog::Backlog;
+pub use backlog::ClusterBacklog;
 pub use compactor::Compactor;
 
 #[derive(Clone, Copy, Debug)]

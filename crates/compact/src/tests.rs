@@ -134,3 +134,21 @@ async fn unreadable_files_stay_and_hold_up_no_others() {
     assert_eq!(cluster.merged(&settled).await, [vec![0, 2, 4]].into());
     assert_eq!((counts(&settled), settled.totals_of_all().rows), ([3, 0, 1], 5));
 }
+
+#[tokio::test]
+async fn the_backlog_is_counted_by_the_compactors_memory_and_not_the_counters() {
+    let cluster = Cluster::start().await;
+    let file = |_| Entry {
+        object: cluster.catalog.new_object(&Tenant::default(), Kind::Data).unwrap(),
+        rows: 1_000_000,
+        times: TimeRange::at(cluster.noon).into(),
+        merges: 1,
+        covered: true,
+        ..crate::policy::made_up_file(0, 30 << 20)
+    };
+    cluster.catalog.swap(Vec::new(), (0..2).map(file).collect()).await.unwrap();
+    let snapshot = cluster.catalog.snapshot(None).await.unwrap();
+    let backlog = crate::ClusterBacklog::new(Config { memory_bytes: 4 << 30, ..CONFIG });
+    let counts = [None, Some(128 << 20), Some(1 << 30)].map(|memory| backlog.count(&snapshot, cluster.noon, memory));
+    assert_eq!(counts, [2, 0, 2], "a small compactor would leave these as they are");
+}

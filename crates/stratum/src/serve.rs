@@ -163,7 +163,7 @@ impl Server {
     }
 
     fn catalog_config(&self, advertise: String) -> stratum_catalog::Config {
-        let (flags, backlog) = (&self.flags, stratum_compact::Backlog::new(self.compact_config()));
+        let (flags, backlog) = (&self.flags, stratum_compact::ClusterBacklog::new(self.compact_config()));
         let roles = Role::EACH.into_iter().filter(|role| flags.has(*role));
         stratum_catalog::Config {
             advertise,
@@ -177,11 +177,12 @@ impl Server {
                 stale_limit: flags.stale_limit,
             },
             id_filter_bytes: Shares::of(self.memory_bytes, &flags.roles).id_filters,
-            backlog: Arc::new(move |snapshot, now| backlog.count(snapshot, now)),
+            merge_memory_bytes: flags.has(Role::Compact).then(|| self.compact_config().memory_bytes),
+            backlog: Arc::new(move |snapshot, now, memory_bytes| backlog.count(snapshot, now, memory_bytes)),
         }
     }
 
-    /// A node without the role still counts the backlog, as if it had it.
+    /// A node without the role counts the backlog as if it had it, while no other node does.
     fn compact_config(&self) -> stratum_compact::Config {
         let roles = [&self.flags.roles[..], &[Role::Compact]].concat();
         stratum_compact::Config {

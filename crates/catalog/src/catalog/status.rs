@@ -9,7 +9,7 @@ use super::handle::Catalog;
 use crate::{
     error::Result,
     node::Link,
-    protocol::{Node, Reply, Request},
+    protocol::{Node, Reply, Request, least_merge_memory},
     state::Totals,
 };
 
@@ -68,7 +68,9 @@ impl Catalog {
         if link.holds_files() {
             let caught_up = timeout(PATIENCE, around.replica.reached(status.version)).await;
             let state = caught_up.ok().or_else(|| around.replica.get());
-            let planned = state.map_or(0, |state| (around.config.backlog)(&state.snapshot(), clock.now));
+            let planned = state.map_or(0, |state| {
+                (around.config.backlog)(&state.snapshot(), clock.now, least_merge_memory(&status.nodes))
+            });
             status.backlog = status.backlog.max(planned);
         }
         status

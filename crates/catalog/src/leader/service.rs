@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::{claims::Claims, clocks::Clocks, intake::Intake, roster::Roster, tenure::Tenure, transaction};
 use crate::{
     config::Config,
-    protocol::{FOLLOW_HOLD, Pulse, Reply, Request},
+    protocol::{FOLLOW_HOLD, Pulse, Reply, Request, least_merge_memory},
     settings::Settings,
     state::{Cursor, Page, Replica, State},
     world::{Bucket, Host},
@@ -79,8 +79,10 @@ impl Leader {
             Request::Status { with_backlog } => {
                 let (state, config) = (self.state(), &self.around.config);
                 let pulse = self.pulse(&state);
-                let backlog = with_backlog.then(|| (config.backlog)(&state.snapshot(), pulse.now));
+
                 let (nodes, claimed) = (self.roster.lock().nodes(now), self.claims.lock().claimed(now).len());
+                let backlog =
+                    with_backlog.then(|| (config.backlog)(&state.snapshot(), pulse.now, least_merge_memory(&nodes)));
                 Reply::Status { pulse, leader: config.advertise.clone(), nodes, backlog, claimed }
             }
             Request::Claim { id, entries } => {

@@ -56,7 +56,12 @@ impl Link {
     }
 
     pub fn node(&self) -> Node {
-        Node { address: self.around.config.advertise.clone(), roles: self.around.config.roles.clone() }
+        let config = &self.around.config;
+        Node {
+            address: config.advertise.clone(),
+            roles: config.roles.clone(),
+            merge_memory_bytes: config.merge_memory_bytes,
+        }
     }
 
     pub fn holds_files(&self) -> bool {
