@@ -128,8 +128,10 @@ async fn a_claim_lasts_while_it_is_held() {
     tokio::time::sleep(Duration::from_secs(30)).await;
     assert!(catalog.claim(entries.clone()).await.is_none());
     assert_eq!(catalog.claimed().await, [entries[0].object.clone()].into());
+    assert_eq!(catalog.status().await.backlog, 1, "a running merge counts, though this policy would start none");
     drop(claim);
     eventually(async || catalog.claimed().await.is_empty()).await;
+    assert_eq!(catalog.status().await.backlog, 0);
 }
 
 /// The second node takes over, a third starts afresh, and both know all that the first did.
