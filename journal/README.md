@@ -8,18 +8,18 @@ One file for each decision that would be costly to undo: the problem, the option
 | [file-layout.md](file-layout.md) | what is in a data file |
 | [query-engine.md](query-engine.md) | DataFusion above, our own scan below |
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by a library |
-| [ingest.md](ingest.md) | decoding, admission and acks |
+| [id-index.md](id-index.md) | finding a trace or an id anywhere in history |
+| [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
+| [newest-minutes.md](newest-minutes.md) | the files that no index covers yet |
+| [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
+| [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [compaction.md](compaction.md) | which files merge, and when |
-| [write-cost.md](write-cost.md) | the CPU that a record takes to store |
 | [cache.md](cache.md) | reading the bucket |
-| [search-language.md](search-language.md) | search as SQL, pages, the tail, samples, and loading a file twice |
-| [page.md](page.md) | what the web page asks and shows, and why |
-| [clients.md](clients.md) | what the Collector, Jaeger and ADBC taught |
-| [access.md](access.md) | keys, TLS between nodes, slow clients, and keeping old stores readable |
-| [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
-| [bad-input.md](bad-input.md) | hostile SQL and fuzzing: what broke, and what is still open |
-| [benchmark.md](benchmark.md), [s3-stand-in.md](s3-stand-in.md) | how speed is measured |
-| [clickhouse.md](clickhouse.md) | how ClickHouse is set up for comparison |
+| [catalog-at-scale.md](catalog-at-scale.md), [full-rate.md](full-rate.md) | thirty days of catalog, and the full rate on real machines |
+| [search-language.md](search-language.md), [page.md](page.md) | what people type and see |
+| [clients.md](clients.md), [access.md](access.md) | what real clients taught; keys, tenants and TLS |
+| [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [bad-input.md](bad-input.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
+| [benchmark.md](benchmark.md), [s3-stand-in.md](s3-stand-in.md), [clickhouse.md](clickhouse.md) | how speed is measured |
 
 The prototypes that the design was first measured on are in commit 8ffcbfd.
 

@@ -45,13 +45,15 @@ new files. That rewrites a day of data to replace one object, which is the price
 
 Ten users, two fresh nodes on 8 cores, no cache, 1,000 records a second coming in. Mean GETs and MB, one run each.
 
-| | 20M over 14 days | 200M over 14 days |
-|---|---|---|
-| an old trace | 14.4, 1.3 MB | 14.6, 1.8 MB |
-| an unknown trace | 7.4, 0.06 MB | 6.3, 0.03 MB |
-| a trace's logs | 24.8, 1.1 MB | 28.9, 1.5 MB |
-| an id in a body or attribute | 24.9, 0.8 MB | 32.2, 2.1 MB |
-| stored bytes a record, with rollups | 43.8 | 38.7 |
+| | 20M over 14 days | 200M over 14 days | 220M in about an hour |
+|---|---|---|---|
+| an old trace | 14.4, 1.3 MB | 14.6, 1.8 MB | 15.2, 3.1 MB |
+| an unknown trace | 7.4, 0.06 MB | 6.3, 0.03 MB | 3.9, 0.02 MB |
+| a trace's logs | 24.8, 1.1 MB | 28.9, 1.5 MB | 14.0, 1.7 MB |
+| an id in a body or attribute | 24.9, 0.8 MB | 32.2, 2.1 MB | 16.6, 2.6 MB |
+| a search for 20 whole traces | 12.8, 3.0 MB | 38.3, 11.9 MB | 99.4, 31.1 MB |
+| stored bytes a record, with rollups | 43.8 | 38.7 | 35.5 |
+| the larger node's peak memory, all roles | 305 MB | 423 MB | 584 MB |
 
 ## Wrong guesses
 

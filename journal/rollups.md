@@ -31,11 +31,24 @@ and each edge read all four. Where an edge has few cells, the grains in between 
 States are kept by plan and by run of row groups, when no time bound cuts through the run. The plan's fingerprint leaves the time bounds
 out, so a refresh, or another person's other window, shares them. They take a quarter of `--cache-size`.
 
-@PARTIALS@
+200 dashboards over 200M records, with 150,000 records a second coming in, in turn and twice each. The machine was busy, so both
+miss the target here, and the p99 is mostly noise.
+
+| | p50 of a panel, ms | worst p99, ms | GETs for errors by host | cores |
+|---|---|---|---|---|
+| remembered | 427-702; 388-663 | 4,110; 4,203 | 8.3; 7.7 | 3.55; 3.43 |
+| not, with its share given to the data cache | 1,291-1,552; 857-1,036 | 5,741; 2,359 | 10.2; 8.8 | 3.93; 3.45 |
+
+It halves the median, so it is kept. That it helps the tail is not shown: the tail comes from a burst that meets a large merge, whose
+outputs nobody has aggregated yet. Later merges now give way to queries more, and the next run had a p99 of 1.9 s where the last had 2.9.
+
+## Counting by dictionary codes
+
+This was designed at the start and left out, on the guess that DataFusion would group 50M rows a second. It grouped 23 to 31M: most of
+the time went to turning codes back into strings, and hashing those. Now a row group's distinct combinations of codes are counted in an
+array, and each is handed on with its count, exactly as a rollup's cell is. One core groups 67 to 92M rows a second.
 
 ## Found on the way
 
 - Arrow 59 casts a dictionary to string views without looking at the NULLs among its values, so `count(level)` from a rollup counted
   rows that have no level. The random comparison with a plain table caught it on its first run.
-- A second path that counted by dictionary codes was designed for speed, and not built: remembering states removes most of the rows
-  that it would have counted.
