@@ -25,6 +25,7 @@ use parquet::{
         metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData},
         serialized_reader::SerializedPageReader,
     },
+    schema::types::ColumnDescPtr,
 };
 
 use super::{
@@ -126,7 +127,7 @@ impl RowGroups for OneField<'_> {
             .set_total_compressed_size(bytes.len() as i64)
             .build()?;
         let pages = SerializedPageReader::new(Arc::new(bytes), &chunk, self.rows, None)?;
-        let pages = Decompressing { pages, is_of_map: chunk.column_descr().max_rep_level() > 0 };
+        let pages = Decompressing { pages, column: chunk.column_descr_ptr() };
         Ok(Box::new(OneChunk(Some(Box::new(pages)))))
     }
 
@@ -154,7 +155,7 @@ impl PageIterator for OneChunk {}
 /// Parquet's reader is told that the pages are not compressed, or it would make zstd contexts for every chunk.
 struct Decompressing {
     pages: SerializedPageReader<Bytes>,
-    is_of_map: bool,
+    column: ColumnDescPtr,
 }
 
 impl PageReader for Decompressing {
@@ -163,7 +164,7 @@ impl PageReader for Decompressing {
         let Some(mut page) = self.pages.get_next_page()? else { return Ok(None) };
         let (Page::DataPage { buf, .. } | Page::DataPageV2 { buf, .. } | Page::DictionaryPage { buf, .. }) = &mut page;
         *buf = compression::decompress(buf, PAGE_BYTES_MAX as u64).map_err(damaged)?.into();
-        page::check(&page, self.is_of_map).map_err(damaged)?;
+        page::check(&page, &self.column).map_err(damaged)?;
         Ok(Some(page))
     }
 

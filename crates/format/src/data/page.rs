@@ -1,25 +1,40 @@
 //! What Parquet's decoders take on trust in a page. A wrong count makes them allocate gigabytes, or loop for ever.
 
-use parquet::{basic::Encoding, column::page::Page};
+use parquet::{
+    basic::{Encoding, Type},
+    column::page::Page,
+    schema::types::ColumnDescriptor,
+};
 
 use crate::error::Damage;
 
 /// A row group ends at 16 MiB of text, and all keys of a row but one have a byte at least.
 const VALUES_MAX: u32 = 32 << 20;
 
-/// `is_of_map` says that the page starts with repetition levels.
-pub(super) fn check(page: &Page, is_of_map: bool) -> Result<(), Damage> {
+pub(super) fn check(page: &Page, column: &ColumnDescriptor) -> Result<(), Damage> {
+    let is_of_map = column.max_rep_level() > 0;
     use Encoding::{BYTE_STREAM_SPLIT, DELTA_BINARY_PACKED, PLAIN, RLE, RLE_DICTIONARY};
     let is_sound = match page {
         Page::DictionaryPage { buf, num_values, .. } => *num_values as usize <= buf.len() / 4,
         Page::DataPage { buf, num_values, encoding, rep_level_encoding, .. } => {
             matches!(encoding, PLAIN | RLE_DICTIONARY | DELTA_BINARY_PACKED | BYTE_STREAM_SPLIT)
                 && *num_values <= VALUES_MAX
+                && (*encoding != PLAIN || column.physical_type() != Type::BYTE_ARRAY || lengths_add_up(buf))
                 && (!is_of_map || *rep_level_encoding == RLE && count_levels(buf) >= Some(u64::from(*num_values)))
         }
         Page::DataPageV2 { .. } => false,
     };
     Damage::check(is_sound, "a page's header does not match its bytes")
+}
+
+/// Levels and plain texts alike are each a length and that many bytes. Skipping a text does not check its length.
+fn lengths_add_up(mut page: &[u8]) -> bool {
+    while let Some((length, rest)) = page.split_first_chunk()
+        && let Some(rest) = rest.get(u32::from_le_bytes(*length) as usize..)
+    {
+        page = rest;
+    }
+    page.is_empty()
 }
 
 /// Of one bit each: a length, and then runs that either repeat one level or list them eight to a byte.

@@ -95,6 +95,10 @@ fn sql_that_planning_could_not_survive_is_refused() {
         check(format!("SELECT 1 FROM {}", list(100, |at| format!("logs a{at}"))), "joins over");
         check(format!("SELECT {}", list(30_000, |at| at.to_string())), "columns");
         check(tower("SELECT 1 x", "SELECT * FROM @ UNION ALL SELECT * FROM @", 40, all), "each WITH");
+        check(
+            format!("SELECT {} FROM logs", nest("CASE WHEN repeat(@, 9) IS NULL THEN 'a' ELSE 'b' END", 15, "body")),
+            "too large",
+        );
         check(tower("SELECT 1 x", "SELECT (SELECT x FROM @) + (SELECT x FROM @) x", 40, all), "each WITH");
         check(format!("SELECT 1 FROM {ROWS} GROUP BY CUBE({})", list(30, |at| format!("v + {at}"))), "each WITH");
         let ones = list(20_000, |_| "1".into());

@@ -52,6 +52,13 @@ fn require(holds: bool, otherwise: impl std::fmt::Display) -> Flow {
     if holds { Flow::Continue(()) } else { Flow::Break(too_complex(otherwise)) }
 }
 
+fn has_case(expr: &Expr) -> bool {
+    visit_expressions(expr, |node| {
+        if matches!(node, Expr::Case { .. }) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })
+    .is_break()
+}
+
 impl Measure {
     fn add(&mut self, size: u64) -> Flow {
         self.size = self.size.saturating_add(size);
@@ -128,6 +135,10 @@ impl Visitor for Measure {
         match expr {
             // Planned as a `CASE` that repeats the operands.
             Expr::AnyOp { .. } | Expr::AllOp { .. } => self.add(size * 7),
+            // Whether it can be NULL is worked out by going through its conditions several times.
+            Expr::Case { conditions, .. } if conditions.iter().any(|when| has_case(&when.condition)) => {
+                self.add(size * 2)
+            }
             // Its arguments are planned twice.
             Expr::Function(call) if call.name.to_string().to_lowercase().contains("map") => self.add(size),
             _ => Flow::Continue(()),
