@@ -95,5 +95,20 @@ skipped by both. Over a whole tail only the two ends are in doubt, and a roll ca
 | Share large scans among the query nodes | **No; restored.** The node without a cache shared its scans, so its peers' caches hid damage. Under `--seed 511 --alone --faults 40 --kinds lost-file,flipped-bytes`, 5 damages made a query fail; with its scans kept on it, 19. Two nodes still share theirs |
 | Index ids, roll up counts, and remember partial aggregates (`compaction.rs`) | **No; restored.** "Merged below 30 files" became 40 while the status counted indexes, and stayed when it no longer did. It passes at 30 |
 | Set no memory aside on the word of Content-Length (`overload.rs`) | Stricter: one test more, the old one untouched. `faults.rs` never changed |
-| Hedge slow GETs; count claimed files in the backlog (the merge policy's simulation) | **No; open.** Put back, "the backlog is empty while a merge runs" fails `any_workload_settles_with_every_row`. The fix went into the status, but the simulation now adds the running merges by itself, so it would pass without that fix. It needs a test inside the compactor |
+| Hedge slow GETs; count claimed files in the backlog (the merge policy's simulation) | **No.** Put back, "the backlog is empty while a merge runs" fails `any_workload_settles_with_every_row`. The fix went into the status, but the simulation now adds the running merges by itself, so it would pass without that fix. "Test that a claimed file counts in the backlog" has since added one inside the compactor, which this review did not read |
 | How `bench` strikes a node | Unchanged, for nodes that it starts. With `--url`, a query moves on from any node that is silent for 3 s, struck or not. The wait counts and the silence is printed, but a node that hangs by itself is not a failure there. `--check-one-in` spares answers only on request, and counts them |
+
+**The runs.** No promise was broken in any.
+
+| server | command | faults | acked records | answers |
+| --- | --- | --- | --- | --- |
+| "Name the chunk writer's file after it" | `--seed 501 --runs 2` | 56 | 11.0M | 4,033 |
+| b5c5480, "Test that a claimed file counts in the backlog" | `--seed 601 --runs 12 --faults 90`, once, on 16 busy cores | 1,080 | 226.3M | 81,679 |
+
+In the campaign each of 28 kinds struck 36 times or more, and 26,157 queries failed or got no reply. It judged 1,290 tails,
+3,747 paged searches, 4,270 joins and 25 errors for damage. No node passed 778 of its 1,024 MiB.
+"Refuse CASE nested deep in conditions, and plain pages whose lengths do not add up" came later, and was not in it. The
+timed scenarios and the soak were not repeated.
+
+Judged while it still ran, seed 604 seemed to break `FilesOutliveReaders`. The checker had itself removed that file, and records a
+fault only when it ends. Judge finished histories.
