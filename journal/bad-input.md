@@ -75,4 +75,21 @@ Each was meant to run for ten CPU-minutes. **None did**: the machine was busy, a
   and bounds the other counts that the reader allocates by. Parquet also panics on malformed pages in ten places or more; those were already caught.
 - The planner reads the arguments of `map(...)` twice, so nested calls took exponential time. `syntax.rs` now counts them twice.
 
+### The second round, of 640 to 720 seconds each
+
+These are wall seconds on a busy machine, so some may be short of ten CPU-minutes. Longer runs found more, and **SQL is still not safe from a hostile user**.
+
+| test | cases | found |
+|---|---|---|
+| protobuf; JSON; gzip and zstd | 10.6M; 9.8M; 2.7M | nothing |
+| catalog | 240,915 | a panic on an absurd uptime in a leader's reply; fixed |
+| data files | | Parquet's reader skips a plain text by its length unchecked, and then asks for exabytes. `data/page.rs` now adds the lengths up first |
+| data files, indexes and rollups, after that | 32 CPU-minutes in all | nothing |
+| SQL, ended each time by what it found | about five CPU-minutes | `CASE` nested in conditions plans in exponential time; now refused. And the two below |
+
+**Open.** Both build deeply nested types. To see one: `STRATUM_FUZZ_SEED=N cargo test --release -p stratum-query --lib fuzz_ -- --nocapture`.
+
+- Seeds 1798784524108670 and 1798783683025013: one holds a thread for over a minute, and the other asks for 3 GB. One wraps `array_repeat` in `CASE`
+  some twenty deep, and the other nests maps eight deep through `WITH`. A limit on how deeply a type may nest, in every expression, should end both.
+
 Not fuzzed: the messages by which query nodes share a scan, Flight SQL's framing, the search language and Jaeger's parameters.

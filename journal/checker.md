@@ -95,7 +95,7 @@ skipped by both. Over a whole tail only the two ends are in doubt, and a roll ca
 | Share large scans among the query nodes | **No; restored.** The node without a cache shared its scans, so its peers' caches hid damage. Under `--seed 511 --alone --faults 40 --kinds lost-file,flipped-bytes`, 5 damages made a query fail; with its scans kept on it, 19. Two nodes still share theirs |
 | Index ids, roll up counts, and remember partial aggregates (`compaction.rs`) | **No; restored.** "Merged below 30 files" became 40 while the status counted indexes, and stayed when it no longer did. It passes at 30 |
 | Set no memory aside on the word of Content-Length (`overload.rs`) | Stricter: one test more, the old one untouched. `faults.rs` never changed |
-| Hedge slow GETs; count claimed files in the backlog (the merge policy's simulation) | **No.** Put back, "the backlog is empty while a merge runs" fails `any_workload_settles_with_every_row`. The fix went into the status, but the simulation now adds the running merges by itself, so it would pass without that fix. "Test that a claimed file counts in the backlog" has since added one inside the compactor, which this review did not read |
+| Hedge slow GETs; count claimed files in the backlog (the merge policy's simulation) | **No.** Put back, "the backlog is empty while a merge runs" fails `any_workload_settles_with_every_row`. The fix went into the status, but the simulation now adds the running merges by itself, so it would pass without that fix. "Test that a claimed file counts in the backlog" has since added one in the catalog. A further review found it as strict for that cause, but narrower: it takes the claim by hand, so it would not notice a merge that let go of its claim early |
 | How `bench` strikes a node | Unchanged, for nodes that it starts. With `--url`, a query moves on from any node that is silent for 3 s, struck or not. The wait counts and the silence is printed, but a node that hangs by itself is not a failure there. `--check-one-in` spares answers only on request, and counts them |
 
 **The runs.** No promise was broken in any.

@@ -5,6 +5,8 @@ nothing. Where there was a choice, it got the option that suits this workload. I
 checks it. It is version 26.11, embedded by chdb in one Python process, which only passes bytes: 100 queries of `sleep(1)` at once
 took 1.8 s together.
 
+The runs to quote, in turn with Stratum's, are in [docs/benchmarks.md](../docs/benchmarks.md). Those below shared their cores with other work.
+
 ## How it is set up
 
 The tables are those of the OpenTelemetry Collector's exporter, with text indexes, on an S3 disk whose metadata is local. The departures:

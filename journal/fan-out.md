@@ -24,7 +24,7 @@ other's traces, and everything above the leaf. So a join or a `GROUP BY` with mi
 
 ## Against datafusion-distributed 4.0
 
-Commit bde30a3, "Fan out by datafusion-distributed, to measure it", has both in one binary. The library got its best case: the same leaf and
+Commit c06860e, "Fan out by datafusion-distributed, to measure it", has both in one binary. The library got its best case: the same leaf and
 hashing, no shuffle, no metrics, no compression, no TLS, and none of the retrying that it would need.
 
 All runs are on 200M records over 14 days, with the S3 stand-in at its usual latency and one pinned core for each node. Other work

@@ -7,11 +7,11 @@ Every run is below, failed ones too. Commands are arguments of `stratum-lab chec
 | build | is the commit | and has |
 |---|---|---|
 | A | e096790, "Record the baseline" | no indexes or rollups |
-| B | a3aa222, "Index ids, roll up counts, and remember partial aggregates", before it landed | with switches for the bugs and the experiments, never landed |
-| C | 5999d75, "Keep freed pages briefly before keeping none", or the next, before they landed | fixes 1 to 4; no shared scans |
-| D | 25f0a5a, "Answer SQL by its deadline even when the query threads are starved", before it landed | every fix; shared scans, but not the sieve for joins |
-| E | d6b4e6f, "Record the first runs against ClickHouse" | all of these |
-| F | 82eadb5, "Pass in how long a peer is waited for, so that tests of other faults never take a parcel back" | opening new objects from the change feed too |
+| B | 1b36b2f, "Index ids, roll up counts, and remember partial aggregates", before it landed | with switches for the bugs and the experiments, never landed |
+| C | 7336746, "Keep freed pages briefly before keeping none", or the next, before they landed | fixes 1 to 4; no shared scans |
+| D | 5ca3374, "Answer SQL by its deadline even when the query threads are starved", before it landed | every fix; shared scans, but not the sieve for joins |
+| E | ed64328, "Record the first runs against ClickHouse" | all of these |
+| F | c1b9843, "Pass in how long a peer is waited for, so that tests of other faults never take a parcel back" | opening new objects from the change feed too |
 
 ## The runs
 
@@ -55,12 +55,12 @@ a compactor for good. Four more partitions are not counted: one could not be set
 | B, a follower like it | 319 | 467 | 547 | 590 | 627 | 648 | 641 | 626 | 650 | 642 |
 
 The leader stays within 64 MiB of a follower, but is not flat: both creep up as their queries cover more rows, and an hour does not
-rule out a slow leak. A's failures were 55 spills onto a full disk (1), and two things that are still open:
+rule out a slow leak. A's failures were 55 spills onto a full disk (1), and two more things, the first still open:
 
 - 131 answers were partial with no fault in force. All had allowed it and had run for 4 s of their 5; B, with indexes, had none. The
   checker knows of no such cause, and was left as it is.
 - Two reads of a snapshot at the very moment of its expiry got the catalog's 503, "about to expire", which the checker allows only under
-  a fault. Waiting out that margin, one round trip, and answering 410 would end it.
+  a fault. It now waits out that margin and answers 410.
 
 B also ended with a compaction backlog of 3 that three idle minutes did not clear. I did not find out why.
 
