@@ -84,7 +84,7 @@ These are wall seconds on a busy machine, so some may be short of ten CPU-minute
 | protobuf; JSON; gzip and zstd | 10.6M; 9.8M; 2.7M | nothing |
 | catalog | 240,915 | a panic on an absurd uptime in a leader's reply; fixed |
 | data files | | Parquet's reader skips a plain text by its length unchecked, and then asks for exabytes. `data/page.rs` now adds the lengths up first |
-| data files, indexes and rollups, after that | 32 CPU-minutes in all | nothing |
+| data files, indexes and rollups, after that | 0.7M; 1.9M; 3.1M, in 32 CPU-minutes | nothing |
 | SQL, ended each time by what it found | about five CPU-minutes | `CASE` nested in conditions plans in exponential time; now refused. And the two below |
 
 **Open.** Both build deeply nested types. To see one: `STRATUM_FUZZ_SEED=N cargo test --release -p stratum-query --lib fuzz_ -- --nocapture`.

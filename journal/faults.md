@@ -45,7 +45,8 @@ were partitions (between nodes and from the bucket, one-way too), power losses t
 lossy links, clocks three weeks ahead, and four machines destroyed: every server in turn, each replaced by an empty one, and
 a compactor for good. Four more partitions are not counted: one could not be set up, and three cut off a machine that was down.
 
-**The soak has not passed, and has not been run on a build with the fixes.** Median MiB of 1,024 in each tenth of the first 58 minutes:
+**The hour's soak has not passed, and has not been run on a build with the fixes.** A soak of 32 minutes on a late build did pass: 21.9M records, 22,053 answers,
+and a leader that grew from 288 MiB to 562 and then stayed between 568 and 574 for the last three tenths. For the two of an hour, median MiB of 1,024 in each tenth of the first 58 minutes:
 
 | | | | | | | | | | | |
 |---|---|---|---|---|---|---|---|---|---|---|
