@@ -104,10 +104,11 @@ skipped by both. Over a whole tail only the two ends are in doubt, and a roll ca
 | --- | --- | --- | --- | --- |
 | "Name the chunk writer's file after it" | `--seed 501 --runs 2` | 56 | 11.0M | 4,033 |
 | b5c5480, "Test that a claimed file counts in the backlog" | `--seed 601 --runs 12 --faults 90`, once, on 16 busy cores | 1,080 | 226.3M | 81,679 |
+| 2ed318e, "Survive an absurd uptime in a leader's reply" | `--seed 701 --runs 4`, once | 112 | 21.3M | 7,290 |
 
 In the campaign each of 28 kinds struck 36 times or more, and 26,157 queries failed or got no reply. It judged 1,290 tails,
 3,747 paged searches, 4,270 joins and 25 errors for damage. No node passed 778 of its 1,024 MiB.
-"Refuse CASE nested deep in conditions, and plain pages whose lengths do not add up" came later, and was not in it. The
+"Refuse CASE nested deep in conditions, and plain pages whose lengths do not add up" came later, and was only in the last run. The
 timed scenarios and the soak were not repeated.
 
 Judged while it still ran, seed 604 seemed to break `FilesOutliveReaders`. The checker had itself removed that file, and records a
