@@ -219,7 +219,7 @@ async fn does_not_take_the_data_of_a_lost_catalog_for_orphans() {
 #[tokio::test]
 async fn refuses_a_store_that_is_too_new() {
     let store = Store::in_memory();
-    store.raw().put(&"cluster/charter.json".into(), r#"{"format": 2}"#.into()).await.unwrap();
+    store.raw().put(&"cluster/charter.json".into(), r#"{"format": 1000}"#.into()).await.unwrap();
     let refusal = Catalog::start(store, Config::default(), CancellationToken::new()).await.unwrap_err();
     assert!(refusal.to_string().contains("upgrade Stratum"), "{refusal}");
 }

@@ -12,7 +12,9 @@ use crate::{
 
 const PATH: &str = "cluster/charter.json";
 /// Of everything in the store. Raise it when an older release would misread what this one writes.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// Format 1 was never released, and the code that read its files and request ids is gone.
+const FORMAT_OLDEST: u32 = 2;
 const ATTEMPTS_MAX: u32 = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +60,12 @@ impl Charter {
         if format > FORMAT {
             let problem = format!("it has format {format}, and this release reads up to {FORMAT}: upgrade Stratum");
             return Err(CatalogError::Unusable(problem));
+        }
+        if format < FORMAT_OLDEST {
+            return Err(CatalogError::Unusable(format!(
+                "it has format {format}, and this release reads none before {FORMAT_OLDEST}: \
+                 query it with the build that wrote it, and give this one an empty --store"
+            )));
         }
         serde_json::from_slice(bytes).map_err(damaged)
     }

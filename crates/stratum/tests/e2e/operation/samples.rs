@@ -138,12 +138,14 @@ async fn every_sample_can_be_read_and_carried_on() {
 }
 
 #[tokio::test]
-async fn a_store_that_is_too_new_is_refused_and_left_alone() {
+async fn a_store_that_is_too_new_or_too_old_is_refused_and_left_alone() {
     let mut objects = objects_of(&fill().await).await;
-    let newer = json!({ "format": charter(&objects)["format"].as_u64().unwrap() + 1 });
-    objects.insert("cluster/charter.json".into(), hex::encode(newer.to_string()));
-    let mut bed = restore(&objects).await;
-    super::starting::check_refusal(&mut bed, &["upgrade Stratum"]).await;
-    assert!(verify(&bed, &["--repair"]).await.1.contains("upgrade Stratum"));
-    assert!(objects_of(&bed).await == objects);
+    let newer = charter(&objects)["format"].as_u64().unwrap() + 1;
+    for (format, cure) in [(newer, "upgrade Stratum"), (1, "an empty --store")] {
+        objects.insert("cluster/charter.json".into(), hex::encode(json!({ "format": format }).to_string()));
+        let mut bed = restore(&objects).await;
+        super::starting::check_refusal(&mut bed, &[cure]).await;
+        assert!(verify(&bed, &["--repair"]).await.1.contains(cure));
+        assert!(objects_of(&bed).await == objects);
+    }
 }
