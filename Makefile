@@ -38,7 +38,7 @@ deny: .tools/bin/cargo-deny
 .tools/bin/cargo-deny: | toolchain
 	CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --root .tools cargo-deny@0.22.3
 
-# Each fuzz test for this long, from a new seed. crates/fuzz says how to replay a failure.
+# Each fuzz test for this much CPU time, from a new seed. crates/fuzz says how to replay a failure.
 FUZZ_SECONDS ?= 600
 fuzz: toolchain
 	STRATUM_FUZZ_SECONDS=$(FUZZ_SECONDS) STRATUM_FUZZ_SEED=$$(date +%s)000000 \

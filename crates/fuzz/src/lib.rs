@@ -4,7 +4,7 @@
 //!
 //! | variable | meaning |
 //! |---|---|
-//! | `STRATUM_FUZZ_SECONDS` | run for this long, and report every distinct failure and the slowest case |
+//! | `STRATUM_FUZZ_SECONDS` | run until the test's thread has had this much CPU time, and report every distinct failure and the slowest case |
 //! | `STRATUM_FUZZ_SEED` | the first seed; alone, the only one |
 
 mod allocator;
@@ -30,11 +30,11 @@ pub fn run(cases: u64, bytes_max: usize, mut case: impl FnMut(&mut SmallRng) -> 
     let variable = |name| std::env::var(name).ok().map(|text: String| text.parse::<u64>().expect("it is a number"));
     let (time, first) = (variable("STRATUM_FUZZ_SECONDS").map(Duration::from_secs), variable("STRATUM_FUZZ_SEED"));
     let cases = if first.is_some() { 1 } else { cases };
-    let (started, watchdog) = (Instant::now(), time.map(|_| watchdog()));
+    let (mut allowance, watchdog) = (time.map(Allowance::of), time.map(|_| watchdog()));
     let (mut ran, mut accepted, mut largest, mut slowest) = (0, 0, 0, (Duration::ZERO, 0));
     let mut failures = BTreeMap::new();
 
-    while time.map_or(ran < cases, |time| started.elapsed() < time) {
+    while allowance.as_mut().map_or(ran < cases, Allowance::remains) {
         let (seed, began) = (first.unwrap_or(0) + ran, Instant::now());
         watchdog.iter().for_each(|watchdog| watchdog.send(seed).expect("it outlives the run"));
         let attempt = AssertUnwindSafe(|| case(&mut SmallRng::seed_from_u64(seed)));
@@ -58,6 +58,7 @@ pub fn run(cases: u64, bytes_max: usize, mut case: impl FnMut(&mut SmallRng) -> 
     }
 
     let (slowest_time, slowest_seed) = slowest;
+    cpu_time().inspect(|time| println!("{time:.0?} of CPU time"));
     println!("{ran} cases, {accepted} accepted; at most {largest} bytes, and {slowest_time:?} (seed {slowest_seed})");
     assert!(failures.is_empty(), "by seed: {:#?}", failures.values());
     assert!(ran == 1 || (0 < accepted && accepted < ran), "the cases are all alike");
@@ -68,6 +69,33 @@ pub fn show(input: &impl std::fmt::Debug) {
     if std::env::var_os("STRATUM_FUZZ_SEED").is_some() && std::env::var_os("STRATUM_FUZZ_SECONDS").is_none() {
         eprintln!("{:.3000}", format!("{input:?}"));
     }
+}
+
+/// Of CPU time, since wall time says little on a busy machine.
+struct Allowance {
+    time: Duration,
+    /// It cannot be used up sooner.
+    lasts_until: Instant,
+}
+
+impl Allowance {
+    fn of(time: Duration) -> Self {
+        Self { time, lasts_until: Instant::now() + time }
+    }
+
+    fn remains(&mut self) -> bool {
+        let now = Instant::now();
+        if now >= self.lasts_until {
+            self.lasts_until = now + self.time.saturating_sub(cpu_time().unwrap_or(self.time));
+        }
+        now < self.lasts_until
+    }
+}
+
+/// Of this thread. Only Linux tells it, and elsewhere wall time has to do.
+fn cpu_time() -> Option<Duration> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    statistics.split(' ').next()?.parse().ok().map(Duration::from_nanos)
 }
 
 fn watchdog() -> Sender<u64> {
