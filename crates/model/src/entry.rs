@@ -48,6 +48,11 @@ impl Part {
         self.min <= position && position <= self.max
     }
 
+    /// How many parts of this size make the whole.
+    pub fn peers(self) -> u64 {
+        (1 << u32::BITS) / (u64::from(self.max.saturating_sub(self.min)) + 1)
+    }
+
     /// Up to `count` parts of equal size, in order.
     pub fn divide(self, count: u32) -> impl Iterator<Item = Self> {
         let size = u64::from(self.max - self.min) / u64::from(count) + 1;

@@ -119,7 +119,7 @@ pub(crate) fn plan(files: &[Arc<Entry>], now: Nanos, limits: Limits, observer: &
     }
     let is_writing = files.iter().any(|file| file.merges == 0);
     let mut jobs = first_merges(flushed, limits, observer);
-    jobs.extend(derived::plan(derived, limits, is_writing, observer));
+    jobs.extend(derived::plan(derived, now, limits, is_writing, observer));
     for (day, files) in days {
         for pool in pools::of_day(files, limits) {
             let free = pool.iter().copied().filter(|file| !observer.is_taken(file)).collect();
