@@ -131,7 +131,7 @@ impl IndexBuilder {
         // By key and then within each, which is quicker than comparing whole postings throughout.
         postings.sort_unstable_by_key(|posting| posting.key);
         postings.chunk_by_mut(|a, b| a.key == b.key).for_each(<[_]>::sort_unstable);
-        normalise(&mut postings);
+        normalise(&mut postings, Part::WHOLE);
         let mut writer = IndexWriter::new(signal, Part::WHOLE);
         writer.append(&postings);
         writer.finish(&self.services.names, times)

@@ -35,7 +35,7 @@ pub fn merge_indexes(inputs: &[(Arc<Entry>, Bytes)], cut: bool) -> Result<Vec<En
         let Some(bound) = cursors.iter().filter_map(|cursor| Some(cursor.unmerged.last()?.key)).min() else { break };
         ready.clear();
         cursors.iter_mut().for_each(|cursor| cursor.take_until(bound, &mut ready));
-        normalise(&mut ready);
+        normalise(&mut ready, first.part);
         for writer in &mut writers {
             let start = ready.partition_point(|posting| posting.key.position() < writer.part.min);
             let end = ready.partition_point(|posting| posting.key.position() <= writer.part.max);

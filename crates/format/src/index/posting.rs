@@ -1,6 +1,6 @@
 //! One line of the index, and how lines of one key are kept few.
 
-use stratum_model::{DAY, Nanos, SECOND, TimeRange};
+use stratum_model::{DAY, Nanos, Part, SECOND, TimeRange};
 
 use crate::{Key, KeyClass};
 
@@ -44,23 +44,60 @@ impl Posting {
 
 /// For one key in one service. Beyond it the closest are joined, so a token that is everywhere costs little.
 const SIBLINGS_MAX: usize = 24;
+/// The smaller a part, the more rows lie in the gap between two postings. So a key with no more postings than this, for
+/// each of the part's peers, keeps them all. That is one row in six million, or rarer.
+const RARE_POSTINGS_PER_PEER: usize = 4;
 
-/// Sorts and joins postings. Whatever any of them held is still held.
-pub(super) fn normalise(postings: &mut Vec<Posting>) {
+/// Sorts and joins the postings of an object of `part`. Whatever any of them held is still held.
+pub(super) fn normalise(postings: &mut Vec<Posting>, part: Part) {
     // Stable, which is quick on the sorted runs that a merge brings.
     postings.sort();
     postings.dedup_by(|next, last| last.is_sibling(next) && last.absorb(*next));
+    let rare_max = SIBLINGS_MAX.max(RARE_POSTINGS_PER_PEER * part.peers() as usize);
     let mut joined = Vec::with_capacity(postings.len());
-    for siblings in postings.chunk_by(Posting::is_sibling) {
-        if siblings.len() <= SIBLINGS_MAX {
-            joined.extend_from_slice(siblings);
-            continue;
+    for of_key in postings.chunk_by(|a, b| a.key == b.key) {
+        if of_key.len() <= rare_max {
+            joined.extend_from_slice(of_key);
+        } else {
+            of_key.chunk_by(Posting::is_sibling).for_each(|siblings| join_closest(siblings, &mut joined));
         }
-        let mut gaps: Vec<_> = siblings.windows(2).map(|pair| pair[1].first - pair[0].last).collect();
-        let position = gaps.len() - SIBLINGS_MAX;
-        let gap_max = *gaps.select_nth_unstable(position).1;
-        let runs = siblings.chunk_by(|before, after| after.first - before.last <= gap_max);
-        joined.extend(runs.map(|run| Posting { last: run[run.len() - 1].last, ..run[0] }));
     }
     *postings = joined;
+}
+
+fn join_closest(siblings: &[Posting], joined: &mut Vec<Posting>) {
+    if siblings.len() <= SIBLINGS_MAX {
+        return joined.extend_from_slice(siblings);
+    }
+    let mut gaps: Vec<_> = siblings.windows(2).map(|pair| pair[1].first - pair[0].last).collect();
+    let position = gaps.len() - SIBLINGS_MAX;
+    let gap_max = *gaps.select_nth_unstable(position).1;
+    let runs = siblings.chunk_by(|before, after| after.first - before.last <= gap_max);
+    joined.extend(runs.map(|run| Posting { last: run[run.len() - 1].last, ..run[0] }));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One id in one service, at `count` seconds that are not near each other.
+    #[track_caller]
+    fn check(peers: u32, count: u32, expected: usize) {
+        let seconds: Vec<_> = (0..count).map(|number| number * 4 + number / 100 * 20).collect();
+        let posting = |&second| Posting { key: Key(KeyClass::Id as u64), service: 0, first: second, last: second };
+        let mut postings = seconds.iter().map(posting).collect();
+        normalise(&mut postings, Part::WHOLE.divide(peers).next().unwrap());
+        assert_eq!(postings.len(), expected);
+        assert!(seconds.iter().all(|second| postings.iter().any(|it| (it.first..=it.last).contains(second))));
+    }
+
+    #[test]
+    fn the_denser_the_day_the_more_sightings_stay_exact() {
+        check(1, 24, 24);
+        check(1, 1_000, 10);
+        check(16, 1_000, 10);
+        check(256, 1_000, 1_000);
+        check(256, 2_000, 20);
+        check(4096, 2_000, 2_000);
+    }
 }

@@ -14,6 +14,8 @@ const BLOCK_POSTINGS: usize = 4096;
 /// A trace search looks up twenty traces in every object. Where a filter of about a megabyte can answer for a whole
 /// object, it saves nearly all of those reads.
 const FILTERED_TRACES_MAX: usize = 1_600_000;
+/// A smaller part is asked for one trace at a time, so nobody would read its filter.
+const FILTERED_PEERS_MAX: u64 = 16;
 
 pub(super) struct IndexWriter {
     signal: Signal,
@@ -29,7 +31,8 @@ pub(super) struct IndexWriter {
 impl IndexWriter {
     pub fn new(signal: Signal, part: Part) -> Self {
         let (blocks, contents, postings, pending) = Default::default();
-        Self { signal, part, blocks, contents, postings, pending, traces: (signal == Signal::Spans).then(Vec::new) }
+        let traces = (signal == Signal::Spans && part.peers() <= FILTERED_PEERS_MAX).then(Vec::new);
+        Self { signal, part, blocks, contents, postings, pending, traces }
     }
 
     /// Normalised postings, with all those of each key.

@@ -57,6 +57,11 @@ pub(super) fn join_overlaps(ranges: &mut Vec<TimeRange>) {
     });
 }
 
+/// `sorted` is in order and without overlaps. It may hold thousands, for an id that recurs.
+pub(super) fn overlaps(sorted: &[TimeRange], times: TimeRange) -> bool {
+    sorted.get(sorted.partition_point(|range| range.max < times.min)).is_some_and(|range| range.overlaps(times))
+}
+
 /// The times that are in both. `sorted` is in order and without overlaps.
 pub(super) fn common(ranges: &[TimeRange], sorted: &[TimeRange]) -> Vec<TimeRange> {
     let within = |&range: &TimeRange| {

@@ -10,7 +10,7 @@ use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, TimeRanges};
 use super::{
     Scan,
     look_up::look_up,
-    places::{Places, common, join_overlaps},
+    places::{Places, common, join_overlaps, overlaps},
 };
 use crate::error::Result;
 
@@ -168,7 +168,7 @@ impl Survey {
         let mut stretches: Vec<(usize, Stretch, &[TimeRange])> = stretches
             .filter(|((_, stretch), _)| stretch.outcomes.meets(filter.outcomes))
             .filter(|((_, stretch), _)| windows.iter().any(|window| window.overlaps(stretch.times)))
-            .filter(|((_, stretch), ranges)| ranges.iter().any(|range| range.overlaps(stretch.times)))
+            .filter(|((_, stretch), ranges)| overlaps(ranges, stretch.times))
             .map(|((group, stretch), ranges)| (group, stretch, ranges))
             .collect();
         if let Some(verdicts) = filter.judge_services(stretches.iter().map(|(_, stretch, _)| stretch.service))? {
