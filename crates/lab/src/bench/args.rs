@@ -139,6 +139,9 @@ pub struct RigArgs {
     /// Send records to these nodes, and only queries to --url.
     #[arg(long = "ingest-url", value_delimiter = ',', requires = "urls")]
     pub ingest_urls: Vec<String>,
+    /// Nodes of --url are struck on purpose: go around one that falls silent. Otherwise its silence fails the run.
+    #[arg(long, requires = "urls")]
+    pub outside_faults: bool,
     /// The S3 stand-in behind --url, or all of its shards, for their counters.
     #[arg(long = "s3-url", value_delimiter = ',', requires = "urls")]
     pub s3_urls: Vec<String>,

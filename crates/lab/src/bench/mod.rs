@@ -58,6 +58,8 @@ pub async fn run(args: Args) -> Result<()> {
     }
     println!("{report}");
     ensure!(report.wrong == 0, "{} answers were wrong", report.wrong);
+    let silent = report.silent_nodes.join(", ");
+    ensure!(silent.is_empty(), "{silent} fell silent; if that was done on purpose, say --outside-faults");
     Ok(())
 }
 
@@ -98,6 +100,7 @@ struct Run {
     live: Stream,
     receipts: Vec<[Option<Receipt>; PARTS]>,
     retries: u64,
+    silent_nodes: Vec<String>,
     /// From the first live record to the last answer and ack, and in a run without queries until compaction settled.
     meters: [Meters; 2],
     metered: Duration,
@@ -155,6 +158,7 @@ async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
         live,
         receipts,
         retries,
+        silent_nodes: rig.hung(),
         meters,
         metered,
         left,
@@ -262,6 +266,7 @@ impl Run {
             },
             wrong: verdict.wrong,
             failed: verdict.failed,
+            silent_nodes: self.silent_nodes.clone(),
             stale: verdict.stale,
             unchecked: verdict.unchecked,
             worst_everyday_p99_ms: report::worst_everyday(&kinds).map(|worst| worst.p99_ms).unwrap_or_default(),

@@ -38,6 +38,8 @@ pub struct Report {
     /// Over the whole run: the warm-up and the final count too.
     pub wrong: usize,
     pub failed: usize,
+    /// Nodes of `--url` that hung though nobody struck them, which fails the run.
+    pub silent_nodes: Vec<String>,
     /// Answers that said so, and were held only to what had been acked 45 s before.
     pub stale: usize,
     /// See `--check-one-in`.

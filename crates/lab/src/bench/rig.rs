@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
@@ -27,6 +28,8 @@ pub struct Rig {
     /// The nodes that are asked.
     pub fleet: Fleet,
     ingesters: Fleet,
+    /// Nodes that were not started here and that nobody strikes, so that none may fall silent.
+    unstruck: Option<Fleet>,
     senders: Vec<String>,
     ack_timeout: Option<Duration>,
     shards: Vec<Control>,
@@ -59,11 +62,16 @@ impl Rig {
     pub async fn start(args: &RigArgs, folder: Option<&Path>) -> Result<Self> {
         let (system, senders, ack_timeout) = (args.system, args.senders.clone(), args.ack_timeout);
         if !args.urls.is_empty() {
-            let connect = |urls: &[String]| Fleet::new(urls.iter().map(|url| Client::new(url))).checked();
+            let connect = |urls: &[String]| {
+                let fleet = fleet_of(urls);
+                if args.outside_faults { fleet.checked() } else { fleet }
+            };
+            let unstruck =
+                (!args.outside_faults).then(|| fleet_of(args.urls.iter().chain(&args.ingest_urls).unique()).checked());
             let fleet = connect(&args.urls);
             let ingesters = if args.ingest_urls.is_empty() { fleet.clone() } else { connect(&args.ingest_urls) };
             let shards = args.s3_urls.iter().map(|url| Control::new(url)).collect();
-            return Ok(Self { system, fleet, ingesters, senders, ack_timeout, shards, own: None });
+            return Ok(Self { system, fleet, ingesters, unstruck, senders, ack_timeout, shards, own: None });
         }
         let dir = folder.map(|folder| folder.join(BUCKET));
         let server = s3::Server::start(s3::Config { dir, threads: 8, ..Default::default() })?;
@@ -83,7 +91,16 @@ impl Rig {
         }
         cluster.start_stopped().await?;
         let (fleet, ingesters, shards) = (cluster.fleet("all"), cluster.fleet("all"), vec![server.control()]);
-        Ok(Self { system, fleet, ingesters, senders, ack_timeout, shards, own: Some((cluster, server)) })
+        Ok(Self {
+            system,
+            fleet,
+            ingesters,
+            unstruck: None,
+            senders,
+            ack_timeout,
+            shards,
+            own: Some((cluster, server)),
+        })
     }
 
     pub fn exporter(&self, gzip: bool) -> Exporter {
@@ -94,7 +111,12 @@ impl Rig {
         }
     }
 
-    /// Returns when a node that was not started here has fallen silent.
+    /// The nodes that fell silent though nobody struck them.
+    pub fn hung(&self) -> Vec<String> {
+        self.unstruck.iter().flat_map(Fleet::ever_silent).map(str::to_owned).collect()
+    }
+
+    /// Returns when a node that is struck from outside has fallen silent.
     pub fn loss(&self) -> impl Future<Output = ()> + use<> {
         let fleets = [self.fleet.clone(), self.ingesters.clone()];
         async move {
@@ -188,6 +210,10 @@ impl Rig {
     fn nodes(&self) -> &[crate::cluster::Node] {
         self.own.as_ref().map_or(&[], |(cluster, _)| &cluster.nodes)
     }
+}
+
+fn fleet_of<'a>(urls: impl IntoIterator<Item = &'a String>) -> Fleet {
+    Fleet::new(urls.into_iter().map(|url| Client::new(url)))
 }
 
 /// Chooses `count` cores for the nodes, and moves this process off them if the machine has others.

@@ -51,6 +51,12 @@ impl Fleet {
         !self.health.iter().all(Health::is_up)
     }
 
+    /// The URLs of the nodes that have been silent at any time since they were first checked.
+    pub fn ever_silent(&self) -> impl Iterator<Item = &str> {
+        let checked = self.clients.iter().zip(self.health.iter());
+        checked.filter(|(_, health)| health.was_silent()).map(|(client, _)| client.url())
+    }
+
     /// The outcome of `call` to a node, or `None` if that node is lost and another is not.
     pub async fn unless_lost<T, E>(
         &self,
