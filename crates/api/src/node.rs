@@ -1,14 +1,17 @@
 //! What the handlers share. A node listens before it can reach the bucket, so its parts arrive later.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use http::StatusCode;
 use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
-use stratum_query::Engine;
+use stratum_query::{Engine, QueryError, TIMEOUT_DEFAULT};
 use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,6 +20,8 @@ use crate::{access::Gate, body::ReplyBudget, failure::Failure};
 /// A stream whose reader stalls holds a queue of decoded row groups, which no budget counts. The queue grows with the
 /// node's threads, and those with its memory, up to an eighth of it. So this bound need not.
 const LARGE_STREAMS_MAX: usize = 3;
+/// For writing out an answer that was ready just in time.
+const DEADLINE_GRACE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Node(Arc<Shared>);
@@ -98,8 +103,34 @@ impl Node {
         self.parts()?.ingester.as_ref().ok_or_else(|| lacks_role("ingest"))
     }
 
-    /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future stops it.
+    /// How long a query may take whose request asked for `millis`.
+    pub(crate) fn timeout(&self, millis: Option<u64>) -> Result<Duration, Failure> {
+        Ok(millis.map_or(TIMEOUT_DEFAULT, Duration::from_millis).min(self.catalog()?.settings().query_timeout_max))
+    }
+
+    /// As [`Self::query_within`], for an API that has no way to ask for a timeout.
     pub(crate) async fn query<T: Send + 'static, F>(&self, query: impl FnOnce(Queries) -> F) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        self.query_within(self.timeout(None)?, query).await
+    }
+
+    /// As [`Self::run_query`], but fails soon after `timeout`. The engine keeps the deadline too, but on threads that
+    /// give way to writes, where its timer can be seconds late.
+    pub(crate) async fn query_within<T: Send + 'static, F>(
+        &self,
+        timeout: Duration,
+        query: impl FnOnce(Queries) -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        tokio::time::timeout(timeout + DEADLINE_GRACE, self.run_query(query)).await.map_err(|_| QueryError::Deadline)?
+    }
+
+    /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future stops it.
+    pub(crate) async fn run_query<T: Send + 'static, F>(&self, query: impl FnOnce(Queries) -> F) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {

@@ -35,8 +35,8 @@ use crate::{
 const QUERIES_MAX: usize = 4096;
 /// Each running query may hold one fetch that the memory pool could not grant, so their number follows the memory.
 const BYTES_PER_RUNNING_QUERY: usize = 8 << 20;
-/// For Jaeger's API, which has no way to ask for another.
-const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
+/// For a request that names none, as those of Jaeger's API cannot.
+pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct Config {

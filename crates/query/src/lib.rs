@@ -26,7 +26,7 @@ mod tests;
 mod traces;
 mod turns;
 
-pub use engine::{Answer, Config, Engine, SqlRequest};
+pub use engine::{Answer, Config, Engine, SqlRequest, TIMEOUT_DEFAULT};
 pub use error::QueryError;
 pub use execution::{Coverage, Stats};
 pub use sql::{Batches, Table};

@@ -17,7 +17,7 @@ const SMALL_BYTES_MAX: usize = 1 << 20;
 
 /// Plans the query, but reads no rows.
 pub async fn describe(node: &Node, tenant: Tenant, sql: String) -> Result<SchemaRef, Failure> {
-    node.query(async move |queries| {
+    node.run_query(async move |queries| {
         let schema = |batches: Batches| ready(Ok(portable::schema(&batches.schema)));
         Ok(queries.engine.stream_sql(&tenant, &sql, schema).await?.value)
     })
@@ -29,7 +29,7 @@ pub fn run(node: Node, tenant: Tenant, sql: String) -> impl Stream<Item = Result
     // One message waits while the next is made.
     let (sender, mut receiver) = mpsc::channel(1);
     let outcome = async move {
-        let query = node.query(async move |queries| {
+        let query = node.run_query(async move |queries| {
             Ok(queries
                 .engine
                 .stream_sql(&tenant, &sql, |batches| send(batches, sender, &queries.large_streams))

@@ -1,21 +1,17 @@
 //! Which services call which.
 
-use std::time::Duration;
-
 use arrow::{array::AsArray, datatypes::Int64Type};
 use axum::extract::{RawQuery, State};
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::TimeRange;
-use stratum_query::{SqlRequest, Table};
+use stratum_query::{SqlRequest, TIMEOUT_DEFAULT, Table};
 
 use super::{
     parameters::Parameters,
     reply::{Envelope, Reply, respond},
 };
 use crate::{Node, Queries, access::Caller};
-
-const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -30,7 +26,7 @@ pub async fn dependencies(State(node): State<Node>, Caller(tenant): Caller, RawQ
     let catalog = node.catalog()?.clone();
     let query = async move |queries: Queries| {
         let sql = sql(parameters.dependency_range(|| Ok(catalog.clock()?.now))?);
-        let request = SqlRequest { sql, timeout: TIMEOUT, allow_partial: false, snapshot: None };
+        let request = SqlRequest { sql, timeout: TIMEOUT_DEFAULT, allow_partial: false, snapshot: None };
         let answer = queries.engine.sql(&tenant, request).await?;
         let is_wanted =
             |one: &Dependency| parameters.get("service").is_none_or(|name| [one.parent, one.child].contains(&name));

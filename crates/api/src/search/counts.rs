@@ -13,7 +13,7 @@ use serde_json::json;
 use stratum_model::{Nanos, TimeRange};
 use stratum_search::{Steps, ValueCount, format_time};
 
-use super::inquiry::{Inquiry, about, cast_to, handle};
+use super::inquiry::{Inquiry, Particulars, about, cast_to, handle};
 use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
 
 const BUCKETS_MAX: usize = 1000;
@@ -25,6 +25,8 @@ struct HistogramRequest {
     buckets: Option<usize>,
 }
 
+impl Particulars for HistogramRequest {}
+
 #[derive(Deserialize, JsonSchema)]
 struct ValuesRequest {
     field: String,
@@ -33,6 +35,8 @@ struct ValuesRequest {
     /// The default is 10, and the most 1,000.
     limit: Option<usize>,
 }
+
+impl Particulars for ValuesRequest {}
 
 #[derive(Serialize, JsonSchema)]
 struct HistogramReply {

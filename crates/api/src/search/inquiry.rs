@@ -63,6 +63,14 @@ struct Reply<'t, T> {
     trace_id: Option<String>,
 }
 
+/// What one route's requests have besides.
+pub trait Particulars: DeserializeOwned + Send + 'static {
+    /// How long the request may wait for news, on top of its timeout.
+    fn wait(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
 pub struct Inquiry {
     pub search: Search,
     pub times: TimeRange,
@@ -95,12 +103,13 @@ pub async fn handle<T, F>(
     answer: impl FnOnce(Inquiry, T) -> F + Send + 'static,
 ) -> Result<Response, Failure>
 where
-    T: DeserializeOwned + Send + 'static,
+    T: Particulars,
     F: Future<Output = Result<Response, Failure>> + Send + 'static,
 {
     let request: Request<T> = read_json(body).await?;
     let catalog = node.catalog()?.clone();
-    node.query(async move |queries| {
+    let timeout = node.timeout(request.timeout_ms)? + request.particulars.wait();
+    node.query_within(timeout, async move |queries| {
         let signal = Signal::ALL.into_iter().find(|it| it.name() == request.signal.as_deref().unwrap_or("logs"));
         let signal = signal.ok_or_else(|| Failure::invalid("`signal` is \"logs\" or \"spans\""))?;
         let search = match Search::compile(signal, &request.query) {
@@ -111,14 +120,13 @@ where
         let end = request.to.as_ref().and_then(|to| parse_time(to, now)).unwrap_or(now);
         // Whoever has a trace's id should not need its time too.
         let from = if search.trace_id().is_some() { catalog.clock()?.oldest_accepted } else { end - HOUR };
-        let timeout = request.timeout_ms.map_or(sql::TIMEOUT_DEFAULT, Duration::from_millis);
         let inquiry = Inquiry {
             search,
             times: read_range(&request.from, &request.to, TimeRange::since(from.max(0)), now)?,
             snapshot: request.snapshot,
             arrived_after: None,
             allow_partial: request.allow_partial.unwrap_or(false),
-            deadline: started + timeout.min(catalog.settings().query_timeout_max),
+            deadline: started + timeout,
             catalog,
             queries,
             tenant,

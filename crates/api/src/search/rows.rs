@@ -15,7 +15,7 @@ use stratum_query::QueryError;
 use stratum_search::{Cursor, Order, TailCursor};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::inquiry::{Inquiry, about, handle};
+use super::inquiry::{Inquiry, Particulars, about, handle};
 use crate::{Node, access::Caller, failure::Failure, openapi::Operation, sql::Cells};
 
 const ROWS_MAX: usize = 10_000;
@@ -33,6 +33,8 @@ struct PageRequest {
     cursor: Option<String>,
 }
 
+impl Particulars for PageRequest {}
+
 #[derive(Deserialize, JsonSchema)]
 struct TailRequest {
     /// The default is 1,000, and the most 10,000.
@@ -44,6 +46,12 @@ struct TailRequest {
     cursor: Option<String>,
     /// How long to wait for a row. The default is 10 seconds, and the most 30.
     wait_ms: Option<u64>,
+}
+
+impl Particulars for TailRequest {
+    fn wait(&self) -> Duration {
+        Duration::from_millis(self.wait_ms.unwrap_or(10_000)).min(WAIT_MAX)
+    }
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -82,6 +90,7 @@ pub async fn page(State(node): State<Node>, Caller(tenant): Caller, body: Body) 
 /// holds no memory.
 pub async fn tail(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
     handle(node, tenant, body, async |mut inquiry: Inquiry, request: TailRequest| {
+        let wait_until = Instant::now() + request.wait();
         let (mut changes, limit) = (inquiry.catalog.changes(), request.limit.unwrap_or(1000));
         let mut cursor = match (request.cursor, request.after) {
             (Some(cursor), _) => cursor.parse().map_err(Failure::invalid)?,
@@ -91,9 +100,6 @@ pub async fn tail(State(node): State<Node>, Caller(tenant): Caller, body: Body) 
                 TailCursor { after: current.version(), within: None }
             }
         };
-        let wait = Duration::from_millis(request.wait_ms.unwrap_or(10_000)).min(WAIT_MAX);
-        let wait_until = Instant::now() + wait;
-        inquiry.deadline += wait;
         // The cursor would pass the rows that a partial answer left out.
         inquiry.allow_partial = false;
         loop {

@@ -14,7 +14,7 @@ use stratum_search::{Difference, FieldSummary, Source, Steps, Tally};
 
 use super::{
     counts::count_by_step,
-    inquiry::{Inquiry, about, cast_to, handle},
+    inquiry::{Inquiry, Particulars, about, cast_to, handle},
 };
 use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
 
@@ -32,12 +32,16 @@ const REACH_DEFAULT: i64 = 3;
 #[derive(Deserialize, JsonSchema)]
 struct FieldsRequest {}
 
+impl Particulars for FieldsRequest {}
+
 #[derive(Deserialize, JsonSchema)]
 struct DifferenceRequest {
     /// With `around_to`, the range of the baseline. The default reaches three times the selection to each side.
     around_from: Option<String>,
     around_to: Option<String>,
 }
+
+impl Particulars for DifferenceRequest {}
 
 #[derive(Serialize, JsonSchema)]
 struct FieldsReply<'t> {

@@ -2,21 +2,15 @@
 
 mod cells;
 
-use std::time::Duration;
-
 use axum::{body::Body, extract::State, response::Response};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_model::Version;
-use stratum_query::{Answer, QueryError, SqlRequest, Stats, Table};
+use stratum_query::{Answer, SqlRequest, Stats, Table};
 
 pub use self::cells::Cells;
 use crate::{Node, access::Caller, body::read_json, failure::Failure, openapi::Operation};
-
-pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
-/// For writing out an answer that was ready just in time.
-const DEADLINE_GRACE: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize, JsonSchema)]
 struct Request {
@@ -80,17 +74,15 @@ pub async fn run(State(node): State<Node>, Caller(tenant): Caller, body: Body) -
     let request: Request = read_json(body).await?;
     let request = SqlRequest {
         sql: request.sql,
-        timeout: request.timeout_ms.map_or(TIMEOUT_DEFAULT, Duration::from_millis),
+        timeout: node.timeout(request.timeout_ms)?,
         allow_partial: request.allow_partial.unwrap_or(false),
         snapshot: request.snapshot,
     };
-    let timeout = request.timeout.min(node.catalog()?.settings().query_timeout_max);
-    let response = node.query(async move |queries| {
+    node.query_within(request.timeout, async move |queries| {
         let answer = queries.engine.sql(&tenant, request).await?;
         queries.replies.respond(&reply(&answer))
-    });
-    // The engine keeps the deadline too, but on threads that give way to writes, where its timer can be seconds late.
-    tokio::time::timeout(timeout + DEADLINE_GRACE, response).await.map_err(|_| QueryError::Deadline)?
+    })
+    .await
 }
 
 fn reply(answer: &Answer<Table>) -> Reply<'_> {
