@@ -23,6 +23,8 @@ use crate::{
 };
 
 pub const HEAD_KEY: Bytes = Bytes::from_static(b"h");
+/// Rows before it are only scanned, when a term begins.
+pub const FIRST_LOOKED_UP_KEY: Bytes = Bytes::from_static(b"i");
 
 pub fn record_key(position: Position) -> Bytes {
     [&b"e"[..], &position.version.0.to_be_bytes(), &position.id.to_be_bytes()].concat().into()

@@ -6,6 +6,7 @@ mod charter;
 mod host;
 mod peers;
 mod slate;
+mod table_cache;
 
 pub use bucket::StoreBucket;
 pub use charter::Charter;

@@ -24,16 +24,14 @@ use slatedb::{
         CloseOptions, CompactionWorkerOptions, CompactorOptions, DurabilityLevel, FlushOptions, FlushType,
         GarbageCollectorOptions, ReadOptions, ScanOptions, Settings,
     },
-    db_cache::{
-        DbCache, SplitCache,
-        foyer::{FoyerCache, FoyerCacheOptions},
-    },
 };
 use slatedb_common::clock::{SystemClock, SystemClockTicker};
 use stratum_model::Nanos;
 use stratum_store::Store;
 use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
 
+use super::table_cache;
 use crate::{
     error::{CatalogError, Result},
     leader::rows,
@@ -45,13 +43,13 @@ const PATH: &str = "catalog";
 const STORE_RETRIES_MAX: Option<u32> = Some(6);
 /// The next leader replays every write since the last flush of the memtable, one object each.
 const FLUSH_AFTER: (u32, Duration) = (32, Duration::from_secs(3));
-const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 
 pub struct Slate {
     db: Db,
     obsolete: ObsoleteRows,
     unflushed: Mutex<Unflushed>,
     runtime: Handle,
+    _evicting: AbortOnDropHandle<()>,
 }
 
 struct Unflushed {
@@ -67,20 +65,18 @@ impl Slate {
         let compactor = CompactorBuilder::new(PATH, store.raw())
             .with_options(compactor_options())
             .with_compaction_filter_supplier(Arc::new(obsolete.clone()));
-        let cache = |max_capacity| {
-            Some(Arc::new(FoyerCache::new_with_opts(FoyerCacheOptions { max_capacity, shards: 1 })) as Arc<dyn DbCache>)
-        };
-        let caches = SplitCache::new().with_block_cache(cache(BLOCK_CACHE_BYTES)).with_meta_cache(cache(filter_bytes));
         let db = Db::builder(PATH, store.raw())
             .with_settings(settings(store.folder().is_some()))
             .with_system_clock(clock.clone())
             .with_segment_extractor(Arc::new(FirstByte))
             .with_compactor_builder(compactor)
-            .with_db_cache(Arc::new(caches.build()), 0);
+            .with_block_cache_policy(table_cache::policy())
+            .with_db_cache(table_cache::new(filter_bytes), 0);
         let db = db.build().await.map_err(CatalogError::unavailable)?;
         // What was replayed is unflushed too, and must not pile up over many short terms.
         let unflushed = Mutex::new(Unflushed { writes: FLUSH_AFTER.0, since: Instant::now(), flush: None });
-        let slate = Self { db, obsolete, unflushed, runtime: Handle::current() };
+        let _evicting = AbortOnDropHandle::new(tokio::spawn(table_cache::evict_merged(db.clone())));
+        let slate = Self { db, obsolete, unflushed, runtime: Handle::current(), _evicting };
 
         // SlateDB refuses to write while its clock is behind its last write, and every write includes the head.
         if let Some(head) = slate.db.get_key_value(rows::HEAD_KEY).await.map_err(CatalogError::unavailable)? {
