@@ -1,10 +1,12 @@
 //! The benchmark, in small: every kind of query under live ingest, with every answer checked.
 
+use std::time::Duration;
+
 use clap::{Args as _, Command, FromArgMatches};
 use serde_json::Value;
 use stratum_lab::bench::{self, Args};
 
-use crate::bed::BINARY;
+use crate::bed::{BINARY, Bed, eventually, node};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_benchmark_gets_no_wrong_or_failed_answer() {
@@ -13,12 +15,35 @@ async fn the_benchmark_gets_no_wrong_or_failed_answer() {
     let flags = "bench --records=100k --rate=2k --nodes=2 --cores=0 --engineers=8 --heavy-users=1 --dashboards=1 \
                  --think=50ms --duration=8s";
     let line = flags.split_whitespace().chain(["--binary", BINARY, "--json", report.path().to_str().unwrap()]);
-    let args = Args::from_arg_matches(&Args::augment_args(Command::new("bench")).get_matches_from(line)).unwrap();
-    bench::run(args).await.unwrap();
+    bench::run(parse(line)).await.unwrap();
 
     let report: Value = serde_json::from_slice(&std::fs::read(report.path()).unwrap()).unwrap();
     assert_eq!([&report["wrong"], &report["failed"]], [0, 0], "{report:#}");
     // However slow the machine, the dashboard opens, and its panels are of eight kinds.
     assert!(report["kinds"].as_array().unwrap().len() >= 8, "{report:#}");
     assert!(report["ingest"]["records"].as_u64() > Some(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_hangs_unasked_fails_the_benchmark() {
+    let bed = Bed::start([node("all"), node("query")]).await;
+    let (steady, hanging) = (bed.client(0).url(), bed.client(1).url());
+    let line = format!(
+        "bench --records=10k --rate=1k --engineers=2 --dashboards=0 --duration=20s --ingest-url={steady} \
+         --url={steady},{hanging}"
+    );
+    let hang = async {
+        eventually("live records come", async || bed.count("logs").await + bed.count("spans").await, |n| *n > 10_000)
+            .await;
+        bed.cluster.nodes[1].pause();
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        bed.cluster.nodes[1].resume();
+    };
+    let (outcome, ()) = tokio::join!(bench::run(parse(line.split_whitespace())), hang);
+    let error = outcome.unwrap_err().to_string();
+    assert!(error.contains(hanging) && error.contains("--outside-faults"), "{error}");
+}
+
+fn parse<'a>(line: impl Iterator<Item = &'a str>) -> Args {
+    Args::from_arg_matches(&Args::augment_args(Command::new("bench")).get_matches_from(line)).unwrap()
 }
