@@ -3,11 +3,10 @@
 use std::{io, sync::Arc, time::Duration};
 
 use axum::{
-    body::{Body, BodyDataStream},
+    body::Body,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::StreamExt;
 use http::{StatusCode, header::CONTENT_TYPE};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::Semaphore;
@@ -17,7 +16,6 @@ use crate::failure::Failure;
 /// Room for a query that lists tens of thousands of ids.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
-const DISCARD_TIME_MAX: Duration = Duration::from_secs(10);
 /// A trace of 100,000 spans fits, at 2.5 KB each.
 const REPLY_BYTES_MAX: usize = 256 << 20;
 /// Smaller replies are not charged, so that large ones cannot crowd them out.
@@ -30,11 +28,6 @@ pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
     let bytes = bytes.map_err(|error| Failure::invalid(format!("cannot read the body, of at most 2 MiB: {error}")))?;
     serde_json::from_slice(&bytes)
         .map_err(|error| Failure::invalid(format!("the body is not the JSON expected: {error}")))
-}
-
-/// Closing a connection with bytes unread resets it, and the client would see that instead of the refusal.
-pub async fn discard(mut body: BodyDataStream) {
-    let _ = tokio::time::timeout(DISCARD_TIME_MAX, async { while let Some(Ok(_)) = body.next().await {} }).await;
 }
 
 /// The memory for replies that are being written or sent.

@@ -1,10 +1,12 @@
 //! Connections: accepting them, TLS for clients, and calls between nodes. Nothing here knows what a request means.
 
 mod certificate;
+mod discard;
 mod exchange;
 mod listen;
 mod peers;
 
 pub use certificate::{Certificate, InvalidCertificate};
+pub use discard::discard;
 pub use listen::Listening;
 pub use peers::Peers;

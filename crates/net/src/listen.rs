@@ -23,7 +23,10 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use crate::exchange::Exchanges;
+use crate::{
+    discard::{BareSocket, Unwanted},
+    exchange::Exchanges,
+};
 
 /// For the handshake, and again for the first request's headers.
 const OPENING_TIME_MAX: Duration = Duration::from_secs(20);
@@ -96,11 +99,14 @@ struct Port {
 
 impl Port {
     async fn open(&self, stream: TcpStream) {
-        let Some(tls) = &self.listening.tls else { return self.converse(stream).await };
+        let unwanted = Unwanted::default();
+        let Some(tls) = &self.listening.tls else {
+            return self.converse(BareSocket { stream, unwanted: unwanted.clone() }, unwanted).await;
+        };
         select! {
             biased;
             shaken = TlsAcceptor::from(tls.clone()).accept(stream) => match shaken {
-                Ok(stream) => self.converse(stream).await,
+                Ok(stream) => self.converse(stream, unwanted).await,
                 Err(error) => {
                     count_closed("handshake");
                     tracing::debug!(%error, "a TLS handshake failed");
@@ -111,10 +117,10 @@ impl Port {
         }
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, unwanted: Unwanted) {
         let exchanges = Exchanges::new(self.listening.idle_timeout);
         let (routes, answering) = (TowerToHyperService::new(self.routes.clone()), exchanges.clone());
-        let service = service_fn(move |request| answering.watch(routes.call(request)));
+        let service = service_fn(move |request| answering.watch(routes.call(unwanted.attach_to(request))));
         let protocols = self.protocols();
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
 

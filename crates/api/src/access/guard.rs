@@ -11,13 +11,14 @@ use http::{
     header::{AUTHORIZATION, WWW_AUTHENTICATE},
 };
 use http_body_util::BodyExt;
+use stratum_net::discard;
 
 use super::{
     gate::Gate,
     limits::RunningQuery,
     policy::{self, Need},
 };
-use crate::{body::discard, failure::Failure};
+use crate::failure::Failure;
 
 #[derive(Clone)]
 pub struct Guard {
@@ -35,7 +36,8 @@ pub async fn check(State(guard): State<Guard>, route: MatchedPath, mut request: 
             if response.status() == StatusCode::UNAUTHORIZED {
                 response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
             }
-            discard(request.into_body().into_data_stream()).await;
+            let (head, body) = request.into_parts();
+            discard(&head.extensions, body.into_data_stream()).await;
             response
         }
     }

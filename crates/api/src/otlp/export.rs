@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::Bytes;
 use futures::StreamExt;
-use http::{HeaderMap, StatusCode};
+use http::{Extensions, HeaderMap, StatusCode};
 use opentelemetry_proto::tonic::collector::logs::v1::{ExportLogsPartialSuccess, ExportLogsServiceResponse};
 use prost::Message;
 use stratum_ingest::{Ack, Envelope, Intake, Reservation, WriteError};
 use stratum_model::{Signal, Tenant};
+use stratum_net::discard;
 use tokio::time::timeout;
 
 use super::{
@@ -17,7 +18,7 @@ use super::{
     json,
     protobuf::{self, Decoded},
 };
-use crate::{Node, access::Allowance, body::discard, failure::Failure};
+use crate::{Node, access::Allowance, failure::Failure};
 
 /// Compression makes random bytes a little longer, and gRPC adds a prefix.
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
@@ -66,6 +67,7 @@ pub async fn export(
     envelope: Envelope,
     allowance: Allowance,
     packing: Result<Packing, Failure>,
+    extensions: &Extensions,
     body: Body,
 ) -> Result<Ack, Failure> {
     let claimed_bytes = body.size_hint().lower();
@@ -84,7 +86,7 @@ pub async fn export(
     let (packing, ingester, memory, bytes) = match received.await {
         Ok(received) => received,
         Err(failure) => {
-            discard(body).await;
+            discard(extensions, body).await;
             return Err(failure);
         }
     };

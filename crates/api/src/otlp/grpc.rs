@@ -38,7 +38,8 @@ pub async fn call(
     let (head, body) = request.into_parts();
     let compression = export::compression(&head.headers, "grpc-encoding");
     let packing = compression.map(|compression| Packing { encoding: Encoding::Protobuf, compression, unframe });
-    let answer = export::export(&node, export::envelope(tenant, signal, &head.headers), allowance, packing, body).await;
+    let envelope = export::envelope(tenant, signal, &head.headers);
+    let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
     let mut response = answer.map_or_else(refuse, |ack| reply(&export::protobuf_response(ack)));
     response.headers_mut().insert("grpc-accept-encoding", HeaderValue::from_static("gzip,zstd,identity"));
     response

@@ -65,7 +65,8 @@ pub async fn handle(
         let compression = export::compression(&head.headers, "content-encoding")?;
         Ok(Packing { encoding, compression, unframe: |body, compression| Ok((body, compression)) })
     });
-    let answer = export::export(&node, export::envelope(tenant, signal, &head.headers), allowance, packing, body).await;
+    let envelope = export::envelope(tenant, signal, &head.headers);
+    let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
     match (answer, encoding.unwrap_or(Encoding::Json)) {
         (Ok(ack), Encoding::Protobuf) => ([(CONTENT_TYPE, PROTOBUF)], export::protobuf_response(ack)).into_response(),
         (Ok(ack), Encoding::Json) => Json(json_response(signal, ack)).into_response(),

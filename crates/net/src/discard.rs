@@ -1,0 +1,194 @@
+//! Reads a refused request's body to its end: closing a connection with bytes unread resets it, and the client would
+//! see that instead of the refusal.
+//!
+//! Under fivefold overload four bodies in five are refused, and copying them out of the kernel costs a tenth of the
+//! processor. So where a body lies bare on the socket, Linux is told to drop it, and hyper is given zeros to count.
+//!
+//! Invariant: only bytes of the refused body are dropped. hyper puts all that it holds of a body into one chunk, and
+//! reads no more until that is taken. So what the body lacks right after a chunk is all still in the kernel.
+//! Tested by `the_request_after_a_refused_one_is_whole`.
+
+use std::{
+    io::{self, IoSlice},
+    os::fd::AsRawFd,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use axum::{
+    body::BodyDataStream,
+    http::{Extensions, Request, Version},
+};
+use futures::StreamExt;
+use hyper::body::Body;
+use nix::sys::socket::{MsgFlags, recv};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
+    net::TcpStream,
+    time::timeout,
+};
+
+const TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Takes the extensions of the body's request.
+pub async fn discard(extensions: &Extensions, mut body: BodyDataStream) {
+    let unwanted = ClearedOnDrop(extensions.get().cloned().unwrap_or_default());
+    let drain = async {
+        while let Some(Ok(_)) = body.next().await {
+            unwanted.0.set(Body::size_hint(&body).exact().and_then(|bytes| bytes.try_into().ok()).unwrap_or(0));
+        }
+    };
+    timeout(TIME_MAX, drain).await.ok();
+}
+
+/// How many of a socket's next bytes nobody will look at.
+#[derive(Clone, Default)]
+pub struct Unwanted(Arc<AtomicUsize>);
+
+impl Unwanted {
+    /// Lets [`discard`] reach the socket, except where other requests' frames lie among a body's.
+    pub fn attach_to<B>(&self, mut request: Request<B>) -> Request<B> {
+        if request.version() < Version::HTTP_2 {
+            request.extensions_mut().insert(self.clone());
+        }
+        request
+    }
+
+    fn set(&self, bytes: usize) {
+        self.0.store(bytes, Relaxed);
+    }
+}
+
+struct ClearedOnDrop(Unwanted);
+
+impl Drop for ClearedOnDrop {
+    fn drop(&mut self) {
+        self.0.set(0);
+    }
+}
+
+/// A connection without TLS, whose unwanted bytes read as zeros.
+pub struct BareSocket {
+    pub stream: TcpStream,
+    pub unwanted: Unwanted,
+}
+
+impl AsyncRead for BareSocket {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let unwanted = self.unwanted.0.load(Relaxed);
+        if unwanted == 0 || !cfg!(target_os = "linux") {
+            return Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        loop {
+            ready!(self.stream.poll_read_ready(context))?;
+            let zeros = buffer.initialize_unfilled_to(unwanted.min(buffer.remaining()));
+            let skip = || Ok(recv(self.stream.as_raw_fd(), zeros, MsgFlags::MSG_TRUNC)?);
+            match self.stream.try_io(Interest::READABLE, skip) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                skipped => {
+                    let skipped = skipped?;
+                    self.unwanted.set(unwanted - skipped);
+                    buffer.advance(skipped);
+                    return Poll::Ready(Ok(()));
+                }
+            }
+        }
+    }
+}
+
+impl AsyncWrite for BareSocket {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Router, body::Bytes, extract::Request, routing::post};
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+    };
+    use tokio_util::sync::CancellationToken;
+
+    use super::*;
+    use crate::Listening;
+
+    /// Refuses after `chunks` chunks of the body.
+    async fn refuse(request: Request, chunks: usize) -> &'static str {
+        let (head, body) = request.into_parts();
+        let mut body = body.into_data_stream();
+        body.by_ref().take(chunks).count().await;
+        discard(&head.extensions, body).await;
+        "<refused>"
+    }
+
+    async fn count_sevens(body: Bytes) -> String {
+        format!("<{}>", body.iter().filter(|byte| **byte == b'7').count())
+    }
+
+    /// Every request is sent before any reply is read, so each lies right behind a refused body.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn the_request_after_a_refused_one_is_whole() {
+        let routes = Router::new()
+            .route("/at-once", post(|request| refuse(request, 0)))
+            .route("/midway", post(|request| refuse(request, 2)))
+            .route("/taken", post(count_sevens));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (mut reader, mut writer) = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().into_split();
+        tokio::spawn(Listening::default().serve(listener, routes, CancellationToken::new()));
+
+        let sized =
+            |path, bytes| format!("POST {path} HTTP/1.1\r\nContent-Length: {bytes}\r\n\r\n{}", "7".repeat(bytes));
+        let chunked = "POST /at-once HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n777\r\n0\r\n\r\n";
+        let (mut requests, mut expected) = (String::new(), Vec::new());
+        for bytes in [0, 1, 100, 8191, 8192, 65_535, 65_536, 65_537, 300_001, 1_500_000] {
+            for refused in [sized("/at-once", bytes), sized("/midway", bytes), chunked.to_owned()] {
+                requests += &(refused + &sized("/taken", bytes));
+                expected.extend(["refused".to_owned(), bytes.to_string()]);
+            }
+        }
+        requests += "GET / HTTP/1.1\r\nConnection: close\r\n\r\n";
+        let mut replies = String::new();
+        tokio::try_join!(writer.write_all(requests.as_bytes()), reader.read_to_string(&mut replies)).unwrap();
+        let replies: Vec<_> = replies.split('<').skip(1).filter_map(|rest| rest.split('>').next()).collect();
+        assert_eq!(replies, expected);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn unwanted_bytes_are_not_copied() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().write_all(b"12345").await.unwrap();
+        let mut socket = BareSocket { stream: listener.accept().await.unwrap().0, unwanted: Unwanted::default() };
+        socket.unwanted.set(3);
+        let mut read = [0; 5];
+        socket.read_exact(&mut read).await.unwrap();
+        assert_eq!(read, [0, 0, 0, b'4', b'5']);
+    }
+}
