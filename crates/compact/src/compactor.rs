@@ -1,10 +1,18 @@
 //! The loop: plan, start what there is room for, and deal with what fails.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use stratum_catalog::{Catalog, CatalogError};
 use stratum_store::Store;
 use tokio::{
+    sync::Semaphore,
     task::{self, JoinError, JoinSet},
     time::Instant,
 };
@@ -32,12 +40,27 @@ pub struct Compactor {
     backlog: Arc<Backlog>,
     watchlist: Watchlist,
     tasks: JoinSet<Result<(), MergeError>>,
-    running: HashMap<task::Id, (Job, Slot)>,
+    running: HashMap<task::Id, Running>,
+}
+
+struct Running {
+    job: Job,
+    slot: Slot,
+    wants_core: Arc<AtomicBool>,
+}
+
+impl Running {
+    fn slot(&self) -> Slot {
+        let mut slot = self.slot;
+        slot.wants_core = self.wants_core.load(Relaxed);
+        slot
+    }
 }
 
 impl Compactor {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
-        let merger = Merger { catalog, store, limits: Limits::within(config.memory_bytes) };
+        let cores = Arc::new(Semaphore::new(config.cores));
+        let merger = Merger { catalog, store, limits: Limits::within(config.memory_bytes), cores };
         let backlog = Arc::new(Backlog::new(config));
         Self {
             merger,
@@ -87,7 +110,7 @@ impl Compactor {
         let mut claimed = catalog.claimed().await;
         let snapshot = catalog.snapshot(None).await?;
         let (now, keep_since, limits) = (catalog.clock()?.now, snapshot.expired_before(), self.merger.limits);
-        claimed.extend(self.running.values().flat_map(|(job, _)| &job.inputs).map(|input| input.object.clone()));
+        claimed.extend(self.running.values().flat_map(|merge| &merge.job.inputs).map(|input| input.object.clone()));
 
         let started = Instant::now();
         let (backlog, mut watchlist) = (self.backlog.clone(), std::mem::take(&mut self.watchlist));
@@ -101,10 +124,12 @@ impl Compactor {
         let jobs;
         (self.watchlist, jobs) = planning.await.unwrap_or_default();
 
-        for (job, slot) in slots::admit(jobs, self.running.values().map(|(_, slot)| *slot).collect(), self.config) {
-            let (merger, owned_job) = (self.merger.clone(), job.clone());
-            let task = self.tasks.spawn(async move { merger.merge(&owned_job, keep_since).await });
-            self.running.insert(task.id(), (job, slot));
+        for (job, slot) in slots::admit(jobs, self.running.values().map(Running::slot).collect(), self.config) {
+            let wants_core = Arc::new(AtomicBool::new(slot.wants_core));
+            let running = Running { job: job.clone(), slot, wants_core: wants_core.clone() };
+            let merger = self.merger.clone();
+            let task = self.tasks.spawn(async move { merger.merge(&job, keep_since, &wants_core).await });
+            self.running.insert(task.id(), running);
         }
         Ok(started.elapsed())
     }
@@ -112,7 +137,7 @@ impl Compactor {
     /// Returns how long to pause.
     fn conclude(&mut self, ended: Result<(task::Id, Result<(), MergeError>), JoinError>) -> Duration {
         let (id, outcome) = ended.unwrap_or_else(|panic| (panic.id(), Err(MergeError::Bug(panic.to_string()))));
-        let (Some((job, _)), Err(error)) = (self.running.remove(&id), outcome) else { return PAUSE };
+        let (Some(Running { job, .. }), Err(error)) = (self.running.remove(&id), outcome) else { return PAUSE };
         metrics::counter!("stratum_compact_merges_total", "step" => job.step.name(), "outcome" => "failed")
             .increment(1);
         if error.is_passing() {

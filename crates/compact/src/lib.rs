@@ -22,8 +22,8 @@ pub use compactor::Compactor;
 pub struct Config {
     /// For all running merges together. Files reach their full size from about 2 GiB, and are smaller with less.
     pub memory_bytes: u64,
-    /// Merges at once, each on a thread of its own. At least two run, so that a long one never holds up the rest.
-    pub jobs_max: usize,
+    /// How many merges compute at once, while others wait for the bucket. At least two, or a long one holds up the rest.
+    pub cores: usize,
 }
 
 #[cfg(test)]

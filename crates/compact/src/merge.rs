@@ -2,7 +2,10 @@
 //!
 //! It may stop at any point. Until the swap its outputs are orphans, which the catalog's collector deletes.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,6 +13,7 @@ use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
 use stratum_format::{EncodedFile, FormatError, MergeOptions, merge_files, merge_indexes, merge_rollups, sample_times};
 use stratum_model::{Entry, Kind, Nanos, ObjectName};
 use stratum_store::{Store, StoreError};
+use tokio::sync::Semaphore;
 
 use crate::policy::{Cuts, Job, Limits, Step, should_cut};
 
@@ -53,12 +57,15 @@ pub(crate) struct Merger {
     pub catalog: Catalog,
     pub store: Store,
     pub limits: Limits,
+    pub cores: Arc<Semaphore>,
 }
 
 impl Merger {
     /// Losing the job to another compactor is no error. Nor is a damaged index or rollup, which can be made again.
-    pub async fn merge(&self, job: &Job, keep_since: Nanos) -> Result<(), MergeError> {
-        let outcome = self.rewrite_and_swap(job, keep_since).await;
+    ///
+    /// `wants_core` is set when its inputs are here, and cleared when its outputs are made.
+    pub async fn merge(&self, job: &Job, keep_since: Nanos, wants_core: &AtomicBool) -> Result<(), MergeError> {
+        let outcome = self.rewrite_and_swap(job, keep_since, wants_core).await;
         let culprit =
             outcome.as_ref().err().filter(|error| !matches!(error, MergeError::Format(FormatError::TooNew { .. })));
         let culprit = culprit.and_then(MergeError::culprit);
@@ -68,13 +75,17 @@ impl Merger {
         }
     }
 
-    async fn rewrite_and_swap(&self, job: &Job, keep_since: Nanos) -> Result<(), MergeError> {
+    async fn rewrite_and_swap(&self, job: &Job, keep_since: Nanos, wants_core: &AtomicBool) -> Result<(), MergeError> {
         let Some(_claim) = self.catalog.claim(job.inputs.clone()).await else {
             return Ok(());
         };
         let inputs = self.get(job).await?;
         let (limits, owned_job) = (self.limits, job.clone());
+        wants_core.store(true, Relaxed);
+        let core = self.cores.acquire().await;
         let outputs = in_background(job.step, move || rewrite(&owned_job, &inputs, keep_since, limits)).await??;
+        drop(core);
+        wants_core.store(false, Relaxed);
         let outputs = self.put(job, outputs).await?;
         if job.step != Step::Derived {
             check_rows(job, &outputs, keep_since)?;

@@ -1,18 +1,24 @@
 //! Which of the planned merges a compactor has room for. Long ones never take all of it, so short ones never wait long.
+//!
+//! A merge of 256 tiny files is mostly round trips. So a small merge counts against the cores only while it computes.
 
 use crate::{
     Config,
     policy::{Job, Step},
 };
 
-/// A later merge that reads more than this takes over a second.
+/// A merge that reads more than this takes over a second.
 const SHORT_BYTES_MAX: u64 = 16 << 20;
+/// Counting those that wait for the bucket or the catalog.
+const MERGES_PER_CORE_MAX: usize = 4;
 
 /// What a running merge holds.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Slot {
     memory_bytes: u64,
     lane: Lane,
+    /// Whether it has a core, waits for one, or is so large that one is kept for it.
+    pub wants_core: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +36,7 @@ impl Slot {
             _ if job.bytes() <= SHORT_BYTES_MAX => Lane::Short,
             _ => Lane::Long,
         };
-        Self { memory_bytes: job.memory_bytes(), lane }
+        Self { memory_bytes: job.memory_bytes(), lane, wants_core: job.bytes() > SHORT_BYTES_MAX }
     }
 }
 
@@ -44,7 +50,6 @@ pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> V
     {
         jobs[..=first_long].rotate_right(1);
     }
-    let jobs_max = config.jobs_max.max(2);
     let mut admitted = Vec::new();
     for (slot, job) in jobs {
         let fits = |among: &[Slot], jobs_max, memory_bytes_max| {
@@ -53,10 +58,11 @@ pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> V
             among.is_empty() || among.len() < jobs_max && memory_bytes <= memory_bytes_max
         };
         let long: Vec<_> = running.iter().copied().filter(|slot| slot.lane == Lane::Long).collect();
-        if slot.lane == Lane::Long && !fits(&long, jobs_max * 3 / 4, config.memory_bytes / 4 * 3) {
+        if slot.lane == Lane::Long && !fits(&long, config.cores * 3 / 4, config.memory_bytes / 4 * 3) {
             continue;
         }
-        if !fits(&running, jobs_max, config.memory_bytes) {
+        let has_free_core = running.iter().filter(|slot| slot.wants_core).count() < config.cores;
+        if !has_free_core || !fits(&running, config.cores * MERGES_PER_CORE_MAX, config.memory_bytes) {
             break;
         }
         running.push(slot);
@@ -75,7 +81,7 @@ mod tests {
         let job =
             |&(step, mebibytes): &(Step, u64)| Job { step, inputs: vec![made_up_file(0, mebibytes << 20).into()] };
         let running = running.iter().map(|running| Slot::of(&job(running))).collect();
-        let config = Config { memory_bytes: 1_000 << 20, jobs_max: 4 };
+        let config = Config { memory_bytes: 1_000 << 20, cores: 4 };
         let admitted = admit(planned.iter().map(job).collect(), running, config);
         assert_eq!(admitted.iter().map(|(job, _)| (job.step, job.bytes() >> 20)).collect::<Vec<_>>(), expected);
     }
@@ -89,8 +95,18 @@ mod tests {
 
     #[test]
     fn a_flood_of_first_merges_starves_nothing() {
-        check(&[(First, 50); 2], &[(First, 50), (Grow, 1), (Settle, 99)], &[(Settle, 99), (Grow, 1)]);
+        check(
+            &[(First, 50); 2],
+            &[(First, 50), (First, 50), (Grow, 1), (Settle, 99)],
+            &[(Settle, 99), (Grow, 1), (First, 50)],
+        );
         check(&[(First, 150); 2], &[(First, 50), (Settle, 250)], &[]);
+    }
+
+    #[test]
+    fn merges_that_wait_for_the_bucket_leave_the_cores_to_others() {
+        check(&[(First, 5); 4], &[(First, 5); 20], &[(First, 5); 12]);
+        check(&[(First, 50); 4], &[(First, 5)], &[]);
     }
 
     #[test]

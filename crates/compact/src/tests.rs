@@ -1,17 +1,20 @@
 //! Compactors at work on a real catalog and real files.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, iter::repeat_n, sync::Arc, time::Duration};
 
 use object_store::ObjectStoreExt;
 use stratum_catalog::{Catalog, CommitOutcome, Snapshot};
 use stratum_format::{RowsBuilder, encode_file, sample_times};
 use stratum_model::{DAY, Entry, HOUR, Kind, Log, Nanos, ObjectName, Origin, Signal, Tenant, TimeRange};
-use stratum_store::Store;
+use stratum_store::{
+    Store,
+    faulty::{Fault, FaultyStore},
+};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{policy::Limits, *};
 
-const CONFIG: Config = Config { memory_bytes: 1 << 30, jobs_max: 2 };
+const CONFIG: Config = Config { memory_bytes: 1 << 30, cores: 2 };
 
 fn entries(snapshot: &Snapshot, kind: Kind) -> impl Iterator<Item = Arc<Entry>> {
     snapshot.entries(&Tenant::default(), Signal::Logs, kind, TimeRange::ALL)
@@ -133,6 +136,35 @@ async fn unreadable_files_stay_and_hold_up_no_others() {
     let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 2).await;
     assert_eq!(cluster.merged(&settled).await, [vec![0, 2, 4]].into());
     assert_eq!((counts(&settled), settled.totals_of_all().rows), ([3, 0, 1], 5));
+}
+
+/// This catalog has no policy to count by, as when the policy would no longer start a merge that is under way.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_merge_stays_in_the_backlog() {
+    const HANGS: usize = 100;
+    // It stalls in reading its input, and then in writing its outputs.
+    for requests_served in [0, 1] {
+        let bucket = Arc::new(FaultyStore::default());
+        let cluster = Cluster { store: Store::from_object_store(bucket.clone()), ..Cluster::start().await };
+        let backlog = async || cluster.catalog.status().await.backlog;
+        cluster.flush(&[1]).await;
+        assert_eq!(backlog().await, 0, "only a claim can count here");
+
+        bucket.inject(repeat_n(Fault::Delay(Duration::ZERO), requests_served).chain([Fault::Hang; HANGS]));
+        let _compactor = cluster.start_compactor();
+        cluster.until(|_| bucket.faults_left() < HANGS).await;
+        for _ in 0..20 {
+            assert_eq!(backlog().await, 1, "stalled after {requests_served} requests");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+
+        bucket.inject([]);
+        let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 0).await;
+        assert_eq!(cluster.merged(&settled).await, [vec![1]].into());
+        while backlog().await > 0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
 }
 
 #[tokio::test]

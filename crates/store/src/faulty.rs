@@ -42,6 +42,11 @@ impl FaultyStore {
         *self.faults.lock() = faults.into_iter().collect();
     }
 
+    /// How many faults no request has met yet.
+    pub fn faults_left(&self) -> usize {
+        self.faults.lock().len()
+    }
+
     /// Plays the faults that come before a request is applied, and returns the others.
     async fn next_fault(&self) -> Result<Option<Fault>> {
         let fault = self.faults.lock().pop_front();

@@ -187,7 +187,7 @@ impl Server {
         let roles = [&self.flags.roles[..], &[Role::Compact]].concat();
         stratum_compact::Config {
             memory_bytes: Shares::of(self.memory_bytes, &roles).compact,
-            jobs_max: self.cores.max(2),
+            cores: self.cores.max(2),
         }
     }
 

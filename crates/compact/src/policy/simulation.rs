@@ -5,9 +5,11 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
+    ops::Range,
     sync::Arc,
 };
 
+use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use stratum_model::{DAY, Entry, HOUR, MINUTE, Nanos, SECOND, ServiceRange, TimeRange, TimeRanges, Version};
 
@@ -88,8 +90,8 @@ struct World {
     /// By `unique`: when each file appeared, and what it holds.
     contents: HashMap<u64, (Nanos, Vec<Grain>)>,
     taken: HashSet<u64>,
-    /// For each compactor, its merges and when they end.
-    running: Vec<Vec<(Nanos, Job, Slot)>>,
+    /// For each compactor, its merges and from when to when they want a core.
+    running: Vec<Vec<(Range<Nanos>, Job, Slot)>>,
     files_made: u64,
     rows_written: u64,
     rows_rewritten: u64,
@@ -151,13 +153,20 @@ impl World {
         self.now += TICK;
         let (now, limits) = (self.now, Limits::within(config.memory_bytes));
         for compactor in 0..self.running.len() {
-            let ended: Vec<_> = self.running[compactor].extract_if(.., |(end, ..)| *end <= now).collect();
+            let ended: Vec<_> =
+                self.running[compactor].extract_if(.., |(busy, ..)| busy.end + MERGE_WAITS / 2 <= now).collect();
             ended.iter().for_each(|(_, job, _)| self.finish(job, limits));
             let jobs = plan(&self.files, now, limits, &mut Knowledge(self));
+            for (busy, _, slot) in &mut self.running[compactor] {
+                slot.wants_core = now < busy.end && (slot.wants_core || busy.start <= now);
+            }
             for (job, slot) in admit(jobs, self.running[compactor].iter().map(|job| job.2).collect(), config) {
                 assert!(job.inputs.iter().all(|input| self.taken.insert(input.object.unique)), "merged twice");
-                let end = now + MERGE_WAITS + (job.bytes() / ROW_BYTES) as i64 * MERGE_NANOS_PER_ROW;
-                self.running[compactor].push((end, job, slot));
+                let fetched = now + MERGE_WAITS / 2;
+                let ends = self.running[compactor].iter().map(|(busy, ..)| busy.end).sorted_unstable();
+                let start = ends.rev().nth(config.cores - 1).map_or(fetched, |core_free| core_free.max(fetched));
+                let end = start + (job.bytes() / ROW_BYTES) as i64 * MERGE_NANOS_PER_ROW;
+                self.running[compactor].push((fetched..end, job, slot));
             }
             let memory_bytes: u64 = self.running[compactor].iter().map(|job| job.1.memory_bytes()).sum();
             assert!(memory_bytes <= config.memory_bytes);
@@ -215,7 +224,7 @@ impl Workload {
 
     fn run(self, seed: u64) -> Outcome {
         let random = &mut SmallRng::seed_from_u64(seed);
-        let config = Config { memory_bytes: self.memory_bytes, jobs_max: 4 };
+        let config = Config { memory_bytes: self.memory_bytes, cores: 4 };
         let mut world = World { now: START, running: vec![Vec::new(); self.compactors], ..World::default() };
         let mut places: Vec<_> = (0..self.flushes()).rev().collect();
         if let Order::Shuffled = self.history_order {
