@@ -151,6 +151,9 @@ pub struct RigArgs {
     /// Send a request again if it has no ack after this long. Must exceed the nodes' flush interval [default: 30s].
     #[arg(long, value_parser = parse_duration, conflicts_with = "senders")]
     pub ack_timeout: Option<Duration>,
+    /// Give up the run when a request has been refused for this long [default: 5m, as a Collector does].
+    #[arg(long, value_parser = parse_duration, conflicts_with = "senders", requires = "urls")]
+    pub retry_for: Option<Duration>,
     #[arg(long, default_value = "target/release/stratum")]
     #[arg(default_value_if("system", "clickhouse", "crates/lab/src/bench/clickhouse/server/run"))]
     pub binary: PathBuf,

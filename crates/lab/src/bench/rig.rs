@@ -70,6 +70,7 @@ impl Rig {
                 (!args.outside_faults).then(|| fleet_of(args.urls.iter().chain(&args.ingest_urls).unique()).checked());
             let fleet = connect(&args.urls);
             let ingesters = if args.ingest_urls.is_empty() { fleet.clone() } else { connect(&args.ingest_urls) };
+            let ingesters = args.retry_for.map_or(ingesters.clone(), |patience| ingesters.with_patience(patience));
             let shards = args.s3_urls.iter().map(|url| Control::new(url)).collect();
             return Ok(Self { system, fleet, ingesters, unstruck, senders, ack_timeout, shards, own: None });
         }

@@ -4,9 +4,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::{TryFutureExt, future::try_join_all};
 
-use crate::client::{self, Export, Fleet};
+use crate::client::{self, Export, Failure, Fleet};
 use crate::kestrel::{self, Signal, Stream};
 
 /// The Collector's default for OTLP over HTTP.
@@ -97,9 +97,18 @@ async fn send(
     let sent = Instant::now();
     let sending = fleet.retry(|client| {
         attempts.fetch_add(1, Relaxed);
-        client.send(&request.export)
+        client.send(&request.export).inspect_err(show_some)
     });
     let ack = sending.await.context("sending records")?;
     ensure!(ack.rejected == 0, "the store rejected {} records: {}", ack.rejected, ack.reason);
     Ok((request.part, Receipt { records: request.records, due: due.unwrap_or(sent), sent, acked: Instant::now() }))
+}
+
+/// The first few, and then ever fewer, so that a lone one is explained and a flood is no trouble.
+fn show_some(failure: &Failure) {
+    static FAILED: AtomicU64 = AtomicU64::new(0);
+    let count = FAILED.fetch_add(1, Relaxed) + 1;
+    if count < 8 || count.is_power_of_two() {
+        eprintln!("failed attempt {count} to send records: {failure}");
+    }
 }
