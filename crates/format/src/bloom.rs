@@ -8,12 +8,17 @@ pub struct Bloom(Option<Sbbf>);
 
 impl Bloom {
     /// Parquet's filter rounds its size up to a power of two, so it errs between 1% and 0.05% of the time.
-    const BITS_PER_KEY_MIN: usize = 10;
+    pub(crate) const BITS_PER_KEY_MIN: usize = 10;
     const BLOCK_BYTES: usize = 32;
 
     /// The keys should be distinct.
     pub(crate) fn encode(keys: impl ExactSizeIterator<Item = Key>) -> Vec<u8> {
-        let mut filter = Sbbf::new_with_num_of_bytes(keys.len() * Self::BITS_PER_KEY_MIN / 8);
+        Self::encode_in(keys.len() * Self::BITS_PER_KEY_MIN / 8, keys)
+    }
+
+    /// Takes the next power of two of `size_bytes`.
+    pub fn encode_in(size_bytes: usize, keys: impl Iterator<Item = Key>) -> Vec<u8> {
+        let mut filter = Sbbf::new_with_num_of_bytes(size_bytes);
         keys.for_each(|key| filter.insert(&key.0.to_le_bytes()[..]));
         let mut bytes = Vec::new();
         filter.write_bitset(&mut bytes).expect("writing to memory cannot fail");

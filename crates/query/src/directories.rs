@@ -1,27 +1,68 @@
-//! The directories of recently read objects, kept parsed. Opening an object costs a round trip only once.
+//! The directories and filters of recently read objects, kept parsed. Opening an object costs a round trip only once.
 
-use std::{any::Any, sync::Arc};
+use std::{
+    any::{Any, TypeId},
+    sync::Arc,
+};
 
+use bytes::Bytes;
 use foyer::{Cache, CacheBuilder};
-use stratum_format::{Bloom, Directory, FormatError, IndexDirectory, RollupDirectory};
-use stratum_model::{Entry, Extent, ObjectName};
-use stratum_store::{Reads, Store};
+use stratum_format::{Bloom, Directory, FormatError, IndexDirectory, Key, KeyClass, RollupDirectory};
+use stratum_model::{Entry, Extent, Kind, ObjectName};
+use stratum_store::{Reads, Store, StoreError};
 
 use crate::error::Result;
 
-/// A value of any of the kinds below, and its bytes in memory.
-type Parsed = (Arc<dyn Any + Send + Sync>, usize);
+/// A GET of this much costs about what the smallest does.
+const TINY_BYTES_MAX: u64 = 64 << 10;
+/// What a place in the cache costs.
+const OVERHEAD_BYTES: usize = 192;
+
+/// Whether this is a flushed file of a few hundred rows, of which there may be very many.
+pub(crate) fn is_tiny(entry: &Entry) -> bool {
+    entry.object.kind == Kind::Data && !entry.covered && entry.bytes <= TINY_BYTES_MAX
+}
+
+/// Extents of a data file. A tiny one is fetched whole and once, whichever of its parts are wanted first.
+pub(crate) async fn read_data(
+    store: &Store,
+    file: &Entry,
+    extents: &[Extent],
+    reads: &Reads,
+) -> Result<Vec<Bytes>, StoreError> {
+    if is_tiny(file) {
+        store.read_small(&file.object, file.bytes as u32, extents, reads).await
+    } else {
+        store.read(&file.object, extents, reads).await
+    }
+}
+
+/// The traces and ids of a whole file.
+pub(crate) struct IdFilter(Bloom);
+
+impl IdFilter {
+    pub fn may_contain(&self, key: Key) -> bool {
+        !matches!(key.class(), KeyClass::Trace | KeyClass::Id) || self.0.may_contain(key)
+    }
+}
+
+struct Parsed {
+    object: ObjectName,
+    value: Arc<dyn Any + Send + Sync>,
+    memory_bytes: usize,
+}
 
 #[derive(Clone)]
 pub(crate) struct Directories {
     store: Store,
-    parsed: Cache<(ObjectName, u64), Parsed>,
+    /// By the random part of the object's name, which is cheaper to ask for than all of it.
+    parsed: Cache<(u64, TypeId), Parsed>,
 }
 
 impl Directories {
     pub fn new(store: Store, memory_bytes: usize) -> Self {
-        let parsed = CacheBuilder::new(memory_bytes).with_weighter(|_: &_, parsed: &Parsed| parsed.1).build();
-        Self { store, parsed }
+        let weigh = |_: &_, parsed: &Parsed| OVERHEAD_BYTES + parsed.memory_bytes;
+        Self { store, parsed: CacheBuilder::new(memory_bytes).with_weighter(weigh).build() }
     }
 
     pub async fn data(&self, entry: &Entry, reads: &Reads) -> Result<Arc<Directory>> {
@@ -41,11 +82,21 @@ impl Directories {
         self.open(entry, extent, reads, |_, bytes| Ok(Bloom::decode(bytes)), |_| extent.length as usize).await
     }
 
-    /// Reads nothing.
-    pub fn held<T: Any + Send + Sync>(&self, entry: &Entry, extent: Extent) -> Option<Arc<T>> {
-        self.parsed.get(&(entry.object.clone(), extent.offset))?.value().0.clone().downcast().ok()
+    /// Of a flushed file that is a single row group. Larger files are few, and their filters would crowd out the rest.
+    pub async fn id_filter(&self, file: &Entry, directory: &Directory, reads: &Reads) -> Result<Option<Arc<IdFilter>>> {
+        let is_kept = directory.filters(KeyClass::Id) && directory.groups().len() == 1;
+        let Some(extent) = is_kept.then(|| directory.filter(0)).flatten() else { return Ok(None) };
+        let decode = |_: &_, bytes: &_| Ok(IdFilter(Bloom::decode(bytes)));
+        self.open(file, extent, reads, decode, |_| extent.length as usize).await.map(Some)
     }
 
+    /// Reads nothing.
+    pub fn held<T: Any + Send + Sync>(&self, entry: &Entry) -> Option<Arc<T>> {
+        let parsed = self.parsed.get(&(entry.object.unique, TypeId::of::<T>()))?;
+        (parsed.object == entry.object).then(|| parsed.value().value.clone().downcast().ok())?
+    }
+
+    /// An object has at most one part of each type.
     async fn open<T: Any + Send + Sync>(
         &self,
         entry: &Entry,
@@ -54,16 +105,26 @@ impl Directories {
         decode: impl FnOnce(&Entry, &[u8]) -> Result<T, FormatError>,
         memory_bytes: impl FnOnce(&T) -> usize,
     ) -> Result<Arc<T>> {
-        if let Some(held) = self.held(entry, extent) {
+        if let Some(held) = self.held(entry) {
             return Ok(held);
         }
-        let bytes = self.store.read_uncached(&entry.object, &[extent], reads).await?;
+        // Boxed, or every caller's future would carry room for it.
+        let bytes = Box::pin(self.fetch(entry, extent, reads)).await?;
         // Those who shared the read need not all parse it.
-        if let Some(held) = self.held(entry, extent) {
+        if let Some(held) = self.held(entry) {
             return Ok(held);
         }
-        let parsed = Arc::new(decode(entry, &bytes[0])?);
-        self.parsed.insert((entry.object.clone(), extent.offset), (parsed.clone(), memory_bytes(&parsed)));
-        Ok(parsed)
+        let value = Arc::new(decode(entry, &bytes[0])?);
+        let parsed = Parsed { object: entry.object.clone(), memory_bytes: memory_bytes(&value), value: value.clone() };
+        self.parsed.insert((entry.object.unique, TypeId::of::<T>()), parsed);
+        Ok(value)
+    }
+
+    async fn fetch(&self, entry: &Entry, extent: Extent, reads: &Reads) -> Result<Vec<Bytes>, StoreError> {
+        if is_tiny(entry) {
+            read_data(&self.store, entry, &[extent], reads).await
+        } else {
+            self.store.read_uncached(&entry.object, &[extent], reads).await
+        }
     }
 }

@@ -260,7 +260,7 @@ impl Engine {
 
     #[cfg(test)]
     pub(crate) fn has_opened(&self, file: &stratum_model::Entry) -> bool {
-        self.0.resources.directories.held::<stratum_format::Directory>(file, file.directory).is_some()
+        self.0.resources.directories.held::<stratum_format::Directory>(file).is_some()
     }
 
     /// SQL's `now()`. The bucket's clock is the one to trust, but it lags by up to a second, which would hide the

@@ -5,8 +5,9 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
+use itertools::iproduct;
 use stratum_catalog::{Catalog, Snapshot};
-use stratum_model::{Entry, Kind, MINUTE, Nanos, Signal, Tenant, TimeRange};
+use stratum_model::{Entry, Kind, MINUTE, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
 use stratum_store::Reads;
 use tokio::task::JoinSet;
 
@@ -21,26 +22,41 @@ const OPENS_MAX: usize = 256;
 /// Runs until it is dropped. Failures are left for a query to meet and report.
 pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>) {
     let mut changes = catalog.changes();
-    let (mut seen, mut opening) = (HashSet::new(), JoinSet::new());
+    let (mut seen, mut opening) = (Seen::default(), JoinSet::new());
     while changes.changed().await.is_ok() {
         let tenants = resources.interest.tenants();
         if !tenants.is_empty()
             && let (Ok(snapshot), Ok(clock)) = (catalog.snapshot(None).await, catalog.clock())
         {
             while opening.try_join_next().is_some() {}
-            let newest = entries_since(&snapshot, &tenants, clock.now - NEWEST);
-            for entry in newest.iter().filter(|entry| !seen.contains(&entry.object)).take(OPENS_MAX - opening.len()) {
-                opening.spawn(open(resources.clone(), entry.clone()));
+            for entry in seen.newcomers(&snapshot, &tenants, clock.now - NEWEST).take(OPENS_MAX - opening.len()) {
+                opening.spawn(open(resources.clone(), entry));
             }
-            seen = newest.iter().map(|entry| entry.object.clone()).collect();
         }
         tokio::time::sleep(PAUSE).await;
     }
 }
 
-fn entries_since(snapshot: &Snapshot, tenants: &[Tenant], time: Nanos) -> Vec<Arc<Entry>> {
-    let shelves = itertools::iproduct!(tenants, Signal::ALL, Kind::ALL);
-    shelves.flat_map(|(tenant, signal, kind)| snapshot.entries(tenant, signal, kind, TimeRange::since(time))).collect()
+/// What the last look found. Files that are not covered may be very many, so its version stands for those.
+#[derive(Default)]
+struct Seen {
+    version: Version,
+    covered: HashSet<ObjectName>,
+}
+
+impl Seen {
+    fn newcomers(&mut self, snapshot: &Snapshot, tenants: &[Tenant], since: Nanos) -> impl Iterator<Item = Arc<Entry>> {
+        let times = TimeRange::since(since);
+        let mut covered: Vec<_> = iproduct!(tenants, Signal::ALL, Kind::ALL)
+            .flat_map(|(tenant, signal, kind)| snapshot.covered(tenant, signal, kind, times))
+            .collect();
+        let names = covered.iter().map(|entry| entry.object.clone()).collect();
+        let before = std::mem::replace(self, Self { version: snapshot.version(), covered: names });
+        covered.retain(|entry| !before.covered.contains(&entry.object));
+        let flushed = iproduct!(tenants, Signal::ALL)
+            .flat_map(move |(tenant, signal)| snapshot.uncovered_after(tenant, signal, before.version));
+        covered.into_iter().chain(flushed.filter(move |file| file.times.overlaps(times)))
+    }
 }
 
 async fn open(resources: Arc<Resources>, entry: Arc<Entry>) -> Result<()> {
@@ -50,8 +66,9 @@ async fn open(resources: Arc<Resources>, entry: Arc<Entry>) -> Result<()> {
         Kind::Rollup => drop(directories.rollup(&entry, reads).await?),
         Kind::Data => {
             let directory = directories.data(&entry, reads).await?;
-            // Every look-up reads the filters of files that no index covers. Only the cache can keep them.
-            if !entry.covered && resources.store.has_cache() {
+            // Every look-up reads the filters of files that no index covers. Only the cache can keep large ones.
+            let is_kept = directories.id_filter(&entry, &directory, reads).await?.is_some();
+            if !is_kept && !entry.covered && resources.store.has_cache() {
                 let filters: Vec<_> =
                     (0..directory.groups().len()).filter_map(|group| directory.filter(group)).collect();
                 resources.store.read(&entry.object, &filters, reads).await?;

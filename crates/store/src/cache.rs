@@ -1,7 +1,8 @@
 //! Recently read extents, in memory and then on disk.
 //!
-//! Objects never change, so nothing is ever invalidated. Only verified bytes go in, and what comes back from the disk
-//! is verified again: a disk that is full, slow or wrong costs a GET and nothing else.
+//! Objects never change, so nothing goes stale. Only verified extents go in, and what comes back from the disk is
+//! verified again: a disk that is full, slow or wrong costs a GET and nothing else. A whole object has no checksum, so
+//! each extent is verified as it is cut from it.
 
 use std::{
     io::{Read, Write},
@@ -44,18 +45,33 @@ pub struct CacheConfig {
 
 /// Stands for an object's name, which is hashed once for all the extents of a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct ObjectKey(u128);
+pub(crate) struct ObjectKey {
+    name: u128,
+    is_whole: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Key(ObjectKey, Extent);
 
 impl ObjectKey {
     pub fn of(object: &ObjectName) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_128(object.to_string().as_bytes()))
+        Self { name: xxhash_rust::xxh3::xxh3_128(object.to_string().as_bytes()), is_whole: false }
+    }
+
+    /// For the one extent that is all of the object, of which only the length is known.
+    pub fn of_whole(object: &ObjectName) -> Self {
+        Self { is_whole: true, ..Self::of(object) }
     }
 
     pub fn at(self, extent: Extent) -> Key {
         Key(self, extent)
+    }
+}
+
+impl Key {
+    pub fn matches(self, bytes: &[u8]) -> bool {
+        let Self(object, extent) = self;
+        if object.is_whole { bytes.len() == extent.length as usize } else { extent.matches(bytes) }
     }
 }
 
@@ -129,7 +145,7 @@ impl Cache {
             foyer::Load::Piece { piece, .. } => piece.value().0.clone(),
             foyer::Load::Throttled | foyer::Load::Miss => return None,
         };
-        key.1.matches(&bytes).then(|| {
+        key.matches(&bytes).then(|| {
             self.insert(key, bytes.clone());
             bytes
         })
@@ -139,6 +155,10 @@ impl Cache {
         if bytes.len() <= self.extent_bytes_max {
             self.entries.insert(key, Cached(bytes));
         }
+    }
+
+    pub fn remove(&self, key: &Key) {
+        self.entries.remove(key);
     }
 }
 
@@ -165,15 +185,16 @@ impl Code for Cached {
 
 impl Code for Key {
     fn encode(&self, writer: &mut impl Write) -> foyer::Result<()> {
-        let Self(ObjectKey(object), Extent { offset, length, checksum }) = self;
-        object.encode(writer)?;
+        let Self(ObjectKey { name, is_whole }, Extent { offset, length, checksum }) = self;
+        name.encode(writer)?;
+        is_whole.encode(writer)?;
         offset.encode(writer)?;
         length.encode(writer)?;
         checksum.encode(writer)
     }
 
     fn decode(reader: &mut impl Read) -> foyer::Result<Self> {
-        let object = ObjectKey(u128::decode(reader)?);
+        let object = ObjectKey { name: u128::decode(reader)?, is_whole: bool::decode(reader)? };
         Ok(object.at(Extent {
             offset: u64::decode(reader)?,
             length: u32::decode(reader)?,
@@ -196,7 +217,7 @@ mod tests {
 
     fn extent(index: u8) -> (Key, Bytes) {
         let bytes = Bytes::from(vec![index; EXTENT_BYTES]);
-        (ObjectKey(7).at(Extent::of(index.into(), &bytes)), bytes)
+        (ObjectKey { name: 7, is_whole: false }.at(Extent::of(index.into(), &bytes)), bytes)
     }
 
     /// Forty extents, of which memory holds ten.

@@ -24,7 +24,12 @@ use futures::stream::BoxStream;
 use object_store::{ObjectStore, memory::InMemory};
 use stratum_model::{Extent, Kind, Nanos, ObjectName};
 
-use crate::{backend::Backend, bucket::Bucket, cache::Cache, reader::Reader};
+use crate::{
+    backend::Backend,
+    bucket::Bucket,
+    cache::{Cache, ObjectKey},
+    reader::Reader,
+};
 pub use crate::{
     cache::CacheConfig,
     error::{Result, StoreError, without_echo},
@@ -98,12 +103,40 @@ impl Store {
     /// The verified bytes of each extent, in the order asked. What is not cached is fetched all at once, with
     /// neighbours joined into one GET, and shared with whoever else is waiting for it.
     pub async fn read(&self, object: &ObjectName, extents: &[Extent], reads: &Reads) -> Result<Vec<Bytes>> {
-        self.reader.read(object, extents, self.cache.as_ref(), reads).await
+        self.reader.read(object, ObjectKey::of(object), extents, self.cache.as_ref(), reads).await
+    }
+
+    /// As [`Store::read`], from an object so small that all its `bytes` cost no more than a part. It is fetched and
+    /// cached whole, so that one GET serves whatever is asked of it later.
+    pub async fn read_small(
+        &self,
+        object: &ObjectName,
+        bytes: u32,
+        extents: &[Extent],
+        reads: &Reads,
+    ) -> Result<Vec<Bytes>> {
+        let Some(cache) = &self.cache else { return self.read(object, extents, reads).await };
+        let (key, all) = (ObjectKey::of_whole(object), Extent { length: bytes, ..Extent::default() });
+        let whole = match self.reader.read(object, key, &[all], Some(cache), reads).await {
+            Ok(mut whole) => whole.remove(0),
+            // It is cut short, but perhaps not before the end of these.
+            Err(StoreError::Damaged(_)) => Bytes::new(),
+            Err(error) => return Err(error),
+        };
+        let cut = |extent: &Extent| {
+            let part = whole.get(extent.range().start as usize..extent.range().end as usize)?;
+            extent.matches(part).then(|| whole.slice_ref(part))
+        };
+        if let Some(parts) = extents.iter().map(cut).collect() {
+            return Ok(parts);
+        }
+        cache.remove(&key.at(all));
+        self.read(object, extents, reads).await
     }
 
     /// As [`Store::read`], for bytes that the caller keeps in a better form.
     pub async fn read_uncached(&self, object: &ObjectName, extents: &[Extent], reads: &Reads) -> Result<Vec<Bytes>> {
-        self.reader.read(object, extents, None, reads).await
+        self.reader.read(object, ObjectKey::of(object), extents, None, reads).await
     }
 
     /// A whole object, known to be `bytes` long, past the cache. Only its length is verified.

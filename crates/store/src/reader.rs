@@ -41,11 +41,12 @@ impl Reader {
     pub async fn read(
         self: &Arc<Self>,
         object: &ObjectName,
+        key: ObjectKey,
         extents: &[Extent],
         cache: Option<&Cache>,
         reads: &Reads,
     ) -> Result<Vec<Bytes>> {
-        let read = Read { reader: self, object, key: ObjectKey::of(object), extents, cache, reads };
+        let read = Read { reader: self, object, key, extents, cache, reads };
         let mut found = vec![Bytes::new(); extents.len()];
         let (mut on_disk, mut absent) = (Vec::new(), Vec::new());
         for index in (0..extents.len()).filter(|&index| extents[index].length > 0) {
@@ -194,7 +195,8 @@ impl Get {
     /// A copy and not a slice, which would keep the whole of `joined` alive without being charged for it.
     fn cut(&self, joined: &Bytes, extent: Extent) -> Option<Bytes> {
         let start = (extent.offset - self.range.start) as usize;
-        let bytes = joined.get(start..start + extent.length as usize).filter(|bytes| extent.matches(bytes))?;
+        let bytes =
+            joined.get(start..start + extent.length as usize).filter(|bytes| self.key.at(extent).matches(bytes))?;
         Some(if bytes.len() == joined.len() { joined.clone() } else { Bytes::copy_from_slice(bytes) })
     }
 }

@@ -177,3 +177,25 @@ async fn only_a_cache_that_is_on_saves_requests() {
         assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
     }
 }
+
+#[tokio::test]
+async fn a_small_object_is_fetched_once_and_verified_by_its_parts() {
+    let (faults, store, _) = faulty().await;
+    let cache = CacheConfig { dir: std::env::temp_dir(), bytes: 1 << 20, memory_bytes_max: 1 << 20 };
+    let (store, object, reads) = (store.with_cache(cache).await.unwrap(), noise(1_000), Reads::default());
+    store.put(&name(2), object.clone()).await.unwrap();
+    let requests_after = async |place| {
+        let (extents, expected) = parts(&object, &[place]);
+        assert_eq!(store.read_small(&name(2), 1_000, &extents, &reads).await.unwrap(), expected);
+        reads.requests()
+    };
+    faults.inject([Fault::Flip]);
+    assert_eq!([requests_after((900, 100)).await, requests_after((10, 10)).await], [1, 1]);
+    assert_eq!(requests_after((0, 10)).await, 2, "the part that came wrong is fetched by itself");
+    assert_eq!([requests_after((0, 20)).await, requests_after((0, 30)).await], [3, 3], "and the whole is not kept");
+
+    store.put(&name(3), object.slice(..500)).await.unwrap();
+    let (extents, expected) = parts(&object, &[(0, 10), (900, 10)]);
+    assert_eq!(store.read_small(&name(3), 1_000, &extents[..1], &reads).await.unwrap(), expected[..1]);
+    assert!(matches!(store.read_small(&name(3), 1_000, &extents, &reads).await, Err(StoreError::Damaged(_))));
+}

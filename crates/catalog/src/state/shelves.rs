@@ -87,6 +87,8 @@ pub struct Shelf {
 /// width before it, so a search is one short scan for each class.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Slot {
+    /// While no compactor runs these pile up, and a search for the others must not wade through them.
+    is_uncovered: bool,
     /// The entry is less than `2 << width_class` nanoseconds wide.
     width_class: u8,
     start: Nanos,
@@ -102,7 +104,13 @@ impl Slot {
     fn of(entry: &Entry, added: Position) -> Self {
         let hull = entry.times.hull();
         let width_class = (hull.max.abs_diff(hull.min) | 1 << Self::WIDTH_CLASS_MIN).ilog2() as u8;
-        Self { width_class, start: hull.min, unique: entry.object.unique as u32, added }
+        Self {
+            is_uncovered: day_of(entry).is_none(),
+            width_class,
+            start: hull.min,
+            unique: entry.object.unique as u32,
+            added,
+        }
     }
 }
 
@@ -196,11 +204,19 @@ impl Shelf {
     }
 
     pub fn overlapping(&self, times: TimeRange) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
+        self.overlapping_among(false, times).chain(self.overlapping_among(true, times))
+    }
+
+    pub fn overlapping_among(
+        &self,
+        is_uncovered: bool,
+        times: TimeRange,
+    ) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
         let classes = (0..64).filter(move |class| self.width_classes >> class & 1 == 1 && !times.is_empty());
         let candidates = classes.flat_map(move |width_class: u8| {
             let start = times.min.saturating_sub_unsigned(u64::MAX >> (63 - width_class));
-            let first = Slot { width_class, start, unique: 0, added: Position::FIRST };
-            let last = Slot { width_class, start: times.max, unique: u32::MAX, added: Position::LAST };
+            let first = Slot { is_uncovered, width_class, start, unique: 0, added: Position::FIRST };
+            let last = Slot { is_uncovered, width_class, start: times.max, unique: u32::MAX, added: Position::LAST };
             self.slots.range(first..=last)
         });
         candidates.filter(move |(_, entry)| entry.times.overlaps(times)).map(|(slot, entry)| (slot.added, entry))

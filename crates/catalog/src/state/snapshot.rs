@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, fmt, ops::Add, sync::Arc};
 
 use stratum_model::{Entry, Kind, Nanos, Signal, Tenant, TimeRange, Version};
 
-use super::shelves::{Fingerprint, Shelves, Totals, day_of};
+use super::{
+    record::Position,
+    shelves::{Fingerprint, Shelves, Totals, day_of},
+};
 
 /// Never changes, and is cheap to clone. Its objects exist for at least `query_timeout_max` after it was asked for.
 #[derive(Clone)]
@@ -64,7 +67,19 @@ impl Snapshot {
         shelf.into_iter().flat_map(move |shelf| shelf.overlapping(times)).map(|(_, entry)| entry.clone())
     }
 
-    /// Those of the data files in `times` that are not covered.
+    /// As [`Self::entries`], without the data files that are not covered.
+    pub fn covered<'a>(
+        &'a self,
+        tenant: &Tenant,
+        signal: Signal,
+        kind: Kind,
+        times: TimeRange,
+    ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
+        let shelf = self.shelves.get(tenant, signal, kind);
+        shelf.into_iter().flat_map(move |shelf| shelf.overlapping_among(false, times)).map(|(_, entry)| entry.clone())
+    }
+
+    /// Those of the data files in `times` that are not covered, in the order in which they were added.
     pub fn uncovered<'a>(
         &'a self,
         tenant: &Tenant,
@@ -73,6 +88,18 @@ impl Snapshot {
     ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
         let files = self.shelves.get(tenant, signal, Kind::Data).into_iter().flat_map(|shelf| shelf.uncovered.values());
         files.filter(move |file| file.times.overlaps(times)).cloned()
+    }
+
+    /// The data files that were added after `version` and are not covered, the last first.
+    pub fn uncovered_after<'a>(
+        &'a self,
+        tenant: &Tenant,
+        signal: Signal,
+        version: Version,
+    ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
+        let shelf = self.shelves.get(tenant, signal, Kind::Data);
+        let files = shelf.into_iter().flat_map(move |shelf| shelf.uncovered.range(Position::after(version)..).rev());
+        files.map(|(_, file)| file.clone())
     }
 
     /// The indexes, of all times, whose parts contain any of `positions`. Those must be in order.
@@ -94,7 +121,7 @@ impl Snapshot {
 
     /// The covered files, indexes and rollups that start in `day`.
     pub fn of_day(&self, tenant: &Tenant, signal: Signal, day: TimeRange) -> impl Iterator<Item = Arc<Entry>> {
-        let entries = Kind::ALL.into_iter().flat_map(move |kind| self.entries(tenant, signal, kind, day));
+        let entries = Kind::ALL.into_iter().flat_map(move |kind| self.covered(tenant, signal, kind, day));
         entries.filter(move |entry| day_of(entry) == Some(day))
     }
 

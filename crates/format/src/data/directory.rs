@@ -20,7 +20,7 @@ pub struct Directory {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Contents {
     pub layout: Layout,
-    /// By bag: the most frequent keys, with the number of rows that have each.
+    /// By bag: the most frequent keys, with the number of rows that have each. Only a merge keeps them in memory.
     pub key_counts: [Vec<(Arc<str>, u64)>; 2],
     /// In order.
     pub services: Names,
@@ -93,6 +93,12 @@ pub(super) fn slice_length(times: TimeRange) -> u64 {
 impl Directory {
     /// `bytes` are those at `entry.directory`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
+        let mut directory = Self::decode_for_merging(entry, bytes)?;
+        directory.contents.key_counts = Default::default();
+        Ok(directory)
+    }
+
+    pub(super) fn decode_for_merging(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
         let contents: Contents = sealed::open(entry, bytes)?;
         contents.check(entry).map_err(|damage| damage.of(&entry.object))?;
         Ok(Self { object: entry.object.clone(), contents })
@@ -112,29 +118,35 @@ impl Directory {
 
     pub fn memory_bytes(&self) -> usize {
         let group_bytes = |group: &Group| 192 + size_of_val(&group.chunks[..]) + size_of_val(&group.stretches[..]);
-        let keys: usize = self.contents.key_counts.iter().map(Vec::len).sum();
-        512 + keys * 96 + self.contents.services.memory_bytes() + self.groups().iter().map(group_bytes).sum::<usize>()
+        let keys: usize = Bag::ALL.into_iter().map(|bag| self.contents.layout.promoted(bag).len()).sum();
+        512 + keys * 64 + self.contents.services.memory_bytes() + self.groups().iter().map(group_bytes).sum::<usize>()
     }
 
-    /// Every stretch, in order, with the number of its row group.
-    pub fn stretches(&self) -> impl Iterator<Item = (usize, Stretch<'_>)> {
-        self.stretches_in(0..u32::MAX)
+    /// Every stretch that has one of `outcomes`, in order, with the number of its row group.
+    pub fn stretches(&self, outcomes: Outcomes) -> impl Iterator<Item = (usize, Stretch<'_>)> {
+        self.stretches_in(0..u32::MAX, outcomes)
     }
 
-    pub fn stretches_of(&self, service: &str) -> impl Iterator<Item = (usize, Stretch<'_>)> + use<'_> {
-        self.stretches_in(self.contents.services.find(service).map_or(0..0, |number| number..number + 1))
+    pub fn stretches_of(
+        &self,
+        service: &str,
+        outcomes: Outcomes,
+    ) -> impl Iterator<Item = (usize, Stretch<'_>)> + use<'_> {
+        self.stretches_in(self.contents.services.find(service).map_or(0..0, |number| number..number + 1), outcomes)
     }
 
-    fn stretches_in(&self, services: Range<u32>) -> impl Iterator<Item = (usize, Stretch<'_>)> {
+    fn stretches_in(&self, services: Range<u32>, outcomes: Outcomes) -> impl Iterator<Item = (usize, Stretch<'_>)> {
         let Range { start, end } = services;
-        let groups = self.groups();
+        let groups = if services.is_empty() { &[] } else { self.groups() };
         let first = groups.partition_point(|group| group.stretches.last().is_some_and(|last| last.service < start));
         let within =
             groups.iter().enumerate().skip(first).take_while(move |(_, group)| group.stretches[0].service < end);
         within.flat_map(move |(number, group)| {
             let position = |service| group.stretches.partition_point(|stretch| stretch.service < service);
             let hull = group.times.hull();
-            (position(start)..position(end)).map(move |position| (number, self.stretch(group, hull, position)))
+            let positions = position(start)..position(end);
+            let wanted = positions.filter(move |&position| group.stretches[position].outcomes.meets(outcomes));
+            wanted.map(move |position| (number, self.stretch(group, hull, position)))
         })
     }
 

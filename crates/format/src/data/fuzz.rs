@@ -114,7 +114,8 @@ type Fetch<'a> = &'a dyn Fn(Extent) -> Result<Bytes, FormatError>;
 
 fn read_data(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), FormatError> {
     let directory = Arc::new(Directory::decode(entry, &fetch(entry.directory)?)?);
-    let stretches: Vec<_> = directory.stretches().chain(directory.stretches_of("service-3")).collect();
+    let any = crate::Outcomes(u16::MAX);
+    let stretches: Vec<_> = directory.stretches(any).chain(directory.stretches_of("service-3", any)).collect();
     let Some((group, stretch)) = stretches.choose(random) else { return Ok(()) };
     if let Some(filter) = directory.filter(*group) {
         Bloom::decode(&fetch(filter)?).may_contain(Key::of_resource_value("7"));

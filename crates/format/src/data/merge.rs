@@ -108,7 +108,7 @@ struct WholeFile<'a> {
 impl<'a> WholeFile<'a> {
     fn open(entry: &Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
         let directory = verified(&entry.object, bytes, entry.directory)?;
-        Ok(Self { directory: Directory::decode(entry, &directory)?.into(), bytes })
+        Ok(Self { directory: Directory::decode_for_merging(entry, &directory)?.into(), bytes })
     }
 
     fn rows(&self, group: usize) -> Result<Rows, FormatError> {

@@ -5,15 +5,20 @@ use std::{cmp::Reverse, sync::Arc};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::{
     Stream, StreamExt, TryStreamExt,
+    future::Either,
     stream::{self, BoxStream},
 };
 use stratum_format::Column;
 use stratum_model::{Entry, TimeRange};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+};
 
 use super::{
     Output, Run, Scan,
     run::{RUN_GROUPS_MAX, extents},
+    sheaves::Sheaf,
     spread::Spread,
     survey::{Candidate, Survey},
     top::Leaders,
@@ -25,6 +30,8 @@ const OPENS_MAX: usize = 256;
 /// What one scan may have fetched and not yet decoded. At 90 MB/s a request, this feeds more cores than a node has.
 const FETCHED_BYTES_MAX: usize = 128 << 20;
 const RUNS_MAX: usize = 2048;
+/// Their bytes are mostly here already, so more would only take memory from scans that wait for the bucket.
+const SHEAVES_MAX: usize = 24;
 const RUN_BYTES_MAX: usize = 4 << 20;
 /// Below this, a second round trip costs more than the bytes that it could save.
 const FILTER_FIRST_BYTES_MIN: usize = 2 << 20;
@@ -52,16 +59,22 @@ impl Scan {
             let survey = Survey::new(scan).await;
             match leaders {
                 Some(leaders) => in_waves(&survey, &leaders, &mut runs).await,
-                None => all_at_once(&survey, &mut runs).await,
+                None => all_at_once(&Arc::new(survey), &mut runs).await,
             }
         })
     }
 }
 
-async fn all_at_once<O: Output>(survey: &Survey, runs: &mut Runs<O>) -> Result<()> {
-    let mut files = open_all(survey, survey.files());
-    while let Some(candidates) = files.try_next().await? {
-        runs.start(candidates).await?;
+async fn all_at_once<O: Output>(survey: &Arc<Survey>, runs: &mut Runs<O>) -> Result<()> {
+    let mut files = survey.files().await;
+    let sheaves = stream::iter(Sheaf::gather(&mut files)).map(Either::Right);
+    let mut work = stream::select(open_all(survey, files).map(Either::Left), sheaves);
+    let places = Arc::new(Semaphore::new(SHEAVES_MAX));
+    while let Some(next) = work.next().await {
+        match next {
+            Either::Left(candidates) => runs.start(candidates?).await?,
+            Either::Right(sheaf) => runs.start_sheaf(sheaf, survey, &places).await?,
+        }
     }
     runs.finish().await
 }
@@ -69,9 +82,10 @@ async fn all_at_once<O: Output>(survey: &Survey, runs: &mut Runs<O>) -> Result<(
 /// Reads the most promising row groups first, then whatever can still beat the rows found, in ever larger waves.
 async fn in_waves<O: Output>(survey: &Survey, leaders: &Leaders, runs: &mut Runs<O>) -> Result<()> {
     let (filter, top) = (&survey.scan.filter, leaders.top());
-    let promise = |times: TimeRange| Reverse(top.promise(times.intersection(filter.bounds())));
-    let mut files = survey.files();
-    files.sort_by_key(|entry| promise(entry.times.hull()));
+    let bounds = filter.bounds();
+    let promise = |times: TimeRange| Reverse(top.promise(times.intersection(bounds)));
+    let mut files = survey.files().await;
+    files.sort_by_cached_key(|entry| promise(entry.times.hull()));
     // An id's row groups are few and each has a hit or two. Otherwise it is a guess how many rows will pass.
     let (mut groups_min, mut rows_min) = match (filter.names_ids(), filter.tests_more()) {
         (true, _) => (top.rows.clamp(8, 64), 0),
@@ -111,9 +125,7 @@ async fn in_waves<O: Output>(survey: &Survey, leaders: &Leaders, runs: &mut Runs
 }
 
 fn open_all(survey: &Survey, files: Vec<Arc<Entry>>) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
-    let open = move |file: Arc<Entry>| async move {
-        survey.candidates(&file).await.or_else(|error| survey.scan.query.tolerate(error).map(|()| Vec::new()))
-    };
+    let open = move |file: Arc<Entry>| async move { survey.readable_candidates(&file).await };
     stream::iter(files).map(open).buffer_unordered(OPENS_MAX).boxed()
 }
 
@@ -166,6 +178,20 @@ impl<O: Output> Runs<O> {
                 Ok(reserved)
             });
         }
+        Ok(())
+    }
+
+    async fn start_sheaf(&mut self, sheaf: Sheaf, survey: &Arc<Survey>, places: &Arc<Semaphore>) -> Result<()> {
+        let place = places.clone().acquire_owned().await;
+        while let Some(outcome) = self.tasks.try_join_next() {
+            self.memory.shrink(outcome??);
+        }
+        let reserved = self.make_room(sheaf.bytes()).await?;
+        let (survey, output, results) = (survey.clone(), self.output.clone(), self.results.clone());
+        self.tasks.spawn(async move {
+            let _place = place;
+            sheaf.deliver(&survey, &*output, &results).await.map(|()| reserved)
+        });
         Ok(())
     }
 

@@ -61,7 +61,7 @@ async fn in_object(scan: &Scan, entry: &Entry, keys: &[Key]) -> Result<Vec<(Key,
     let is_trace = |key: &Key| key.class() == KeyClass::Trace;
     if let Some(extent) = index.trace_filter() {
         let filter = match keys.iter().copied().filter(is_trace).count() {
-            ..FILTERED_TRACES_MIN => directories.held::<Bloom>(entry, extent),
+            ..FILTERED_TRACES_MIN => directories.held::<Bloom>(entry),
             _ => Some(directories.bloom(entry, extent, &query.reads).await?),
         };
         keys.retain(|key| !is_trace(key) || filter.as_ref().is_none_or(|filter| filter.may_contain(*key)));

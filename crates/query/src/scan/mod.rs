@@ -3,7 +3,7 @@
 //! 1. The id index says in which services and seconds the filter's ids occur (`look_up`, `places`).
 //! 2. Files are ruled out by their catalog entries, and rows by their files' directories and bloom filters (`survey`).
 //! 3. What is left is fetched in runs of neighbouring row groups, many at once (`driver`). If that is much, the other
-//!    query nodes take their share (`spread`, `pieces`).
+//!    query nodes take their share (`spread`, `pieces`). Tiny files are read many to a run (`sheaves`).
 //! 4. Each row group is filtered column by column before anything wide is decoded (`run`).
 //!
 //! Invariant: pruning only skips what cannot match, and a row group that cannot be read fails the scan or marks the
@@ -19,6 +19,7 @@ mod places;
 mod projection;
 mod run;
 mod selected;
+mod sheaves;
 mod sieve;
 mod spread;
 mod steps;

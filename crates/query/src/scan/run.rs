@@ -1,13 +1,14 @@
-//! A run of neighbouring row groups of one file: fetched together, then filtered one by one.
+//! A run of neighbouring row groups of one file, or those of a sheaf: fetched together, then filtered one by one.
 
 use std::{hash::Hash, sync::Arc};
 
+use futures::future::try_join_all;
 use stratum_format::{Column, Fixed, GroupReader};
-use stratum_model::{Extent, TimeRange};
+use stratum_model::{Entry, Extent, TimeRange};
 use tokio::sync::mpsc;
 
 use super::{Columns, Output, Scan, Selected, survey::Candidate, top::Leaders};
-use crate::error::Result;
+use crate::{directories::read_data, error::Result};
 
 /// A run stays within an aligned block of this many row groups, so that different queries make the same runs.
 pub(super) const RUN_GROUPS_MAX: usize = 16;
@@ -17,6 +18,7 @@ pub(crate) struct Run {
     pub(super) leaders: Option<Arc<Leaders>>,
     pub(super) candidates: Vec<Candidate>,
     /// Whether to fetch the output's columns only after the filter has left some rows, at the price of a round trip.
+    /// Never for a sheaf.
     pub(super) filters_first: bool,
     /// The most that it fetches.
     pub(super) bytes: usize,
@@ -58,8 +60,8 @@ impl Run {
 
     /// Stands for exactly this run's rows, unless time bounds cut through them, as no other query's would do alike.
     pub fn identity(&self) -> Option<impl Hash> {
-        let rows: Vec<_> = self.candidates.iter().map(|candidate| (candidate.group, &candidate.rows)).collect();
-        (!self.candidates.iter().any(Candidate::is_cut)).then(|| (self.candidates[0].directory.object(), rows))
+        let rows = self.candidates.iter().map(|candidate| (&candidate.file.object, candidate.group, &candidate.rows));
+        (!self.candidates.iter().any(Candidate::is_cut)).then(|| rows.collect::<Vec<_>>())
     }
 
     /// Sends `produce` of each row group that has selected rows.
@@ -83,7 +85,7 @@ impl Run {
     }
 
     pub async fn fetch(self, columns: &[Column]) -> Result<Fetched> {
-        self.scan.query.count_as_read(self.candidates[0].directory.object());
+        self.files().for_each(|file| self.scan.query.count_as_read(&file[0].file.object));
         self.scan.steps.row_groups_read.add(self.candidates.len());
         self.scan.query.account.expect_rows(self.candidates.iter().map(Candidate::row_count).sum());
         let (mut groups, mut wanted) = (Vec::new(), Vec::new());
@@ -92,7 +94,12 @@ impl Run {
             groups.push((Selected::new(reader), Some(place)));
             wanted.push(extents(&self.scan, candidate, if self.filters_first { &[] } else { columns }));
         }
-        self.supply(&mut groups, wanted).await?;
+        let (mut unsupplied, mut wanted) = (&mut groups[..], wanted.into_iter());
+        let supply = |file: &[Candidate]| {
+            let groups = unsupplied.split_off_mut(..file.len()).expect("there is one for each candidate");
+            self.supply(file[0].file.clone(), groups, wanted.by_ref().take(file.len()).collect())
+        };
+        try_join_all(self.files().map(supply).collect::<Vec<_>>()).await?;
         // The best rows first, so that they rule out the others.
         if self.scan.top.is_none_or(|top| !top.newest) {
             groups.reverse();
@@ -109,21 +116,30 @@ impl Run {
                 }
             }
             let wanted = left.iter_mut().map(|(rows, _)| rows.reader().missing(columns)).collect();
-            fetched.run.supply(&mut left, wanted).await?;
+            fetched.run.supply(fetched.run.candidates[0].file.clone(), &mut left, wanted).await?;
             fetched.groups = left;
         }
         Ok(fetched)
     }
 
-    /// One read for all the groups, so that the store can join neighbouring extents.
-    async fn supply(&self, groups: &mut [(Selected, Option<usize>)], wanted: Vec<Vec<Extent>>) -> Result<()> {
+    /// The candidates of each file.
+    fn files(&self) -> impl Iterator<Item = &[Candidate]> {
+        self.candidates.chunk_by(|a, b| Arc::ptr_eq(&a.directory, &b.directory))
+    }
+
+    /// One read for all the groups of a file, so that the store can join neighbouring extents.
+    async fn supply(
+        &self,
+        file: Arc<Entry>,
+        groups: &mut [(Selected, Option<usize>)],
+        wanted: Vec<Vec<Extent>>,
+    ) -> Result<()> {
         let (all, query) = (wanted.concat(), &self.scan.query);
         if all.is_empty() {
             return Ok(());
         }
         self.scan.steps.data_bytes_fetched.add(all.iter().map(|extent| extent.length as usize).sum());
-        let object = self.candidates[0].directory.object();
-        let mut bytes = query.resources.store.read(object, &all, &query.reads).await?.into_iter();
+        let mut bytes = read_data(&query.resources.store, &file, &all, &query.reads).await?.into_iter();
         for ((rows, _), extents) in groups.iter_mut().zip(wanted) {
             rows.reader().supply(extents.into_iter().zip(&mut bytes));
         }

@@ -12,11 +12,13 @@ use super::{
     look_up::look_up,
     places::{Places, common, join_overlaps, overlaps},
 };
-use crate::error::Result;
+use crate::{directories::IdFilter, error::Result};
 
 /// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save this many rows.
 const WORD_FILTER_ROWS_MIN: u32 = 20_000;
 const OPENED_EARLY_MAX: usize = 64;
+/// Judging this many files is about as much work as decoding a row group.
+const FILES_PER_TURN: usize = 1024;
 /// Times this near lie mostly in the same files, so the catalog is searched once for both.
 const NEAR: Nanos = 5 * MINUTE;
 
@@ -56,6 +58,8 @@ pub(super) struct Survey {
     places: Places,
     indexed_places: Places,
     blind: Vec<TimeRanges>,
+    /// Whether the filter names its services and passes them all, so that no file's need be judged.
+    passes_named_services: bool,
 }
 
 impl Survey {
@@ -72,7 +76,10 @@ impl Survey {
         query.count_as_ruled_out(rows);
         let condition = &scan.filter.condition;
         let (places, indexed_places) = (condition.places(&Default::default()), condition.places(&found.places));
-        Self { scan, uncovered, places, indexed_places, blind: found.blind }
+        let passes_named_services = matches!(&places, Places::Only(services)
+            if (scan.filter.judge_services(services.keys().map(String::as_str)))
+                .is_ok_and(|verdicts| verdicts.is_none_or(|verdicts| verdicts.true_count() == services.len())));
+        Self { scan, uncovered, places, indexed_places, blind: found.blind, passes_named_services }
     }
 
     fn places(&self, file: &Entry) -> &Places {
@@ -80,17 +87,22 @@ impl Survey {
         if is_indexed { &self.indexed_places } else { &self.places }
     }
 
-    pub fn files(&self) -> Vec<Arc<Entry>> {
+    /// Those that cannot be ruled out unread. Files that are not covered come first, in the order of their commits.
+    pub async fn files(&self) -> Vec<Arc<Entry>> {
         let Scan { query, filter, steps, .. } = &self.scan;
-        let mut files = self.uncovered.clone();
+        let mut covered = Vec::new();
         let times = self.times_of_covered_files();
         for (index, &range) in times.iter().enumerate() {
             let was_found = |file: &Entry| index > 0 && !common(file.times.ranges(), &times[..index]).is_empty();
-            let found = query.snapshot.entries(&query.tenant, filter.signal, Kind::Data, range);
-            files.extend(found.filter(|file| file.covered && !was_found(file)));
+            let found = query.snapshot.covered(&query.tenant, filter.signal, Kind::Data, range);
+            covered.extend(found.filter(|file| !was_found(file)));
         }
-        let in_range = files.len();
-        files.retain(|file| self.may_match(file));
+        let (mut files, in_range) = (Vec::new(), self.uncovered.len() + covered.len());
+        for some in self.uncovered.chunks(FILES_PER_TURN) {
+            let _turn = if some.len() == FILES_PER_TURN { Some(query.turn().await) } else { None };
+            files.extend(some.iter().filter(|file| self.may_match(file) && self.may_have_ids(file)).cloned());
+        }
+        files.extend(covered.into_iter().filter(|file| self.may_match(file)));
         steps.files_in_range.add(in_range);
         steps.files_skipped.add(in_range - files.len());
         query.count_as_left(files.iter().map(|file| file.rows).sum());
@@ -112,19 +124,34 @@ impl Survey {
     }
 
     fn may_match(&self, file: &Entry) -> bool {
-        let times = common(&self.scan.windows(file.covered), file.times.ranges());
-        !times.is_empty()
+        let windows = self.scan.windows(file.covered);
+        let is_wanted_in = |ranges: &[TimeRange]| {
+            let mut times = windows.iter().cartesian_product(file.times.ranges());
+            times.any(|(window, &times)| window.overlaps(times) && overlaps(ranges, window.intersection(times)))
+        };
+        is_wanted_in(&[TimeRange::ALL])
             && self.scan.filter.may_match_times(&file.times)
             && match self.places(file) {
                 Places::Anywhere => true,
-                Places::Only(services) => services
-                    .iter()
-                    .any(|(service, ranges)| file.services.may_contain(service) && !common(&times, ranges).is_empty()),
+                Places::Only(services) => {
+                    services.iter().any(|(service, ranges)| file.services.may_contain(service) && is_wanted_in(ranges))
+                }
             }
     }
 
-    /// In the order of the file.
-    pub async fn candidates(&self, file: &Arc<Entry>) -> Result<Vec<Candidate>> {
+    /// By its filter, if that is in memory.
+    fn may_have_ids(&self, file: &Entry) -> bool {
+        let Scan { query, filter, .. } = &self.scan;
+        let held = filter.names_ids().then(|| query.resources.directories.held::<IdFilter>(file)).flatten();
+        held.is_none_or(|ids| filter.may_match_keys(|key| ids.may_contain(key)))
+    }
+
+    /// In the order of the file. None if it cannot be read and the answer may be partial.
+    pub async fn readable_candidates(&self, file: &Arc<Entry>) -> Result<Vec<Candidate>> {
+        self.candidates(file).await.or_else(|error| self.scan.query.tolerate(error).map(|()| Vec::new()))
+    }
+
+    async fn candidates(&self, file: &Arc<Entry>) -> Result<Vec<Candidate>> {
         let Scan { query, steps, .. } = &self.scan;
         let directory = query.resources.directories.data(file, &query.reads).await?;
         let mut candidates = self.by_directory(file, &directory)?;
@@ -137,41 +164,56 @@ impl Survey {
                 && (class != KeyClass::Word
                     || candidates.iter().map(Candidate::row_count).sum::<u32>() >= WORD_FILTER_ROWS_MIN)
         };
-        if [KeyClass::Trace, KeyClass::Id, KeyClass::Word].into_iter().any(is_worth_it) {
-            let extents: Vec<_> = candidates.iter().filter_map(|candidate| directory.filter(candidate.group)).collect();
-            let mut filters = query.resources.store.read(&file.object, &extents, &query.reads).await?.into_iter();
+        if !candidates.is_empty() && [KeyClass::Trace, KeyClass::Id, KeyClass::Word].into_iter().any(is_worth_it) {
             let before = candidates.len();
-            candidates.retain(|candidate| {
-                let bloom =
-                    directory.filter(candidate.group).and_then(|_| filters.next()).map(|bytes| Bloom::decode(&bytes));
-                self.scan.filter.may_match_keys(|key| {
-                    !directory.filters(key.class()) || bloom.as_ref().is_some_and(|bloom| bloom.may_contain(key))
-                })
-            });
+            Box::pin(self.by_filters(file, &directory, &mut candidates)).await?;
             steps.row_groups_skipped_by_bloom.add(before - candidates.len());
         }
         query.count_as_ruled_out(file.rows - candidates.iter().map(|it| u64::from(it.row_count())).sum::<u64>());
         Ok(candidates)
     }
 
+    async fn by_filters(&self, file: &Entry, directory: &Directory, candidates: &mut Vec<Candidate>) -> Result<()> {
+        let Scan { query, filter, .. } = &self.scan;
+        if let Some(ids) = query.resources.directories.id_filter(file, directory, &query.reads).await? {
+            candidates.retain(|_| filter.may_match_keys(|key| ids.may_contain(key)));
+            return Ok(());
+        }
+        let extents: Vec<_> = candidates.iter().filter_map(|candidate| directory.filter(candidate.group)).collect();
+        let mut filters = query.resources.store.read(&file.object, &extents, &query.reads).await?.into_iter();
+        candidates.retain(|candidate| {
+            let bloom =
+                directory.filter(candidate.group).and_then(|_| filters.next()).map(|bytes| Bloom::decode(&bytes));
+            filter.may_match_keys(|key| {
+                !directory.filters(key.class()) || bloom.as_ref().is_some_and(|bloom| bloom.may_contain(key))
+            })
+        });
+        Ok(())
+    }
+
     fn by_directory(&self, file: &Arc<Entry>, directory: &Arc<Directory>) -> Result<Vec<Candidate>> {
         let filter = &self.scan.filter;
         let stretches = match self.places(file) {
-            Places::Anywhere => Either::Left(directory.stretches().map(|stretch| (stretch, &[TimeRange::ALL][..]))),
+            Places::Anywhere => {
+                Either::Left(directory.stretches(filter.outcomes).map(|stretch| (stretch, &[TimeRange::ALL][..])))
+            }
             Places::Only(services) => {
                 Either::Right((services.iter().filter(|(service, _)| file.services.may_contain(service))).flat_map(
-                    |(service, ranges)| directory.stretches_of(service).map(|stretch| (stretch, &ranges[..])),
+                    |(service, ranges)| {
+                        directory.stretches_of(service, filter.outcomes).map(|stretch| (stretch, &ranges[..]))
+                    },
                 ))
             }
         };
         let windows = self.scan.windows(file.covered);
         let mut stretches: Vec<(usize, Stretch, &[TimeRange])> = stretches
-            .filter(|((_, stretch), _)| stretch.outcomes.meets(filter.outcomes))
             .filter(|((_, stretch), _)| windows.iter().any(|window| window.overlaps(stretch.times)))
             .filter(|((_, stretch), ranges)| overlaps(ranges, stretch.times))
             .map(|((group, stretch), ranges)| (group, stretch, ranges))
             .collect();
-        if let Some(verdicts) = filter.judge_services(stretches.iter().map(|(_, stretch, _)| stretch.service))? {
+        if !self.passes_named_services
+            && let Some(verdicts) = filter.judge_services(stretches.iter().map(|(_, stretch, _)| stretch.service))?
+        {
             let mut verdicts = verdicts.iter();
             stretches.retain(|_| verdicts.next() == Some(Some(true)));
         }

@@ -17,7 +17,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 use stratum_catalog::{Catalog, CommitOutcome, SwapOutcome};
 use stratum_format::{MergeOptions, RowsBuilder, encode_file, merge_files, merge_indexes, merge_rollups};
 use stratum_model::*;
-use stratum_store::Store;
+use stratum_store::{CacheConfig, Store};
 
 use super::records::{Record, record};
 use crate::{Answer, Config, Engine, QueryError, SqlRequest, Table, sql::HasToken};
@@ -58,6 +58,13 @@ impl Fixture {
             catalog,
             store,
         }
+    }
+
+    /// The engine keeps the bytes that it reads, too.
+    pub async fn with_cache(self) -> Self {
+        let cache = CacheConfig { dir: std::env::temp_dir(), bytes: 64 << 20, memory_bytes_max: 64 << 20 };
+        let store = self.store.clone().with_cache(cache).await.unwrap();
+        Self { engine: Engine::new(self.catalog.clone(), store, config()), ..self }
     }
 
     /// Commits one file of random records from the given minutes after `start`.

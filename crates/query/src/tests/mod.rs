@@ -9,4 +9,5 @@ mod hostile;
 mod peers;
 mod random;
 mod records;
+mod tiny_files;
 mod traces;

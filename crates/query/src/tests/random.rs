@@ -225,6 +225,27 @@ async fn pruned_answers_equal_full_scans() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn answers_from_many_tiny_files_equal_full_scans() {
+    for_each_seed(|seed| async move {
+        let mut fixture = Fixture::new(seed + 1_000).await.with_cache().await;
+        for (signal, file) in itertools::iproduct!(Signal::ALL, 0..150) {
+            let rows = *[1, 10, 100].choose(&mut fixture.random).unwrap();
+            let minutes_late = *[0, 0, 90].choose(&mut fixture.random).unwrap();
+            fixture.flush(signal, rows, file - minutes_late..file + 1, IDS).await;
+        }
+        let plain = fixture.plain();
+        for _ in 0..60 {
+            let sql = query(&mut fixture);
+            // The second meets what the first left remembered, with the window's edge in another sheaf.
+            for sql in [&sql, &sql.replace(":07:00.000000123Z", ":31:07Z")] {
+                compare(&fixture, &plain, sql).await;
+            }
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn answers_shared_among_nodes_equal_full_scans() {
     for_each_seed(|seed| async move {
         let mut fixture = Fixture::new(!seed).await;
