@@ -66,6 +66,9 @@ pub struct Args {
 
     #[arg(long, default_value = "1GiB", help_heading = SERVER_FLAGS)]
     pub(super) memory: ByteSize,
+    /// Of the two servers that have a cache.
+    #[arg(long, default_value = "0", help_heading = SERVER_FLAGS)]
+    pub(super) fan_out_above: String,
     #[arg(long, default_value = "30d", help_heading = SERVER_FLAGS)]
     pub(super) retention: humantime::Duration,
     #[arg(long, default_value = "6s", help_heading = SERVER_FLAGS)]
@@ -90,6 +93,11 @@ impl Args {
 
     pub(super) fn server(&self) -> std::io::Result<PathBuf> {
         self.server.clone().map_or_else(|| Ok(std::env::current_exe()?.with_file_name("stratum")), Ok)
+    }
+
+    /// The other scenarios hold times and rates to limits that were set for one tenant and the everyday questions.
+    pub(super) fn has_tenants(&self) -> bool {
+        self.scenario == Scenario::Mixed
     }
 
     pub(super) fn stale_limit(&self) -> humantime::Duration {

@@ -4,15 +4,19 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, LineWriter, Write};
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::batch::{Batch, BatchId};
+use super::caller::Caller;
 use super::plan::{FaultKind, Scenario};
 use super::question::Question;
+use super::route::Route;
 
 /// Seconds since the run began, by the checker's monotonic clock.
 pub type Moment = f64;
@@ -27,6 +31,9 @@ pub enum Event {
     },
     Wrote(Attempt),
     Asked(Reading),
+    Knocked(Knock),
+    /// What the second tenant made, wrote or asked.
+    Neighbour(Box<Event>),
     Fault(Fault),
     /// Recorded before the retention is changed.
     Retention {
@@ -59,6 +66,7 @@ pub enum Event {
     Sampled(Sample),
     Overloaded(Overload),
     Inventory(Inventory),
+    Verified(Verification),
     /// Something that the run could not do, and its reader should know.
     Note(String),
 }
@@ -75,6 +83,9 @@ pub struct Settings {
     pub memory_bytes: u64,
     /// Faults come from outside, at unknown times.
     pub record_only: bool,
+    /// The servers ask for keys, and there are other tenants and readers of every kind.
+    #[serde(default)]
+    pub has_tenants: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +120,8 @@ pub enum Outcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reading {
     pub question: Question,
+    #[serde(default)]
+    pub route: Route,
     pub node: usize,
     pub pinned: Option<u64>,
     pub allow_partial: bool,
@@ -129,6 +142,8 @@ pub struct Answer {
     pub stale: bool,
     pub partial: bool,
     pub lines: Vec<String>,
+    /// The width of a histogram's bins.
+    pub step_ms: Option<i64>,
 }
 
 impl Reading {
@@ -138,6 +153,17 @@ impl Reading {
     pub fn answer(&self) -> Option<&Answer> {
         if let Reply::Answer(answer) = &self.reply { Some(answer) } else { None }
     }
+}
+
+/// A request that should be refused, or find nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Knock {
+    pub at: Moment,
+    pub caller: Caller,
+    pub node: usize,
+    pub call: String,
+    pub status: u16,
+    pub body: Value,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +183,9 @@ pub struct Sample {
     pub leader: Option<usize>,
     /// Of each node: now, and the most since it started.
     pub resident_bytes: Vec<(u64, u64)>,
+    /// Of each node whose cache has a disk of its own: what it has there, and its `--cache-size`.
+    #[serde(default)]
+    pub disk_bytes: Vec<(u64, u64)>,
 }
 
 /// From `/api/v1/status`.
@@ -201,17 +230,37 @@ impl Inventory {
     }
 }
 
+/// What `stratum verify` said, while neither the catalog nor the bucket changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verification {
+    pub succeeded: bool,
+    pub output: String,
+    /// The bucket's data files, indexes and rollups: how many, and how many of those the checker put back.
+    pub objects: [(u64, u64); 3],
+}
+
+#[derive(Clone)]
 pub struct Recorder {
     began: Instant,
     pub epoch_ns: i64,
-    file: Mutex<LineWriter<File>>,
+    file: Arc<Mutex<LineWriter<File>>>,
+    is_neighbour: bool,
 }
 
 impl Recorder {
     pub fn create(path: &Path) -> anyhow::Result<Self> {
         let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
         let epoch_ns = chrono::Utc::now().timestamp_nanos_opt().context("the clock is centuries off")?;
-        Ok(Self { began: Instant::now(), epoch_ns, file: Mutex::new(LineWriter::new(file)) })
+        Ok(Self {
+            began: Instant::now(),
+            epoch_ns,
+            file: Arc::new(Mutex::new(LineWriter::new(file))),
+            is_neighbour: false,
+        })
+    }
+
+    pub fn for_neighbour(&self) -> Self {
+        Self { is_neighbour: true, ..self.clone() }
     }
 
     pub fn now(&self) -> Moment {
@@ -223,6 +272,7 @@ impl Recorder {
     }
 
     pub fn record(&self, event: Event) {
+        let event = if self.is_neighbour { Event::Neighbour(Box::new(event)) } else { event };
         let line = serde_json::to_string(&event).expect("events are plain data") + "\n";
         self.file.lock().write_all(line.as_bytes()).expect("a history with holes cannot be judged");
     }

@@ -5,6 +5,7 @@
 
 mod args;
 mod batch;
+mod caller;
 mod campaign;
 mod history;
 mod judge;
@@ -13,7 +14,9 @@ mod plan;
 mod promise;
 mod question;
 mod rig;
+mod route;
 mod run;
+mod wide_join;
 
 use std::fs;
 

@@ -3,12 +3,14 @@
 //! An answer is a list of lines, with `|` between the fields. Except in a tally, the first field is the batch's id.
 
 use std::collections::HashMap;
+use std::fmt::{self, Display, Formatter};
 
 use chrono::{DateTime, SecondsFormat};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::batch::{ALL_TIME, Batch, BatchId, CLASSES, LOOSE, Label, SECOND_NS, Signal, Trace, Window};
+use super::wide_join::WideJoin;
 
 /// A census sums times modulo this prime, which cannot overflow.
 const TIME_MODULUS: i64 = 1_000_003;
@@ -29,6 +31,13 @@ pub enum Question {
         batch: BatchId,
         n: u32,
     },
+    /// Like `Token`, but by the end of the token and the start of the next word.
+    Substring {
+        batch: BatchId,
+        n: u32,
+        window: Window,
+        matcher: Matcher,
+    },
     TraceLogs(Trace),
     Newest {
         service: String,
@@ -42,6 +51,7 @@ pub enum Question {
         trace: Trace,
         window: Window,
     },
+    WideJoin(WideJoin),
     /// Like `Newest`, but put together from the search API's pages.
     Pages {
         service: String,
@@ -56,6 +66,13 @@ pub enum Question {
     Trace(Trace),
     /// Through Jaeger's API.
     Search(Search),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Matcher {
+    Like,
+    Ilike,
+    Regexp,
 }
 
 /// `count(*)`, as a dashboard asks for it.
@@ -78,10 +95,21 @@ pub struct Search {
 
 pub enum Call {
     Sql(String),
+    Flight(String),
     /// A path and its query.
     Jaeger(String),
     /// A route of the search API, and the request for the first page.
     Search(&'static str, Value),
+}
+
+impl Display for Call {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        match self {
+            Self::Sql(text) | Self::Jaeger(text) => f.write_str(text),
+            Self::Flight(sql) => write!(f, "over Flight: {sql}"),
+            Self::Search(route, request) => write!(f, "{route} {request}"),
+        }
+    }
 }
 
 impl Question {
@@ -89,8 +117,7 @@ impl Question {
         match self {
             Self::Census { signal, .. } | Self::Tally(Tally { signal, .. }) => *signal,
             Self::Trace(_) | Self::Search(_) => Signal::Spans,
-            Self::Loose | Self::Token { .. } | Self::TraceLogs(_) | Self::Newest { .. } => Signal::Logs,
-            Self::Join { .. } | Self::Pages { .. } | Self::Tail { .. } => Signal::Logs,
+            _ => Signal::Logs,
         }
     }
 
@@ -102,6 +129,15 @@ impl Question {
             Self::Loose => format!("SELECT attributes['req'], count(*) FROM logs WHERE service = '{LOOSE}' GROUP BY 1"),
             Self::Tally(tally) => tally.sql(),
             Self::Token { batch, n } => format!("{LINES} WHERE has_token(body, 'pay{batch}x{n}')"),
+            Self::Substring { batch, n, window, matcher } => {
+                let condition = match matcher {
+                    Matcher::Like => format!("body LIKE '%ay{batch}x{n} set%'"),
+                    Matcher::Ilike => format!("body ILIKE '%AY{batch}X{n} SET%'"),
+                    Matcher::Regexp => format!("regexp_like(body, 'ay{batch}[xz]{n} se(t|w)')"),
+                };
+                format!("{LINES} WHERE {condition} AND {}", during(window))
+            }
+            Self::WideJoin(join) => join.sql(),
             Self::TraceLogs(trace) => format!("{LINES} WHERE trace_id = '{}'", hex::encode(trace.id())),
             Self::Newest { service, window, limit } => {
                 format!("{LINES} WHERE service = '{service}' AND {} ORDER BY time DESC LIMIT {limit}", during(window))
@@ -132,7 +168,7 @@ impl Question {
         })
     }
 
-    /// The lines that `batch` adds, before any limit. Tallies, searches and loose batches are not sums of lines.
+    /// The lines that `batch` adds, before any limit. The other questions are not sums of lines.
     pub fn lines(&self, batch: &Batch) -> Vec<String> {
         if batch.signal != self.signal() || batch.is_loose() {
             return Vec::new();
@@ -141,6 +177,7 @@ impl Question {
         match self {
             Self::Census { windows, .. } => census_line(batch, windows).into_iter().collect(),
             Self::Token { batch: id, n } if *id == batch.id && *n < batch.records => vec![line(*n)],
+            Self::Substring { batch: id, n, .. } if *id == batch.id => vec![line(*n)],
             Self::TraceLogs(trace) | Self::Trace(trace) => batch.part_of(*trace).map(line).collect(),
             Self::Join { trace, window, .. } => {
                 batch.part_of(*trace).filter(|n| window.contains(&batch.time_ns(*n))).map(line).collect()
@@ -149,7 +186,8 @@ impl Question {
             Self::Newest { service, window, .. } | Self::Pages { service, window, .. } => {
                 batch.within(window).filter(|n| batch.label(Label::Service, *n) == service).map(line).collect()
             }
-            Self::Token { .. } | Self::Loose | Self::Tally(_) | Self::Search(_) => Vec::new(),
+            Self::Token { .. } | Self::Substring { .. } => Vec::new(),
+            Self::Loose | Self::Tally(_) | Self::WideJoin(_) | Self::Search(_) => Vec::new(),
         }
     }
 }
@@ -256,14 +294,14 @@ pub fn record_line(batch: &Batch, n: u32) -> String {
     }
 }
 
-fn table(signal: Signal) -> &'static str {
+pub fn table(signal: Signal) -> &'static str {
     match signal {
         Signal::Logs => "logs",
         Signal::Spans => "spans",
     }
 }
 
-fn column(label: Label, signal: Signal) -> &'static str {
+pub fn column(label: Label, signal: Signal) -> &'static str {
     match (label, signal) {
         (Label::Service, _) => "service",
         (Label::Host, _) => "host",
@@ -273,10 +311,10 @@ fn column(label: Label, signal: Signal) -> &'static str {
     }
 }
 
-fn during(window: &Window) -> String {
+pub fn during(window: &Window) -> String {
     format!("time >= '{}' AND time < '{}'", rfc3339(window.start), rfc3339(window.end))
 }
 
-fn rfc3339(time_ns: i64) -> String {
+pub fn rfc3339(time_ns: i64) -> String {
     DateTime::from_timestamp_nanos(time_ns).to_rfc3339_opts(SecondsFormat::Nanos, true)
 }

@@ -47,9 +47,10 @@ async fn start_load(args: &Args, seed: u64, dir: &Path, targets: Vec<Target>) ->
         stale_limit_s: args.stale_limit().as_secs_f64(),
         memory_bytes: args.memory.as_u64(),
         record_only: !args.nodes.is_empty(),
+        has_tenants: args.has_tenants(),
     };
     let load = Load::new(recorder, settings, targets);
-    let rows = load.status().await.context("no node answers /api/v1/status")?.rows;
+    let rows = load.status_of_all_tenants().await.context("no node gives its status to the keys of keys.toml")?.rows;
     ensure!(rows == 0, "the store holds {rows} rows, which would be taken for invented ones: use an empty store");
     load.start(args.rate);
     Ok(load)
@@ -104,7 +105,11 @@ async fn take_stock(args: &Args, rig: &Rig, load: &Load, dir: &Path) -> anyhow::
     sleep(6.0).await;
     while load.recorder.now() < deadline {
         last = rig.inventory(load).await?.or(last);
-        if last.as_ref().is_some_and(|inventory| inventory.balances() && inventory.status.compaction_backlog == 0) {
+        let settled = last.as_ref().filter(|last| last.balances() && last.status.compaction_backlog == 0);
+        if let Some(settled) = settled
+            && let Some(verification) = rig.verify(load, settled).await?
+        {
+            load.recorder.record(Event::Verified(verification));
             break;
         }
         sleep(2.0).await;

@@ -9,6 +9,6 @@ mod sql;
 
 pub use failure::Failure;
 pub use fleet::Fleet;
-pub use node::{Client, Status, Traced};
+pub use node::{Client, Holdings, Status, Traced};
 pub use otlp::{Ack, Export, Signal};
 pub use sql::{Answer, Query, Stats};

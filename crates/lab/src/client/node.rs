@@ -18,9 +18,18 @@ pub struct Status {
     pub files: u64,
     pub bytes: u64,
     pub rows: u64,
+    /// The same three for the whole store, if the key may know them.
+    pub all_tenants: Option<Holdings>,
     pub compaction_backlog: u64,
     pub nodes: Vec<Value>,
     pub leader: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Holdings {
+    pub files: u64,
+    pub bytes: u64,
+    pub rows: u64,
 }
 
 /// An answer of Jaeger's API, with what its headers say.
@@ -51,6 +60,14 @@ impl Client {
 
     pub fn with_key(self, key: impl Into<String>) -> Self {
         Self { key: Some(key.into()), ..self }
+    }
+
+    pub fn without_key(self) -> Self {
+        Self { key: None, ..self }
+    }
+
+    pub fn key(&self) -> Option<&str> {
+        self.key.as_deref()
     }
 
     /// How long a call may take before it is a [`Failure::NoAnswer`].

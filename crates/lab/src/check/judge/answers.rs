@@ -2,12 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use itertools::Itertools;
+
 use super::facts::{Facts, Life, Presence, View, field, is_stored};
 use super::findings::Findings;
-use crate::check::batch::{Batch, BatchId, Identity, LOOSE, LOOSE_LEVEL, Trace};
+use crate::check::batch::{Batch, BatchId, Identity, LOOSE, LOOSE_LEVEL, Signal, Trace};
 use crate::check::history::{Answer, Reading};
 use crate::check::promise::Promise;
 use crate::check::question::{Question, Search, Tally};
+use crate::check::route::Route;
+use crate::check::wide_join::WideJoin;
 
 pub fn check(facts: &Facts, reading: &Reading, answer: &Answer) -> Findings {
     let view = facts.view(reading, answer);
@@ -17,7 +21,13 @@ pub fn check(facts: &Facts, reading: &Reading, answer: &Answer) -> Findings {
     }
     let lines: Vec<_> = answer.lines.iter().map(String::as_str).collect();
     match &reading.question {
-        Question::Tally(tally) => trial.tally(tally),
+        Question::Tally(tally) => {
+            trial.tally(&Tally {
+                bin_seconds: answer.step_ms.map(|ms| (ms / 1000).max(1)).or(tally.bin_seconds),
+                ..tally.clone()
+            });
+        }
+        Question::WideJoin(join) => trial.wide_join(join),
         Question::Loose => trial.loose(),
         Question::Search(search) => trial.search(search, &lines),
         Question::Newest { service, window, limit } | Question::Pages { service, window, limit } => {
@@ -34,7 +44,7 @@ pub fn check(facts: &Facts, reading: &Reading, answer: &Answer) -> Findings {
         Question::Join { spans, .. } if lines.is_empty() && !trial.is_due(*spans) => {}
         question => trial.lines(question, &lines),
     }
-    trial.findings
+    if reading.route == Route::Usual { trial.findings } else { trial.findings.and_so(Promise::EveryRoute) }
 }
 
 fn promise_of(question: &Question) -> Promise {
@@ -171,6 +181,38 @@ impl<'a> Trial<'a> {
                 Promise::ExactCounts,
                 format!("{key:?} is {got}, not {due}..={most}; {others} more are wrong"),
             );
+        }
+    }
+
+    /// Each batch of logs must have the line that goes with some choice among the spans that are in doubt.
+    fn wide_join(&mut self, join: &WideJoin) {
+        let mut by_batch = self.answer.lines.iter().into_group_map_by(|line| field::<BatchId>(line, 0));
+        self.findings.observe(Promise::ExactWideJoins, 1);
+        let mut wrong = Vec::new();
+        for life in
+            self.facts.concerned(&self.reading.question).filter(|life| !life.batch.within(&join.window).is_empty())
+        {
+            let got = by_batch.remove(&Some(life.batch.id)).unwrap_or_default();
+            let presence = self.view.presence(life);
+            let spans = self.facts.batches.range(life.batch.trace(0).batches()).map(|(_, life)| life);
+            let spans =
+                spans.filter(|life| life.batch.signal == Signal::Spans && !life.batch.within(&join.window).is_empty());
+            let spans = spans.map(|life| (self.view.presence(life), life.batch)).collect_vec();
+            if presence == Presence::Expiring || spans.iter().any(|(presence, _)| *presence == Presence::Expiring) {
+                continue;
+            }
+            let choices = spans.iter().map(|(presence, batch)| presence.choices(*batch)).multi_cartesian_product();
+            let possible = choices.cartesian_product(presence.choices(life.batch)).map(|(spans, logs)| {
+                Vec::from_iter(logs.and_then(|logs| join.line(logs, &spans.into_iter().flatten().collect_vec())))
+            });
+            let possible = possible.collect_vec();
+            if !possible.iter().any(|lines| lines.iter().eq(got.iter().copied())) {
+                wrong.push(format!("got {got:?}, not one of {possible:?}; {}", story(life, presence)));
+            }
+        }
+        wrong.extend(by_batch.values().map(|lines| format!("no record that was sent and asked for gives {lines:?}")));
+        if let Some(first) = wrong.first() {
+            self.violate(Promise::ExactWideJoins, format!("{} batches are wrong: {first}", wrong.len()));
         }
     }
 

@@ -53,6 +53,11 @@ impl Presence {
     pub fn is_due(self) -> bool {
         matches!(self, Self::Acked | Self::Seen)
     }
+
+    /// What a snapshot may hold of a batch that is not expiring: all, nothing, or either.
+    pub fn choices(self, batch: &Batch) -> Vec<Option<&Batch>> {
+        (self != Self::Absent).then_some(Some(batch)).into_iter().chain((!self.is_due()).then_some(None)).collect()
+    }
 }
 
 /// The point of view of one answer.
@@ -85,8 +90,8 @@ impl View {
 }
 
 impl<'a> Facts<'a> {
-    pub fn gather(events: &'a [Event]) -> anyhow::Result<Self> {
-        let Some(Event::Began(settings)) = events.first() else { bail!("a history must start with its settings") };
+    pub fn gather(mut events: impl Iterator<Item = &'a Event>) -> anyhow::Result<Self> {
+        let Some(Event::Began(settings)) = events.next() else { bail!("a history must start with its settings") };
         let mut facts = Self {
             settings,
             batches: BTreeMap::new(),
@@ -151,7 +156,7 @@ impl<'a> Facts<'a> {
     /// The batches that a question could reflect.
     pub fn concerned(&self, question: &Question) -> impl Iterator<Item = &Life<'a>> {
         let ids = match question {
-            Question::Token { batch, .. } => *batch..batch + 1,
+            Question::Token { batch, .. } | Question::Substring { batch, .. } => *batch..batch + 1,
             Question::Trace(trace) | Question::TraceLogs(trace) | Question::Join { trace, .. } => trace.batches(),
             _ => 0..BatchId::MAX,
         };

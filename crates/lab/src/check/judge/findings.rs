@@ -39,6 +39,13 @@ impl Findings {
         }
     }
 
+    /// Makes these findings, which are about one answer, one test of a wider promise too.
+    pub fn and_so(mut self, wider: Promise) -> Self {
+        let example = self.0.values().find_map(|finding| finding.examples.first()).cloned();
+        self.expect(wider, example.is_none(), || example.unwrap_or_default());
+        self
+    }
+
     pub fn merge(mut self, later: Self) -> Self {
         for (promise, more) in later.0 {
             let finding = self.0.entry(promise).or_default();

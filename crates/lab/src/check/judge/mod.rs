@@ -1,5 +1,6 @@
 //! Checks a history against every promise. It does no I/O and reads no clock, so a verdict can be had again.
 
+mod access;
 mod answers;
 mod facts;
 mod findings;
@@ -16,18 +17,21 @@ use rayon::prelude::*;
 
 use super::history::{Event, Moment, Reading, Reply};
 use super::plan::Scenario;
-use super::question::Call;
+use super::promise::Promise;
+use super::route::Route;
 use facts::Facts;
 use findings::Findings;
 pub use verdict::{Totals, Verdict};
 
 pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
-    let facts = Facts::gather(events)?;
-    let mut findings = (facts.readings.par_iter())
-        .filter_map(|reading| Some(answers::check(&facts, reading, reading.answer()?)))
-        .reduce(Findings::default, Findings::merge);
-    protocol::check_writes(&facts, &mut findings);
-    protocol::check_readings(&facts, &mut findings);
+    let facts = Facts::gather(events.iter())?;
+    let neighbour = Facts::gather(events.iter().filter_map(|event| match event {
+        Event::Neighbour(own) => Some(&**own),
+        Event::Began(_) | Event::Fault(_) | Event::Retention { .. } => Some(event),
+        _ => None,
+    }))?;
+    let mut findings =
+        check_tenant(&facts, |one| one).merge(check_tenant(&neighbour, |one| one.and_so(Promise::Isolated)));
     let measures = operations::check(events, &facts, &mut findings);
 
     let mut faults = BTreeMap::new();
@@ -46,7 +50,15 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         failed_queries: facts.readings.len() - facts.answers().count(),
     };
     let fell_short = measures.overloads.iter().any(|overload| overload.offered < 4.75 * overload.peak);
+    let is_unanswered = |route| !facts.answers().any(|(reading, _)| reading.route == route);
+    let has_tenants = facts.settings.has_tenants;
     let vacuous = [
+        (has_tenants && neighbour.answers().all(|(_, answer)| answer.lines.is_empty()), "the neighbour saw nothing"),
+        (has_tenants && Route::OTHERS.into_iter().any(is_unanswered), "a route gave no answer"),
+        (
+            has_tenants && !facts.settings.record_only && !findings.0.contains_key(&Promise::Verified),
+            "nothing was verified",
+        ),
         (totals.acked_records == 0, "nothing was acked"),
         (totals.answers == 0, "nothing was answered"),
         (facts.settings.scenario == Scenario::Overload && fell_short, "the overload was not fivefold"),
@@ -67,13 +79,20 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
     })
 }
 
+/// `widen` is given the findings about each answer.
+fn check_tenant(facts: &Facts, widen: fn(Findings) -> Findings) -> Findings {
+    let mut findings = (facts.readings.par_iter())
+        .filter_map(|reading| Some(widen(answers::check(facts, reading, reading.answer()?))))
+        .reduce(Findings::default, Findings::merge);
+    protocol::check_writes(facts, &mut findings);
+    protocol::check_readings(facts, &mut findings);
+    findings
+}
+
 /// Enough about a reading to find it in the nodes' logs and to ask it again.
 fn describe(facts: &Facts, reading: &Reading) -> String {
-    let Reading { question, node, pinned, during, reply, .. } = reading;
-    let call = match question.call() {
-        Call::Sql(text) | Call::Jaeger(text) => text,
-        Call::Search(route, request) => format!("{route} {request}"),
-    };
+    let Reading { question, route, node, pinned, during, reply, .. } = reading;
+    let call = route.call(question).to_string();
     let reply = match reply {
         Reply::Answer(a) => format!("snapshot {:?}, stale {}, partial {}", a.snapshot, a.stale, a.partial),
         failure => format!("{failure:?}"),
@@ -83,6 +102,10 @@ fn describe(facts: &Facts, reading: &Reading) -> String {
         "node {node} at {during:.3?} ({time}), pinned {pinned:?}: {reply}\n{call:.700}{}",
         faults_near(facts, during)
     )
+}
+
+fn faults_at(facts: &Facts, at: Moment) -> String {
+    faults_near(facts, &(at..at))
 }
 
 fn faults_near(facts: &Facts, during: &Range<Moment>) -> String {

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use regex::Regex;
 use serde::Serialize;
 
 use super::facts::{Facts, field};
 use super::findings::Findings;
+use super::{access, faults_at};
 use crate::check::batch::{BatchId, SECOND_NS};
-use crate::check::history::{Event, Fault, Moment, Outcome, Overload, Sample};
+use crate::check::history::{Event, Fault, Moment, Outcome, Overload, Sample, Verification};
 use crate::check::plan::{FaultKind, Scenario};
 use crate::check::promise::Promise;
 use crate::check::question::Question;
@@ -15,6 +17,12 @@ use crate::check::question::Question;
 const FAILOVER_S_MAX: f64 = 6.0;
 const HANDOVER_S_MAX: f64 = 3.0;
 const OVERLOAD_SHARE_MIN: f64 = 0.8;
+/// Of `--memory`.
+const GROWTH_SHARE_MAX: f64 = 0.05;
+/// In the middle of a shorter soak the caches are still filling.
+const SOAK_S_MIN: f64 = 50.0 * 60.0;
+/// A second apart, so this is twice the longest query.
+const SPILL_SAMPLES_MAX: usize = 10;
 /// Nothing says how soon records expire, so they are held to it only once they are this far past the retention.
 const EXPIRY_GRACE_NS: i64 = 2 * 86_400 * SECOND_NS;
 
@@ -29,6 +37,7 @@ pub struct Measures {
     pub interruptions: Vec<Interruption>,
     pub overloads: Vec<Overload>,
     pub resident_bytes_max: u64,
+    pub disk_bytes_max: Option<u64>,
     /// The median in each tenth of the run.
     pub leader_resident_bytes: Vec<u64>,
 }
@@ -59,6 +68,8 @@ pub fn check(events: &[Event], facts: &Facts, findings: &mut Findings) -> Measur
                 findings.expect(Promise::NoOrphans, inventory.balances(), evidence);
                 findings.expect(Promise::Settles, inventory.status.compaction_backlog == 0, evidence);
             }
+            Event::Verified(verification) => findings.expect(Promise::Verified, is_verified(verification), evidence),
+            Event::Knocked(knock) => access::check(facts, knock, findings),
             Event::Overloaded(overload) => {
                 if facts.settings.scenario == Scenario::Overload {
                     let kept = overload.acked > OVERLOAD_SHARE_MIN * overload.peak;
@@ -72,6 +83,8 @@ pub fn check(events: &[Event], facts: &Facts, findings: &mut Findings) -> Measur
         }
     }
     check_samples(&samples, facts, findings, &mut measures);
+    check_disks(&samples, facts, findings);
+    check_level(&samples, facts, findings);
     measures.interruptions = check_interruptions(facts, findings);
     measures
 }
@@ -81,7 +94,7 @@ fn check_samples(samples: &[&Sample], facts: &Facts, findings: &mut Findings, me
         let Some(peak) = sample.resident_bytes.iter().map(|(_, peak)| *peak).max() else { continue };
         // A peak lasts as long as its process, and is one violation.
         let kept = peak <= facts.settings.memory_bytes.max(measures.resident_bytes_max);
-        findings.expect(Promise::MemoryBound, kept, || format!("{sample:.3?}{}", near(facts, sample.at)));
+        findings.expect(Promise::MemoryBound, kept, || format!("{sample:.3?}{}", faults_at(facts, sample.at)));
         measures.resident_bytes_max = measures.resident_bytes_max.max(peak);
     }
     let statuses: Vec<_> = samples.iter().filter_map(|sample| sample.status.as_ref()).collect();
@@ -93,14 +106,47 @@ fn check_samples(samples: &[&Sample], facts: &Facts, findings: &mut Findings, me
         }
     }
     measures.files_deleted = samples.iter().filter_map(|sample| sample.files_deleted).max();
-    let mut leader: Vec<_> = samples.iter().filter_map(|s| Some(s.resident_bytes.get(s.leader?)?.0)).collect();
-    let tenth = leader.len().div_ceil(10).max(1);
-    let median = |part: &mut [u64]| *part.select_nth_unstable(part.len() / 2).1;
-    measures.leader_resident_bytes = leader.chunks_mut(tenth).map(median).collect();
+    measures.leader_resident_bytes = leader_medians(samples, 10);
+    measures.disk_bytes_max = samples.iter().flat_map(|sample| &sample.disk_bytes).map(|(used, _)| *used).max();
 }
 
-fn near(facts: &Facts, at: Moment) -> String {
-    super::faults_near(facts, &(at..at))
+/// Spills share the disk, and end with their queries. So only an excess that lasts is the cache's.
+fn check_disks(samples: &[&Sample], facts: &Facts, findings: &mut Findings) {
+    for spell in samples.windows(SPILL_SAMPLES_MAX + 1) {
+        for node in 0..spell[0].disk_bytes.len() {
+            let kept = spell.iter().any(|sample| sample.disk_bytes[node].0 <= sample.disk_bytes[node].1);
+            findings.expect(Promise::CacheBound, kept, || format!("{:.3?}{}", spell[0], faults_at(facts, spell[0].at)));
+        }
+    }
+}
+
+/// The first two fifths are left to the caches to fill. A leak of 2 MiB a minute breaks this at the default `--memory`.
+fn check_level(samples: &[&Sample], facts: &Facts, findings: &mut Findings) {
+    let load_ended = facts.batches.values().filter_map(|life| life.acked).fold(0.0, f64::max);
+    if facts.settings.scenario == Scenario::Soak && load_ended >= SOAK_S_MIN {
+        let under_load = &samples[..samples.partition_point(|sample| sample.at <= load_ended)];
+        let fifths = leader_medians(under_load, 5);
+        let growth_max = (GROWTH_SHARE_MAX * facts.settings.memory_bytes as f64) as u64;
+        let kept = matches!(fifths[..], [_, _, middle, _, last] if last <= middle + growth_max);
+        findings.expect(Promise::LevelMemory, kept, || format!("the medians of the fifths are {fifths:?} bytes"));
+    }
+}
+
+fn leader_medians(samples: &[&Sample], parts: usize) -> Vec<u64> {
+    let mut leader: Vec<_> = samples.iter().filter_map(|s| Some(s.resident_bytes.get(s.leader?)?.0)).collect();
+    let part = leader.len().div_ceil(parts).max(1);
+    leader.chunks_mut(part).map(|part| *part.select_nth_unstable(part.len() / 2).1).collect()
+}
+
+/// It fetched each live object by its name, so equal numbers mean that the bucket has those names and no others.
+fn is_verified(verification: &Verification) -> bool {
+    let summary = Regex::new(r"(\d+) data files?, (\d+) index(?:es)? and (\d+) rollups?").expect("it is valid");
+    let Some(found) = summary.captures(&verification.output) else { return false };
+    let mut counts = found.extract::<3>().1.into_iter().zip(verification.objects);
+    verification.succeeded
+        && counts.all(|(live, (listed, restored))| {
+            live.parse().is_ok_and(|live| (listed - restored..=listed).contains(&live))
+        })
 }
 
 /// Counts the acked batches that the last audit no longer found.

@@ -8,6 +8,7 @@ use super::findings::Findings;
 use crate::check::history::{Moment, Outcome, Reading, Reply};
 use crate::check::plan::FaultKind;
 use crate::check::promise::Promise;
+use crate::check::route::Route;
 
 /// How an error says that a file is not as the catalog has it.
 const DAMAGE_WORDS: [&str; 7] = ["not found", "notfound", "nosuchkey", "missing", "damaged", "corrupt", "checksum"];
@@ -51,7 +52,13 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
         let is_calm = !facts.settings.record_only && reading.during.end < first_fault;
         match &reading.reply {
             Reply::Answer(answer) => {
-                findings.expect(Promise::OneSnapshot, answer.snapshot.is_some() || answer.lines.is_empty(), evidence);
+                if reading.route != Route::Flight {
+                    findings.expect(
+                        Promise::OneSnapshot,
+                        answer.snapshot.is_some() || answer.lines.is_empty(),
+                        evidence,
+                    );
+                }
                 if reading.allow_partial || answer.partial {
                     let has_cause = reading.allow_partial && !is_calm;
                     findings.expect(Promise::PartialOnRequest, !answer.partial || has_cause, evidence);
@@ -80,7 +87,9 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
             }
             Reply::Failure { status, error, retryable } => {
                 let documented = matches!(status, 429 | 504) || (*status == 503 && !is_calm);
-                findings.expect(Promise::QueryStatus, documented && retryable.is_some(), evidence);
+                // A 503 for a damaged file is the one failure that a retry cannot cure.
+                let says_what_to_do = retryable.is_some_and(|retryable| retryable || *status == 503);
+                findings.expect(Promise::QueryStatus, documented && says_what_to_do, evidence);
                 let error = error.to_lowercase();
                 if DAMAGE_WORDS.iter().any(|word| error.contains(word)) && !is_during_damage(facts, reading) {
                     findings.expect(Promise::FilesOutliveReaders, false, evidence);

@@ -1,11 +1,16 @@
 //! Histories made by hand: an honest one passes, and each way of going wrong is caught as what it is.
 
+use serde_json::{Value, json};
+
 use super::judge;
 use crate::check::batch::{ALL_TIME, Batch, Identity, Label, SECOND_NS, Signal, TICK_NS};
+use crate::check::caller::Caller;
 use crate::check::history::*;
 use crate::check::plan::{FaultKind, Scenario};
 use crate::check::promise::Promise::{self, *};
 use crate::check::question::{Question, Search, Tally, record_line};
+use crate::check::route::Route;
+use crate::check::wide_join::{JoinKind, WideJoin};
 
 const EPOCH_NS: i64 = 1_800_000_000 * SECOND_NS;
 const DAY_S: f64 = 86_400.0;
@@ -50,7 +55,7 @@ fn lines(question: &Question, batches: &[Batch]) -> Vec<String> {
 
 fn reading(at: f64, question: Question, snapshot: u64, lines: Vec<String>) -> Reading {
     let reply = Reply::Answer(Answer { snapshot: Some(snapshot), lines, ..Answer::default() });
-    Reading { question, node: 0, pinned: None, allow_partial: false, during: at..at + 0.1, reply }
+    Reading { question, route: Route::Usual, node: 0, pinned: None, allow_partial: false, during: at..at + 0.1, reply }
 }
 
 fn said(at: f64, question: Question, snapshot: u64, lines: Vec<String>) -> Event {
@@ -83,6 +88,7 @@ fn history(scenario: Scenario, more: &[Event]) -> Vec<Event> {
         stale_limit_s: 4.0,
         memory_bytes: 1000,
         record_only: false,
+        has_tenants: false,
     };
     let mut events = vec![Event::Began(settings), fault(FaultKind::StoreErrors, 1.0..2.0)];
     events.extend([logs(), spans(), unacked()].map(|batch| Event::Made { at: 1.0, batch }));
@@ -187,6 +193,55 @@ fn a_join_is_owed_once_its_span_is_there() {
     check(&[seen.clone(), said(10.0, join(1), 5, vec![])], &[ExactJoins]);
     let in_doubt = Event::Made { at: 2.0, batch: batch(3, Signal::Spans) };
     check(&[seen, in_doubt, said(10.0, join(3), 5, vec![])], &[]);
+}
+
+#[test]
+fn a_wide_join_fits_some_choice_of_the_batches_in_doubt() {
+    let in_doubt = batch(3, Signal::Spans);
+    for kind in [JoinKind::Inner, JoinKind::Left, JoinKind::Semi, JoinKind::Anti] {
+        let join = WideJoin {
+            kind,
+            window: ALL_TIME,
+            only: (Signal::Spans, Label::Host, spans().label(Label::Host, 0).into()),
+        };
+        let line = |logs: Batch, spans: &[&Batch]| join.line(&logs, spans).unwrap();
+        let gave =
+            |lines| [Event::Made { at: 2.0, batch: in_doubt }, said(10.0, Question::WideJoin(join.clone()), 5, lines)];
+        check(&gave(vec![line(logs(), &[&spans()])]), &[]);
+        check(&gave(vec![line(logs(), &[&spans(), &in_doubt]), line(unacked(), &[&spans(), &in_doubt])]), &[]);
+        check(&gave(vec![]), &[ExactWideJoins]);
+        check(&gave(vec![line(logs(), &[&spans()]); 2]), &[ExactWideJoins]);
+        check(&gave(vec![line(logs(), &[&Batch { records: 50, ..spans() }])]), &[ExactWideJoins]);
+    }
+}
+
+#[test]
+fn other_routes_are_held_to_the_same() {
+    let flown = |batches: &[Batch]| {
+        amended(saw(10.0, 5, batches), |reading, answer| (reading.route, answer.snapshot) = (Route::Flight, None))
+    };
+    check(&[flown(&[logs()])], &[]);
+    check(&[flown(&[])], &[Durable, EveryRoute]);
+}
+
+#[test]
+fn tenants_and_strangers_are_kept_out() {
+    let theirs = |event| Event::Neighbour(Box::new(event));
+    let copied =
+        |seen: &[Batch]| [Event::Made { at: 2.0, batch: logs() }, acked(logs(), 2.0), saw(10.0, 5, seen)].map(theirs);
+    check(&copied(&[logs()]), &[]);
+    check(&copied(&[]), &[Durable, Isolated]);
+    check(&copied(&[logs(), unacked()]), &[Intact, Isolated]);
+
+    let got =
+        |caller, status, body| [Event::Knocked(Knock { at: 9.0, caller, node: 0, call: String::new(), status, body })];
+    check(&got(Caller::Newcomer, 200, json!({ "rows": [[0]], "stats": { "files_total": 0 } })), &[]);
+    check(&got(Caller::Newcomer, 200, json!({ "rows": [[1]] })), &[Isolated]);
+    check(&got(Caller::Newcomer, 200, json!({ "rows": [], "stats": { "files_total": 3 } })), &[Isolated]);
+    check(&got(Caller::Newcomer, 401, Value::Null), &[Isolated]);
+    check(&got(Caller::Forger, 401, Value::Null), &[]);
+    check(&got(Caller::Reader, 200, Value::Null), &[KeysHold]);
+    check(&got(Caller::Owner, 200, Value::Null), &[Rejections]);
 }
 
 #[test]
@@ -305,6 +360,31 @@ fn operators_get_what_they_were_promised() {
     check_in(Scenario::Failover, &resumed(FaultKind::KillLeader, 15.0)[..2], &[Failover]);
     check_in(Scenario::Failover, &resumed(FaultKind::KillLeader, 16.0), &[Failover]);
     check_in(Scenario::Failover, &resumed(FaultKind::TerminateLeader, 13.0), &[Handover]);
+}
+
+#[test]
+fn memory_is_level_and_the_disk_holds_only_what_it_should() {
+    let soak = |bytes_per_minute: u64| {
+        let sample = |minute| Sample {
+            at: minute as f64 * 60.0,
+            leader: Some(0),
+            resident_bytes: vec![(minute * bytes_per_minute, 0)],
+            ..Sample::default()
+        };
+        (0..60).map(sample).map(Event::Sampled).chain([acked(unacked(), 3600.0)]).collect::<Vec<_>>()
+    };
+    check_in(Scenario::Soak, &soak(2), &[]);
+    check_in(Scenario::Soak, &soak(3), &[LevelMemory]);
+
+    let over = |samples| vec![Event::Sampled(Sample { disk_bytes: vec![(101, 100)], ..Sample::default() }); samples];
+    check(&over(10), &[]);
+    check(&over(11), &[CacheBound]);
+
+    let output = "Snapshot 2: 5 data files, 2 indexes and 1 rollups, 3.4 KiB.";
+    let verified = |succeeded, objects| [Event::Verified(Verification { succeeded, output: output.into(), objects })];
+    check(&verified(true, [(6, 1), (2, 1), (1, 0)]), &[]);
+    check(&verified(true, [(5, 0), (3, 0), (1, 0)]), &[Verified]);
+    check(&verified(false, [(5, 0), (2, 0), (1, 0)]), &[Verified]);
 }
 
 #[test]

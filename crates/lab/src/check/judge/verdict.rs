@@ -103,6 +103,10 @@ impl Display for Verdict {
             let (most, limit) = (self.measures.resident_bytes_max >> 20, self.settings.memory_bytes >> 20);
             writeln!(f, "memory:  at most {most} of {limit} MiB; the leader's over time {leader:?}")?;
         }
+        self.measures
+            .disk_bytes_max
+            .iter()
+            .try_for_each(|most| writeln!(f, "cache:   at most {} MiB on disk", most >> 20))?;
         for pause in &self.measures.interruptions {
             writeln!(
                 f,

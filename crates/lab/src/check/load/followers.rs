@@ -14,6 +14,7 @@ use super::{Load, sleep};
 use crate::check::batch::{Label, Signal};
 use crate::check::history::{Answer, Event, Moment, Reading, Reply};
 use crate::check::question::{Call, Question};
+use crate::check::route::Route;
 
 /// A tail ends, and is judged, at its first chance after this long.
 const TAIL_S: f64 = 8.0;
@@ -101,8 +102,7 @@ impl Load {
                 Err(reply) => reply,
             };
             let has_expired = matches!(reply, Reply::Failure { status: 410, .. });
-            let reading = Reading { question: question.clone(), node, pinned, allow_partial: false, during, reply };
-            self.recorder.record(Event::Asked(reading));
+            self.record_paging(question.clone(), node, pinned, during, reply);
             if has_expired {
                 break;
             }
@@ -112,14 +112,11 @@ impl Load {
     }
 
     fn record_whole(&self, question: Question, answer: Answer, during: Range<Moment>) {
-        let (node, reply) = (Reading::SEVERAL_NODES, Reply::Answer(answer));
-        self.recorder.record(Event::Asked(Reading {
-            question,
-            node,
-            pinned: None,
-            allow_partial: false,
-            during,
-            reply,
-        }));
+        self.record_paging(question, Reading::SEVERAL_NODES, None, during, Reply::Answer(answer));
+    }
+
+    fn record_paging(&self, question: Question, node: usize, pinned: Option<u64>, during: Range<Moment>, reply: Reply) {
+        let reading = Reading { question, route: Route::Usual, node, pinned, allow_partial: false, during, reply };
+        self.recorder.record(Event::Asked(reading));
     }
 }

@@ -1,8 +1,12 @@
 //! The clients: they write and read without regard to faults, and record every exchange.
 
+mod analysts;
 mod export;
+mod flight;
 mod flood;
 mod followers;
+mod lines;
+mod outsiders;
 mod readers;
 mod target;
 mod writers;
@@ -19,19 +23,24 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::batch::Batch;
+use super::caller::Caller;
 use super::history::{Event, Moment, Recorder, Settings, Status};
-use super::plan::Scenario;
+use crate::client::{self, Holdings};
 pub use target::Target;
 
 /// Writes, or rounds of questions, under way at once. Beyond it the load waits, as a client's full queue would.
 const UNDER_WAY_MAX: usize = 256;
 const ROUNDS_PER_SECOND: f64 = 6.0;
+/// Of the owner's rates, the share that the neighbour adds.
+const NEIGHBOUR_SHARE: f64 = 0.125;
 
 pub struct Load {
     pub recorder: Recorder,
     pub settings: Settings,
     targets: Vec<Target>,
     ledger: Mutex<Ledger>,
+    /// The clients of a second tenant, who stop with these.
+    neighbour: Option<Arc<Load>>,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -49,21 +58,37 @@ struct Ledger {
 impl Load {
     pub fn new(recorder: Recorder, settings: Settings, targets: Vec<Target>) -> Arc<Self> {
         recorder.record(Event::Began(settings.clone()));
-        let last_served = vec![[f64::MIN; 2]; targets.len()];
-        let ledger = Ledger { batches: Vec::new(), acked_records: 0, retention_s: settings.retention_s, last_served };
         let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
-        Arc::new(Self { recorder, settings, targets, ledger: Mutex::new(ledger), stop, tasks })
+        let tenant = |recorder, targets: Vec<_>, settings: Settings, neighbour| {
+            let (last_served, retention_s) = (vec![[f64::MIN; 2]; targets.len()], settings.retention_s);
+            let ledger = Mutex::new(Ledger { batches: Vec::new(), acked_records: 0, retention_s, last_served });
+            Arc::new(Self { recorder, settings, targets, ledger, neighbour, stop: stop.clone(), tasks: tasks.clone() })
+        };
+        if !settings.has_tenants {
+            return tenant(recorder, targets, settings, None);
+        }
+        let targets_of = |caller| targets.iter().map(|target| target.as_caller(caller)).collect();
+        let unlike = Settings { seed: !settings.seed, ..settings };
+        let neighbour = tenant(recorder.for_neighbour(), targets_of(Caller::Neighbour), unlike, None);
+        tenant(recorder, targets_of(Caller::Owner), settings, Some(neighbour))
     }
 
+    /// Each kind of client has a random stream of its own, so that a new one leaves the others' choices as they were.
     pub fn start(self: &Arc<Self>, records_per_second: f64) {
-        self.repeat(records_per_second / writers::RECORDS_MEAN, 1, Self::write_something);
+        let writes_per_second = records_per_second / writers::RECORDS_MEAN;
+        self.repeat(writes_per_second, 1, Self::write_something);
         self.repeat(ROUNDS_PER_SECOND, 2, Self::read_something);
-        // The other scenarios hold times and rates to limits that were set for the load above.
-        if self.settings.scenario == Scenario::Mixed {
-            self.repeat(0.25, 3, Self::follow_tail);
-            self.repeat(0.5, 4, Self::turn_pages);
-            self.repeat(1.0, 5, Self::join_something);
-        }
+        let Some(neighbour) = &self.neighbour else { return };
+        self.repeat(0.25, 3, Self::follow_tail);
+        self.repeat(0.5, 4, Self::turn_pages);
+        self.repeat(1.0, 5, Self::join_something);
+        self.repeat(1.5, 6, Self::read_otherwise);
+        self.repeat(0.5, 7, Self::join_widely);
+        self.repeat(0.5, 8, Self::ask_as_others);
+        self.repeat(0.5, 9, Self::write_wrongly);
+        self.repeat(0.5, 10, Self::copy_to_neighbour);
+        neighbour.repeat(writes_per_second * NEIGHBOUR_SHARE, 1, Self::write_something);
+        neighbour.repeat(ROUNDS_PER_SECOND * NEIGHBOUR_SHARE, 2, Self::read_something);
     }
 
     /// Returns once every exchange has ended and been recorded.
@@ -105,20 +130,36 @@ impl Load {
     /// Announces a retention that the next pocket of late records falls outside of, and returns it.
     pub fn shorten_retention(&self) -> Duration {
         const SHORTEST_S: f64 = 6.0 * 3600.0;
-        let mut ledger = self.ledger.lock();
-        ledger.retention_s = (ledger.retention_s * 0.75).max(SHORTEST_S).min(ledger.retention_s).floor();
-        self.recorder.record(Event::Retention { at: self.recorder.now(), seconds: ledger.retention_s });
-        Duration::from_secs_f64(ledger.retention_s)
+        let longer = self.ledger.lock().retention_s;
+        let seconds = (longer * 0.75).max(SHORTEST_S).min(longer).floor();
+        self.tenants().for_each(|tenant| tenant.ledger.lock().retention_s = seconds);
+        self.recorder.record(Event::Retention { at: self.recorder.now(), seconds });
+        Duration::from_secs_f64(seconds)
+    }
+
+    /// Counts the owner's data alone.
+    pub async fn status(&self) -> Option<Status> {
+        self.status_of(|_| None).await
+    }
+
+    pub async fn status_of_all_tenants(&self) -> Option<Status> {
+        self.status_of(|status| status.all_tenants).await
     }
 
     /// From the first node to answer that knows of a leader: one that is starting reports zeros.
-    pub async fn status(&self) -> Option<Status> {
+    async fn status_of(&self, wider: fn(&client::Status) -> Option<Holdings>) -> Option<Status> {
         let statuses = futures::future::select_ok(self.targets.iter().map(|target| {
             Box::pin(async { target.client.status().await.ok().filter(|status| status.leader.is_some()).ok_or(()) })
         }));
         let status = tokio::time::timeout(Duration::from_secs(2), statuses).await.ok()?.ok()?.0;
-        let crate::client::Status { snapshot, files, bytes, rows, compaction_backlog, leader, .. } = status;
+        let own = Holdings { files: status.files, bytes: status.bytes, rows: status.rows };
+        let Holdings { files, bytes, rows } = wider(&status).unwrap_or(own);
+        let client::Status { snapshot, compaction_backlog, leader, .. } = status;
         Some(Status { snapshot, files, bytes, rows, compaction_backlog, leader })
+    }
+
+    fn tenants(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.neighbour.as_deref())
     }
 
     fn any_node(&self, rng: &mut SmallRng) -> usize {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -10,6 +11,7 @@ use super::{Load, sleep};
 use crate::check::batch::{ALL_TIME, Batch, Label, SECOND_NS, Signal, Window};
 use crate::check::history::{Answer, Event, Moment, Reading, Reply};
 use crate::check::question::{Call, Question, Search, Tally, disjoint};
+use crate::check::route::Route;
 
 /// A roll call looks this far back for unsettled batches, and asks about no more than `ROLL_CALL_MAX`.
 const RECENT_BATCHES: usize = 2000;
@@ -69,15 +71,20 @@ impl Load {
 
     /// Like [`Load::try_audit`], when nothing but the damaged file could excuse a failure.
     pub async fn audit(&self, node: usize, damaged: Option<&str>) {
-        if let Err(error) = self.try_audit(node, damaged).await {
+        for error in self.try_audit(node, damaged).await {
             let damaged = damaged.map(str::to_owned);
             self.recorder.record(Event::Unanswered { at: self.recorder.now(), error, damaged });
         }
     }
 
-    /// Takes a census of everything, starting on `node`, and stops at the first part that cannot be had.
-    /// `damaged` is the name of a file that an error may blame.
-    pub async fn try_audit(&self, mut node: usize, damaged: Option<&str>) -> Result<(), String> {
+    /// Takes a census of everything, starting on `node`. For each tenant it stops at the first part that cannot be had,
+    /// and returns why. `damaged` is the name of a file that an error may blame.
+    pub async fn try_audit(&self, node: usize, damaged: Option<&str>) -> Vec<String> {
+        let audits = join_all(self.tenants().map(|tenant| tenant.audit_own(node, damaged))).await;
+        audits.into_iter().filter_map(Result::err).collect()
+    }
+
+    async fn audit_own(&self, mut node: usize, damaged: Option<&str>) -> Result<(), String> {
         'questions: for question in self.audit_questions() {
             let mut error = String::new();
             for _ in 0..AUDIT_TRIES {
@@ -126,14 +133,26 @@ impl Load {
         pinned: Option<u64>,
         allow_partial: bool,
     ) -> Reply {
+        self.ask_by(Route::Usual, question, node, pinned, allow_partial).await
+    }
+
+    pub(super) async fn ask_by(
+        &self,
+        route: Route,
+        question: &Question,
+        node: usize,
+        pinned: Option<u64>,
+        allow_partial: bool,
+    ) -> Reply {
         let start = self.recorder.now();
-        let reply = self.targets[node].ask(question.call(), pinned, allow_partial).await;
+        let reply = self.targets[node].ask(route.call(question), pinned, allow_partial).await;
         let (question, during) = (question.clone(), start..self.recorder.now());
-        if pinned.is_none() && matches!(reply, Reply::Answer(Answer { stale: false, partial: false, .. })) {
+        let is_afresh = matches!(reply, Reply::Answer(Answer { stale: false, partial: false, .. }));
+        if route == Route::Usual && pinned.is_none() && is_afresh {
             let last = &mut self.ledger.lock().last_served[node][1];
             *last = start.max(*last);
         }
-        let reading = Reading { question, node, pinned, allow_partial, during, reply: reply.clone() };
+        let reading = Reading { question, route, node, pinned, allow_partial, during, reply: reply.clone() };
         self.recorder.record(Event::Asked(reading));
         reply
     }
@@ -154,7 +173,7 @@ impl Load {
     }
 }
 
-fn draw_question(batch: &Batch, now_ns: i64, rng: &mut SmallRng) -> Question {
+pub(super) fn draw_question(batch: &Batch, now_ns: i64, rng: &mut SmallRng) -> Question {
     let n = rng.random_range(0..batch.records);
     let service = batch.label(Label::Service, n).to_owned();
     let reach_s = *[2, 20, 200, 4000].choose(rng).expect("not empty");
@@ -177,7 +196,7 @@ fn draw_question(batch: &Batch, now_ns: i64, rng: &mut SmallRng) -> Question {
     }
 }
 
-fn draw_tally(batch: &Batch, n: u32, window: Window, rng: &mut SmallRng) -> Tally {
+pub(super) fn draw_tally(batch: &Batch, n: u32, window: Window, rng: &mut SmallRng) -> Tally {
     use Label::*;
     let groupings: [&[Label]; 8] = [&[], &[], &[Service], &[Service], &[Level], &[Service, Level], &[Host], &[Route]];
     let by = groupings.choose(rng).expect("not empty").to_vec();

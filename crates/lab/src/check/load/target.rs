@@ -6,10 +6,12 @@ use std::time::Duration;
 use opentelemetry_proto::tonic::collector::logs::v1::logs_service_client::LogsServiceClient;
 use opentelemetry_proto::tonic::collector::trace::v1::trace_service_client::TraceServiceClient;
 use prost::Message;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 
+use super::{flight, lines};
+use crate::check::caller::Caller;
 use crate::check::history::{Answer, Outcome, Reply, Transport};
 use crate::check::question::Call;
 use crate::client::{Client, Export, Failure, Query, Signal};
@@ -40,10 +42,16 @@ impl Target {
         Ok(Self { client, grpc, query_timeout })
     }
 
+    /// The same node, over the same connections.
+    pub fn as_caller(&self, caller: Caller) -> Self {
+        let client = caller.key().into_iter().fold(self.client.clone().without_key(), Client::with_key);
+        Self { client, grpc: self.grpc.clone(), ..*self }
+    }
+
     pub async fn write(&self, export: Export, transport: Transport, patience: Option<Duration>) -> Outcome {
         let write = async {
             match (transport, &self.grpc) {
-                (Transport::Grpc, Some(channel)) => write_grpc(channel.clone(), &export).await,
+                (Transport::Grpc, Some(channel)) => write_grpc(channel.clone(), self.client.key(), &export).await,
                 (Transport::HttpGzip, _) => self.write_http(&export.gzip()).await,
                 _ => self.write_http(&export).await,
             }
@@ -68,11 +76,26 @@ impl Target {
                     let timeout_ms = Some(self.query_timeout.as_millis() as u64);
                     self.ask_sql(&Query { sql, timeout_ms, allow_partial, snapshot }).await
                 }
+                Call::Flight(sql) => match &self.grpc {
+                    Some(channel) => flight::ask(channel.clone(), self.client.key().map(Into::into), sql).await,
+                    None => Err(Failure::NoAnswer("the node's gRPC address was not given".into())),
+                },
                 Call::Jaeger(path) => self.ask_jaeger(&path).await,
                 Call::Search(route, request) => Ok(self.ask_search(route, request).await?.answer),
             }
         };
         self.in_time(ask).await.map_or_else(|failure| failure, Reply::Answer)
+    }
+
+    /// The status and the body, whatever they are, if any came.
+    pub async fn knock(&self, call: &Call) -> Option<(u16, Value)> {
+        let request = match call {
+            Call::Sql(sql) | Call::Flight(sql) => self.client.post("/api/v1/sql").json(&json!({ "sql": sql })),
+            Call::Jaeger(path) => self.client.get(path),
+            Call::Search(route, request) => self.client.post(route).json(request),
+        };
+        let response = request.send().await.ok()?;
+        Some((response.status().as_u16(), response.json().await.unwrap_or_default()))
     }
 
     pub async fn page(&self, route: &str, request: Value) -> Result<Page, Reply> {
@@ -94,15 +117,20 @@ impl Target {
     async fn ask_search(&self, route: &str, mut request: Value) -> Result<Page, Failure> {
         request["timeout_ms"] = (self.query_timeout.as_millis() as u64).into();
         let body = self.client.search(route, &request).await?;
-        let (snapshot, lines) = (body["snapshot"].as_u64(), items(&body["rows"]).map(log_line).collect());
-        let answer = Answer { snapshot, stale: body["stale"] == true, partial: body["partial"] == true, lines };
+        let answer = Answer {
+            snapshot: body["snapshot"].as_u64(),
+            stale: body["stale"] == true,
+            partial: body["partial"] == true,
+            lines: lines::of_search(&body),
+            step_ms: body["step_ms"].as_i64(),
+        };
         Ok(Page { answer, next: body["next"].clone(), behind: body["behind"] == true })
     }
 
     async fn ask_sql(&self, query: &Query) -> Result<Answer, Failure> {
         let answer = self.client.query(query).await?;
-        let lines = answer.rows.iter().map(line).collect();
-        Ok(Answer { snapshot: Some(answer.snapshot), stale: answer.stale, partial: answer.partial, lines })
+        let (snapshot, lines) = (Some(answer.snapshot), answer.rows.iter().map(lines::line).collect());
+        Ok(Answer { snapshot, stale: answer.stale, partial: answer.partial, lines, step_ms: None })
     }
 
     /// Not through the client's own call, because a 404 is an answer too, and its snapshot matters.
@@ -118,41 +146,20 @@ impl Target {
             let (message, retryable) = (body["error"].to_string(), body["retryable"].as_bool());
             return Err(Failure::Refused { status, message, retry_after: None, retryable });
         }
-        let lines = items(&body["data"]).flat_map(|trace| items(&trace["spans"]).map(|span| span_line(trace, span)));
-        Ok(Answer { snapshot, stale: stale || body["stale"] == true, partial: false, lines: lines.collect() })
+        Ok(Answer {
+            snapshot,
+            stale: stale || body["stale"] == true,
+            lines: lines::of_jaeger(&body),
+            ..Answer::default()
+        })
     }
 }
 
-fn log_line(row: &Value) -> String {
-    let [req, n, route] = ["req", "n", "route"].map(|key| &row["attributes"][key]);
-    let [time, service, host, level] = ["time", "service", "host", "level"].map(|column| &row[column]);
-    line([req, n, time, service, host, level, route, &row["trace_id"], &row["span_id"], &row["body"]])
-}
-
-fn span_line(trace: &Value, span: &Value) -> String {
-    fn tag<'a>(owner: &'a Value, key: &str) -> &'a Value {
-        items(&owner["tags"]).find(|tag| tag["key"] == key).map_or(&Value::Null, |tag| &tag["value"])
-    }
-    let process = &trace["processes"][span["processID"].as_str().unwrap_or_default()];
-    let origin =
-        [tag(span, "req"), tag(span, "n"), &span["startTime"], &process["serviceName"], tag(process, "host.name")];
-    line(origin.into_iter().chain(["traceID", "spanID", "operationName", "duration"].map(|field| &span[field])))
-}
-
-fn items(array: &Value) -> impl Iterator<Item = &Value> {
-    array.as_array().into_iter().flatten()
-}
-
-fn line<'a>(values: impl IntoIterator<Item = &'a Value>) -> String {
-    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-    values.into_iter().map(text).collect::<Vec<_>>().join("|")
-}
-
-async fn write_grpc(channel: Channel, export: &Export) -> Outcome {
+async fn write_grpc(channel: Channel, key: Option<&str>, export: &Export) -> Outcome {
     let rejection = match export.signal {
-        Signal::Logs => (LogsServiceClient::new(channel).export(grpc_request(export)).await)
+        Signal::Logs => (LogsServiceClient::new(channel).export(grpc_request(key, export)).await)
             .map(|reply| reply.into_inner().partial_success.map(|p| (p.rejected_log_records, p.error_message))),
-        Signal::Traces => (TraceServiceClient::new(channel).export(grpc_request(export)).await)
+        Signal::Traces => (TraceServiceClient::new(channel).export(grpc_request(key, export)).await)
             .map(|reply| reply.into_inner().partial_success.map(|p| (p.rejected_spans, p.error_message))),
     };
     match rejection.map(Option::unwrap_or_default) {
@@ -168,10 +175,13 @@ fn is_retryable(status: &Status) -> bool {
     status.code() == Code::Unavailable && String::from_utf8_lossy(status.details()).contains("google.rpc.RetryInfo")
 }
 
-fn grpc_request<T: Message + Default>(export: &Export) -> Request<T> {
+fn grpc_request<T: Message + Default>(key: Option<&str>, export: &Export) -> Request<T> {
     let mut request = Request::new(T::decode(export.body.clone()).expect("only protobuf goes over gRPC"));
-    if let Some(key) = &export.idempotency_key {
-        request.metadata_mut().insert("idempotency-key", key.parse().expect("keys are ASCII"));
+    let authorization = key.map(|key| format!("Bearer {key}"));
+    for (name, value) in [("authorization", &authorization), ("idempotency-key", &export.idempotency_key)] {
+        if let Some(value) = value {
+            request.metadata_mut().insert(name, value.parse().expect("keys are ASCII"));
+        }
     }
     request
 }

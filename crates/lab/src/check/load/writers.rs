@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::export::export;
-use super::{Load, sleep};
+use super::{Ledger, Load, sleep};
 use crate::check::batch::{Batch, Identity, SECOND_NS, Signal, TICK_NS};
 use crate::check::history::{Attempt, Event, Outcome, Transport};
 use crate::client::Export;
@@ -77,7 +77,7 @@ impl Load {
     }
 
     /// Retries, on any node and by any transport, until acked or out of patience.
-    async fn deliver(&self, batch: &Batch, rng: &mut SmallRng) {
+    pub(super) async fn deliver(&self, batch: &Batch, rng: &mut SmallRng) {
         let (export, deadline) = (export(batch), self.recorder.now() + PERSISTENCE_S);
         while !self.attempt(batch, export.clone(), self.any_node(rng), transport(batch, rng), None).await {
             if self.stop.is_cancelled() || self.recorder.now() > deadline {
@@ -154,6 +154,10 @@ impl Load {
         let mut ledger = self.ledger.lock();
         batch.id = ledger.batches.len() as u32;
         batch.start_ns += i64::from(batch.id) % TICK_NS - batch.start_ns % TICK_NS;
+        self.enter(&mut ledger, batch)
+    }
+
+    pub(super) fn enter(&self, ledger: &mut Ledger, batch: Batch) -> Batch {
         ledger.batches.push((batch, f64::MAX));
         self.recorder.record(Event::Made { at: self.recorder.now(), batch });
         batch

@@ -5,6 +5,8 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use nix::sys::statvfs::statvfs;
+
 /// The disk is twice this.
 pub const CACHE_MIB: u64 = 128;
 const FILLER: &str = "filler";
@@ -34,6 +36,12 @@ impl Disk {
 
     pub fn make_room(&self) -> io::Result<()> {
         fs::remove_file(self.dir.join(FILLER))
+    }
+
+    /// What the node has there, open files without a name included. Unknown while the disk is shared or filled.
+    pub fn used_bytes(&self) -> Option<u64> {
+        let disk = statvfs(&self.dir).ok().filter(|_| self.is_fillable && !self.dir.join(FILLER).exists())?;
+        Some((disk.blocks() - disk.blocks_free()) * disk.fragment_size())
     }
 
     /// Copies what it can of a running node's cache, as a snapshot of its disk would.

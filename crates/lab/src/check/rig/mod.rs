@@ -10,12 +10,14 @@ mod shim;
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
 
 use super::args::Args;
-use super::history::{Event, Inventory, Sample};
+use super::caller::KEYS;
+use super::history::{Event, Inventory, Sample, Verification};
 use super::load::{Load, Target, sleep};
 use crate::cluster::{Cluster, NodeSpec, Store};
 use bucket::Bucket;
@@ -30,6 +32,9 @@ const UNCACHED: usize = SERVERS - 1;
 /// Apart from the rest, so that they can be paused alone.
 const COMPACTORS: [usize; 2] = [3, 4];
 const NODES: usize = SERVERS + COMPACTORS.len();
+const FOLDERS: [&str; 3] = ["data", "index", "rollup"];
+/// Far beyond the download of any run's store.
+const VERIFY_PATIENCE: Duration = Duration::from_secs(600);
 
 pub struct Rig {
     members: Vec<Member>,
@@ -49,19 +54,24 @@ impl Rig {
         let bucket = Bucket::open(args.s3_endpoint.as_deref(), &args.bucket).await?;
         let s3_endpoint = Some(format!("http://{}", network.front(BUCKET, bucket.address)?));
         let mut cluster = Cluster::new(args.server()?, Store { url: bucket.url(), s3_endpoint })?.keep_logs_in(logs)?;
+        let keys = cluster.scratch().join("keys.toml");
+        std::fs::write(&keys, KEYS)?;
         let mut disks = Vec::new();
         for index in 0..NODES {
             let mut spec = NodeSpec::new(if index < SERVERS { "ingest,query,catalog" } else { "compact" })
                 .flag("cache-size", if index < UNCACHED { format!("{CACHE_MIB}MiB") } else { "0".into() })
                 .flag("memory", format!("{}MiB", args.memory.as_u64() >> 20))
                 .flag("flush-interval", "100ms")
-                // The data is small, so by default no query would leave its node. The node without a cache keeps
+                // The data is small, so at the servers' default few queries would leave its node. The node without a cache keeps
                 // its scans, or its peers' caches would hide damage from it.
-                .env("STRATUM_FAN_OUT_ABOVE", if index == UNCACHED { "1TiB" } else { "0" })
+                .env("STRATUM_FAN_OUT_ABOVE", if index == UNCACHED { "1TiB" } else { &args.fan_out_above })
                 .flag("retention", args.retention)
                 .flag("snapshot-lifetime", args.snapshot_lifetime)
                 .flag("query-timeout-max", args.query_timeout_max)
                 .flag("stale-limit", args.stale_limit());
+            if args.has_tenants() {
+                spec = spec.flag("keys", keys.display());
+            }
             spec.env.extend(bucket.credentials.clone());
             let node = cluster.add(shim.preload(spec, index)?)?;
             node.spec.advertise = Some(network.front(index, node.peer())?);
@@ -119,6 +129,11 @@ impl Rig {
                     status,
                     files_deleted: Some(*files_deleted.lock() as u64),
                     resident_bytes: self.members.iter().map(Member::resident_bytes).collect(),
+                    disk_bytes: self
+                        .disks
+                        .iter()
+                        .map(|disk| (disk.used_bytes().unwrap_or(0), CACHE_MIB << 20))
+                        .collect(),
                 }));
                 sleep(1.0).await;
             }
@@ -128,9 +143,9 @@ impl Rig {
 
     /// Nothing, unless the catalog stood still while the bucket was listed.
     pub async fn inventory(&self, load: &Load) -> anyhow::Result<Option<Inventory>> {
-        let before = load.status().await;
+        let before = load.status_of_all_tenants().await;
         let (data, derived) = (self.bucket.list(&["data"]).await?, self.bucket.list(&["index", "rollup"]).await?);
-        let Some((before, status)) = before.zip(load.status().await) else { return Ok(None) };
+        let Some((before, status)) = before.zip(load.status_of_all_tenants().await) else { return Ok(None) };
         let objects = data.iter().chain(&derived);
         let restored = objects.clone().filter(|object| self.bucket.was_harmed(&object.location));
         Ok(((before.files, before.bytes) == (status.files, status.bytes)).then(|| Inventory {
@@ -141,9 +156,26 @@ impl Rig {
         }))
     }
 
+    /// Runs `stratum verify`. Nothing, unless all is still as in `before` when it ends.
+    pub async fn verify(&self, load: &Load, before: &Inventory) -> anyhow::Result<Option<Verification>> {
+        let mut objects = [(0, 0); 3];
+        for (counts, folder) in objects.iter_mut().zip(FOLDERS) {
+            let listed = self.bucket.list(&[folder]).await?;
+            let restored = listed.iter().filter(|object| self.bucket.was_harmed(&object.location));
+            *counts = (listed.len() as u64, restored.count() as u64);
+        }
+        let mut command = tokio::process::Command::from(self.members[0].command("verify"));
+        let ended = tokio::time::timeout(VERIFY_PATIENCE, command.kill_on_drop(true).output()).await;
+        let ended = ended.context("`stratum verify` did not end")??;
+        let output = String::from_utf8_lossy(&[ended.stdout, ended.stderr].concat()).into_owned();
+        let sizes = |inventory: &Inventory| (inventory.bytes, inventory.status.bytes);
+        let stood_still = self.inventory(load).await?.is_some_and(|after| sizes(&after) == sizes(before));
+        Ok(stood_still.then_some(Verification { succeeded: ended.status.success(), output, objects }))
+    }
+
     /// Every object with its size and age, for whoever must explain a surplus.
     pub async fn listing(&self) -> anyhow::Result<String> {
-        let objects = self.bucket.list(&["data", "index", "rollup"]).await?;
+        let objects = self.bucket.list(&FOLDERS).await?;
         Ok(objects
             .iter()
             .map(|object| format!("{} {} {}\n", object.last_modified, object.size, object.location))

@@ -1,0 +1,60 @@
+//! The other ways to put a question. Each must give the lines that the usual one does.
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::batch::{Label, SECOND_NS};
+use super::question::{Call, Question, Search, Tally, column, rfc3339, table};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Route {
+    #[default]
+    Usual,
+    /// For anything that is SQL. Its answers name no snapshot.
+    Flight,
+    /// For a trace, or a search that is not for errors only.
+    JaegerV3,
+    /// For a tally by level, over at least [`HISTOGRAM_S_MIN`]. The server chooses the bins.
+    Histogram,
+    /// For a tally by one label, without bins.
+    Values,
+}
+
+/// So that bins are whole seconds, as a tally's are.
+pub const HISTOGRAM_S_MIN: i64 = 8;
+
+impl Route {
+    pub const OTHERS: [Self; 4] = [Self::Flight, Self::JaegerV3, Self::Histogram, Self::Values];
+
+    pub fn call(self, question: &Question) -> Call {
+        match (self, question, question.call()) {
+            (Self::Usual, _, call) => call,
+            (Self::Flight, _, Call::Sql(sql)) => Call::Flight(sql),
+            (Self::JaegerV3, Question::Trace(trace), _) => {
+                Call::Jaeger(format!("/api/v3/traces/{}", hex::encode(trace.id())))
+            }
+            (Self::JaegerV3, Question::Search(Search { service, errors_only: false, window, limit }), _) => {
+                let (min, max) = (rfc3339(window.start), rfc3339(window.end));
+                Call::Jaeger(format!(
+                    "/api/v3/traces?query.service_name={service}&query.start_time_min={min}\
+                     &query.start_time_max={max}&query.num_traces={limit}"
+                ))
+            }
+            (Self::Histogram | Self::Values, Question::Tally(tally), _) => self.count(tally),
+            _ => unreachable!("{self:?} cannot ask {question:?}"),
+        }
+    }
+
+    fn count(self, Tally { signal, window, by, only, .. }: &Tally) -> Call {
+        let field = |label| if label == Label::Route { "attributes.route" } else { column(label, *signal) };
+        let query = only.as_ref().map_or(String::new(), |(label, value)| format!("{}:\"{value}\"", field(*label)));
+        let (from, to) = (rfc3339(window.start), rfc3339(window.end));
+        let mut request = json!({ "query": query, "signal": table(*signal), "from": from, "to": to });
+        if self == Self::Histogram {
+            request["buckets"] = ((window.end - window.start) / SECOND_NS / 2).min(60).into();
+            return Call::Search("/api/v1/search/histogram", request);
+        }
+        (request["field"], request["limit"]) = (field(by[0]).into(), 1000.into());
+        Call::Search("/api/v1/search/values", request)
+    }
+}
