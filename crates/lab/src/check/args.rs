@@ -100,6 +100,11 @@ impl Args {
         self.scenario == Scenario::Mixed
     }
 
+    /// Beside `--memory 1GiB`, a server keeps 144 MiB in memory. With less, the faults of a cache disk strike an empty one.
+    pub(super) fn cache_size(&self) -> u64 {
+        (if self.scenario == Scenario::Mixed { 208 } else { 128 }) << 20
+    }
+
     pub(super) fn stale_limit(&self) -> humantime::Duration {
         self.stale_limit.unwrap_or(Duration::from_secs(if self.scenario == Scenario::Failover { 15 } else { 4 }).into())
     }

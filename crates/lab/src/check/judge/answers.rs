@@ -201,7 +201,7 @@ impl<'a> Trial<'a> {
             if presence == Presence::Expiring || spans.iter().any(|(presence, _)| *presence == Presence::Expiring) {
                 continue;
             }
-            let choices = spans.iter().map(|(presence, batch)| presence.choices(*batch)).multi_cartesian_product();
+            let choices = spans.iter().map(|(presence, batch)| presence.choices(batch)).multi_cartesian_product();
             let possible = choices.cartesian_product(presence.choices(life.batch)).map(|(spans, logs)| {
                 Vec::from_iter(logs.and_then(|logs| join.line(logs, &spans.into_iter().flatten().collect_vec())))
             });

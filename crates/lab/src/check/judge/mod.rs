@@ -59,6 +59,7 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
             has_tenants && !facts.settings.record_only && !findings.0.contains_key(&Promise::Verified),
             "nothing was verified",
         ),
+        (has_tenants && measures.disk_bytes_max.is_some_and(|most| most < 64 << 10), "no cache reached its disk"),
         (totals.acked_records == 0, "nothing was acked"),
         (totals.answers == 0, "nothing was answered"),
         (facts.settings.scenario == Scenario::Overload && fell_short, "the overload was not fivefold"),

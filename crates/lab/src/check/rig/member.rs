@@ -61,6 +61,10 @@ impl Member {
         (usage.rss_bytes, usage.peak_rss_bytes)
     }
 
+    pub fn pid(&self) -> Option<u32> {
+        self.state.lock().node.pid()
+    }
+
     pub fn signal(&self, signal: Signal) {
         if let Some(pid) = self.state.lock().node.pid() {
             kill(Pid::from_raw(pid as i32), signal).ok();
@@ -120,7 +124,7 @@ impl Member {
 
     /// Confines all the node's threads, and those that they start.
     pub fn confine(&self, cpus: &CpuSet) {
-        let Some(pid) = self.state.lock().node.pid() else { return };
+        let Some(pid) = self.pid() else { return };
         let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
         for thread in threads.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
             sched_setaffinity(Pid::from_raw(thread), cpus).ok();

@@ -19,9 +19,10 @@ use super::args::Args;
 use super::caller::KEYS;
 use super::history::{Event, Inventory, Sample, Verification};
 use super::load::{Load, Target, sleep};
+use super::plan::Scenario;
 use crate::cluster::{Cluster, NodeSpec, Store};
 use bucket::Bucket;
-use disk::{CACHE_MIB, Disk};
+use disk::Disk;
 use member::Member;
 use network::{BUCKET, Network};
 use shim::Shim;
@@ -29,6 +30,8 @@ use shim::Shim;
 /// The first nodes ingest, query and may lead. The last of them has no cache, so damage cannot hide from it.
 const SERVERS: usize = 3;
 const UNCACHED: usize = SERVERS - 1;
+/// Its cache disk never stops flipping bytes.
+const ROTTING: usize = 1;
 /// Apart from the rest, so that they can be paused alone.
 const COMPACTORS: [usize; 2] = [3, 4];
 const NODES: usize = SERVERS + COMPACTORS.len();
@@ -59,7 +62,7 @@ impl Rig {
         let mut disks = Vec::new();
         for index in 0..NODES {
             let mut spec = NodeSpec::new(if index < SERVERS { "ingest,query,catalog" } else { "compact" })
-                .flag("cache-size", if index < UNCACHED { format!("{CACHE_MIB}MiB") } else { "0".into() })
+                .flag("cache-size", format!("{}MiB", if index < UNCACHED { args.cache_size() >> 20 } else { 0 }))
                 .flag("memory", format!("{}MiB", args.memory.as_u64() >> 20))
                 .flag("flush-interval", "100ms")
                 // The data is small, so at the servers' default few queries would leave its node. The node without a cache keeps
@@ -103,7 +106,7 @@ impl Rig {
         (0..NODES).filter(|node| !ready[*node]).collect()
     }
 
-    /// Restarts nodes that die, and samples their memory and the bucket, until dropped.
+    /// Restarts nodes that die, rots a disk, and samples their memory and the bucket, until dropped.
     pub async fn watch(&self, load: &Arc<Load>) -> anyhow::Result<()> {
         let files_deleted = parking_lot::Mutex::new(0);
         let count_deletions = async {
@@ -122,6 +125,9 @@ impl Rig {
         let sample = async {
             loop {
                 try_join_all(self.members.iter().map(|member| member.supervise(&load.recorder))).await?;
+                if let Some(pid) = self.members[ROTTING].pid().filter(|_| self.args.scenario == Scenario::Mixed) {
+                    self.disks[ROTTING].rot(pid);
+                }
                 let status = load.status().await;
                 load.recorder.record(Event::Sampled(Sample {
                     at: load.recorder.now(),
@@ -132,7 +138,8 @@ impl Rig {
                     disk_bytes: self
                         .disks
                         .iter()
-                        .map(|disk| (disk.used_bytes().unwrap_or(0), CACHE_MIB << 20))
+                        .filter_map(Disk::used_bytes)
+                        .map(|used| (used, self.args.cache_size()))
                         .collect(),
                 }));
                 sleep(1.0).await;
