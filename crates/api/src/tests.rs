@@ -1,6 +1,6 @@
 //! Requests through the routes of a whole node in memory.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{Router, body::Body};
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use serde_json::{Value as Json, json};
 use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
 use stratum_query::Engine;
-use stratum_store::Store;
+use stratum_store::{Store, faulty::FaultyStore};
 use tonic_types::StatusExt;
 use tower::ServiceExt;
 
@@ -26,7 +26,11 @@ const PROTOBUF: (&str, &str) = ("content-type", "application/x-protobuf");
 const JSON: (&str, &str) = ("content-type", "application/json; charset=utf-8");
 
 async fn ready_node() -> Node {
-    let (node, store, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), Store::in_memory(), 256 << 20);
+    ready_node_on(Store::in_memory()).await
+}
+
+async fn ready_node_on(store: Store) -> Node {
+    let (node, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), 256 << 20);
     let catalog = Catalog::for_tests(store.clone()).await;
     let ingest =
         stratum_ingest::Config { flush_interval: Duration::ZERO, memory_bytes, peak_memory_bytes: 0, cores: 2 };
@@ -185,6 +189,21 @@ async fn a_trace_is_found_by_every_route() {
     check("GET /api/v3/traces/1", "/result/resourceSpans/0/scopeSpans/0/spans/0/spanId", "0202020202020202").await;
     check("GET /api/services", "/data/0", "unknown_service").await;
     check("GET /api/traces/9", "/errors/0/msg", "trace not found").await;
+}
+
+#[tokio::test]
+async fn a_node_whose_clock_is_wrong_finds_the_last_minutes_by_every_route() {
+    let bucket = FaultyStore::with_clock_behind(Duration::from_hours(7 * 24));
+    let node = ready_node_on(Store::from_object_store(Arc::new(bucket))).await;
+    send(&node, "POST /v1/traces", &[PROTOBUF], two_spans(&node)).await;
+    assert_eq!(rows(&node, "SELECT count(*) FROM spans WHERE time > now() - INTERVAL '5 minutes'").await, json!([[1]]));
+    let ask = async |line, body: Json| send(&node, line, &[], body.to_string()).await.json();
+    let traces = ask("GET /api/traces?lookback=5m", json!({})).await;
+    assert_eq!(traces["data"].as_array().unwrap().len(), 1);
+    let page = ask("POST /api/v1/search", json!({ "signal": "spans" })).await;
+    assert_eq!(page["rows"].as_array().unwrap().len(), 1);
+    let histogram = ask("POST /api/v1/search/histogram", json!({ "signal": "spans", "from": "now-5m" })).await;
+    assert_eq!(histogram["total"], 1);
 }
 
 #[tokio::test]

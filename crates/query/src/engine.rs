@@ -212,6 +212,14 @@ impl Engine {
         self.answer(tenant, Terms::of("operations", service.to_owned()), work).await
     }
 
+    /// What `now` means in SQL and in searches. The bucket's clock is the one to trust, but it lags by up to a second,
+    /// which would hide the newest rows from `time <= now()`. So this node's clock is used for as long as the two agree.
+    pub fn now(&self) -> DateTime<Utc> {
+        let own = Utc::now();
+        let bucket = self.0.catalog.clock().map(|clock| DateTime::from_timestamp_nanos(clock.now));
+        bucket.ok().filter(|&bucket| (own - bucket).num_seconds().abs() > 5).unwrap_or(own)
+    }
+
     async fn answer<T, F: Future<Output = Result<T>>>(
         &self,
         tenant: &Tenant,
@@ -261,13 +269,5 @@ impl Engine {
     #[cfg(test)]
     pub(crate) fn has_opened(&self, file: &stratum_model::Entry) -> bool {
         self.0.resources.directories.held::<stratum_format::Directory>(file).is_some()
-    }
-
-    /// SQL's `now()`. The bucket's clock is the one to trust, but it lags by up to a second, which would hide the
-    /// newest rows from `time <= now()`. So this node's clock is used for as long as the two agree.
-    fn now(&self) -> DateTime<Utc> {
-        let own = Utc::now();
-        let bucket = self.0.catalog.clock().map(|clock| DateTime::from_timestamp_nanos(clock.now));
-        bucket.ok().filter(|&bucket| (own - bucket).num_seconds().abs() > 5).unwrap_or(own)
     }
 }

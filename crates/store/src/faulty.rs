@@ -34,9 +34,15 @@ pub enum Fault {
 pub struct FaultyStore {
     objects: InMemory,
     faults: Mutex<VecDeque<Fault>>,
+    clock_behind: Duration,
 }
 
 impl FaultyStore {
+    /// To a node that uses it, this is the same as its own clock being ahead.
+    pub fn with_clock_behind(clock_behind: Duration) -> Self {
+        Self { clock_behind, ..Self::default() }
+    }
+
     /// The next requests meet these faults, one each, in place of any still waiting.
     pub fn inject(&self, faults: impl IntoIterator<Item = Fault>) {
         *self.faults.lock() = faults.into_iter().collect();
@@ -82,7 +88,8 @@ impl ObjectStore for FaultyStore {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let fault = self.next_fault().await?;
-        let reply = self.objects.get_opts(path, options.clone()).await?;
+        let mut reply = self.objects.get_opts(path, options.clone()).await?;
+        reply.meta.last_modified -= self.clock_behind;
         let body = self.objects.get_opts(path, options).await?.bytes().await?;
         let half = stream::iter([Ok(body.slice(..body.len() / 2))]);
         let chunks = match fault {
