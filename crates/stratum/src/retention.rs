@@ -1,6 +1,6 @@
 //! `stratum retention`.
 
-use std::time::Duration;
+use std::{env, time::Duration};
 
 use anyhow::{Context, bail};
 use serde_json::json;
@@ -14,11 +14,11 @@ const SPREAD_TIME: Duration = Duration::from_millis(1500);
 pub struct Args {
     /// Such as 30d or 12h
     duration: humantime::Duration,
-    /// The store, whether or not any node is running on it
-    #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
-    store: String,
-    /// Asks a running node instead, such as http://127.0.0.1:4318
-    #[arg(long, env = "STRATUM_URL")]
+    /// The store, whether or not any node is running on it [default: STRATUM_STORE, or ./stratum-data]
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    /// Asks a running node instead, such as http://127.0.0.1:4318 [default, without --store: STRATUM_URL]
+    #[arg(long, conflicts_with = "store")]
     url: Option<String>,
     /// For --url, if the node has keys: one with the scope admin
     #[arg(long, env = "STRATUM_KEY", hide_env_values = true)]
@@ -27,10 +27,13 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    // The change cannot be undone, so a STRATUM_URL left in the shell must not turn it away from the store that was typed.
+    let url = args.url.or_else(|| env::var("STRATUM_URL").ok().filter(|_| args.store.is_none()));
+    let store = args.store.or_else(|| env::var("STRATUM_STORE").ok());
     let change = async {
-        match &args.url {
+        match &url {
             Some(url) => through_node(url, args.key.as_deref(), args.duration).await,
-            None => through_store(&args.store, *args.duration).await,
+            None => through_store(store.as_deref().unwrap_or(STORE_DEFAULT), *args.duration).await,
         }
     };
     tokio::time::timeout(visit::PATIENCE, change)

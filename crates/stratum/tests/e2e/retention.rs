@@ -42,6 +42,19 @@ async fn a_flag_sets_the_retention_of_a_new_store_only() {
     assert_eq!(bed.count("logs").await, 2);
 }
 
+#[tokio::test]
+async fn a_store_named_on_the_command_line_is_the_one_that_changes() {
+    let (named, other) = tokio::join!(Bed::single(), Bed::single());
+    let mut command = named.cluster.nodes[0].command("retention");
+    let output = command.arg("5d").env("STRATUM_URL", other.client(0).url()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(rejected(&other, now() - 10 * DAY).await, 0);
+    assert_eq!(rejected(&named, now() - 10 * DAY).await, 1);
+
+    let mut command = named.cluster.nodes[0].command("retention");
+    assert!(!command.args(["1d", "--url", other.client(0).url()]).output().unwrap().status.success());
+}
+
 async fn rejected(bed: &Bed, time: u64) -> u64 {
     bed.cluster.fleet("ingest").send(&logs_of("shop", [log(time, "probe")])).await.unwrap().rejected
 }
