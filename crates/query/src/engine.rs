@@ -5,6 +5,7 @@ use std::{panic::AssertUnwindSafe, path::PathBuf, sync::Arc, time::Duration};
 use chrono::{DateTime, Utc};
 use datafusion::execution::{memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder};
 use futures::FutureExt;
+use itertools::Itertools;
 use stratum_catalog::Catalog;
 use stratum_model::{SpanKind, Tenant, TraceId, Version};
 use stratum_store::Store;
@@ -13,7 +14,6 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, timeout_at},
 };
-
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -189,9 +189,10 @@ impl Engine {
         self.answer(tenant, Terms { timeout: Duration::MAX, ..Terms::of("sql_stream", sql.to_owned()) }, work).await
     }
 
-    pub async fn trace(&self, tenant: &Tenant, id: TraceId) -> Result<Answer<Option<Trace>>> {
-        let work = |query| async move { Ok(traces::fetch(&query, &[id]).await?.pop()) };
-        self.answer(tenant, Terms::of("trace", id.to_string()), work).await
+    /// Those of `ids` that exist, in the order given.
+    pub async fn traces(&self, tenant: &Tenant, ids: &[TraceId]) -> Result<Answer<Vec<Trace>>> {
+        let work = |query| async move { traces::fetch(&query, ids).await };
+        self.answer(tenant, Terms::of("trace", ids.iter().join(" ")), work).await
     }
 
     /// Newest first.

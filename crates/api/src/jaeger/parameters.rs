@@ -12,7 +12,7 @@ use crate::failure::Failure;
 const LIMIT_DEFAULT: usize = 100;
 const LOOKBACK_DEFAULT: Nanos = 2 * DAY;
 const DEPENDENCY_LOOKBACK_DEFAULT: Nanos = DAY;
-/// Each is a look-up of its own. Jaeger's page asks for two, to compare them.
+/// Jaeger's page asks for two, to compare them.
 const TRACE_IDS_MAX: usize = 32;
 
 pub struct Parameters(Vec<(String, String)>);

@@ -55,8 +55,8 @@ pub async fn operations(State(node): State<Node>, Caller(tenant): Caller, RawQue
 pub async fn trace(State(node): State<Node>, Caller(tenant): Caller, Path(id): Path<String>) -> Reply {
     let id = parse_trace_id(&id)?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.trace(&tenant, id).await?;
-        let Some(Trace { spans, .. }) = &answer.value else { return Ok(not_found(&answer)) };
+        let answer = queries.engine.traces(&tenant, &[id]).await?;
+        let Some(Trace { spans, .. }) = answer.value.first() else { return Ok(not_found(&answer)) };
         respond(&queries, &answer, &Field("result", traces_data(spans)))
     };
     Ok(node.query(query).await?)

@@ -42,7 +42,7 @@ async fn a_search_returns_the_newest_matching_traces_whole() {
     for trace in found {
         assert_eq!(trace.spans.len(), spans.iter().filter(|(_, span)| span.trace_id == trace.id).count());
     }
-    assert!(fixture.engine.trace(&tenant, trace_id(31)).await.unwrap().value.is_none());
+    assert!(fixture.engine.traces(&tenant, &[trace_id(31)]).await.unwrap().value.is_empty());
     assert_eq!(fixture.engine.services(&tenant).await.unwrap().value, SERVICES);
     assert_eq!(fixture.engine.operations(&tenant, "cart").await.unwrap().value.len(), 3 * 6);
 }
