@@ -88,7 +88,3 @@ pub async fn within<T>(patience: Duration, what: &str, work: impl Future<Output 
     let timed_out = |_| CatalogError::Unavailable(format!("{what} took over {patience:?}"));
     tokio::time::timeout(patience, work).await.map_err(timed_out)?
 }
-
-pub fn nanos(duration: Duration) -> Nanos {
-    duration.as_nanos().try_into().unwrap_or(Nanos::MAX)
-}

@@ -91,7 +91,7 @@ impl Client {
         }
         let json: Value = serde_json::from_slice(&body).unwrap_or_default();
         let in_json = ["/error", "/errors/0/msg"].into_iter().find_map(|pointer| json.pointer(pointer)?.as_str());
-        let in_protobuf = || prost::Message::decode(&*body).ok().map(|status: OtlpStatus| status.message);
+        let in_protobuf = || prost::Message::decode(&*body).ok().map(|status: tonic_types::Status| status.message);
         let message = in_json.map(str::to_owned).or_else(in_protobuf).filter(|message| !message.is_empty());
         let message = message.unwrap_or_else(|| format!("{} answered {status}", self.url));
         Err(match status.as_u16() {
@@ -109,13 +109,6 @@ impl Client {
         serde_json::from_slice(body)
             .map_err(|error| Failure::Other(format!("{} does not answer as Stratum does: {error}", self.url)))
     }
-}
-
-/// `google.rpc.Status`, in which OTLP refuses.
-#[derive(prost::Message)]
-struct OtlpStatus {
-    #[prost(string, tag = 2)]
-    message: String,
 }
 
 fn root_cause(error: &reqwest::Error) -> String {

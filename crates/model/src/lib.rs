@@ -15,9 +15,8 @@ pub use entry::{Entry, Part, ServiceRange};
 pub use ids::{InvalidTenant, RequestId, SpanId, Tenant, TraceId, Version};
 pub use object::{Extent, Kind, ObjectName, checksum};
 pub use record::{
-    Attributes, EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, UNKNOWN_SERVICE,
-    attribute,
+    EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, StoredSpan, UNKNOWN_SERVICE,
 };
 pub use rejection::{Receipt, Rejection, Rejections};
-pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges};
-pub use value::Value;
+pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges, nanos};
+pub use value::{Attributes, Value, attribute};

@@ -1,10 +1,10 @@
 //! Logs and spans with every field that OTLP gives them. Text may be borrowed from the request that carried it.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Nanos, SpanId, TraceId, Value};
+use crate::{Attributes, Nanos, SpanId, TraceId, Value};
 
 /// The `service` of a record whose resource has no `service.name`.
 pub const UNKNOWN_SERVICE: &str = "unknown_service";
@@ -25,14 +25,6 @@ impl Signal {
             Signal::Spans => "spans",
         }
     }
-}
-
-/// Stored in the order of their keys. Of a repeated key, the last value is kept.
-pub type Attributes<'a> = Vec<(Cow<'a, str>, Value<'a>)>;
-
-/// The value that is kept for `key`.
-pub fn attribute<'v, 'a>(attributes: &'v Attributes<'a>, key: &str) -> Option<&'v Value<'a>> {
-    attributes.iter().rev().find(|(name, _)| name == key).map(|(_, value)| value)
 }
 
 /// Where a run of records comes from: OTLP's resource and instrumentation scope.
@@ -94,6 +86,9 @@ pub struct Span<'a> {
     pub status: SpanStatus,
     pub status_message: Cow<'a, str>,
 }
+
+/// A span as it is read back. Its neighbours mostly share its origin.
+pub type StoredSpan = (Arc<Origin<'static>>, Span<'static>);
 
 impl Span<'_> {
     /// A span with nothing but its ids.

@@ -1,5 +1,7 @@
 //! Record times, and the ranges that summarise them.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// Nanoseconds: since the Unix epoch for a time, or a length.
@@ -9,6 +11,11 @@ pub const SECOND: Nanos = 1_000_000_000;
 pub const MINUTE: Nanos = 60 * SECOND;
 pub const HOUR: Nanos = 60 * MINUTE;
 pub const DAY: Nanos = 24 * HOUR;
+
+/// Saturates at 292 years.
+pub fn nanos(duration: Duration) -> Nanos {
+    duration.as_nanos().try_into().unwrap_or(Nanos::MAX)
+}
 
 /// The times from `min` to `max`, both included. Empty if `min > max`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -9,7 +9,13 @@ use std::{borrow::Cow, fmt::Write};
 
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 
-use crate::Attributes;
+/// Stored in the order of their keys. Of a repeated key, the last value is kept.
+pub type Attributes<'a> = Vec<(Cow<'a, str>, Value<'a>)>;
+
+/// The value that is kept for `key`.
+pub fn attribute<'v, 'a>(attributes: &'v Attributes<'a>, key: &str) -> Option<&'v Value<'a>> {
+    attributes.iter().rev().find(|(name, _)| name == key).map(|(_, value)| value)
+}
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Value<'a> {

@@ -13,7 +13,7 @@ use datafusion::{
 };
 use futures::TryStreamExt;
 use stratum_format::{Column, Directory};
-use stratum_model::{Origin, Signal, Span, SpanKind, TimeRange, TraceId};
+use stratum_model::{Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -30,7 +30,7 @@ const SPANS_MAX: usize = 500_000;
 pub struct Trace {
     pub id: TraceId,
     /// In the order of their starts.
-    pub spans: Vec<(Arc<Origin<'static>>, Span<'static>)>,
+    pub spans: Vec<StoredSpan>,
 }
 
 /// A trace matches if one of its spans meets every condition.
@@ -48,7 +48,7 @@ pub struct TraceSearch {
 struct WholeSpans(Vec<Column>);
 
 impl Output for WholeSpans {
-    type Item = Vec<(Arc<Origin<'static>>, Span<'static>)>;
+    type Item = Vec<StoredSpan>;
 
     fn columns(&self) -> &[Column] {
         &self.0

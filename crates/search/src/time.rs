@@ -1,7 +1,7 @@
 //! Times as people write them, and the steps of a histogram.
 
 use chrono::{DateTime, SecondsFormat};
-use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange};
+use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, nanos};
 
 const MILLISECOND: Nanos = SECOND / 1000;
 
@@ -11,7 +11,7 @@ pub fn parse_time(text: &str, now: Nanos) -> Option<Nanos> {
         Some("") => now,
         Some(offset) => {
             let age = humantime::parse_duration(offset.strip_prefix('-')?).ok()?;
-            now.saturating_sub(age.as_nanos().try_into().unwrap_or(Nanos::MAX))
+            now.saturating_sub(nanos(age))
         }
         None => {
             let time = DateTime::parse_from_rfc3339(text).ok()?;

@@ -118,8 +118,7 @@ impl Parameters {
     }
 
     fn duration(&self, name: &'static str) -> Result<Option<Nanos>, Failure> {
-        let duration = self.parsed::<humantime::Duration>(name)?;
-        Ok(duration.map(|duration| duration.as_nanos().try_into().unwrap_or(Nanos::MAX)))
+        Ok(self.parsed::<humantime::Duration>(name)?.map(|duration| stratum_model::nanos(*duration)))
     }
 
     fn parsed<T: FromStr<Err: Display>>(&self, name: &'static str) -> Result<Option<T>, Failure> {

@@ -1,34 +1,27 @@
 //! Writes spans back as OTLP/JSON. As in protobuf's JSON, a field that has its default value is left out.
 
-use std::sync::Arc;
-
 use serde::{Serialize, Serializer, ser::SerializeMap};
 use serde_json::{Value as Json, json};
-use stratum_model::{Attributes, Event, Link, Nanos, Origin, Span, Value};
+use stratum_model::{Attributes, Event, Link, Nanos, Origin, Span, StoredSpan, Value};
 
 use crate::{
     distinct::Distinct,
     lazy::{Field, Seq},
 };
 
-type Spans = [(Arc<Origin<'static>>, Span<'static>)];
-
 /// A `TracesData` message, written one span at a time.
-pub fn traces_data(spans: &Spans) -> impl Serialize {
+pub fn traces_data(spans: &[StoredSpan]) -> impl Serialize {
     Field("resourceSpans", Seq(move || group(spans.iter().collect(), resource).map(ResourceSpans)))
 }
 
 /// Some spans, and the JSON of the resource or scope that they share.
 struct Group<'t> {
     header: Json,
-    members: Vec<&'t (Arc<Origin<'static>>, Span<'static>)>,
+    members: Vec<&'t StoredSpan>,
 }
 
 /// In order of first appearance.
-fn group<'t>(
-    spans: Vec<&'t (Arc<Origin<'static>>, Span<'static>)>,
-    header: fn(&Origin) -> Json,
-) -> impl Iterator<Item = Group<'t>> {
+fn group<'t>(spans: Vec<&'t StoredSpan>, header: fn(&Origin) -> Json) -> impl Iterator<Item = Group<'t>> {
     let mut groups = Vec::new();
     let mut positions = Distinct::default();
     for member in spans {

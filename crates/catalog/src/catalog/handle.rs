@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use stratum_model::{Nanos, Version};
+use stratum_model::{Nanos, Version, nanos};
 use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::sync::watch;
@@ -16,7 +16,6 @@ use crate::{
     settings::Settings,
     state::Snapshot,
     system::{self, Charter, Process, StoreBucket},
-    world::nanos,
 };
 
 /// One node's catalog. It hides whether the leader is this process or a peer.

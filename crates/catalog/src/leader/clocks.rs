@@ -3,10 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use stratum_model::{Nanos, SECOND};
+use stratum_model::{Nanos, SECOND, nanos};
 use tokio::time::Instant;
 
-use crate::world::{Host, nanos};
+use crate::world::Host;
 
 /// Monotonic clocks drift by well under a second in this time.
 pub const READING_PERIOD: Duration = Duration::from_mins(1);

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use stratum_model::{Entry, Nanos, Receipt, TimeRange, Version};
+use stratum_model::{Entry, Nanos, Receipt, TimeRange, Version, nanos};
 
 use super::rows::{self, StoredRequest};
 use crate::{
     protocol::{Change, Operation, Outcome},
     settings::Settings,
     state::{Head, Position, Record, State},
-    world::{Batch, nanos},
+    world::Batch,
 };
 
 /// Beyond this, commits are refused until compaction catches up. It is a hundred megabytes on each node, and ten times

@@ -7,14 +7,14 @@ use std::{
 };
 
 use imbl::OrdMap;
-use stratum_model::{Entry, Kind, Nanos, ObjectName, SECOND, Signal, Tenant, TimeRange, Version};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, SECOND, Signal, Tenant, TimeRange, Version, nanos};
 use tokio::time::Instant;
 
 use crate::{
     leader::rows,
     settings::Settings,
     state::{Head, Record, Snapshot},
-    world::{Batch, nanos},
+    world::Batch,
 };
 
 /// Clocks that run up to 3% fast shorten every wait by as much.

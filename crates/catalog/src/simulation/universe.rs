@@ -14,7 +14,7 @@ use futures::FutureExt;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use stratum_model::{DAY, Nanos};
+use stratum_model::{DAY, Nanos, nanos};
 use tokio::{
     sync::oneshot,
     task::AbortHandle,
@@ -22,10 +22,7 @@ use tokio::{
 };
 
 use super::oracle::Oracle;
-use crate::{
-    error::{CatalogError, Result},
-    world::nanos,
-};
+use crate::error::{CatalogError, Result};
 
 /// Either end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

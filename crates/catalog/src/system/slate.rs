@@ -26,7 +26,7 @@ use slatedb::{
     },
 };
 use slatedb_common::clock::{SystemClock, SystemClockTicker};
-use stratum_model::Nanos;
+use stratum_model::{Nanos, nanos};
 use stratum_store::Store;
 use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -35,7 +35,7 @@ use super::table_cache;
 use crate::{
     error::{CatalogError, Result},
     leader::rows,
-    world::{Batch, Horizon, Ledger, nanos},
+    world::{Batch, Horizon, Ledger},
 };
 
 const PATH: &str = "catalog";

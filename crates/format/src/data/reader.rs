@@ -12,7 +12,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
-use stratum_model::{Extent, Origin, Span};
+use stratum_model::{Extent, StoredSpan};
 
 use super::{
     chunk::Decoder,
@@ -97,7 +97,7 @@ impl GroupReader {
     }
 
     /// Needs [`Directory::all_columns`].
-    pub fn spans(&self) -> Result<Vec<(Arc<Origin<'static>>, Span<'static>)>, FormatError> {
+    pub fn spans(&self) -> Result<Vec<StoredSpan>, FormatError> {
         let spans = self.read_rows()?.table().spans();
         spans.ok_or_else(|| Damage::new("a span's columns disagree").of(self.directory.object()))
     }

@@ -14,13 +14,12 @@ use stratum_model::*;
 use crate::*;
 
 pub(super) type Stored = (Arc<Entry>, Bytes);
-pub(super) type Sent = (Arc<Origin<'static>>, Span<'static>);
 
 fn text(text: String) -> Value<'static> {
     Value::Text(text.into())
 }
 
-fn random_span(random: &mut SmallRng, number: u64) -> Sent {
+fn random_span(random: &mut SmallRng, number: u64) -> StoredSpan {
     let mut resource = vec![("service.name".into(), text(format!("service-{}", random.random_range(0..9))))];
     if random.random_bool(0.9) {
         resource.insert(0, ("host.name".into(), Value::Int(random.random_range(0..50))));
@@ -45,10 +44,10 @@ fn random_span(random: &mut SmallRng, number: u64) -> Sent {
     (Arc::new(origin), span)
 }
 
-pub(super) fn random_file(seed: u64, rows: u64) -> (Vec<Sent>, Stored) {
+pub(super) fn random_file(seed: u64, rows: u64) -> (Vec<StoredSpan>, Stored) {
     let mut random = SmallRng::seed_from_u64(seed);
     let sent: Vec<_> = (0..rows).map(|row| random_span(&mut random, seed << 32 | row)).collect();
-    let batch = |spans: &[Sent]| {
+    let batch = |spans: &[StoredSpan]| {
         let mut builder = RowsBuilder::new(Signal::Spans);
         for (origin, span) in spans {
             builder.set_origin(origin);
@@ -82,7 +81,7 @@ fn each_group((entry, bytes): &Stored, mut visit: impl FnMut(GroupReader)) {
     }
 }
 
-fn read_spans(file: &Stored) -> Vec<Sent> {
+fn read_spans(file: &Stored) -> Vec<StoredSpan> {
     let mut spans = Vec::new();
     each_group(file, |reader| spans.extend(reader.spans().unwrap()));
     assert!(spans.is_sorted_by_key(|(origin, span)| {
@@ -92,7 +91,7 @@ fn read_spans(file: &Stored) -> Vec<Sent> {
     spans
 }
 
-fn assert_same(mut found: Vec<Sent>, mut expected: Vec<Sent>) {
+fn assert_same(mut found: Vec<StoredSpan>, mut expected: Vec<StoredSpan>) {
     found.sort_by_key(|(_, span)| span.span_id);
     expected.sort_by_key(|(_, span)| span.span_id);
     assert_eq!(found.len(), expected.len());
@@ -172,7 +171,7 @@ fn a_flipped_byte_fails_a_merge_or_changes_nothing() {
 }
 
 /// What covers three files, merged: whole, and cut into parts.
-fn merged_cover(kind: Kind) -> (Vec<Sent>, [Vec<Stored>; 2]) {
+fn merged_cover(kind: Kind) -> (Vec<StoredSpan>, [Vec<Stored>; 2]) {
     let (sent, files): (Vec<_>, Vec<_>) = [3, 9000, 30_000].map(|rows| random_file(rows, rows)).into_iter().unzip();
     let outputs = files.into_iter().flat_map(|file| merge_files(&[file], &hourly(0, u64::MAX)).unwrap());
     let inputs: Vec<_> = outputs.filter(|output| output.kind == kind).map(|output| stored(&output)).collect();

@@ -2,15 +2,15 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use stratum_model::{Attributes, Origin, Span, SpanId, SpanKind, SpanStatus, TraceId, Value};
+use stratum_model::{Attributes, Origin, Span, SpanId, SpanKind, SpanStatus, StoredSpan, TraceId, Value};
 
 use super::{Table, details};
 use crate::{Bag, Fixed, column::HOST_KEY};
 
 impl Table {
     /// `None` if the columns contradict each other.
-    pub fn spans(&self) -> Option<Vec<(Arc<Origin<'static>>, Span<'static>)>> {
-        let mut spans: Vec<(Arc<Origin>, Span)> = Vec::with_capacity(self.len());
+    pub fn spans(&self) -> Option<Vec<StoredSpan>> {
+        let mut spans: Vec<StoredSpan> = Vec::with_capacity(self.len());
         for row in 0..self.len() {
             let origin = self.origin(row)?;
             let shared = spans.last().map(|(last, _)| last.clone()).filter(|last| **last == origin);
