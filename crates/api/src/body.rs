@@ -1,25 +1,15 @@
-//! JSON bodies of queries and replies, each within a bound.
+//! Reads the JSON body of a request, within a bound.
 
-use std::{io, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use axum::{
-    body::Body,
-    response::{IntoResponse, Response},
-};
-use bytes::Bytes;
-use http::{StatusCode, header::CONTENT_TYPE};
-use serde::{Serialize, de::DeserializeOwned};
-use tokio::sync::Semaphore;
+use axum::body::Body;
+use serde::de::DeserializeOwned;
 
 use crate::failure::Failure;
 
 /// Room for a query that lists tens of thousands of ids.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
-/// A trace of 100,000 spans fits, at 2.5 KB each.
-const REPLY_BYTES_MAX: usize = 256 << 20;
-/// Smaller replies are not charged, so that large ones cannot crowd them out.
-const CHARGE_STEP_BYTES: usize = 256 << 10;
 
 /// Asks for no `Content-Type`, so that a bare `curl -d` works.
 pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
@@ -28,96 +18,4 @@ pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
     let bytes = bytes.map_err(|error| Failure::invalid(format!("cannot read the body, of at most 2 MiB: {error}")))?;
     serde_json::from_slice(&bytes)
         .map_err(|error| Failure::invalid(format!("the body is not the JSON expected: {error}")))
-}
-
-/// The memory for replies that are being written or sent.
-#[derive(Clone)]
-pub struct ReplyBudget {
-    free_steps: Arc<Semaphore>,
-    reply_bytes_max: usize,
-}
-
-impl ReplyBudget {
-    pub fn new(bytes: usize) -> Self {
-        let free_steps = Arc::new(Semaphore::new(bytes.div_ceil(CHARGE_STEP_BYTES)));
-        Self { free_steps, reply_bytes_max: bytes.min(REPLY_BYTES_MAX) }
-    }
-
-    /// The reply is whole before its status is sent, so a 200 never lacks rows.
-    pub fn respond(&self, value: &impl Serialize) -> Result<Response, Failure> {
-        let mut reply = Reply { budget: self.clone(), bytes: Vec::new(), steps: 0, failure: None };
-        match serde_json::to_writer(&mut reply, value) {
-            Ok(()) => Ok(([(CONTENT_TYPE, "application/json")], Bytes::from_owner(reply)).into_response()),
-            Err(error) => Err(reply.failure.take().unwrap_or_else(|| Failure::invalid(error))),
-        }
-    }
-}
-
-struct Reply {
-    budget: ReplyBudget,
-    bytes: Vec<u8>,
-    steps: usize,
-    failure: Option<Failure>,
-}
-
-impl Reply {
-    #[cold]
-    fn charge(&mut self, steps: usize) -> Result<(), Failure> {
-        if steps * CHARGE_STEP_BYTES >= self.budget.reply_bytes_max {
-            let limit = self.budget.reply_bytes_max >> 20;
-            let advice = "add a LIMIT, or ask for fewer columns or a shorter time";
-            return Err(Failure::invalid(format!("the result is too large, over {limit} MiB of JSON: {advice}")));
-        }
-        let busy = |_| Failure::new(StatusCode::TOO_MANY_REQUESTS, "too many large results are being sent; try again");
-        self.budget.free_steps.try_acquire_many((steps - self.steps) as u32).map_err(busy)?.forget();
-        self.steps = steps;
-        Ok(())
-    }
-}
-
-impl io::Write for Reply {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let steps = (self.bytes.len() + bytes.len()) / CHARGE_STEP_BYTES;
-        if steps > self.steps
-            && let Err(failure) = self.charge(steps)
-        {
-            self.failure = Some(failure);
-            return Err(io::ErrorKind::OutOfMemory.into());
-        }
-        self.bytes.extend_from_slice(bytes);
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl AsRef<[u8]> for Reply {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl Drop for Reply {
-    fn drop(&mut self) {
-        self.budget.free_steps.add_permits(self.steps);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn replies_share_the_budget_until_they_are_sent() {
-        let budget = ReplyBudget::new(4 << 20);
-        let respond = |bytes: usize| budget.respond(&"x".repeat(bytes)).map_err(|failure| failure.status.as_u16());
-        assert_eq!(respond(5 << 20).err(), Some(400));
-        let unsent = respond(3 << 20).unwrap();
-        assert_eq!(respond(3 << 20).err(), Some(429));
-        assert!(respond(1000).is_ok());
-        drop(unsent);
-        assert!(respond(3 << 20).is_ok());
-    }
 }

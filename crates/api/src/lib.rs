@@ -14,6 +14,7 @@ mod lazy;
 mod node;
 mod openapi;
 mod otlp;
+mod reply_budget;
 mod routes;
 mod search;
 mod sql;

@@ -15,7 +15,7 @@ use stratum_query::{Engine, QueryError, TIMEOUT_DEFAULT};
 use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{access::Gate, body::ReplyBudget, failure::Failure};
+use crate::{access::Gate, failure::Failure, reply_budget::ReplyBudget};
 
 /// A stream whose reader stalls holds a queue of decoded row groups, which no budget counts. The queue grows with the
 /// node's threads, and those with its memory, up to an eighth of it. So this bound need not.

@@ -1,3 +1,5 @@
+//! Why an object cannot be read or written.
+
 use stratum_model::ObjectName;
 
 #[derive(Clone, Debug, thiserror::Error)]

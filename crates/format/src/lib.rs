@@ -23,9 +23,7 @@ mod verify;
 
 pub use bloom::Bloom;
 pub use column::{Bag, Column, Fixed, Storage};
-pub use data::{
-    Directory, Group, GroupReader, MergeOptions, Stretch, encode_file, merge_files, sample_times, string_map_type,
-};
+pub use data::{Directory, Group, GroupReader, MergeOptions, Stretch, encode_file, merge_files, sample_times};
 pub use encoded::EncodedFile;
 pub use error::FormatError;
 pub use index::{IndexDirectory, Sighting, merge_indexes};

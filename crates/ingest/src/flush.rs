@@ -11,7 +11,7 @@ use stratum_model::{Kind, Receipt, Tenant};
 use stratum_store::Store;
 use tokio::time::Instant;
 
-use crate::{Ack, WriteError, intake::Request, lane::Lane, ledger::Promise};
+use crate::{Ack, WriteError, copies::Promise, intake::Request, lane::Lane};
 
 /// No round begins later than this: by then clients have given up, and will send their requests again.
 const PATIENCE: Duration = Duration::from_secs(30);

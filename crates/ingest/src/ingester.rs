@@ -10,11 +10,11 @@ use stratum_store::Store;
 use crate::{
     Ack, Intake, Reservation, WriteError,
     batch::Batcher,
+    copies::{Copies, Reply},
     flush::{Flusher, Member},
     identity::Identity,
     intake::Request,
     lane::Lane,
-    ledger::{Ledger, Reply},
     memory::Budget,
 };
 
@@ -41,7 +41,7 @@ pub struct Envelope {
 #[derive(Clone)]
 pub struct Ingester {
     decoding: Arc<Lane>,
-    ledger: Arc<Ledger>,
+    copies: Arc<Copies>,
     batcher: Arc<Batcher>,
 }
 
@@ -59,7 +59,7 @@ impl Ingester {
         };
         // Two at least, since one may be waiting for the memory of those behind it.
         let decoding = Arc::new(Lane::new(config.cores.max(2)));
-        Self { decoding, ledger: Arc::default(), batcher: Arc::new(batcher) }
+        Self { decoding, copies: Arc::default(), batcher: Arc::new(batcher) }
     }
 
     /// Comes before the first byte of a body is read. The caller charges the body to the reservation as it arrives.
@@ -129,7 +129,7 @@ impl Ingester {
     }
 
     fn submit(&self, tenant: Tenant, request: Request) -> Reply {
-        let (reply, promise) = self.ledger.enter(request.id);
+        let (reply, promise) = self.copies.enter(request.id);
         match promise {
             Some(promise) => self.batcher.add(tenant, Member { request, promise }),
             None => metrics::counter!("stratum_ingest_copies_total").increment(1),

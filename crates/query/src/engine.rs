@@ -25,7 +25,7 @@ use crate::{
     prefetch,
     remembered::Remembered,
     repairs::Repairs,
-    slow::Stopwatch,
+    slow_log::Stopwatch,
     sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
     turns::Turns,

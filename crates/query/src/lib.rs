@@ -18,7 +18,7 @@ mod producer;
 mod remembered;
 mod repairs;
 mod scan;
-mod slow;
+mod slow_log;
 mod sql;
 mod table;
 #[cfg(test)]

@@ -123,7 +123,7 @@ pub(super) fn stored_type(storage: Storage) -> DataType {
 }
 
 /// The type of a whole bag.
-pub fn string_map_type() -> DataType {
+pub(super) fn string_map_type() -> DataType {
     map_type(DataType::Utf8)
 }
 

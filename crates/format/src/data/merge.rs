@@ -1,4 +1,4 @@
-//! Makes data files: from the rows of requests, or by merging other files.
+//! Makes data files by merging other files.
 
 use std::{
     collections::{BTreeMap, btree_map},
@@ -12,7 +12,6 @@ use stratum_model::{Entry, Nanos, TimeRange};
 use super::{
     Directory, GroupReader,
     cover::Cover,
-    gather::count_keys,
     layout::{KeyCounts, Layout},
     writer::{FileWriter, Purpose},
 };
@@ -22,24 +21,6 @@ use crate::{
     names::first_where,
     rows::{Place, SortKey, Source, sorted},
 };
-
-/// One sorted file of all of `batches`, which must be of one signal and hold at least one row.
-pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
-    let mut counts = KeyCounts::default();
-    batches.iter().for_each(|rows| count_keys(rows.table(), &mut counts));
-    let layout = Layout::choose(batches[0].signal(), &counts);
-    let sources: Vec<_> =
-        batches.iter().map(|rows| Source::new(rows.clone(), |bag, key| layout.slot(bag, key))).collect();
-    let sources: Vec<_> = sources.iter().collect();
-    let places = sorted(&batches.iter().map(|rows| (rows.table(), 0..rows.len())).collect::<Vec<_>>());
-
-    let mut writer = FileWriter::new(layout, Purpose::Flush)?;
-    let mut rest = &places[..];
-    while !rest.is_empty() {
-        rest = writer.append(&sources, rest)?;
-    }
-    writer.finish()
-}
 
 pub struct MergeOptions<'a> {
     /// Older rows have expired, and are left out.

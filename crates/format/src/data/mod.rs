@@ -9,6 +9,7 @@ mod cover;
 mod directory;
 mod encoding;
 mod filter;
+mod flush;
 #[cfg(test)]
 mod fuzz;
 mod gather;
@@ -24,6 +25,6 @@ mod texts;
 mod writer;
 
 pub use directory::{Directory, Group, Stretch};
-pub use layout::string_map_type;
-pub use merge::{MergeOptions, encode_file, merge_files, sample_times};
+pub use flush::encode_file;
+pub use merge::{MergeOptions, merge_files, sample_times};
 pub use reader::GroupReader;

@@ -138,7 +138,7 @@ fn an_attribute_reads_alike_from_its_column_and_from_the_map() {
                 assert_eq!(found, expected.collect::<Vec<_>>());
             }
             let whole = reader.read(&Column::Whole(Bag::Resource)).unwrap();
-            assert_eq!(whole.data_type(), &string_map_type());
+            assert_eq!(whole.data_type(), &super::layout::string_map_type());
             assert_eq!(
                 whole.as_map().keys().len(),
                 spans.iter().map(|(origin, _)| origin.resource.len()).sum::<usize>()

@@ -21,7 +21,7 @@ const STORED_MAX: usize = 32 << 10;
 type Answer = Result<Ack, WriteError>;
 
 #[derive(Default)]
-pub(crate) struct Ledger(Mutex<Known>);
+pub(crate) struct Copies(Mutex<Known>);
 
 #[derive(Default)]
 struct Known {
@@ -30,7 +30,7 @@ struct Known {
     stored: VecDeque<RequestId>,
 }
 
-impl Ledger {
+impl Copies {
     /// Only the first of its id gets a promise, and has to be stored.
     pub fn enter(self: &Arc<Self>, id: Option<RequestId>) -> (Reply, Option<Promise>) {
         let (sender, receiver) = oneshot::channel();
@@ -42,7 +42,7 @@ impl Ledger {
             }
             known.replies.insert(id, reply.clone());
         }
-        (reply, Some(Promise { ledger: self.clone(), id, sender: Some(sender) }))
+        (reply, Some(Promise { copies: self.clone(), id, sender: Some(sender) }))
     }
 
     fn settle(&self, id: RequestId, stored: bool) {
@@ -70,7 +70,7 @@ impl Reply {
 
 /// The duty to answer a request and its copies. Dropped, it refuses them retryably.
 pub(crate) struct Promise {
-    ledger: Arc<Ledger>,
+    copies: Arc<Copies>,
     id: Option<RequestId>,
     sender: Option<oneshot::Sender<Answer>>,
 }
@@ -79,7 +79,7 @@ impl Promise {
     pub fn answer(mut self, answer: Answer) {
         // First, so that a retry which follows a refusal finds the id free.
         if let Some(id) = self.id.take() {
-            self.ledger.settle(id, answer.is_ok());
+            self.copies.settle(id, answer.is_ok());
         }
         if let Some(sender) = self.sender.take() {
             // The client may have gone.
@@ -91,7 +91,7 @@ impl Promise {
 impl Drop for Promise {
     fn drop(&mut self) {
         if let Some(id) = self.id {
-            self.ledger.settle(id, false);
+            self.copies.settle(id, false);
         }
     }
 }

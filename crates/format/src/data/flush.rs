@@ -1,0 +1,29 @@
+//! Makes a data file from the rows of requests.
+
+use super::{
+    gather::count_keys,
+    layout::{KeyCounts, Layout},
+    writer::{FileWriter, Purpose},
+};
+use crate::{
+    EncodedFile, FormatError, Rows,
+    rows::{Source, sorted},
+};
+
+/// One sorted file of all of `batches`, which must be of one signal and hold at least one row.
+pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
+    let mut counts = KeyCounts::default();
+    batches.iter().for_each(|rows| count_keys(rows.table(), &mut counts));
+    let layout = Layout::choose(batches[0].signal(), &counts);
+    let sources: Vec<_> =
+        batches.iter().map(|rows| Source::new(rows.clone(), |bag, key| layout.slot(bag, key))).collect();
+    let sources: Vec<_> = sources.iter().collect();
+    let places = sorted(&batches.iter().map(|rows| (rows.table(), 0..rows.len())).collect::<Vec<_>>());
+
+    let mut writer = FileWriter::new(layout, Purpose::Flush)?;
+    let mut rest = &places[..];
+    while !rest.is_empty() {
+        rest = writer.append(&sources, rest)?;
+    }
+    writer.finish()
+}
