@@ -1,8 +1,11 @@
 # Access and operation
 
+**The problem.** Logs hold secrets, and several teams share a cluster. So no route may be reachable without its check, no stranger may pose
+as a node, and no idle client may shut others out. These choices were reasoned. Only the build times at the end were measured.
+
 ## Where keys are checked
 
-Routes were being added by several people while this was written, so a check in each handler would have been forgotten somewhere.
+Routes were still being added while this was written, so a check in each handler would have been forgotten somewhere.
 It is one layer around the router, with a table in which an unlisted GET needs `read` and anything else `admin`. A handler can name a
 tenant only through what that layer hands it, so a route that is added outside the layer refuses everyone.
 
@@ -62,3 +65,9 @@ that is denied by the bucket does not step down, as a test waited for: it keeps 
 
 The sample met a real change within the hour: request ids began to carry their rejections, and the test no longer got through with the older
 sample. It fails slowly, by running out of patience, where a clear error would be better.
+
+## The code that lost
+
+- The secret as a bearer token in the clear, and hyper's header timeout alone: e31df6d, "Add the server: OTLP, SQL and Jaeger's
+  API, and the stratum command".
+- The other two options for TLS between nodes, a timeout on the socket, and the certificates by `rcgen` were never committed.

@@ -69,3 +69,7 @@ Against a fake server that acks everything and answers nothing, 455 answers of 5
 server none was, at 1M and 20M records, with the leader killed or paused too. With compaction not yet running, the answers claimed 3,373 reads and
 the S3 stand-in counted 3,373. At 400,000 gzipped records/s the benchmark and the stand-in together averaged 0.38 cores over a run of which 23 s in
 70 were sending.
+
+## The code that lost
+
+There is none. The two other oracles, the freely drawn hosts and the shifted clock were only reasoned about.

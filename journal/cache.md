@@ -39,3 +39,8 @@ foyer also pads each entry on disk to 4 KiB, so tiny extents use the disk poorly
 - foyer's single-file device prints to stdout. The disk figures above were taken with it; the cache now uses a folder of at most 256 blocks.
 - `HybridCache::get` puts what it loads into memory before we can verify it, so the cache asks foyer's disk store directly.
 - A range that starts past the end of a truncated object looks like any passing error. After the last retry, a HEAD tells the two apart.
+
+## The code that lost
+
+- foyer's single-file device: 75241ff, "Add the store: deadlines, retries, joined and shared reads, and the cache".
+- Nothing else in the table of choices was built, and the use of `HybridCache::get` was never committed.

@@ -6,7 +6,7 @@ leader, and need nothing but the bucket. Times below come from a shared machine 
 
 ## Where it lives
 
-Three prototypes ran 500 committers at 1,000 commits/s with cloud latency. Their code is in `spikes/catalog` of commit 8ffcbfd,
+Three prototypes ran 500 committers at 1,000 commits/s with cloud latency. The code of the first two is in `spikes/catalog` of commit 8ffcbfd,
 "Keep the three prototypes that the design was measured on".
 
 | | **SlateDB 0.18, one leader** | a numbered log, one sequencer | PostgreSQL 15, synchronous standby |
@@ -124,3 +124,10 @@ leader's memory over hours.
 - A leader resigns only if *no* other node reaches it. Two nodes that cannot reach each other take turns.
 - A monotonic clock that stops, as in a suspended virtual machine, can make a deposed leader confirm an old version for up to a
   renewal after it wakes. It cannot lose or double a row.
+
+## The code that lost
+
+- The numbered log, with and without a sequencer: `spikes/catalog/src/main.rs` in 8ffcbfd.
+- The PostgreSQL prototype was never committed. Only its numbers were kept.
+- A leader that flushes before it leaves: 05e7e7f.
+- The other ways to read fresh and to forget ids, and the change log, were never built.

@@ -152,3 +152,8 @@ Load average 280, falling to 80.
     worst everyday p99: 10297 ms (trace-logs)
 
 The kept folder takes 13 GB for 4.9 GB of parts, presumably because merged-away objects were still waiting to be deleted when the server stopped.
+
+## The code that lost
+
+The variants in the table are settings of a query, and were not committed. The server without a queue is in 122f5b3, "Let the
+benchmark drive ClickHouse, and run it against Stratum in the tests".

@@ -69,3 +69,9 @@ Neither can prove that a handler writes the type that it names. So a test sends 
 ## What the tests cost
 
 The three Go programs took 14 CPU-minutes to build, 9 of them for Jaeger. The tests in this note take about a minute, four at a time.
+
+## The code that lost
+
+- Jaeger's API as we first understood it: e31df6d, "Add the server: OTLP, SQL and Jaeger's API, and the stratum command".
+- A scan's queue sized by the machine's cores: f7cb0f8, "Let an answer be read as a stream".
+- The Collector's options are configurations, not code of ours. The attempt with utoipa was never committed.

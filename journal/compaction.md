@@ -84,6 +84,12 @@ Planning takes 67 ms over 400,000 made-up settled files, and 230 ms over 1.4M. S
 - With 500 ingesters flushing every second, a query meets about a second of their flushes whatever the policy does.
 - Dense history in which every request spans the whole period is never sorted by time across files.
 - A past day over 16 MiB keeps a second file if that is under a 32nd of the first.
-- Files shrink with the compactor's memory. A node with more memory than every compactor reports a backlog that none will merge.
+- Files shrink with the compactor's memory.
 - A node with only the compact role peaked at 290 MiB under `--memory 256MiB`, and at 298 MiB under 512 MiB.
   That was before its threads followed `--memory`, and has not been measured since.
+
+## The code that lost
+
+- Slices for every run, however thin: 19366f9, "Add the compactor: a simulated merge policy and its worker".
+- The variants in the second table were changed constants. They were never committed, nor were the versions under "What failed".
+  Fixed windows and size tiers alone were never built.

@@ -19,7 +19,12 @@ server ran: real processes, the lab's S3, and clients that we did not write (the
   counted in `partial_success`. That run took 160 s on a crowded machine, so the repository holds 84 of its 4,483 traces.
 
 ## The launcher
-- **Ports** are drawn below the kernel's ephemeral range and locked by holding the same UDP port. Binding port 0 and letting go is simpler, but
+- **Ports** are drawn outside the kernel's ephemeral range and locked by holding the same UDP port. Binding port 0 and letting go is simpler, but
   outgoing connections are given the same numbers, and a node that restarts under load could find its port taken.
 - **Children die with the parent** through `PR_SET_PDEATHSIG`. That fires when the forking *thread* ends, so one lasting thread forks them all.
   It makes the lab Linux-only. Checked by hand with `kill -9` of the demo.
+
+## The code that lost
+
+- Joins that no deadline stops, and the limit on results that came too late: 1b0ae82, "Add the end-to-end tests".
+- Yielding after each join, and nothing more: ca74035, "Let a deadline stop a join".

@@ -82,3 +82,9 @@ no small query finds an idle one. An earlier, noisier pair of runs had one with 
 - The test of a panicking peer failed on a loaded machine with the right answer: printing the backtrace took over 750 ms, so the parcel was
   taken back before the panic was seen. Taking back could as well have hidden a hang, so now only the test of a paused peer allows it.
 - The 16 MiB and the 8 parcels were reasoned, not searched for.
+
+## The code that lost
+
+- datafusion-distributed: c06860e, which 04c801e, "Remove datafusion-distributed, which lost" undoes.
+- Ballista, and the library with retries: `spikes/engine` in 8ffcbfd.
+- Parcels on the catalog's connections: f39aead, "Share large scans among the query nodes".

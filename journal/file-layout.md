@@ -71,3 +71,10 @@ the GETs of a trace search, which has the tightest budget (computed).
 
 **zstd's contexts were 11% of a merge's CPU.** Parquet makes two for every chunk that it reads or writes, and making one executes `cpuid`,
 which a virtual machine traps. Pages are now decompressed with one context for each thread.
+
+## The code that lost
+
+- The other orders, the map alone, lz4 and templates: `spikes/format/src/c.rs` in 8ffcbfd. The trial of Vortex was never
+  committed.
+- Row groups of always 16,384 rows, with errors among the other rows: the tag `baseline`.
+- Two zstd contexts for each chunk: 28f7e1a, "Hedge slow GETs; count claimed files in the backlog".

@@ -24,7 +24,7 @@ merge. Index objects then merge up to a day, and are cut by key range when they 
 
 | | example | why |
 |---|---|---|
-| a token of 6 or more bytes with a digit | `8f3a77c1` | The design said 8. Six takes in order numbers and short user ids. |
+| a token of 6 or more bytes with a digit | `8f3a77c1` | The prototype had 8. Six takes in order numbers and short user ids. |
 | any token of 14 or more | `AbCdEfGhIjKlMn` | One base-62 id in twelve of that length has no digit (computed). |
 | a word, `_` or `-`, and 3 to 5 bytes with a digit | `user_4821` | Neither half says anything alone. |
 | four dotted numbers | `10.2.0.17` | |
@@ -61,3 +61,8 @@ Ten users, two fresh nodes on 8 cores, no cache, 1,000 records a second coming i
   and a thin day has few keys to share the bits of each hash with.
 - Parquet's bloom filters were assumed to lie together at the end of a file. They follow each row group, which is why the baseline
   made a GET for every one. Ours are written together.
+
+## The code that lost
+
+- A bloom filter of trace ids in each row group, and no index: the tag `baseline`.
+- Filters of tokens, Tantivy and the FST: `spikes/format/src/x.rs` in 8ffcbfd.

@@ -1,8 +1,9 @@
 # Ingest
 
-How a write is decoded, admitted and acknowledged, and how the node stays inside `--memory`.
+**The problem.** A write must be acknowledged within a second and a half, stored once however often it is sent, and refused before it
+takes the node past `--memory`. Yet its size is known only once it has been decompressed and decoded, and OTLP gives it no id.
 
-**How this was measured.** `flood`, in the commit "Keep the open-loop sender that ingest was measured with", offers
+**How this was measured.** `flood`, in commit fb559e3, "Keep the open-loop sender that ingest was measured with", offers
 Kestrel requests of about 3,900 records at a fixed rate, gzipped unless stated, to one node on the S3 stand-in at its
 default latency. Runs took 12 to 30 s, once each, on a 32-core machine with a load average of 30 to 190 from other work.
 Memory and records per CPU-second repeated well. Rates and waits depended on the neighbours: read them as bounds.
@@ -117,3 +118,11 @@ and page faults once purging begins. On one core with `flood`, 312,000 records p
 
 One bug hid here: admission probed a lock with `try_lock`, so two requests arriving together could refuse each other.
 It showed as a single 429 among 3,000 requests on a node with memory to spare.
+
+## The code that lost
+
+- Decoding by prost: `spikes/format/src/i.rs` in 8ffcbfd.
+- One budget and nothing else, with the verdict of each attempt and the `try_lock`: e31df6d, "Add the server: OTLP, SQL and
+  Jaeger's API, and the stratum command".
+- Purging at once above two thirds of `--memory`: d320709, "Have the allocator return freed pages at once when near --memory". The
+  other rows of that table were settings, and were never committed.

@@ -35,3 +35,8 @@ for it. Prefetch takes that round trip back for 8% more GETs. It runs only for t
 
 Prefetch was expected to gain nothing under a crowd, since some query opens each new file within milliseconds anyway. But that query
 waits for it, and with new objects every second most queries are the first to need one of them.
+
+## The code that lost
+
+- Filters without prefetch: 1b36b2f, "Index ids, roll up counts, and remember partial aggregates".
+- "Scan" was one changed line, and was never committed.

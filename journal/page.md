@@ -83,3 +83,8 @@ Partial and stale answers are put in by the test between the page and the server
 - A relative range stays relative in the address. The link button copies it with the times fixed; an open row or span is always fixed.
 - Only Chromium has been tried, and no screen narrower than 1,200 pixels.
 - The side panel has the fields that a search returns. The scope, the observed time and the like are only in SQL.
+
+## The code that lost
+
+- The histogram without a lane for errors, and the sparklines that fell: 941d964.
+- No other option above was committed.

@@ -59,3 +59,9 @@ bucket, so a slow bucket gets no more load than a fast one.
 **Joins on `trace_id`.** Among 16 heavy users, 3 or 4 joins in 47 were refused for memory, and so was the odd query beside them. Now the
 small side's traces are found first, and filter the large side through the index, or as bytes before anything is decoded. None was refused
 in the next run, and the median join went from 1,124 to 601 ms (200M records, one run each).
+
+## The code that lost
+
+- DataFusion's own scan, the adapter, datafusion-distributed and Ballista: `spikes/engine` in 8ffcbfd.
+- One pool for read-ahead and all else, and no hedging: the tag `baseline`.
+- Demotion after 150 ms, and joins without a sieve: 1b36b2f, "Index ids, roll up counts, and remember partial aggregates".

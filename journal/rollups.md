@@ -52,3 +52,10 @@ array, and each is handed on with its count, exactly as a rollup's cell is. One 
 
 - Arrow 59 casts a dictionary to string views without looking at the NULLs among its values, so `count(level)` from a rollup counted
   rows that have no level. The random comparison with a plain table caught it on its first run.
+
+## The code that lost
+
+- No rollups: the tag `baseline`.
+- Edges that read every grain, and grouping by DataFusion alone: 1b36b2f, "Index ids, roll up counts, and remember partial
+  aggregates".
+- Rewriting the plan was never built, and the build that remembers nothing was never committed.

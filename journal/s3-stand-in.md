@@ -29,7 +29,7 @@ The aim is p50 30 ms and p99 150 ms.
 | memory, `--fast` | 64 | 90,907 | 0.6 | 2.3 | 35 µs |
 
 My wrong guess was that every disk read should leave the async thread. That missed the target and added 6 ms to the median;
-that version is in "Add the S3 stand-in, with cloud latency, faults and counters". The files were in the page cache both times:
+that version is in d0be4d2, "Add the S3 stand-in, with cloud latency, faults and counters". The files were in the page cache both times:
 on a cold, slow disk, reading in place will stall other requests.
 
 A 4 MB range took 77 ms at the median (computed: 30 + 44). Taking in 512 MiB cost 0.7 to 2.9 CPU-seconds in memory and 3.5 to 5.4 on disk.
@@ -47,3 +47,7 @@ One machine of 1.5 Gbit/s cannot be the bucket at Kestrel's rate. These were rea
 
 ## Unlike S3
 Every bucket exists. Racing conditional PUTs get 412, never 409. Only GET and HEAD have a rate limit. Files are not synced. A copy works only within a shard.
+
+## The code that lost
+
+Every read of the disk off the async thread: d0be4d2. The other options were never built.

@@ -1,5 +1,8 @@
 # The search language, its pages and its tail
 
+**The problem.** Someone who has just been woken does not write SQL. They type a few words, page back, and watch for more. Each of those
+must neither skip nor repeat a row, though rows have no ids, share times and arrive late.
+
 Times below are medians of 3 to 9, on one node with a warm cache and 1.58M generated logs over two hours, before indexes and rollups.
 The machine was at a load of 35 to 70 on 32 cores, so a difference of a fifth is noise.
 
@@ -44,6 +47,12 @@ read, so this took ten lines and no stored state. It relies on a merge never des
 
 It is a long poll. With a stream the node would hold a place and a buffer for each reader, and resuming would need the cursor anyway.
 
+## Whose `now`
+
+At first a search took `now` from the clock of the node that was asked, while SQL and Jaeger's API already went by the bucket's. So on a
+node whose clock was a week ahead, the last 15 minutes were empty, and the answer did not say so. It was found by reading, and is held by
+`a_node_whose_clock_is_wrong_finds_the_last_minutes_by_every_route`.
+
 ## What is different?
 
 The first sample was the newest rows of each of 12 slices of time, 2,000 in all (commit 01a3a4c, "Add the search language, its API and a live
@@ -77,3 +86,8 @@ Lines without times would come back sorted by their text if they shared one time
 
 Four bugs were put in at once, and each failed its own end-to-end test: no tie-breaking columns, no thinning, a tail that ignores files
 merged since, and an ingest that ignores its notes.
+
+## The code that lost
+
+- The newest rows of each slice as the sample: 01a3a4c.
+- Pages by time alone and the sample by `random()` were timed, but never committed. The other options were never built.

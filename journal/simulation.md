@@ -78,4 +78,10 @@ changing the protocol:
 
 One bug in the catalog as first written: after a ten-minute outage a leader with a fast clock expired rows early (see `catalog.md`).
 Another came from writing the oracle, before any run showed it: a node could report a snapshot as expired a little early, because it
-knows the leader's uptime only to within a round trip. It now gives a retryable error in that margin.
+knows the leader's uptime only to within a round trip. In that margin it now waits until the snapshot has expired by
+either reckoning.
+
+## The code that lost
+
+The first version, which did not aim at takeovers: d49f28f, "Simulate the catalog under faults drawn from a seed". The bugs that
+were put in on purpose were never committed.

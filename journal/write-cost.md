@@ -69,3 +69,9 @@ The rest would have to come from writing a row fewer times, which queries pay fo
 With `--preset dashboards --duration 70s --records 3M`, once each, queries made as many requests (57,200 before, 55,100 after) and
 every kind's median was a little lower. The worst p99 went from 3.4 to 1.4 s, but the other kinds' from 0.8 to 1.1 s. Two runs of the
 old build differed by more than that, and the new one had other changes to queries, so this shows no effect either way.
+
+## The code that lost
+
+- Pages by Parquet's own column writer, the row "before": c3355f5, "Start the hostile tests' engine from the fixture's settings".
+  Attempt 1 is e1b6cfe, attempt 2 is 1211f50, and 3 and 4 are 1046804.
+- The zstd levels and page sizes were changed constants, and were never committed.
