@@ -1,12 +1,14 @@
-//! docs/interface.md names everything that a node has.
+//! docs/interface.md and docs/metrics.md name everything that a node has.
 
 use std::process::Command;
 
 use serde_json::Value;
 
 use crate::bed::{BINARY, Bed};
+use crate::records::{log, logs_of, now};
 
 const REFERENCE: &str = include_str!("../../../../docs/interface.md");
+const METRICS: &str = include_str!("../../../../docs/metrics.md");
 
 #[tokio::test]
 async fn it_has_every_flag_route_and_column() {
@@ -24,4 +26,17 @@ async fn it_has_every_flag_route_and_column() {
     let quoted: Vec<_> = REFERENCE.split('`').skip(1).step_by(2).flat_map(str::split_whitespace).collect();
     names.retain(|name| !quoted.contains(&name.as_str()));
     assert!(names.is_empty(), "docs/interface.md lacks {names:?}");
+}
+
+#[tokio::test]
+async fn it_has_every_metric_of_a_working_node() {
+    let bed = Bed::single().await;
+    bed.store(&logs_of("shop", [log(now(), "hello")])).await;
+    bed.rows("SELECT body FROM logs").await;
+    let metrics = bed.client(0).metrics().await.unwrap();
+    let mut names: Vec<_> =
+        metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()).collect();
+    assert!(names.len() > 10, "{metrics}");
+    names.retain(|name| !METRICS.contains(&format!("`{name}`")));
+    assert!(names.is_empty(), "docs/metrics.md lacks {names:?}");
 }
