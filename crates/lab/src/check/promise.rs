@@ -35,7 +35,7 @@ promises! {
     ExactPages: "A search's pages, from any nodes, are of one snapshot and skip nothing.",
     ExactTail: "The tail, on any nodes, gives all that was stored after its start and nothing older.",
     WholeTraces: "A trace comes whole, and a search returns the newest traces that match.",
-    EveryRoute: "Flight SQL, Jaeger's version 3, histograms and values are as exact and as fresh as SQL.",
+    EveryRoute: "Flight SQL, Jaeger's version 3, histograms, values and ranges from `now` are as exact as the rest.",
     Isolated: "A tenant's answers hold all of its own data, and no row, name or count of another's.",
     KeysHold: "No key or a wrong one is a 401, and a missing scope a 403.",
     PartialOnRequest: "An answer is partial only if that was allowed, and even then holds nothing false.",

@@ -18,13 +18,17 @@ pub enum Route {
     Histogram,
     /// For a tally by one label, without bins.
     Values,
+    /// For a token of the last half hour, with the range counted from `now`, which a node's clock must not decide.
+    SqlFromNow,
+    SearchFromNow,
 }
 
 /// So that bins are whole seconds, as a tally's are.
 pub const HISTOGRAM_S_MIN: i64 = 8;
 
 impl Route {
-    pub const OTHERS: [Self; 4] = [Self::Flight, Self::JaegerV3, Self::Histogram, Self::Values];
+    pub const OTHERS: [Self; 6] =
+        [Self::Flight, Self::JaegerV3, Self::Histogram, Self::Values, Self::SqlFromNow, Self::SearchFromNow];
 
     pub fn call(self, question: &Question) -> Call {
         match (self, question, question.call()) {
@@ -41,6 +45,13 @@ impl Route {
                 ))
             }
             (Self::Histogram | Self::Values, Question::Tally(tally), _) => self.count(tally),
+            (Self::SqlFromNow, Question::Token { .. }, Call::Sql(sql)) => {
+                Call::Sql(sql + " AND time BETWEEN now() - INTERVAL '1 hour' AND now() + INTERVAL '1 hour'")
+            }
+            (Self::SearchFromNow, Question::Token { batch, n }, _) => Call::Search(
+                "/api/v1/search",
+                json!({ "query": format!("pay{batch}x{n}"), "from": "now-1h", "to": "now" }),
+            ),
             _ => unreachable!("{self:?} cannot ask {question:?}"),
         }
     }

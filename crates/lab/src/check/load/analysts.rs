@@ -25,6 +25,18 @@ impl Load {
         self.ask_and_call_roll(route, &question, &[question.signal()], rng).await;
     }
 
+    pub(super) async fn look_back_from_now(self: Arc<Self>, mut rng: SmallRng) {
+        // Nothing says to the second when `now` is.
+        let now_ns = self.recorder.now_ns();
+        let recent = now_ns - 1800 * SECOND_NS..now_ns - 20 * SECOND_NS;
+        let mut batches = (0..20).filter_map(|_| self.batch_of_interest(&mut rng)).filter(|batch| !batch.is_loose());
+        let Some(batch) = batches.find(|batch| batch.signal == Signal::Logs && recent.contains(&batch.start_ns)) else {
+            return;
+        };
+        let route = if rng.random() { Route::SqlFromNow } else { Route::SearchFromNow };
+        self.ask_by(route, &Question::Token { batch: batch.id, n: 0 }, self.any_node(&mut rng), None, false).await;
+    }
+
     pub(super) async fn join_widely(self: Arc<Self>, mut rng: SmallRng) {
         let rng = &mut rng;
         let Some(batch) = self.batch_of_interest(rng).filter(|batch| !batch.is_loose()) else { return };

@@ -87,6 +87,7 @@ impl Load {
         self.repeat(0.5, 8, Self::ask_as_others);
         self.repeat(0.5, 9, Self::write_wrongly);
         self.repeat(0.5, 10, Self::copy_to_neighbour);
+        self.repeat(1.5, 11, Self::look_back_from_now);
         neighbour.repeat(writes_per_second * NEIGHBOUR_SHARE, 1, Self::write_something);
         neighbour.repeat(ROUNDS_PER_SECOND * NEIGHBOUR_SHARE, 2, Self::read_something);
     }
