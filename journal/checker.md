@@ -113,3 +113,61 @@ timed scenarios and the soak were not repeated.
 
 Judged while it still ran, seed 604 seemed to break `FilesOutliveReaders`. The checker had itself removed that file, and records a
 fault only when it ends. Judge finished histories.
+
+## A third look
+
+Again by someone new, who listed 58 promises from the documents before opening the checker, and did not read the server's code.
+
+**A fault that did nothing.** The first measurement of the cache's disk gave 0 bytes, in every run. Beside `--memory 1GiB` a server keeps
+144 MiB of cache in memory, and the checker gave it 128. So every full, old or emptied cache disk above, and in [faults.md](faults.md), was a disk
+that held nothing. The mixed scenario now gives 208 MiB, and is vacuous if no cache reaches its disk. (160 was a wrong guess, from a node with
+every role.) The cache's files have no names, so an old or emptied disk still cannot touch them. One node's are therefore reached through `/proc`,
+and have bytes flipped throughout; its log shows that it meets them.
+
+**Added.** Each new client has a random stream of its own, so old seeds keep their faults and their old clients' choices. Each check was made to
+fail, by spoiling every such answer in the history of seed 802:
+
+| promise | how | spoiled | caught |
+| --- | --- | --- | --- |
+| `Isolated` | a second tenant with the same tokens, trace ids, idempotency keys and at times bytes, judged as the first; a third who never writes | 148 answers swapped for the first tenant's; 176 with a file in `stats` | 212, since false answers discredit others; 176 |
+| `KeysHold` | no key, a forged one, or the wrong scope; a write that got through would also be an invented record | 412 let in | 412 |
+| `ExactWideJoins` | inner, left, semi and anti joins of up to a minute of logs and spans: half gave over 2,600 rows in seed 804, and one 750,000 | 96 with a row more; with a line less | 96; 96 |
+| `EveryRoute` | the same questions over Flight SQL, Jaeger's version 3, the histogram and values | 156, 28, 45 and 47, each a line or a count short | 143, 28, 38 and 45; the rest lay among requests in doubt, or were of lines that are not counted |
+| the same | a token with a range from `now` | nothing: "Fix: a search took `now` from the node's clock, however wrong" was a real bug | 15 before that fix, none after |
+| `ExactLookups` | `LIKE`, `ILIKE` and `regexp_like` across two words | 28 emptied | 28 |
+| `Verified` | `stratum verify` fetches every live name, and the bucket has as many of each kind | an index more | 1 |
+| `CacheBound` | the disk's use, each second | 19 s over | caught |
+| `LevelMemory` | the last fifth of a soak against the middle one | a made-up history only | caught |
+
+A second tenant is a second set of the same clients, whose events go into the same history and through the same judge. A tenant's mark in each
+record would have been less code, but shows only a leak, and not one tenant's request being taken for a retry of the other's.
+
+A wide join's answer has a line for each batch of logs. At most three batches of spans share its traces, so the judge tries each choice of those in doubt.
+
+The limit for level memory, 5% of `--memory`, was fixed before the last soak began, but after reading the two old ones in [faults.md](faults.md). They were
+called "not flat" there, and grew by about 60 MiB over that span (computed from their tenths), so both would fail.
+
+**Runs while it was written,** at a load average of 40 to 100. `z` is the server before this round's changes.
+
+| server | seeds | faults | acked records | result |
+| --- | --- | --- | --- | --- |
+| `z` | 801 to 807, 811 to 814, with an empty cache disk. 806 only recorded, and 807 was on SeaweedFS | 275 | 56.4M | passed |
+| `z` | 821 to 824 | 100 | 17.7M | passed |
+| an unlanded build | 831 to 833 | 168 | 24.5M | passed |
+| `z` | 841, clocks only | 12 | 1.2M | passed, wrongly: its one clock that was ahead on a server met no such search, and a range with no end hides one that is behind. The range now ends at `now` |
+| `z` | 842, clocks only | 12 | 1.1M | **failed** `ExactLookups`, for the bug above |
+| with that fix | 842 | 12 | 1.1M | passed |
+
+Four overloads in these runs counted no ack at all in their 4.5 s. In the one that I traced, seed 804, acks stopped for 7 s and then 653 came within one:
+what had been let in finished together, at about the usual rate. No promise limits an ack's wait.
+
+**Chosen beforehand for the last check,** each to be run once:
+
+| | command |
+| --- | --- |
+| campaign | `--seed 901 --runs 9 --faults 90`, and `--seed 911 --runs 3 --faults 90 --fan-out-above 16MiB` |
+| SeaweedFS 4.48 | `--seed 921 --runs 2 --faults 56 --s3-endpoint …` |
+| outage | `--seed 931 --scenario outage --duration 10m` |
+| failover | `--seed 941 --scenario failover --faults 15`, and on a machine of its own `--seed 942` with `--rate 150000 --memory 4GiB` |
+| real machines | `--seed 951 --nodes … --rate 20000` |
+| after any later fix | `--seed 961 --runs 4` |
