@@ -132,7 +132,7 @@ fail, by spoiling every such answer in the history of seed 802:
 | `Isolated` | a second tenant with the same tokens, trace ids, idempotency keys and at times bytes, judged as the first; a third who never writes | 148 answers swapped for the first tenant's; 176 with a file in `stats` | 212, since false answers discredit others; 176 |
 | `KeysHold` | no key, a forged one, or the wrong scope; a write that got through would also be an invented record | 412 let in | 412 |
 | `ExactWideJoins` | inner, left, semi and anti joins of up to a minute of logs and spans: half gave over 2,600 rows in seed 804, and one 750,000 | 96 with a row more; with a line less | 96; 96 |
-| `EveryRoute` | the same questions over Flight SQL, Jaeger's version 3, the histogram and values | 156, 28, 45 and 47, each a line or a count short | 143, 28, 38 and 45; the rest lay among requests in doubt, or were of lines that are not counted |
+| `EveryRoute` | the same questions over Flight SQL, Jaeger's version 3, the histogram and values | 156, 28, 45 and 47, each a line or a count short | 143, 28, 38 and 45. Requests in doubt leave some answers room |
 | the same | a token with a range from `now` | nothing: "Fix: a search took `now` from the node's clock, however wrong" was a real bug | 15 before that fix, none after |
 | `ExactLookups` | `LIKE`, `ILIKE` and `regexp_like` across two words | 28 emptied | 28 |
 | `Verified` | `stratum verify` fetches every live name, and the bucket has as many of each kind | an index more | 1 |
@@ -154,7 +154,7 @@ called "not flat" there, and grew by about 60 MiB over that span (computed from 
 | `z` | 801 to 807, 811 to 814, with an empty cache disk. 806 only recorded, and 807 was on SeaweedFS | 275 | 56.4M | passed |
 | `z` | 821 to 824 | 100 | 17.7M | passed |
 | an unlanded build | 831 to 833 | 168 | 24.5M | passed |
-| `z` | 841, clocks only | 12 | 1.2M | passed, wrongly: its one clock that was ahead on a server met no such search, and a range with no end hides one that is behind. The range now ends at `now` |
+| `z` | 841, clocks only | 12 | 1.2M | passed, wrongly: its one clock that was ahead on a server met no search for a record that was due, and a range with no end hides one that is behind. The range now ends at `now` |
 | `z` | 842, clocks only | 12 | 1.1M | **failed** `ExactLookups`, for the bug above |
 | with that fix | 842 | 12 | 1.1M | passed |
 
