@@ -24,4 +24,6 @@ pub use node::{Node, Parts, Queries};
 pub use routes::{grpc_routes, http_routes};
 
 #[cfg(test)]
+mod fuzz;
+#[cfg(test)]
 mod tests;

@@ -22,10 +22,10 @@ use tower::ServiceExt;
 use crate::*;
 
 const GRPC_SPANS: &str = "POST /opentelemetry.proto.collector.trace.v1.TraceService/Export";
-const PROTOBUF: (&str, &str) = ("content-type", "application/x-protobuf");
-const JSON: (&str, &str) = ("content-type", "application/json; charset=utf-8");
+pub const PROTOBUF: (&str, &str) = ("content-type", "application/x-protobuf");
+pub const JSON: (&str, &str) = ("content-type", "application/json; charset=utf-8");
 
-async fn ready_node() -> Node {
+pub async fn ready_node() -> Node {
     ready_node_on(Store::in_memory()).await
 }
 
@@ -52,11 +52,11 @@ async fn ready_node_on(store: Store) -> Node {
     node
 }
 
-struct Reply {
-    status: u16,
+pub struct Reply {
+    pub status: u16,
     /// With the trailers.
-    headers: HeaderMap,
-    body: Bytes,
+    pub headers: HeaderMap,
+    pub body: Bytes,
 }
 
 impl Reply {
@@ -65,8 +65,9 @@ impl Reply {
     }
 }
 
-async fn send(node: &Node, line: &str, headers: &[(&str, &str)], body: impl Into<Body>) -> Reply {
-    let routes: fn(Node) -> Router = if line == GRPC_SPANS { grpc_routes } else { http_routes };
+pub async fn send(node: &Node, line: &str, headers: &[(&str, &str)], body: impl Into<Body>) -> Reply {
+    let routes: fn(Node) -> Router =
+        if line == GRPC_SPANS || line.contains("FlightService/") { grpc_routes } else { http_routes };
     let (method, path) = line.split_once(' ').unwrap();
     let request = Request::builder().method(method).uri(path);
     let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
@@ -81,7 +82,7 @@ async fn rows(node: &Node, sql: &str) -> Json {
 }
 
 /// One valid span, of the trace `1`, and one without ids.
-fn two_spans(node: &Node) -> Vec<u8> {
+pub fn two_spans(node: &Node) -> Vec<u8> {
     let start_time_unix_nano = node.catalog().unwrap().clock().unwrap().now as u64;
     let valid =
         Span { trace_id: 1u128.to_be_bytes().into(), span_id: vec![2; 8], start_time_unix_nano, ..Span::default() };
@@ -89,7 +90,7 @@ fn two_spans(node: &Node) -> Vec<u8> {
     TracesData { resource_spans: vec![ResourceSpans { scope_spans, ..ResourceSpans::default() }] }.encode_to_vec()
 }
 
-fn framed(compressed: bool, message: &[u8]) -> Vec<u8> {
+pub fn framed(compressed: bool, message: &[u8]) -> Vec<u8> {
     [&[compressed.into()][..], &(message.len() as u32).to_be_bytes(), message].concat()
 }
 

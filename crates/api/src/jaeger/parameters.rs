@@ -14,6 +14,8 @@ const LOOKBACK_DEFAULT: Nanos = 2 * DAY;
 const DEPENDENCY_LOOKBACK_DEFAULT: Nanos = DAY;
 /// Jaeger's page asks for two, to compare them.
 const TRACE_IDS_MAX: usize = 32;
+/// Each makes the filter one level deeper.
+const TAGS_MAX: usize = 64;
 
 pub struct Parameters(Vec<(String, String)>);
 
@@ -110,6 +112,9 @@ impl Parameters {
             let text = |value: serde_json::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
             tags.extend(object.into_iter().map(|(key, value)| (key, text(value))));
         }
+        if tags.len() > TAGS_MAX {
+            return Err(Failure::invalid(format!("search by at most {TAGS_MAX} tags")));
+        }
         Ok(tags)
     }
 
@@ -180,7 +185,9 @@ mod tests {
 
     #[test]
     fn nonsense_is_refused() {
-        for query in ["tag=x", "tags=[", "limit=-1", "start=today", "minDuration=2s&maxDuration=1s"] {
+        for query in
+            ["tag=x", "tags=[", "limit=-1", "start=today", "minDuration=2s&maxDuration=1s", &"tag=a:b&".repeat(65)]
+        {
             assert_eq!(search(query).err().map(|failure| failure.status.as_u16()), Some(400), "{query}");
         }
         assert!(parse_trace_id(&"1".repeat(33)).is_err() && parse_trace_id("+1").is_err());

@@ -4,7 +4,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use arrow::{
     array::RecordBatch,
-    ipc::{reader::StreamReader, writer::StreamWriter},
+    buffer::Buffer,
+    ipc::{reader::StreamDecoder, writer::StreamWriter},
 };
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
@@ -92,10 +93,13 @@ impl Yield {
     }
 
     pub fn batches(&self) -> Result<Vec<RecordBatch>> {
-        if self.0.is_empty() {
-            return Ok(Vec::new());
+        // Unlike Arrow's reader, its decoder does not allocate whatever length the bytes claim.
+        let (mut decoder, mut rest, mut batches) = (StreamDecoder::new(), Buffer::from(&self.0[..]), Vec::new());
+        while !rest.is_empty() {
+            batches.extend(decoder.decode(&mut rest)?);
         }
-        Ok(StreamReader::try_new(&self.0[..], None)?.collect::<Result<_, _>>()?)
+        decoder.finish()?;
+        Ok(batches)
     }
 }
 

@@ -78,7 +78,7 @@ impl Planner {
         rules.insert(0, Arc::new(AggregateInLeaf(state().build().task_ctx())));
         let state = state().with_physical_optimizer_rules(rules);
         let context = SessionContext::new_with_state(state.build());
-        guard::limit_folding(&context);
+        guard::register(&context);
         context.register_udf(ScalarUDF::from(HasToken::default()));
         for signal in Signal::ALL {
             context.register_table(signal.name(), Arc::new(SignalTable::new(signal))).expect("the name is free");

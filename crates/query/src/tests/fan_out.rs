@@ -23,7 +23,7 @@ const FILES: i64 = 60;
 const FILE_ROWS: usize = 2000;
 const COUNTS: &str = "SELECT host, count(*) FROM logs WHERE body LIKE '%card%' GROUP BY 1 ORDER BY 1";
 /// States, rows, the newest rows, and rows that only a file's directory tells from their neighbours.
-const QUERIES: [&str; 4] = [
+pub const QUERIES: [&str; 4] = [
     COUNTS,
     "SELECT span_id FROM logs WHERE body LIKE '%card%9%' ORDER BY 1",
     "SELECT span_id FROM logs WHERE body LIKE '%card%123%' ORDER BY time DESC, span_id LIMIT 50",

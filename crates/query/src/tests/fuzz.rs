@@ -1,13 +1,24 @@
 //! Random SQL, of every function that DataFusion has. With mild arguments it must get DataFusion's own answer; with
 //! extreme ones, or with its words shuffled, any answer or refusal that stays within the node's memory.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use datafusion::{execution::SessionState, logical_expr::Volatility, sql::sqlparser::keywords::ALL_KEYWORDS};
 use stratum_fuzz::{IndexedRandom, Rng, SmallRng, edge};
+use stratum_model::Signal;
 
-use super::hostile::{BYTES_MAX, Target, nest, sorted_lines, tower};
-use crate::QueryError;
+use super::{
+    fixture::{Fixture, config},
+    hostile::{BYTES_MAX, Target, nest, sorted_lines, tower},
+};
+use crate::{Config, QueryError};
 
 /// `@` is an expression, and `#` a literal number.
 #[rustfmt::skip]
@@ -50,16 +61,37 @@ const MILD: &[&str] = &[
 const EXTREME: &[&str] = &[
     "#", "#", "#", "-#", "(v * #)", "1e308", "'NaN'::double", "''", "repeat(s, #)", "repeat('%+', #)", "range(#)",
     "array_repeat(s, #)", "interval '# seconds'", "'#'", "'%#Y'", "'.{#}'", "to_timestamp(#)",
+    "repeat('(.?)', #)", "'.*z|.'",
+];
+/// Those that are planned as a `CASE`, or build a type, are drawn more often than the registry would give them.
+#[rustfmt::skip]
+const WRAPPERS: &[&str] = &[
+    "coalesce(@, @)", "nvl2(@, @, @)", "nullif(@, @)", "CASE @ WHEN @ THEN @ END", "CASE WHEN @ THEN @ END", "(NOT @)",
+    "(@ IS TRUE)", "(@ IS DISTINCT FROM @)", "[@]", "struct(@)", "(@)['a']", "lower(@)", "length(@)", "(SELECT @)",
+];
+/// `?` is an expression of the table before, which is `@`.
+const FLOORS: &[&str] = &[
+    "SELECT v, ? s, l, time FROM @",
+    "SELECT v, ? s, l, time FROM @",
+    "SELECT v, ? s, l, time FROM @ WHERE s IS NOT NULL",
+    "SELECT DISTINCT v, ? s, l, time FROM @",
+    "SELECT v, unnest([?]) s, l, time FROM @",
+    "SELECT v, array_agg(?) s, l, time FROM @ GROUP BY v, l, time",
+    "SELECT v, lag(?) OVER (ORDER BY v) s, l, time FROM @",
 ];
 const TABLES: [&str; 2] = [
     "SELECT v, 'row ' || v s, [v, 1] l, to_timestamp(v) AS time FROM generate_series(1, 300) g(v)",
     "SELECT length(body)::bigint v, body s, [service, host] l, time FROM logs",
 ];
 
+/// No longer text gets past the API, and this test's own copy of it counts as memory held.
+const REQUEST_BYTES_MAX: usize = 2 << 20;
+
 struct Writer<'a> {
     random: &'a mut SmallRng,
     names: &'a Names,
     is_mild: bool,
+    is_valid: &'a dyn Fn(&str) -> bool,
 }
 
 struct Names {
@@ -76,9 +108,9 @@ impl Names {
             names
         }
         Self {
-            functions: sorted(state.scalar_functions(), |name, function| {
+            functions: sorted(state.scalar_functions(), |_, function| {
                 // The others differ from one engine to the next.
-                name == function.name() && function.signature().volatility == Volatility::Immutable
+                function.signature().volatility == Volatility::Immutable
             }),
             aggregates: sorted(state.aggregate_functions(), |_, _| true),
             windows: sorted(state.window_functions(), |_, _| true),
@@ -126,12 +158,38 @@ impl Writer<'_> {
         format!("{name}({})", self.fill(&["@"; 4][..count].join(", "), depth.max(1)))
     }
 
+    /// A few calls and operators around `@`, which if possible can be given their own result.
+    fn step(&mut self, table: &str) -> String {
+        let mut step = String::new();
+        for _ in 0..30 {
+            step = "§".to_owned();
+            for _ in 0..self.random.random_range(1..4) {
+                let wrapper = match self.random.random_range(0..3) {
+                    0 => OPERATORS.choose(self.random).unwrap().replace("@>", "<>"),
+                    1 => WRAPPERS.choose(self.random).unwrap().to_string(),
+                    _ => {
+                        let arguments = ["@"; 3][..self.random.random_range(1..4)].join(", ");
+                        format!("{}({arguments})", self.names.functions.choose(self.random).unwrap())
+                    }
+                };
+                let places: Vec<_> = wrapper.match_indices('@').map(|(at, _)| at).collect();
+                let at = *places.choose(self.random).unwrap();
+                step = self.fill(&wrapper[..at], 3) + &step + &self.fill(&wrapper[at + 1..], 3);
+            }
+            step = step.replace('§', "@");
+            if (self.is_valid)(&format!("SELECT {} FROM ({table})", nest(&step, 2, "s"))) {
+                break;
+            }
+        }
+        step
+    }
+
     fn query(&mut self) -> String {
         let table = TABLES.choose(self.random).unwrap();
         let height = self.random.random_range(1..40);
         // A step that is given its own result.
         let step = self.expression(0);
-        let query = match self.random.random_range(0..10) {
+        let query = match self.random.random_range(0..12) {
             _ if self.is_mild => self.one_of(ORDERLESS, 0),
             0 => {
                 let chain =
@@ -141,6 +199,13 @@ impl Writer<'_> {
             1 if step.matches("(s").count() == 1 => {
                 format!("SELECT {} FROM t", nest(&step.replace('@', "").replace("(s", "(@"), height, "s"))
             }
+            10 => {
+                let floor = FLOORS.choose(self.random).unwrap().replace('?', &self.step(table).replace('@', "s"));
+                let chain =
+                    tower("SELECT * FROM t", &floor, height / self.random.random_range(1..4), "SELECT * FROM @");
+                format!("SELECT * FROM ({chain}) WHERE s IS NOT NULL")
+            }
+            11 => format!("SELECT {} FROM t", nest(&self.step(table), height / self.random.random_range(1..4), "s")),
             2..6 => self.one_of(OTHERS, 0),
             _ => self.one_of(ORDERLESS, 0),
         };
@@ -160,7 +225,8 @@ impl Writer<'_> {
                 words.insert(at, format!("{}{after}", ALL_KEYWORDS.choose(self.random).unwrap()));
             }
             let end = words.len().min(at + self.random.random_range(1..8));
-            let repeated = words[at..end].concat().repeat(*[0, 2, 20, 45, 120, 2000].choose(self.random).unwrap());
+            let (some, times) = (words[at..end].concat(), *[0, 2, 20, 45, 120, 2000].choose(self.random).unwrap());
+            let repeated = some.repeat(times.min(REQUEST_BYTES_MAX / some.len().max(1)));
             words.splice(at..end, [repeated]);
         }
         words.concat()
@@ -171,9 +237,11 @@ impl Writer<'_> {
 fn fuzz_sql() {
     Target::with(|target| {
         let plain = target.fixture.plain();
-        let names = Names::of(&plain.state());
+        let state = plain.state();
+        let names = Names::of(&state);
+        let is_valid = &|sql: &str| target.is_valid(&state, sql);
         stratum_fuzz::run(1500, BYTES_MAX, |random| {
-            let mut writer = Writer { is_mild: random.random_ratio(1, 3), random, names: &names };
+            let mut writer = Writer { is_mild: random.random_ratio(1, 3), random, names: &names, is_valid };
             let mut sql = writer.query();
             if !writer.is_mild && writer.random.random_ratio(1, 4) {
                 sql = writer.garble(&sql);
@@ -181,9 +249,14 @@ fn fuzz_sql() {
             stratum_fuzz::show(&sql);
             let answer = target.ask(&sql, Duration::from_millis(if writer.is_mild { 300_000 } else { 200 }));
             match &answer {
-                Ok(batches) if writer.is_mild => {
+                // That function reports how its argument was planned.
+                Ok(batches) if writer.is_mild && !sql.contains("arrow_field") => {
                     let expected = target.expected(&plain, &sql);
-                    assert!(expected.is_none_or(|lines| lines == sorted_lines(batches)), "a wrong answer to {sql}");
+                    let answers = expected.map(|lines| (lines, sorted_lines(batches)));
+                    if let Some((expected, given)) = answers.filter(|(expected, given)| expected != given) {
+                        let first = expected.iter().zip(&given).find(|(expected, given)| expected != given);
+                        panic!("a wrong answer to {sql}: {} rows for {}, {first:?}", given.len(), expected.len());
+                    }
                 }
                 Err(QueryError::Invalid(error)) if writer.is_mild => {
                     assert!(target.expected(&plain, &sql).is_none(), "{error:.200}, for {sql}");
@@ -192,5 +265,27 @@ fn fuzz_sql() {
             }
             answer.is_ok()
         });
+    });
+}
+
+/// Only a node that holds the cluster's secret can send these, and what it says is believed. So an answer may be wrong.
+#[test]
+fn fuzz_fan_out() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut fixture = runtime.block_on(Fixture::new(1));
+    for minute in 0..24 {
+        runtime.block_on(fixture.flush(Signal::Logs, 50, minute..minute + 1, 100));
+    }
+    let seed = Arc::new(AtomicU64::new(0));
+    let peer = runtime.block_on(fixture.garbling_peer(seed.clone()));
+    stratum_fuzz::run(100, BYTES_MAX, |random| {
+        let _entered = runtime.enter();
+        seed.store(random.random(), Relaxed);
+        // A new engine has not learnt to shun the peer.
+        let peer_patience = Duration::from_secs(1);
+        fixture.fan_out_with([&peer], Config { fan_out_above_bytes: 0, cache_bytes: 0, peer_patience, ..config() });
+        let failed = peer.failed.load(Relaxed);
+        runtime.block_on(fixture.sql(super::fan_out::QUERIES.choose(random).unwrap())).is_ok()
+            && peer.failed.load(Relaxed) == failed
     });
 }

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use arrow::util::display::ArrayFormatter;
+use datafusion::execution::SessionState;
 use stratum_model::{Signal, Tenant};
 use tokio::runtime::Runtime;
 
@@ -39,10 +41,20 @@ impl Target {
         Ok(self.runtime.block_on(self.fixture.engine.sql(&Tenant::default(), request))?.value.batches)
     }
 
+    /// Whether DataFusion alone finds its names and types in order. Nothing is computed.
+    pub fn is_valid(&self, plain: &SessionState, sql: &str) -> bool {
+        let plan = self.runtime.block_on(plain.create_logical_plan(sql));
+        plan.and_then(|plan| plain.analyzer().execute_and_check(plan, plain.config_options(), |_, _| {})).is_ok()
+    }
+
     /// What DataFusion alone answers, in order of the rows' text.
     pub fn expected(&self, plain: &datafusion::prelude::SessionContext, sql: &str) -> Option<Vec<String>> {
         let batches = self.runtime.block_on(async { plain.sql(sql).await?.collect().await }).ok()?;
-        Some(sorted_lines(&batches))
+        // It can name a time zone that there is not, and then the answer has no text.
+        let mut columns = batches.iter().flat_map(|batch| batch.columns());
+        columns
+            .all(|column| ArrayFormatter::try_new(column, &Default::default()).is_ok())
+            .then(|| sorted_lines(&batches))
     }
 }
 
@@ -110,6 +122,26 @@ fn sql_that_planning_could_not_survive_is_refused() {
         check(tower(&numbers, "SELECT struct(x, x, x, x) x FROM @", 16, all), "too many fields");
         check(format!("SELECT {} FROM {ROWS}", nest("(@ BETWEEN true AND (v > 2))", 22, "(v > 0)")), "each column's");
         check(format!("SELECT {} FROM logs", nest("coalesce(@, host)", 24, "host")), "each column's");
+        check(tower(&numbers, &format!("SELECT {} x FROM @", nest("[@]", 10, "x")), 40, all), "could nest");
+        check(format!("SELECT {} FROM logs", nest("length(@)", 30, "body")), "each WITH");
+        check(format!("SELECT {}", nest("length(@)", 12, &format!("'{}'", "x".repeat(200_000)))), "each WITH");
+        let step = "SELECT length(x) + 1 x FROM @";
+        check(tower(&numbers, step, 30, "SELECT * FROM @ WHERE x IS NOT NULL"), "each column's");
+        check(format!("SELECT {} FROM logs", nest("(SELECT @)", 23, "body")), "each column's");
+        let step = "SELECT CASE WHEN x THEN true END x FROM @ WHERE x IS NOT NULL";
+        check(tower("SELECT host > 'a' x FROM logs", step, 18, all), "each column's");
+        check(format!("SELECT {} FROM logs", nest("coalesce(@, host)", 15, "host")), "each column's");
+        for value in ["(@ IS DISTINCT FROM v)::text", "((@ IS DISTINCT FROM 'a') || 'a')"] {
+            check(format!("SELECT {} FROM {ROWS}", nest(value, 22, "(v || 'a')")), "each column's");
+        }
+        check(nest("WITH t AS (@) SELECT 1", 23, "SELECT 1"), "too large together");
+        let in_case = |call: &str| format!("CASE WHEN host IS NULL THEN {call} ELSE body END");
+        check(format!("SELECT {} FROM logs", nest(&in_case("array_repeat(@, 2)"), 20, "body")), "each WITH");
+        check(format!("SELECT {} FROM logs", nest(&in_case("lower(@)"), 20, "body")), "each WITH");
+        check(format!("SELECT {} FROM logs", nest("coalesce(host, lower(@))", 20, "body")), "each column's");
+        let step = format!("SELECT host, {} body FROM @", in_case("lower(body)"));
+        check(tower("SELECT * FROM logs", &step, 12, all), "each column's");
+        check(format!("SELECT {}", list(900, |at| format!(r"'a' ~ '\w{{100}}{at}'"))), "each WITH");
         check("SELECT NULL::BIGINT[1000000000]".into(), "fixed size");
         check(format!("SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') FROM {ROWS}"), "fixed size");
         check("SELECT * FROM generate_series(1, length(repeat('x', 2000000000)))".into(), "must be an INTEGER");
@@ -132,6 +164,8 @@ fn sql_that_would_outgrow_the_node_is_refused() {
             "array_replace_all(array_repeat('a', 50000), 'a', repeat('x', 40000))",
             "array_has_all(range(300000), range(300000))",
             "levenshtein(repeat('a', 500000), repeat('b', 500000))",
+            "btrim(repeat('é', 1000000), repeat('a', 100000) || 'é')",
+            "strpos(repeat('a', 10000000), repeat('a', 100000) || 'b')",
             &nest("replace(@, 'x', 'xxxxxxxxxx')", 9, "'xx'"),
         ] {
             check(format!("SELECT {call}"), "one value of");
@@ -172,6 +206,36 @@ fn sql_that_would_outgrow_the_node_is_refused() {
 }
 
 #[test]
+fn a_pattern_with_too_many_groups_is_refused_however_it_comes() {
+    let groups = "(a?)".repeat(10_000);
+    Target::with(|target| {
+        for pattern in [format!("'{groups}'"), "repeat('(a?)', 10000)".into(), "repeat('(a?)', 10000 + v)".into()] {
+            for search in ["'a' ~ @", "'a' SIMILAR TO @", "regexp_like('a', @)", "regexp_replace('a', @, '$1')"] {
+                check(
+                    target,
+                    &format!("SELECT {} FROM range(3) g(v)", search.replace('@', &pattern)),
+                    "too many groups",
+                );
+            }
+        }
+        check(target, &format!("SELECT * FROM range(regexp_count('a', '{groups}'))"), "too many groups");
+        check(target, &format!("SELECT regexp_match('a', 'a', 'i){groups}(?i')"), "only letters");
+        check(target, r"SELECT regexp_match('a', '\w{10} {10}' || repeat('()', 60), 'x')", "too many groups");
+    });
+}
+
+#[test]
+fn nested_texts_do_not_multiply_their_buffers() {
+    Target::with(|target| {
+        check(target, &format!("SELECT {} FROM logs", nest("MAP {'a': @}", 3, "body")), "answered");
+        for step in ["MAP {'a': s}", "lag(s) OVER (ORDER BY time)"] {
+            let step = format!("SELECT time, {step} s FROM @");
+            check(target, &tower("SELECT time, [body] s FROM logs", &step, 8, "SELECT * FROM @"), "answered");
+        }
+    });
+}
+
+#[test]
 fn the_deadline_stops_work_within_a_batch() {
     let frame = "ORDER BY v ROWS BETWEEN 200000 PRECEDING AND 200000 FOLLOWING";
     Target::with(|target| {
@@ -179,6 +243,12 @@ fn the_deadline_stops_work_within_a_batch() {
             format!("SELECT max(m) FROM (SELECT median(v) OVER ({frame}) m FROM generate_series(1, 400000) g(v))"),
             format!(r"SELECT count(*) FROM {ROWS} WHERE regexp_like('a', '\w{{100}}' || v)"),
             format!(r"SELECT count(*) FROM {ROWS} WHERE 'a' ~ ('\w{{100}}' || v)"),
+            format!(r"SELECT count(*) FROM {ROWS} WHERE 'a' SIMILAR TO ('\w{{100}}' || v)"),
+            format!("SELECT count(*) FROM {ROWS} WHERE 'a' LIKE rpad(v::text, 2000, '_')"),
+            format!("SELECT regexp_count(s, 'x*z|x') FROM {LONG}"),
+            format!("SELECT regexp_instr(s, 'x*z|x', 1, 500000) FROM {LONG}"),
+            format!("SELECT regexp_replace(s, 'x*z|x', '', 'g') FROM {LONG}"),
+            format!("SELECT sum(regexp_count(rpad(v::text, 4000, 'x'), 'x*z|x')) FROM {ROWS}"),
         ] {
             check(target, &sql, "out of time");
         }
@@ -199,6 +269,26 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
         format!("SELECT v, '{long}' FROM {ROWS} UNION ALL VALUES (0, '{long}') ORDER BY 2, 1"),
         // Its worst case is many slices.
         format!("SELECT regexp_replace(rpad(v::text, 200, 'ab'), '[0-9]+', '{long}', 'g') FROM {ROWS}"),
+        format!("SELECT {} FROM logs", nest("CASE WHEN host = 'a' THEN 'b' ELSE @ END", 20, "body")),
+        format!("SELECT {} FROM logs", nest("CASE WHEN host > 'a' THEN lower(coalesce(@, host)) END", 3, "body")),
+        format!(r"SELECT regexp_match(body, '{}') FROM logs", r"(\w+)?\s*".repeat(30)),
+        format!("SELECT regexp_count(s, 'x'), regexp_count(s || s, 'x+') FROM {LONG}"),
+        format!(
+            r"SELECT regexp_count(s, p), regexp_count(s, p, n, f), regexp_instr(s, p, n, m), regexp_instr(s, p, 1, n, f, m - 1),
+                regexp_replace(s, p, r, 'g' || f), regexp_replace(s, p, r, 'm' || f) FROM {}",
+            [
+                ("s", "'', 'é aAb éa', 'a'"),
+                ("p", r"'', 'a', '(a)(b)?', '\b', 'é*'"),
+                ("r", r"'', '<\1\\2>', '$0$$'"),
+                ("f", "'', 'i'"),
+                ("n", "1, 2, 9, 10"),
+                ("m", "1, 2, 3"),
+            ]
+            .map(|(name, values)| format!("(SELECT unnest([{values}, NULL]) {name})"))
+            .join(", ")
+        ),
+        "SELECT MAP {'a': {'b': [body, host]}}['a']['b'][1], array_sort(array_distinct([host, body])) FROM logs".into(),
+        "SELECT body LIKE '%' || service || '_%', level NOT ILIKE lower(level), host SIMILAR TO host FROM logs".into(),
         "SELECT service || '/' || host, count(*) FILTER (WHERE body ~ host) FROM logs GROUP BY 1".into(),
         "SELECT lower(level), upper(host), count(*) FROM logs GROUP BY CUBE(lower(level), upper(host))".into(),
         "SELECT DISTINCT concat(service, (SELECT max(body) FROM logs)), (SELECT min(host) FROM logs) FROM logs".into(),

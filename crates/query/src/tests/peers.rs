@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use axum::{
@@ -12,6 +12,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::stream;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use stratum_store::Store;
 use tokio::{net::TcpListener, runtime::Handle};
 
@@ -62,6 +63,34 @@ impl Fixture {
         let routes = Engine::new(self.catalog.clone(), store, config()).peer_routes(runtime).layer(behave);
         tokio::spawn(self.catalog.peers().serve(listener, routes));
         peer
+    }
+
+    /// Each parcel, or its reply, is damaged as `seed` says at the time. `failed` counts parcels that do not parse.
+    pub async fn garbling_peer(&self, seed: Arc<AtomicU64>) -> Peer {
+        let failed = Arc::<AtomicUsize>::default();
+        let counted = failed.clone();
+        let garble = from_fn(move |request: Request, next: Next| {
+            let (mut random, failed) = (SmallRng::seed_from_u64(seed.fetch_add(1, Relaxed)), counted.clone());
+            async move {
+                let is_parcel: bool = random.random();
+                let mut pass = async |body, is_damaged| {
+                    let mut bytes = to_bytes(body, usize::MAX).await.unwrap().to_vec();
+                    if is_damaged {
+                        stratum_fuzz::mutate(&mut bytes, &mut random);
+                    }
+                    Body::from(bytes)
+                };
+                let (head, body) = request.into_parts();
+                let response = next.run(Request::from_parts(head, pass(body, is_parcel).await)).await;
+                failed.fetch_add(usize::from(!response.status().is_success()), Relaxed);
+                pass(response.into_body(), !is_parcel).await
+            }
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let routes = Engine::new(self.catalog.clone(), self.store.clone(), config()).peer_routes(Handle::current());
+        tokio::spawn(self.catalog.peers().serve(listener, routes.layer(garble)));
+        Peer { address, asked: Arc::default(), failed }
     }
 
     /// Replaces the engine by a new one, which shares with these peers all that it can.

@@ -14,6 +14,10 @@ use super::sizes::{VIEW_BYTES, Views, sizes};
 
 /// A compiled pattern can take 10 MB, and a function keeps all that it meets in one call.
 const PATTERN_BYTES: f64 = 4e6;
+/// What a character of a `LIKE` pattern can compile to.
+const WILDCARD_BYTES: f64 = 1e3;
+/// Trying so much at every place of a text costs about as much as copying it.
+const SHORT_NEEDLE_BYTES: f64 = 64.0;
 /// Text compares and copies many bytes in the time that one is allocated.
 const STEPS_PER_BYTE: f64 = 8.0;
 const ITEM_BYTES: f64 = VIEW_BYTES as f64;
@@ -28,10 +32,10 @@ pub(super) fn of_amplifier(name: &str) -> Option<Cost> {
         "replace" | "array_replace_n" | "array_replace_all" => {
             |row| row.all() + row.size(0) / row.size(1).max(1.0) * row.size(2)
         }
-        "regexp_replace" => |row| row.all() + (row.size(0) + 1.0) * row.size(2) + row.pattern(),
+        "regexp_replace" => |row| row.all() + (row.size(0) + 1.0) * row.size(2) + row.pattern(1),
         // A group of the pattern takes two characters, and can hold the whole text.
-        "regexp_match" => |row| row.all() + row.size(0) * row.size(1) / 2.0 + row.pattern(),
-        "regexp_count" | "regexp_instr" => |row| row.all() + row.pattern(),
+        "regexp_match" => |row| row.all() + row.size(0) * row.size(1) / 2.0 + row.pattern(1),
+        "regexp_count" | "regexp_instr" => |row| row.all() + row.pattern(1),
         "concat_ws" => |row| row.all() + row.size(0) * row.arguments.len() as f64,
         "encode" => |row| 2.0 * row.all(),
         // `%+` is 35 characters.
@@ -56,7 +60,11 @@ pub(super) fn of_amplifier(name: &str) -> Option<Cost> {
 /// For any other function. One that returns a number or a truth costs only the copies that it makes of a constant.
 pub(super) fn of_other(name: &str, returns_fixed_width: bool) -> Cost {
     match name {
-        "regexp_like" | "~" | "~*" | "!~" | "!~*" => |row| row.pattern(),
+        "regexp_like" | "~" | "~*" | "!~" | "!~*" => |row| row.pattern(1),
+        "btrim" | "ltrim" | "rtrim" => |row| row.all() + row.long_needle(),
+        "strpos" => |row| row.constants() + row.long_needle(),
+        "checked_pattern" => |row| row.all() + row.pattern(0),
+        "~~" | "~~*" | "!~~" | "!~~*" => |row| row.size(1) * WILDCARD_BYTES,
         _ if returns_fixed_width => |row| row.constants(),
         _ => |row| row.all(),
     }
@@ -107,9 +115,13 @@ impl Row<'_> {
         self.arguments.iter().filter(|argument| argument.is_constant()).map(|argument| argument.sizes[0] as f64).sum()
     }
 
+    fn long_needle(&self) -> f64 {
+        self.size(0) * (self.size(1) - SHORT_NEEDLE_BYTES).max(0.0) / STEPS_PER_BYTE
+    }
+
     /// With flags that vary, a constant pattern is still compiled only a few ways.
-    fn pattern(&self) -> f64 {
-        if self.arguments.get(1).is_none_or(Argument::is_constant) { 0.0 } else { PATTERN_BYTES }
+    fn pattern(&self, argument: usize) -> f64 {
+        if self.arguments.get(argument).is_none_or(Argument::is_constant) { 0.0 } else { PATTERN_BYTES }
     }
 
     fn number(&self, argument: usize) -> f64 {

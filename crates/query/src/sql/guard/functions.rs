@@ -1,10 +1,6 @@
 //! Has each function, and each operator or constant that acts like one, ask for memory before it takes any.
 
-use std::{
-    fmt,
-    hash::{Hash, Hasher},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use arrow::{
     array::{Array, RecordBatch, make_array},
@@ -26,10 +22,12 @@ use datafusion::{
 };
 
 use super::{
-    cost,
+    buffers::with_few_buffers,
+    cost, matches,
     meter::Meter,
     sizes::{Views, is_fixed_width, runs, sizes},
     windows,
+    wrapper::{has_columns, pass_for_inner},
 };
 use crate::error::QueryError;
 
@@ -49,7 +47,7 @@ const DELIMITER_BYTES_MAX: usize = 1024;
 const UNMETERED: [&str; 4] = ["get_field", "has_token", "date_bin", "date_trunc"];
 
 /// The optimiser calls functions of constants while planning, before there is a query to charge.
-pub(in crate::sql) fn limit_folding(context: &SessionContext) {
+pub(super) fn limit_folding(context: &SessionContext) {
     let state = context.state();
     let amplifiers = state.scalar_functions().values().filter(|function| cost::of_amplifier(function.name()).is_some());
     for function in amplifiers {
@@ -86,6 +84,20 @@ fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
                     && binary.right.as_literal().is_none() =>
         {
             metered(AsFunction::of(Some(binary.op)), vec![*binary.left, *binary.right], meter)
+        }
+        Expr::Like(like) if like.pattern.as_literal().is_none() && like.escape_char.is_none_or(|it| it == '\\') => {
+            let operator = match (like.negated, like.case_insensitive) {
+                (false, false) => Operator::LikeMatch,
+                (false, true) => Operator::ILikeMatch,
+                (true, false) => Operator::NotLikeMatch,
+                (true, true) => Operator::NotILikeMatch,
+            };
+            metered(AsFunction::of(Some(operator)), vec![*like.expr, *like.pattern], meter)
+        }
+        // DataFusion takes its pattern for a regular expression.
+        Expr::SimilarTo(like) if like.pattern.as_literal().is_none() && like.escape_char.is_none() => {
+            let operator = if like.negated { RegexNotMatch } else { RegexMatch };
+            metered(AsFunction::of(Some(operator)), vec![*like.expr, *like.pattern], meter)
         }
         Expr::Case(_) => expr.map_children(spread)?.data,
         Expr::AggregateFunction(ref call) => {
@@ -133,7 +145,6 @@ fn check_parameters(aggregate: &str, arguments: &[Expr]) -> Result<()> {
     }
 }
 
-/// It prints, hashes and compares as the function inside, so that equal plans of two queries stay equal.
 struct Metered {
     inner: Arc<ScalarUDF>,
     /// `None` while planning.
@@ -194,7 +205,8 @@ impl ScalarUDFImpl for Metered {
         for &(start, length, bytes) in &slices {
             charge.resize(made_bytes + bytes, name)?;
             let length = length.min(rows);
-            let part = match self.inner.invoke_with_args(slice(&call, start, length))? {
+            let part = slice(&call, start, length)?;
+            let part = match matches::invoke(name, &part, meter).unwrap_or_else(|| self.inner.invoke_with_args(part))? {
                 ColumnarValue::Scalar(value)
                     if slices.len() == 1 && !has_columns(&call) && value.size() <= FOLDED_BYTES_MAX =>
                 {
@@ -210,6 +222,7 @@ impl ScalarUDFImpl for Metered {
             [whole] => whole.clone(),
             _ => concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?,
         };
+        let whole = if whole.data_type().is_nested() { with_few_buffers(&whole)? } else { whole };
         // But whatever takes the result may write out each of them.
         charge.resize(made_bytes.max(sizes(&whole, Views::WithText).iter().sum()), name)?;
         charge.keep_while_alive(&whole);
@@ -217,42 +230,22 @@ impl ScalarUDFImpl for Metered {
     }
 }
 
-fn has_columns(call: &ScalarFunctionArgs) -> bool {
-    call.args.iter().any(|argument| matches!(argument, ColumnarValue::Array(_)))
-}
-
-fn slice(call: &ScalarFunctionArgs, start: usize, rows: usize) -> ScalarFunctionArgs {
+fn slice(call: &ScalarFunctionArgs, start: usize, rows: usize) -> Result<ScalarFunctionArgs> {
     let mut part = ScalarFunctionArgs { number_rows: rows, ..call.clone() };
     for argument in &mut part.args {
-        if let ColumnarValue::Array(array) = argument
-            && rows < array.len()
-        {
+        let ColumnarValue::Array(array) = argument else { continue };
+        if rows < array.len() {
             // A copy, because some functions size their result by all the bytes behind a slice.
             *array = make_array(copy_array_data(&array.slice(start, rows).to_data()));
         }
+        if call.return_type().is_nested() {
+            *array = with_few_buffers(array)?;
+        }
     }
-    part
+    Ok(part)
 }
 
-impl fmt::Debug for Metered {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.inner.fmt(formatter)
-    }
-}
-
-impl PartialEq for Metered {
-    fn eq(&self, other: &Self) -> bool {
-        self.inner == other.inner
-    }
-}
-
-impl Eq for Metered {}
-
-impl Hash for Metered {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.inner.hash(hasher);
-    }
-}
+pass_for_inner!(Metered);
 
 /// An operator, or with none, its one operand as it is.
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -6,24 +6,32 @@
 //! | before | module | bounds |
 //! |---|---|---|
 //! | and while parsing | `parse` | tokens, and the parser's backtracking |
-//! | planning | `syntax`, `breadth` | depth, types, and size with every `WITH` and alias written out |
+//! | planning | `syntax`, `types` | depth, types, and size with every `WITH` and alias written out |
+//! | a pattern is used | `patterns` | the memory of one search |
 //! | optimising | `weight` | size with every column's definition written out |
 //! | a function is called | `functions`, `cost` | the bytes that it can return |
+//! | a text is searched again | `matches` | the time of many searches |
+//! | a nested value is passed on | `buffers` | the buffers that it refers to |
 //! | a window is evaluated | `windows` | the bytes that its aggregates return |
 //! | an operator takes a batch | `taps` | the bytes that it can make of it, or keep |
 //!
-//! The last three charge a `meter`. `tests::hostile` has a query for each bound.
+//! What happens while the query runs answers to a `meter`. `tests::hostile` has a query for each bound.
 
-mod breadth;
+mod buffers;
 mod cost;
 mod functions;
+mod matches;
 mod meter;
+mod names;
 mod parse;
+mod patterns;
 mod sizes;
 mod syntax;
 mod taps;
+mod types;
 mod weight;
 mod windows;
+mod wrapper;
 
 use std::sync::Arc;
 
@@ -31,20 +39,32 @@ use datafusion::{
     common::tree_node::TreeNodeRecursion,
     execution::{SessionState, context::SQLOptions},
     logical_expr::LogicalPlan,
+    prelude::SessionContext,
+    sql::{parser::Statement, sqlparser::ast},
 };
 use tokio::time::Instant;
 
 pub(crate) use self::meter::working_memory;
-pub(super) use self::{functions::limit_folding, meter::Meter, taps::tap_operators};
+pub(super) use self::{meter::Meter, taps::tap_operators};
 use crate::error::{QueryError, Result};
 
 /// Grouping under a limit allocates room for that many groups at once.
 const PREALLOCATED_GROUPS_MAX: usize = 100_000;
 
+pub(super) fn register(context: &SessionContext) {
+    context.add_analyzer_rule(Arc::new(weight::AfterCoercion));
+    functions::limit_folding(context);
+    context.register_udf(patterns::Check::Pattern.into());
+    context.register_udf(patterns::Check::Flags.into());
+}
+
 /// A plan that only reads, and that the optimiser can be trusted with.
 pub(super) async fn plan(state: &SessionState, sql: &str, deadline: Instant) -> Result<LogicalPlan> {
-    let statement = parse::parse(sql, deadline)?;
-    syntax::check(&statement)?;
+    let mut statement = parse::parse(sql, deadline)?;
+    let query = query_of(&mut statement)?;
+    patterns::have_checked(query);
+    syntax::check(query, state)?;
+    types::check(query)?;
     let plan = state.statement_to_plan(statement).await?;
     let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
     read_only.verify_plan(&plan).map_err(|_| not_a_read())?;
@@ -63,6 +83,14 @@ pub(super) fn meter(plan: LogicalPlan, state: &mut SessionState, meter: &Arc<Met
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(functions::meter_calls(plan, meter)?)
+}
+
+fn query_of(statement: &mut Statement) -> Result<&mut ast::Statement> {
+    match statement {
+        Statement::Explain(explain) => query_of(&mut explain.statement),
+        Statement::Statement(query) => Ok(query),
+        _ => Err(not_a_read()),
+    }
 }
 
 fn not_a_read() -> QueryError {

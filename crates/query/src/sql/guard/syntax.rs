@@ -1,15 +1,17 @@
 //! Measures a statement as the planner will see it: with each `WITH` table, alias and named window copied to its uses.
 
-use std::{collections::HashMap, ops::ControlFlow};
+use std::{collections::HashMap, ops::ControlFlow, sync::Arc};
 
-use datafusion::sql::{
-    parser::Statement,
-    sqlparser::ast::{
-        self, Expr, GroupByExpr, Ident, ObjectName, Query, Select, TableFactor, Visit, Visitor, visit_expressions,
-    },
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, GroupByExpr, ObjectName, Query, Select, Statement, TableFactor, Visit, Visitor, visit_expressions,
 };
+use datafusion::{execution::SessionState, logical_expr::ScalarUDF};
 
-use super::{breadth, not_a_read, too_complex};
+use super::{
+    names::{WithTables, last_name},
+    patterns, too_complex,
+    weight::BYTES_PER_NODE,
+};
 use crate::error::{QueryError, Result};
 
 /// Several steps of planning take time in the square of this.
@@ -18,30 +20,36 @@ const DEPTH_MAX: usize = 500;
 const SIZE_MAX: u64 = 100_000;
 /// What a table, a `SELECT` or a window counts as. Each becomes operators, which every rule of the optimiser visits.
 const OPERATOR_SIZE: u64 = 250;
+/// A pattern is compiled again for every batch.
+const STATES_PER_NODE: usize = 10;
 const COLUMNS_MAX: usize = 1000;
 const JOINED_TABLES_MAX: usize = 32;
 
-pub(super) fn check(statement: &Statement) -> Result<()> {
-    match statement {
-        Statement::Explain(explain) => check(&explain.statement),
-        Statement::Statement(statement) => match statement.visit(&mut Measure::default()) {
-            Flow::Break(refusal) => Err(refusal),
-            Flow::Continue(()) if breadth::is_bounded(statement) => Ok(()),
-            Flow::Continue(()) => Err(too_complex("its structs could have too many fields")),
-        },
-        _ => Err(not_a_read()),
-    }
+pub(super) fn check(statement: &Statement, state: &SessionState) -> Result<()> {
+    statement
+        .visit(&mut Measure {
+            functions: state.scalar_functions(),
+            size: 0,
+            size_of_tables: 0,
+            entered_at: Vec::new(),
+            tables_at: Vec::new(),
+            with: WithTables::default(),
+            sizes: HashMap::new(),
+        })
+        .break_value()
+        .map_or(Ok(()), Err)
 }
 
-#[derive(Default)]
-struct Measure {
+struct Measure<'a> {
+    functions: &'a HashMap<String, Arc<ScalarUDF>>,
     size: u64,
     /// Those of `WITH`, each of which is planned once whether or not it is used.
     size_of_tables: u64,
     /// The size on entering each query and expression that the visit is inside.
     entered_at: Vec<u64>,
-    /// The `WITH` tables met so far, by the address of their queries.
-    names: HashMap<*const Query, String>,
+    /// Likewise `size_of_tables`, for each query.
+    tables_at: Vec<u64>,
+    with: WithTables,
     /// Scopes are ignored: a name costs the most that it has ever stood for.
     sizes: HashMap<String, u64>,
 }
@@ -59,10 +67,28 @@ fn has_case(expr: &Expr) -> bool {
     .is_break()
 }
 
-impl Measure {
+/// One that is itself a result is not hidden: a chain of those is gone through once.
+fn hides_a_case(case: &Expr) -> bool {
+    let Expr::Case { operand, conditions, else_result, .. } = case else { return false };
+    let mut tests = conditions.iter().map(|when| &when.condition).chain(operand.as_deref());
+    let mut results = conditions.iter().map(|when| &when.result).chain(else_result.as_deref());
+    let hides = |mut result: &Expr| {
+        while let Expr::Nested(inner) = result {
+            result = inner;
+        }
+        !matches!(result, Expr::Case { .. }) && has_case(result)
+    };
+    tests.any(has_case) || results.any(hides)
+}
+
+impl Measure<'_> {
     fn add(&mut self, size: u64) -> Flow {
         self.size = self.size.saturating_add(size);
         require(self.size <= SIZE_MAX, "it is too large once each WITH and alias is written out where it is used")
+    }
+
+    fn is_another_name(&self, name: &str) -> bool {
+        self.functions.get(name).is_some_and(|function| function.name() != name)
     }
 
     fn enter(&mut self, size: u64) -> Flow {
@@ -77,29 +103,30 @@ impl Measure {
     }
 }
 
-impl Visitor for Measure {
+impl Visitor for Measure<'_> {
     type Break = QueryError;
 
     fn pre_visit_query(&mut self, query: &Query) -> Flow {
-        let tables = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.names.extend(tables.map(|table| (&raw const *table.query, key(&table.alias.name))));
+        self.with.enter(query);
+        self.tables_at.push(self.size_of_tables);
         self.enter(query.pipe_operators.len() as u64 * OPERATOR_SIZE)
     }
 
     fn post_visit_query(&mut self, query: &Query) -> Flow {
-        let size = self.leave();
-        if let Some(name) = self.names.remove(&&raw const *query) {
+        let (size, of_inner_tables) =
+            (self.leave(), self.size_of_tables - self.tables_at.pop().expect("it was entered"));
+        if let Some(name) = self.with.leave(query) {
             // It counts where it is used.
             self.size -= size;
-            self.size_of_tables += size;
+            // DataFusion goes through a definition twice, and so through one inside it four times.
+            self.size_of_tables += size + of_inner_tables;
             self.sizes.entry(name).and_modify(|known| *known = size.max(*known)).or_insert(size);
         }
         require(self.size_of_tables <= 8 * SIZE_MAX, "its WITH tables are too large together")
     }
 
     fn pre_visit_relation(&mut self, table: &ObjectName) -> Flow {
-        let name = table.0.iter().filter_map(|part| part.as_ident()).map(key).collect::<Vec<_>>().join(".");
-        self.add(self.sizes.get(&name).copied().unwrap_or(0))
+        self.add(self.sizes.get(&last_name(table)).copied().unwrap_or(0))
     }
 
     fn pre_visit_table_factor(&mut self, _: &TableFactor) -> Flow {
@@ -125,8 +152,14 @@ impl Visitor for Measure {
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> Flow {
-        let is_window = matches!(expr, Expr::Function(call) if call.over.is_some());
-        self.enter(if is_window { OPERATOR_SIZE } else { 1 })
+        self.enter(match expr {
+            Expr::Function(call) if call.over.is_some() => OPERATOR_SIZE,
+            // The name of an expression has the text of all its parts.
+            Expr::Value(_) | Expr::TypedString(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) => {
+                1 + (expr.to_string().len() / BYTES_PER_NODE) as u64
+            }
+            _ => 1,
+        })
     }
 
     fn post_visit_expr(&mut self, expr: &Expr) -> Flow {
@@ -135,19 +168,19 @@ impl Visitor for Measure {
         match expr {
             // Planned as a `CASE` that repeats the operands.
             Expr::AnyOp { .. } | Expr::AllOp { .. } => self.add(size * 7),
-            // Whether it can be NULL is worked out by going through its conditions several times.
-            Expr::Case { conditions, .. } if conditions.iter().any(|when| has_case(&when.condition)) => {
-                self.add(size * 2)
-            }
+            // Its type is worked out by going through its parts several times, and so is that of a `CASE` in them.
+            Expr::Case { .. } if hides_a_case(expr) => self.add(size * 2),
             // Its arguments are planned twice.
-            Expr::Function(call) if call.name.to_string().to_lowercase().contains("map") => self.add(size),
+            Expr::Function(call) if last_name(&call.name).contains("map") => self.add(size),
+            // Called by another of its names, as `length` is, it gets an alias that spells out its arguments again.
+            Expr::Function(call) if self.is_another_name(&last_name(&call.name)) => self.add(size),
+            Expr::Function(call) => match patterns::states_behind(call) {
+                Ok(states) => self.add((states / STATES_PER_NODE) as u64),
+                Err(refusal) => Flow::Break(refusal.into()),
+            },
             _ => Flow::Continue(()),
         }
     }
-}
-
-fn key(name: &Ident) -> String {
-    name.value.to_lowercase()
 }
 
 fn nodes(tree: &impl Visit) -> u64 {
@@ -175,7 +208,7 @@ fn names_a_fixed_size(expr: &Expr) -> bool {
     match expr {
         Expr::Cast { data_type, .. } => has_length(data_type),
         Expr::TypedString(typed) => has_length(&typed.data_type),
-        Expr::Function(call) if call.name.to_string().to_lowercase().contains("arrow_") => {
+        Expr::Function(call) if last_name(&call.name).contains("arrow_") => {
             let ast::FunctionArguments::List(list) = &call.args else { return false };
             list.args.iter().skip(1).map(ToString::to_string).any(|name| name.len() > 256 || name.contains("FixedSize"))
         }

@@ -6,8 +6,8 @@
 use std::{fmt, sync::Arc};
 
 use arrow::{
-    array::{AsArray, RecordBatch},
-    datatypes::DataType,
+    array::{ArrayRef, AsArray, RecordBatch},
+    datatypes::{DataType, FieldRef},
 };
 use datafusion::{
     common::{
@@ -28,6 +28,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::{
+    buffers::with_few_buffers,
     meter::Meter,
     sizes::{VIEW_BYTES, Views, is_fixed_width, row_sizes, runs, sizes},
 };
@@ -53,6 +54,8 @@ pub(in crate::sql) fn tap_operators(plan: Plan, meter: &Arc<Meter>) -> Result<Pl
             step
         };
         let has_inputs = !step.children().is_empty();
+        let nests = has_inputs && step.schema().fields().iter().any(|field| nests_views(field.data_type()));
+        let step = if nests { Tap::on(step, |batch| Ok(vec![tidied(&batch)?])) } else { step };
         Ok(Transformed::yes(if repeats_rows && has_inputs {
             Tap::on(step, |batch| Ok(in_pieces(batch)))
         } else {
@@ -72,6 +75,23 @@ fn is_join(step: &Plan) -> bool {
 fn window_functions(step: &Plan) -> Option<Vec<Arc<dyn WindowExpr>>> {
     let bounded = step.downcast_ref::<BoundedWindowAggExec>().map(BoundedWindowAggExec::window_expr);
     bounded.or_else(|| step.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr)).map(<[_]>::to_vec)
+}
+
+fn nests_views(data_type: &DataType) -> bool {
+    let has_views = |field: &FieldRef| {
+        matches!(field.data_type(), DataType::Utf8View | DataType::BinaryView) || nests_views(field.data_type())
+    };
+    match data_type {
+        DataType::List(item) | DataType::LargeList(item) | DataType::Map(item, _) => has_views(item),
+        DataType::Struct(fields) => fields.iter().any(has_views),
+        _ => false,
+    }
+}
+
+fn tidied(batch: &RecordBatch) -> Result<RecordBatch> {
+    let tidy =
+        |column: &ArrayRef| if column.data_type().is_nested() { with_few_buffers(column) } else { Ok(column.clone()) };
+    Ok(RecordBatch::try_new(batch.schema(), batch.columns().iter().map(tidy).collect::<Result<_>>()?)?)
 }
 
 fn in_pieces(batch: RecordBatch) -> Vec<RecordBatch> {

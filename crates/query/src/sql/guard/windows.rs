@@ -1,10 +1,7 @@
 //! An aggregate over a window is evaluated for each row, in a loop that neither yields nor counts what it makes.
 //! `array_agg` then takes memory, and `median` time, in the square of the rows.
 
-use std::{
-    hash::{Hash, Hasher},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use arrow::{
     array::ArrayRef,
@@ -18,7 +15,10 @@ use datafusion::{
     },
 };
 
-use super::meter::{Charge, Meter};
+use super::{
+    meter::{Charge, Meter},
+    wrapper::pass_for_inner,
+};
 
 /// Values up to this size are paid for with the rows that the window holds.
 const SMALL_BYTES: usize = 256;
@@ -30,7 +30,6 @@ pub(super) fn metered(function: WindowFunctionDefinition, meter: &Arc<Meter>) ->
     Arc::new(AggregateUDF::from(Metered { inner, meter: meter.clone() })).into()
 }
 
-#[derive(Debug)]
 struct Metered {
     inner: Arc<AggregateUDF>,
     meter: Arc<Meter>,
@@ -93,19 +92,7 @@ impl AggregateUDFImpl for Metered {
     }
 }
 
-impl PartialEq for Metered {
-    fn eq(&self, other: &Self) -> bool {
-        self.inner == other.inner
-    }
-}
-
-impl Eq for Metered {}
-
-impl Hash for Metered {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.inner.hash(hasher);
-    }
-}
+pass_for_inner!(Metered);
 
 #[derive(Debug)]
 struct MeteredAccumulator {

@@ -1,0 +1,170 @@
+//! Looks at each regular expression before it is used. A search keeps a place for every group at every state of the
+//! pattern, so 40 KB of `(a?)` asks for 10 GB.
+//!
+//! A pattern may be computed, and DataFusion runs patterns at every stage, even while it plans. So the statement itself
+//! is changed, to pass each through a function that gives it back or fails. Around a constant, that is folded away.
+
+use std::{convert::Infallible, ops::ControlFlow};
+
+use arrow::{
+    array::{AsArray, StringViewArray},
+    compute::cast,
+    datatypes::DataType,
+};
+use datafusion::{
+    common::{Result, plan_err},
+    logical_expr::{self, ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility},
+    sql::sqlparser::ast::{
+        BinaryOperator::{PGRegexIMatch, PGRegexMatch, PGRegexNotIMatch, PGRegexNotMatch},
+        Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Statement, Value,
+        visit_expressions_mut,
+    },
+};
+use itertools::Itertools;
+use regex_automata::{nfa::thompson::NFA, util::syntax};
+
+use super::{names::last_name, wrapper::as_result};
+
+/// What the regex library allows a compiled pattern.
+const COMPILED_BYTES_MAX: usize = 10 << 20;
+/// Enough for fifty groups of `\w+`.
+const SEARCH_BYTES_MAX: usize = 32 << 20;
+/// For each end of a group, before and after a character.
+const BYTES_PER_PLACE: usize = 16;
+/// What a pattern is taken to have until it is computed.
+const STATES_UNKNOWN: usize = 30_000;
+
+/// Puts the checks in.
+pub(super) fn have_checked(statement: &mut Statement) {
+    let _ = visit_expressions_mut(statement, |expr| {
+        match expr {
+            Expr::SimilarTo { pattern, .. }
+            | Expr::BinaryOp {
+                op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch,
+                right: pattern,
+                ..
+            } => Check::Pattern.put_around(pattern),
+            Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
+                let flags_at = match &*last_name(name) {
+                    "regexp_like" | "regexp_match" => 2,
+                    "regexp_count" | "regexp_replace" => 3,
+                    "regexp_instr" => 4,
+                    _ => return ControlFlow::<Infallible>::Continue(()),
+                };
+                for (at, check) in [(1, Check::Pattern), (flags_at, Check::Flags)] {
+                    if let Some(argument) = list.args.get_mut(at) {
+                        let (FunctionArg::Unnamed(arg)
+                        | FunctionArg::Named { arg, .. }
+                        | FunctionArg::ExprNamed { arg, .. }) = argument;
+                        if let FunctionArgExpr::Expr(argument) = arg {
+                            check.put_around(argument);
+                        }
+                    }
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    });
+}
+
+/// If `call` is the check of a pattern, the pattern's states. The time to compile it follows them.
+pub(super) fn states_behind(call: &Function) -> Result<usize> {
+    let FunctionArguments::List(list) = &call.args else { return Ok(0) };
+    match &list.args[..] {
+        _ if last_name(&call.name) != Check::Pattern.name() => Ok(0),
+        [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(value)))]
+            if let Value::SingleQuotedString(pattern) = &value.value =>
+        {
+            states(pattern)
+        }
+        _ => Ok(STATES_UNKNOWN),
+    }
+}
+
+/// Fails if a search would take too much. What does not parse is left for DataFusion to refuse.
+fn states(pattern: &str) -> Result<usize> {
+    let mut states = 0;
+    // Flags may come with it. `i` only adds states, but `x` makes another pattern of the same text.
+    let has_spaces = pattern.contains(|it: char| it == '#' || it.is_whitespace());
+    for ignores_spaces in [false, has_spaces].into_iter().dedup() {
+        let compiled = NFA::compiler()
+            .syntax(syntax::Config::new().case_insensitive(true).ignore_whitespace(ignores_spaces))
+            .configure(NFA::config().nfa_size_limit(Some(COMPILED_BYTES_MAX)))
+            .build(pattern);
+        match compiled {
+            Ok(it) if it.states().len() * it.group_info().slot_len() * BYTES_PER_PLACE > SEARCH_BYTES_MAX => {
+                return plan_err!("the regular expression has too many groups for its size: use (?:...)");
+            }
+            Ok(it) => states = states.max(it.states().len()),
+            Err(error) if error.size_limit().is_some() => return plan_err!("the regular expression is too large"),
+            Err(_) => {}
+        }
+    }
+    Ok(states)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Check {
+    Pattern,
+    /// They are pasted before the pattern, so anything but letters could add to it.
+    Flags,
+}
+
+impl Check {
+    fn put_around(self, expr: &mut Expr) {
+        let argument = FunctionArg::Unnamed(std::mem::replace(expr, Expr::value(Value::Null)).into());
+        let list = FunctionArgumentList { duplicate_treatment: None, args: vec![argument], clauses: Vec::new() };
+        *expr = Expr::Function(Function {
+            name: vec![Ident::new(self.name())].into(),
+            uses_odbc_syntax: false,
+            parameters: FunctionArguments::None,
+            args: FunctionArguments::List(list),
+            filter: None,
+            null_treatment: None,
+            over: None,
+            within_group: Vec::new(),
+        });
+    }
+}
+
+impl ScalarUDFImpl for Check {
+    fn name(&self) -> &str {
+        match self {
+            Self::Pattern => "checked_pattern",
+            Self::Flags => "checked_flags",
+        }
+    }
+
+    /// It does not show in the name of a column.
+    fn schema_name(&self, arguments: &[logical_expr::Expr]) -> Result<String> {
+        Ok(arguments.iter().map(logical_expr::Expr::schema_name).join(","))
+    }
+
+    fn signature(&self) -> &Signature {
+        static ANY_ONE: std::sync::LazyLock<Signature> =
+            std::sync::LazyLock::new(|| Signature::any(1, Volatility::Immutable));
+        &ANY_ONE
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(if *self == Self::Flags && !types[0].is_string() { DataType::Utf8 } else { types[0].clone() })
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let texts = cast(&call.args[0].to_array(1)?, &DataType::Utf8View)?;
+        let mut distinct = texts.as_string_view().iter().flatten().dedup();
+        let are_letters = |flags: &str| flags.chars().all(|flag| flag.is_ascii_alphabetic() || flag == '-');
+        match self {
+            Self::Pattern => distinct.try_for_each(|pattern| states(pattern).map(drop))?,
+            Self::Flags if distinct.all(are_letters) => {}
+            // These fail too, but only in a row that is searched.
+            Self::Flags => {
+                let spoil = |flags| if are_letters(flags) { flags } else { " only letters " };
+                let spoilt: StringViewArray = texts.as_string_view().iter().map(|flags| flags.map(spoil)).collect();
+                return as_result(&spoilt, &call);
+            }
+        }
+        call.args.remove(0).cast_to(call.return_field.data_type(), None)
+    }
+}

@@ -1,0 +1,44 @@
+//! What the wrappers of DataFusion's functions share.
+
+use arrow::{array::Array, compute::cast};
+use datafusion::{
+    common::{Result, ScalarValue},
+    logical_expr::{ColumnarValue, ScalarFunctionArgs},
+};
+
+pub(super) fn has_columns(call: &ScalarFunctionArgs) -> bool {
+    call.args.iter().any(|argument| matches!(argument, ColumnarValue::Array(_)))
+}
+
+/// Takes a value for each row, or only one if `call` is of constants.
+pub(super) fn as_result(values: &dyn Array, call: &ScalarFunctionArgs) -> Result<ColumnarValue> {
+    let values = cast(values, call.return_type())?;
+    Ok(if has_columns(call) { values.into() } else { ScalarValue::try_from_array(&values, 0)?.into() })
+}
+
+/// Has a wrapper print, hash and compare as its `inner`, so that equal plans of two queries stay equal.
+macro_rules! pass_for_inner {
+    ($wrapper:ty) => {
+        impl std::fmt::Debug for $wrapper {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                self.inner.fmt(formatter)
+            }
+        }
+
+        impl PartialEq for $wrapper {
+            fn eq(&self, other: &Self) -> bool {
+                self.inner == other.inner
+            }
+        }
+
+        impl Eq for $wrapper {}
+
+        impl std::hash::Hash for $wrapper {
+            fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+                self.inner.hash(hasher);
+            }
+        }
+    };
+}
+
+pub(super) use pass_for_inner;
