@@ -57,8 +57,20 @@ impl Shape {
         let plan = (filter.signal, &filter.exprs, keys, calls);
         let mut hasher = Xxh3::new();
         (plan, format!("{plan:?}")).hash(&mut hasher);
+        // Neither shows the type of a list that is NULL or empty.
+        for expr in parts(filter, keys, calls) {
+            expr.apply(|node| {
+                node.as_literal().map(ScalarValue::data_type).hash(&mut hasher);
+                Ok(TreeNodeRecursion::Continue)
+            })?;
+        }
         Ok(Self { fingerprint: hasher.digest128(), countable: Countable::new(filter, keys, calls, props)? })
     }
+}
+
+fn parts<'a>(filter: &'a Filter, keys: &'a [Expr], calls: &'a [AggregateFunction]) -> impl Iterator<Item = &'a Expr> {
+    let of_calls = calls.iter().flat_map(|call| call.params.args.iter().chain(call.params.filter.as_deref()));
+    filter.exprs.iter().chain(keys).chain(of_calls)
 }
 
 impl Countable {
@@ -69,8 +81,7 @@ impl Countable {
         props: &ExecutionProps,
     ) -> Result<Option<Self>> {
         let signal = filter.signal;
-        let of_calls = calls.iter().flat_map(|call| call.params.args.iter().chain(call.params.filter.as_deref()));
-        let mut exprs = filter.exprs.iter().chain(keys).chain(of_calls);
+        let mut exprs = parts(filter, keys, calls);
         let grain = exprs.try_fold(Grain::Hour, |grain, expr| Some(grain.min(grain_of(signal, expr)?)));
         let functions: Option<Vec<_>> = calls.iter().map(function_of).collect();
         let Some(functions) = functions else { return Ok(None) };

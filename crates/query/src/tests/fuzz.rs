@@ -10,7 +10,9 @@ use std::{
     time::Duration,
 };
 
-use datafusion::{execution::SessionState, logical_expr::Volatility, sql::sqlparser::keywords::ALL_KEYWORDS};
+use datafusion::{
+    execution::SessionState, logical_expr::Volatility, prelude::SessionContext, sql::sqlparser::keywords::ALL_KEYWORDS,
+};
 use stratum_fuzz::{IndexedRandom, Rng, SmallRng, edge};
 use stratum_model::Signal;
 
@@ -238,6 +240,10 @@ fn fuzz_sql() {
     Target::with(|target| {
         let plain = target.fixture.plain();
         let state = plain.state();
+        // Some of DataFusion's functions answer otherwise for a constant than for a column. Then it has no one answer.
+        let mut row_by_row = state.clone();
+        row_by_row.config_mut().options_mut().set("datafusion.execution.batch_size", "1").unwrap();
+        let row_by_row = SessionContext::new_with_state(row_by_row);
         let names = Names::of(&state);
         let is_valid = &|sql: &str| target.is_valid(&state, sql);
         stratum_fuzz::run(1500, BYTES_MAX, |random| {
@@ -253,7 +259,9 @@ fn fuzz_sql() {
                 Ok(batches) if writer.is_mild && !sql.contains("arrow_field") => {
                     let expected = target.expected(&plain, &sql);
                     let answers = expected.map(|lines| (lines, sorted_lines(batches)));
-                    if let Some((expected, given)) = answers.filter(|(expected, given)| expected != given) {
+                    if let Some((expected, given)) = answers.filter(|(expected, given)| expected != given)
+                        && target.expected(&row_by_row, &sql).as_ref() == Some(&expected)
+                    {
                         let first = expected.iter().zip(&given).find(|(expected, given)| expected != given);
                         panic!("a wrong answer to {sql}: {} rows for {}, {first:?}", given.len(), expected.len());
                     }

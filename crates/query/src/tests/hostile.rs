@@ -309,3 +309,15 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
         }
     });
 }
+
+#[test]
+fn what_fuzzing_found_wrong_is_right() {
+    Target::with(|target| {
+        let lines = |sql: &str| sorted_lines(&target.ask(sql, Duration::from_secs(300)).unwrap());
+        assert_eq!(lines("SELECT to_char(date '2020-01-02', f) FROM (VALUES ('%Y'), ('%d')) t(f)"), ["02", "2020"]);
+        // The second must not be given what is remembered of the first.
+        for list in ["NULL::text[]", "NULL::int[]"] {
+            assert_eq!(lines(&format!("SELECT {list} k, count(*) FROM logs GROUP BY k")), ["NULL | 1000"]);
+        }
+    });
+}

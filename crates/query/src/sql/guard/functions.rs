@@ -184,8 +184,12 @@ impl ScalarUDFImpl for Metered {
         self.inner.documentation()
     }
 
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let (name, rows) = (self.name(), call.number_rows);
+        if name == "to_char" && has_columns(&call) {
+            // Given one time and a column of formats, DataFusion would use the first format for every row.
+            call.args[0] = call.args[0].to_array(rows)?.into();
+        }
         let cost = cost::of_amplifier(name).unwrap_or_else(|| cost::of_other(name, is_fixed_width(call.return_type())));
         // Constants are worked out once even if there are no rows.
         let costs = cost::by_row(cost, &call.args, if has_columns(&call) { rows } else { rows.max(1) })?;
