@@ -82,6 +82,10 @@ impl Client {
     async fn send(&self, request: RequestBuilder, query: &str) -> Result<Bytes> {
         let unreachable = |error: reqwest::Error| match root_cause(&error) {
             cause if error.is_builder() => Failure::Mistake(format!("--url or --key is not valid: {cause}")),
+            cause if cause.contains("certificate") => Failure::Other(format!(
+                "cannot trust {} ({cause}); for a private authority, name its certificate in SSL_CERT_FILE",
+                self.url
+            )),
             cause => Failure::Unavailable(format!("no answer from {} ({cause}); is that the right --url?", self.url)),
         };
         let response = request.send().await.map_err(unreachable)?;

@@ -26,7 +26,7 @@ pub struct Args {
     /// Words, "phrases", field:value, field>=500, duration>200ms, -excluded, OR, brackets, * and /regex/; or a trace id
     #[arg(default_value = "", hide_default_value = true, allow_hyphen_values = true, value_parser = query)]
     query: String,
-    /// An age such as 15m or 7d, or a time such as 2027-01-01T04:00:00Z [default: an hour before the end]
+    /// An age such as 15m or 7d, a date, or a time such as 2027-01-01T04:00:00Z [default: an hour before the end]
     #[arg(short, long, value_name = "WHEN", value_parser = moment)]
     since: Option<String>,
     /// The end, in the same forms
@@ -93,11 +93,13 @@ fn query(text: &str) -> std::result::Result<String, &'static str> {
 }
 
 fn moment(text: &str) -> std::result::Result<String, &'static str> {
-    match (humantime::parse_duration(text), chrono::DateTime::parse_from_rfc3339(text)) {
-        (Ok(_), _) => Ok(format!("now-{text}")),
-        (_, Ok(_)) => Ok(text.to_owned()),
-        _ => Err("write an age such as 15m, or a time such as 2027-01-01T04:00:00Z"),
+    if humantime::parse_duration(text).is_ok() {
+        return Ok(format!("now-{text}"));
     }
+    let mut times = [text.to_owned(), format!("{text}T00:00:00Z")].into_iter();
+    times
+        .find(|time| chrono::DateTime::parse_from_rfc3339(time).is_ok())
+        .ok_or("write an age such as 15m, a date, or a time such as 2027-01-01T04:00:00Z")
 }
 
 pub async fn run(args: Args) -> Result<()> {

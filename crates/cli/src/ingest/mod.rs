@@ -12,6 +12,7 @@ mod source;
 mod text_line;
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -19,6 +20,7 @@ use std::{
 use bytes::Bytes;
 use chrono::{FixedOffset, Utc};
 use indicatif::{ProgressBar, ProgressStyle};
+use itertools::Itertools;
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceResponse;
 use prost::Message;
 use tokio::{sync::mpsc, task::JoinSet};
@@ -34,6 +36,8 @@ use crate::{
 const REQUESTS_IN_FLIGHT_MAX: usize = 8;
 /// Several times what a change of leader takes.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// Raising the retention of this store would not help: what it already counts as expired stays so.
+const OLD_LINES_ADVICE: &str = ". Old logs need a new store: stratum serve --store ./archive --retention 10y";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -67,7 +71,7 @@ struct Export {
 struct Totals {
     stored: u64,
     refused: u64,
-    first_refusal: Option<String>,
+    reasons: BTreeSet<String>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -82,10 +86,12 @@ pub async fn run(args: Args) -> Result<()> {
         upload(&client, path, &state_dir, encoder, &mut totals).await?;
     }
     eprintln!("{} stored, now or by an earlier run", counted(totals.stored, "line"));
-    match totals.first_refusal {
-        None => Ok(()),
-        Some(first) => Err(Failure::Other(format!("{} refused. The first: {first}", counted(totals.refused, "line")))),
+    if totals.refused == 0 {
+        return Ok(());
     }
+    let reasons = totals.reasons.iter().join(", or ");
+    let advice = if reasons.contains("retention") { OLD_LINES_ADVICE } else { "" };
+    Err(Failure::Other(format!("{} refused: {reasons}{advice}", counted(totals.refused, "line"))))
 }
 
 /// The same for `app.log` once it has become `app.log.1.gz`.
@@ -152,14 +158,19 @@ async fn send(client: Client, export: Export) -> Result<Totals> {
         ExportLogsServiceResponse::decode(reply).map_err(|_| Failure::Other("the answer is not OTLP".into()))?;
     let partial = reply.partial_success.unwrap_or_default();
     let refused = partial.rejected_log_records as u64;
-    let first_refusal = (refused > 0).then_some(partial.error_message);
-    Ok(Totals { stored: export.records.saturating_sub(refused), refused, first_refusal })
+    Ok(Totals { stored: export.records.saturating_sub(refused), refused, reasons: reasons_in(&partial.error_message) })
+}
+
+/// Without their counts, which are of one request only.
+fn reasons_in(message: &str) -> BTreeSet<String> {
+    let counted_reasons = message.split_once(": ").into_iter().flat_map(|(_, list)| list.split(", "));
+    counted_reasons.filter_map(|counted| Some(counted.split_once(' ')?.1.to_owned())).collect()
 }
 
 impl Totals {
     fn add(&mut self, other: Self) {
         self.stored += other.stored;
         self.refused += other.refused;
-        self.first_refusal = self.first_refusal.take().or(other.first_refusal);
+        self.reasons.extend(other.reasons);
     }
 }

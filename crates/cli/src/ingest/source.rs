@@ -1,4 +1,4 @@
-//! The lines of a file or of stdin, unpacked if they are gzipped.
+//! The lines of a file or of stdin, unpacked if they are compressed.
 
 use std::{
     fs::File,
@@ -14,7 +14,16 @@ use indicatif::ProgressBar;
 const LINE_BYTES_MAX: u64 = 256 << 10;
 const LINES_AHEAD_MAX: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
-const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
+const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
+/// How other packed logs begin, and what makes text of them. Taken for text, they would be nonsense that nobody can delete.
+const UNREADABLE: [(&[u8], &str); 5] = [
+    (b"\xfd7zXZ\0", "xzcat"),
+    (b"BZh", "bzcat"),
+    (b"\x04\x22\x4d\x18", "lz4cat"),
+    (b"PK\x03\x04", "unzip -p"),
+    (b"LPKSHHRH", "journalctl --output short-iso-precise --file"),
+];
 
 /// Each with its line break, if it has one. They come from a thread, so that whoever takes them can stop waiting.
 pub type Lines = Receiver<io::Result<Vec<u8>>>;
@@ -33,12 +42,7 @@ pub fn lines(path: &Path, progress: ProgressBar) -> io::Result<Lines> {
 }
 
 fn read(raw: impl Read + 'static, lines: &SyncSender<io::Result<Vec<u8>>>) -> io::Result<()> {
-    let mut raw = BufReader::with_capacity(BUFFER_BYTES, raw);
-    let mut text: Box<dyn BufRead> = if raw.fill_buf()?.starts_with(&GZIP_MAGIC) {
-        Box::new(BufReader::with_capacity(BUFFER_BYTES, MultiGzDecoder::new(raw)))
-    } else {
-        Box::new(raw)
-    };
+    let mut text = unpack(BufReader::with_capacity(BUFFER_BYTES, raw))?;
     loop {
         let mut line = Vec::new();
         let length = text.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line)? as u64;
@@ -48,4 +52,18 @@ fn read(raw: impl Read + 'static, lines: &SyncSender<io::Result<Vec<u8>>>) -> io
             return Ok(());
         }
     }
+}
+
+fn unpack(mut raw: impl BufRead + 'static) -> io::Result<Box<dyn BufRead>> {
+    let start = raw.fill_buf()?;
+    if let Some((_, command)) = UNREADABLE.iter().find(|(magic, _)| start.starts_with(magic)) {
+        return Err(io::Error::other(format!("this is not text; try: {command} FILE | stratum ingest --service NAME")));
+    }
+    Ok(if start.starts_with(GZIP_MAGIC) {
+        Box::new(BufReader::with_capacity(BUFFER_BYTES, MultiGzDecoder::new(raw)))
+    } else if start.starts_with(ZSTD_MAGIC) {
+        Box::new(BufReader::with_capacity(BUFFER_BYTES, zstd::Decoder::with_buffer(raw)?))
+    } else {
+        Box::new(raw)
+    })
 }

@@ -67,7 +67,9 @@ async fn real_clients_use_keys_over_tls_and_a_renewed_certificate_is_taken_up() 
 
         let mut command = Command::new(BINARY);
         command.args(["sql", "SELECT count(*) FROM logs", "--key", key, "--url", &format!("https://{}", node.http())]);
-        let output = command.env_clear().env("SSL_CERT_FILE", &files[0]).output().unwrap();
+        let untrusting = command.env_clear().output().unwrap();
+        assert!(String::from_utf8_lossy(&untrusting.stderr).contains("SSL_CERT_FILE"), "{untrusting:?}");
+        let output = command.env("SSL_CERT_FILE", &files[0]).output().unwrap();
         assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), count, "{output:?}");
     }
 
