@@ -63,12 +63,14 @@ pub async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Statu
     let all = status.totals;
     let own = if grant.has_key { catalog.totals_of(&grant.tenant).await? } else { all };
     let [own, all] = [own, all].map(|totals| Holdings { files: totals.files, bytes: totals.bytes, rows: totals.rows });
+    // One without roles is a visitor, such as `stratum verify`.
+    let members = status.nodes.into_iter().filter(|node| !node.roles.is_empty());
     Ok(Json(Status {
         snapshot: status.version.0,
         own,
         all_tenants: grant.is_admin.then_some(all),
         compaction_backlog: status.backlog,
-        nodes: status.nodes.into_iter().map(|node| Member { address: node.address, roles: node.roles }).collect(),
+        nodes: members.map(|node| Member { address: node.address, roles: node.roles }).collect(),
         leader: status.leader,
         version: env!("CARGO_PKG_VERSION"),
     }))

@@ -40,7 +40,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .await
         .context("no answer; the retention may or may not have changed")??;
     tokio::time::sleep(SPREAD_TIME).await;
-    println!("The retention is now {}.", args.duration);
+    println!("The retention is now {}. Records that were too old before are still refused.", args.duration);
     Ok(())
 }
 

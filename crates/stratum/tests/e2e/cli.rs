@@ -96,6 +96,7 @@ async fn search_prints_plain_lines_in_a_pipe_and_colour_on_a_terminal() {
     assert_eq!(shell.piped(&["search", "declined"]).await, line);
     assert_eq!(shell.piped(&["search", "-service:service-0"]).await, line);
     assert_eq!(shell.piped(&["search", "declined", "--since", "2d"]).await.lines().count(), 2);
+    assert_eq!(shell.piped(&["search", "declined", "--since", &rfc3339(time - DAY)[..10]]).await.lines().count(), 2);
     assert!(shell.piped(&["search", "--until", "23h30m"]).await.ends_with(" pay declined long ago\n"));
     let row: Value = serde_json::from_str(&shell.piped(&["search", "--json", "declined"]).await).unwrap();
     assert_eq!((&row["time"], &row["body"]), (&json!(rfc3339(time)), &json!("declined\n\x1b[2Jforged")));
@@ -130,8 +131,13 @@ async fn exit_codes_tell_failures_apart() {
         check(&[command, "--url", &closed.address().to_string()], 3, "--url").await;
     }
     check(&["ingest", "absent.log"], 5, "absent.log").await;
-    shell.append("old.log", "2001-01-01T00:00:00Z up\n");
-    check(&["ingest", "old.log"], 5, "older than the retention").await;
+    shell.append("old.log", "2001-01-01T00:00:00Z up\n".repeat(30_000) + "2101-01-01T00:00:00Z down\n");
+    let refusal =
+        "30,001 lines refused: older than the retention, or over a day in the future. Old logs need a new store";
+    check(&["ingest", "old.log"], 5, refusal).await;
+    shell.append("app.log.xz", b"\xfd7zXZ\0\0\x04\n");
+    check(&["ingest", "app.log.xz"], 5, "xzcat").await;
+    assert_eq!(shell.bed.count("logs").await, 0);
 }
 
 #[tokio::test]
@@ -163,7 +169,9 @@ async fn sql_status_and_completion() {
 
     let status = shell.piped(&["status"]).await;
     assert!(status.starts_with("1,200 records, ") && status.contains(&shell.bed.cluster.nodes[0].advertised()));
-    assert_eq!(serde_json::from_str::<Value>(&shell.piped(&["status", "--json"]).await).unwrap()["rows"], 1200);
+    assert!(shell.bed.cluster.nodes[0].command("verify").output().unwrap().status.success());
+    let status: Value = serde_json::from_str(&shell.piped(&["status", "--json"]).await).unwrap();
+    assert_eq!((&status["rows"], status["nodes"].as_array().unwrap().len()), (&json!(1200), 1), "a visitor is no node");
 
     let complete = "source <($0 completion bash); COMP_WORDS=(stratum search --fo) COMP_CWORD=2
         _stratum stratum --fo search; echo $COMPREPLY";
@@ -255,7 +263,8 @@ async fn ingest_stores_each_line_once_though_it_is_killed_and_its_file_grows() {
         assert_eq!(shell.bed.rows(CENSUS).await, census_of(count));
     }
     shell.append("app.log.1.gz", gzipped(&lines_of(0..130_000)));
-    shell.piped(&["ingest", "app.log.1.gz"]).await;
+    shell.append("app.log.2.zst", zstd::bulk::compress(lines_of(0..130_000).as_bytes(), 1).unwrap());
+    shell.piped(&["ingest", "app.log.1.gz", "app.log.2.zst"]).await;
     assert_eq!(shell.bed.rows(CENSUS).await, census_of(130_000));
 }
 
