@@ -12,11 +12,12 @@ WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
 COPY --from=page /src/web/dist web/dist
+# With --workspace the dependencies have the features that they are tested with.
 RUN --mount=type=cache,target=/usr/local/cargo/registry --mount=type=cache,target=/src/target \
-    cargo build --release --locked --package stratum && cp target/release/stratum /stratum
+    cargo build --release --locked --workspace --bin stratum && cp target/release/stratum /stratum
 
 # The C library and the roots of trust for S3, and nothing else.
-FROM gcr.io/distroless/cc-debian12
+FROM gcr.io/distroless/cc-debian12:nonroot
 COPY --from=server /stratum /usr/local/bin/stratum
 USER 65532:65532
 WORKDIR /home/nonroot
