@@ -78,6 +78,9 @@ pub struct DataArgs {
     /// Live records are sent this many at a time, in several requests. Hundreds of ingesters need it small [default: up to 32,768].
     #[arg(long, value_parser = parse_count)]
     pub slice_records: Option<u64>,
+    /// Live records that may be unacked at once. The rest wait their turn, as in a Collector's queue [default: 8M].
+    #[arg(long, value_parser = parse_count)]
+    pub in_flight_max: Option<u64>,
     /// Compress requests.
     #[arg(long, default_value_ifs = by_preset([("ingest", "true")]))]
     pub gzip: bool,

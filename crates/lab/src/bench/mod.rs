@@ -117,7 +117,8 @@ async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
         None => Stream::live(history.seed, args.data.rate, kestrel::now()),
     };
     let stream = if args.data.rate == 0 { stream.cut(0) } else { stream };
-    let (exporter, ledger, stop) = (rig.exporter(args.data.gzip), Ledger::default(), CancellationToken::new());
+    let exporter = rig.exporter(args.data.gzip).holding(args.data.in_flight_max);
+    let (ledger, stop) = (Ledger::default(), CancellationToken::new());
     let crowd = Crowd::new(&args.crowd, rig.system, &rig.fleet, history.clone(), (stream.clone(), ledger.clone()));
     let (before, started) = (rig.meters().await?, Instant::now());
     let start = started + LEAD_IN + args.crowd.warm_up;

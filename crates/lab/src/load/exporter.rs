@@ -11,6 +11,9 @@ use super::sender;
 use crate::client::{Client, Fleet};
 use crate::kestrel::Stream;
 
+/// About 2 GB in each process. A store that falls further behind than this holds up the sender, which shows in the waits for acks.
+const RECORDS_IN_FLIGHT_MAX: u64 = 8 << 20;
+
 /// Clones share their connections and counts.
 #[derive(Clone)]
 pub struct Exporter {
@@ -18,6 +21,7 @@ pub struct Exporter {
     gzip: bool,
     encode: Encode,
     senders: Arc<[Client]>,
+    records_in_flight_max: u64,
     retries: Arc<AtomicU64>,
     raw_bytes: Arc<AtomicU64>,
 }
@@ -30,6 +34,7 @@ impl Exporter {
             gzip,
             encode: otlp(gzip),
             senders: Arc::default(),
+            records_in_flight_max: RECORDS_IN_FLIGHT_MAX,
             retries,
             raw_bytes,
         }
@@ -45,6 +50,11 @@ impl Exporter {
         Self { fleet: self.fleet.with_timeout(timeout), ..self }
     }
 
+    /// How many live records each process may hold unacked, if not the usual.
+    pub fn holding(self, records: Option<u64>) -> Self {
+        Self { records_in_flight_max: records.unwrap_or(self.records_in_flight_max), ..self }
+    }
+
     /// Leaves the work to `stratum-lab sender` processes, if there are any.
     pub fn through(self, senders: &[String]) -> Self {
         Self { senders: senders.iter().map(|url| Client::new(url)).collect(), ..self }
@@ -58,6 +68,10 @@ impl Exporter {
     /// The protobuf bytes acked so far, before compression.
     pub fn raw_bytes(&self) -> u64 {
         self.raw_bytes.load(Relaxed)
+    }
+
+    pub(super) fn slices_in_flight_max(&self, stream: &Stream) -> usize {
+        (self.records_in_flight_max / stream.slice_records()).max(1) as usize * self.processes()
     }
 
     /// How many processes hold the slices in flight.

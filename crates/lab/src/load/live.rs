@@ -12,9 +12,6 @@ use super::delivery::Receipt;
 use super::exporter::Exporter;
 use crate::kestrel::{self, PARTS, Stream};
 
-/// About 2 GB in each process. A store that falls further behind than this holds up the sender, which shows in the waits for acks.
-const RECORDS_IN_FLIGHT_MAX: u64 = 8 << 20;
-
 /// For each slice, a receipt for each part that was not empty, once all of them are acked. Clones share the receipts.
 #[derive(Clone, Default)]
 pub struct Ledger(Arc<Mutex<Vec<[Option<Receipt>; PARTS]>>>);
@@ -44,8 +41,7 @@ pub async fn live(exporter: &Exporter, stream: &Stream, ledger: &Ledger, stop: &
     let (clock, clock_ns) = (Instant::now(), kestrel::now());
     let instant = |time: i64| clock + Duration::from_nanos((time - clock_ns).max(0) as u64);
     let mut in_flight = JoinSet::new();
-    let (mut slice, in_flight_max) =
-        (0, (RECORDS_IN_FLIGHT_MAX / stream.slice_records()) as usize * exporter.processes());
+    let (mut slice, in_flight_max) = (0, exporter.slices_in_flight_max(stream));
     while slice < stream.slices() {
         // A slice is generated a second ahead, so that generating it is no part of the wait for its ack.
         let due = instant(stream.period(slice).end);
