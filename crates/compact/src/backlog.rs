@@ -11,8 +11,12 @@ use stratum_model::{Entry, Nanos, Signal, Tenant, TimeRange};
 
 use crate::{
     Config,
-    policy::{self, Limits},
+    policy::{self, Limits, Observer},
 };
+
+/// Of a stream's flushed files that nobody is merging, the policy sees only the oldest. This is more than a compactor
+/// can start on, and keeps a plan as quick after an outage as before it.
+const FLUSHED_PLANNED_MAX: usize = 64 * Limits::INPUTS_MAX;
 
 type Counts = HashMap<(Tenant, Signal, TimeRange), Count>;
 
@@ -59,8 +63,8 @@ struct Stream<'a> {
 }
 
 impl Stream<'_> {
-    fn uncovered(&self, snapshot: &Snapshot) -> Vec<Arc<Entry>> {
-        snapshot.uncovered(self.tenant, self.signal, TimeRange::ALL).collect()
+    fn uncovered(&self, snapshot: &Snapshot) -> impl Iterator<Item = Arc<Entry>> {
+        snapshot.uncovered(self.tenant, self.signal, TimeRange::ALL)
     }
 }
 
@@ -74,15 +78,20 @@ impl Backlog {
     pub fn count(&self, snapshot: &Snapshot, now: Nanos) -> usize {
         let of_stream = |stream: Stream| {
             let merged: usize = stream.days.iter().map(|(_, files)| files).sum();
-            merged + policy::backlog(&stream.uncovered(snapshot), now, self.limits)
+            merged + policy::backlog(&stream.uncovered(snapshot).collect::<Vec<_>>(), now, self.limits)
         };
         self.streams(snapshot, now).into_iter().map(of_stream).sum()
     }
 
     /// For each tenant and signal, the objects that are worth showing to the policy.
-    pub(crate) fn unsettled(&self, snapshot: &Snapshot, now: Nanos) -> Vec<Vec<Arc<Entry>>> {
+    pub(crate) fn unsettled(&self, snapshot: &Snapshot, now: Nanos, observer: &impl Observer) -> Vec<Vec<Arc<Entry>>> {
         let of_stream = |stream: Stream| {
-            let mut files = stream.uncovered(snapshot);
+            let mut free = 0;
+            let has_room = |file: &Arc<Entry>| {
+                free += usize::from(!observer.is_taken(file));
+                free <= FLUSHED_PLANNED_MAX
+            };
+            let mut files: Vec<_> = stream.uncovered(snapshot).take_while(has_room).collect();
             files.extend(stream.days.iter().flat_map(|(day, _)| snapshot.of_day(stream.tenant, stream.signal, *day)));
             files
         };

@@ -116,7 +116,7 @@ impl Compactor {
         let (backlog, mut watchlist) = (self.backlog.clone(), std::mem::take(&mut self.watchlist));
         let planning = task::spawn_blocking(move || {
             let mut observer = watchlist.observe(claimed);
-            let streams = backlog.unsettled(&snapshot, now);
+            let streams = backlog.unsettled(&snapshot, now, &observer);
             let jobs = streams.iter().flat_map(|files| policy::plan(files, now, limits, &mut observer)).collect();
             drop(observer);
             (watchlist, jobs)

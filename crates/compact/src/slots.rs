@@ -43,7 +43,10 @@ impl Slot {
 /// The jobs to start beside those that are running.
 pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> Vec<(Job, Slot)> {
     let mut jobs: Vec<_> = jobs.into_iter().map(|job| (Slot::of(&job), job)).collect();
-    jobs.sort_by_key(|(slot, job)| (slot.lane, job.step));
+    // First merges go by age, or after an outage one signal or tenant would wait until another had no backlog.
+    jobs.sort_by_key(|(slot, job)| {
+        (slot.lane, job.step, (job.step == Step::First).then(|| job.inputs[0].object.began))
+    });
     // One long merge goes first if none is running. Under a flood of small ones it would otherwise never find memory.
     if running.iter().all(|slot| slot.lane != Lane::Long)
         && let Some(first_long) = jobs.iter().position(|(slot, _)| slot.lane == Lane::Long)
@@ -107,6 +110,13 @@ mod tests {
     fn merges_that_wait_for_the_bucket_leave_the_cores_to_others() {
         check(&[(First, 5); 4], &[(First, 5); 20], &[(First, 5); 12]);
         check(&[(First, 50); 4], &[(First, 5)], &[]);
+    }
+
+    #[test]
+    fn the_oldest_flushed_files_go_first() {
+        let job = |began| Job { step: First, inputs: vec![made_up_file(began, 50 << 20).into()] };
+        let admitted = admit([7, 8, 1, 9].map(job).into(), Vec::new(), Config { memory_bytes: 1 << 30, cores: 2 });
+        assert_eq!(admitted.into_iter().map(|(job, _)| job).collect::<Vec<_>>(), [1, 7].map(job));
     }
 
     #[test]
