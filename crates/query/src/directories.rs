@@ -52,17 +52,22 @@ struct Parsed {
     memory_bytes: usize,
 }
 
+/// By the random part of the object's name, which is cheaper to ask for than all of it.
+type Shelf = Cache<(u64, TypeId), Parsed>;
+
 #[derive(Clone)]
 pub(crate) struct Directories {
     store: Store,
-    /// By the random part of the object's name, which is cheaper to ask for than all of it.
-    parsed: Cache<(u64, TypeId), Parsed>,
+    /// Apart, so that look-ups stay quick when there are more flushed files than there is room for their directories.
+    id_filters: Shelf,
+    others: Shelf,
 }
 
 impl Directories {
     pub fn new(store: Store, memory_bytes: usize) -> Self {
         let weigh = |_: &_, parsed: &Parsed| OVERHEAD_BYTES + parsed.memory_bytes;
-        Self { store, parsed: CacheBuilder::new(memory_bytes).with_weighter(weigh).build() }
+        let shelf = |bytes| CacheBuilder::new(bytes).with_weighter(weigh).build();
+        Self { store, id_filters: shelf(memory_bytes / 4), others: shelf(memory_bytes / 4 * 3) }
     }
 
     pub async fn data(&self, entry: &Entry, reads: &Reads) -> Result<Arc<Directory>> {
@@ -82,7 +87,7 @@ impl Directories {
         self.open(entry, extent, reads, |_, bytes| Ok(Bloom::decode(bytes)), |_| extent.length as usize).await
     }
 
-    /// Of a flushed file that is a single row group. Larger files are few, and their filters would crowd out the rest.
+    /// Of a flushed file that is a single row group. Larger files are few, and their filters large.
     pub async fn id_filter(&self, file: &Entry, directory: &Directory, reads: &Reads) -> Result<Option<Arc<IdFilter>>> {
         let is_kept = directory.filters(KeyClass::Id) && directory.groups().len() == 1;
         let Some(extent) = is_kept.then(|| directory.filter(0)).flatten() else { return Ok(None) };
@@ -92,8 +97,12 @@ impl Directories {
 
     /// Reads nothing.
     pub fn held<T: Any + Send + Sync>(&self, entry: &Entry) -> Option<Arc<T>> {
-        let parsed = self.parsed.get(&(entry.object.unique, TypeId::of::<T>()))?;
+        let parsed = self.shelf::<T>().get(&(entry.object.unique, TypeId::of::<T>()))?;
         (parsed.object == entry.object).then(|| parsed.value().value.clone().downcast().ok())?
+    }
+
+    fn shelf<T: Any>(&self) -> &Shelf {
+        if TypeId::of::<T>() == TypeId::of::<IdFilter>() { &self.id_filters } else { &self.others }
     }
 
     /// An object has at most one part of each type.
@@ -116,7 +125,7 @@ impl Directories {
         }
         let value = Arc::new(decode(entry, &bytes[0])?);
         let parsed = Parsed { object: entry.object.clone(), memory_bytes: memory_bytes(&value), value: value.clone() };
-        self.parsed.insert((entry.object.unique, TypeId::of::<T>()), parsed);
+        self.shelf::<T>().insert((entry.object.unique, TypeId::of::<T>()), parsed);
         Ok(value)
     }
 

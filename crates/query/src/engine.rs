@@ -105,7 +105,7 @@ impl Engine {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         // The rest is slack for what the pool cannot see: batches in passing, and answers being written.
         let [pool_bytes, read_ahead_bytes, directory_bytes] =
-            [7, 3, 2].map(|sixteenths| config.memory_bytes / 16 * sixteenths);
+            [7, 3, 3].map(|sixteenths| config.memory_bytes / 16 * sixteenths);
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(GreedyMemoryPool::new(pool_bytes)))
             .with_temp_file_path(config.spill_dir)
