@@ -9,8 +9,8 @@ import { useShortcuts } from "../ui/shortcuts";
 
 const SUGGESTIONS_MAX = 10;
 const EXAMPLES = {
-  logs: 'Search logs:  service:checkout level:error "card declined"  or a trace id',
-  spans: "Search spans:  service:checkout status:error duration>200ms  or a trace id",
+  logs: "Search logs:  service:card-gateway level:error timeout  or a trace id",
+  spans: "Search spans:  service:card-gateway status:error duration>200ms  or a trace id",
 };
 
 interface Suggestion {
