@@ -28,6 +28,14 @@ pub fn peak_bytes<T>(seed: u64, work: impl FnOnce() -> T) -> (T, usize) {
     (result, CASE.take().map_or(0, |case| case.peak_bytes as usize))
 }
 
+/// For work that is not under test, such as finding the right answer. It is still stopped before the machine suffers.
+pub fn uncounted<T>(work: impl FnOnce() -> T) -> T {
+    let case = CASE.get();
+    let (result, _) = peak_bytes(case.map_or(0, |case| case.seed), work);
+    CASE.set(case);
+    result
+}
+
 pub fn abort(seed: u64, how: &str) -> ! {
     // Straight to the stream, since what a test captures is lost with the process.
     let _ = writeln!(std::io::stderr(), "the case with STRATUM_FUZZ_SEED={seed} {how}");

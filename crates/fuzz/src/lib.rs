@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use allocator::peak_bytes;
+pub use allocator::{peak_bytes, uncounted};
 pub use mutate::{edge, mutate};
 use rand::SeedableRng;
 pub use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};

@@ -80,6 +80,11 @@ const FLOORS: &[&str] = &[
     "SELECT v, unnest([?]) s, l, time FROM @",
     "SELECT v, array_agg(?) s, l, time FROM @ GROUP BY v, l, time",
     "SELECT v, lag(?) OVER (ORDER BY v) s, l, time FROM @",
+    "SELECT * FROM @ WHERE (?) IS NOT NULL",
+    "SELECT v, ? s, l, time FROM @ ORDER BY s LIMIT 100",
+    "SELECT v, ? s, l, time FROM @ UNION ALL SELECT 1, NULL, NULL, NULL",
+    "SELECT v, ? s, l, time FROM @ LEFT JOIN (SELECT 1 w) ON v = w",
+    "SELECT * FROM t WHERE v IN (SELECT v FROM @ WHERE (?) IS NULL)",
 ];
 const TABLES: [&str; 2] = [
     "SELECT v, 'row ' || v s, [v, 1] l, to_timestamp(v) AS time FROM generate_series(1, 300) g(v)",

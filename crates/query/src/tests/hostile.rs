@@ -49,12 +49,14 @@ impl Target {
 
     /// What DataFusion alone answers, in order of the rows' text.
     pub fn expected(&self, plain: &datafusion::prelude::SessionContext, sql: &str) -> Option<Vec<String>> {
-        let batches = self.runtime.block_on(async { plain.sql(sql).await?.collect().await }).ok()?;
-        // It can name a time zone that there is not, and then the answer has no text.
-        let mut columns = batches.iter().flat_map(|batch| batch.columns());
-        columns
-            .all(|column| ArrayFormatter::try_new(column, &Default::default()).is_ok())
-            .then(|| sorted_lines(&batches))
+        stratum_fuzz::uncounted(|| {
+            let batches = self.runtime.block_on(async { plain.sql(sql).await?.collect().await }).ok()?;
+            // It can name a time zone that there is not, and then the answer has no text.
+            let mut columns = batches.iter().flat_map(|batch| batch.columns());
+            columns
+                .all(|column| ArrayFormatter::try_new(column, &Default::default()).is_ok())
+                .then(|| sorted_lines(&batches))
+        })
     }
 }
 
