@@ -208,7 +208,7 @@ fn sql_that_would_outgrow_the_node_is_refused() {
 }
 
 #[test]
-fn a_pattern_with_too_many_groups_is_refused_however_it_comes() {
+fn a_pattern_that_is_too_large_is_refused_however_it_comes() {
     let groups = "(a?)".repeat(10_000);
     Target::with(|target| {
         for pattern in [format!("'{groups}'"), "repeat('(a?)', 10000)".into(), "repeat('(a?)', 10000 + v)".into()] {
@@ -219,6 +219,9 @@ fn a_pattern_with_too_many_groups_is_refused_however_it_comes() {
                     "too many groups",
                 );
             }
+        }
+        for pattern in ["repeat('%+', 4000000)", r"repeat('\w', 30000)"] {
+            check(target, &format!("SELECT 'a' ~ {pattern}"), "a regular expression may have");
         }
         check(target, &format!("SELECT * FROM range(regexp_count('a', '{groups}'))"), "too many groups");
         check(target, &format!("SELECT regexp_match('a', 'a', 'i){groups}(?i')"), "only letters");

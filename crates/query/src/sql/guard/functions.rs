@@ -268,7 +268,15 @@ impl AsFunction {
     /// Over a table of its operands.
     fn physical(&self, operands: &[FieldRef]) -> (Arc<dyn PhysicalExpr>, Schema) {
         let column = |at: usize| Arc::new(expressions::Column::new(operands[at].name(), at));
+        let like =
+            |negated, ignores_case| Arc::new(expressions::LikeExpr::new(negated, ignores_case, column(0), column(1)));
         let expr: Arc<dyn PhysicalExpr> = match self.operator {
+            Some(operator @ (Operator::LikeMatch | Operator::ILikeMatch)) => {
+                like(false, operator == Operator::ILikeMatch)
+            }
+            Some(operator @ (Operator::NotLikeMatch | Operator::NotILikeMatch)) => {
+                like(true, operator == Operator::NotILikeMatch)
+            }
             Some(operator) => Arc::new(expressions::BinaryExpr::new(column(0), operator, column(1))),
             None => column(0),
         };

@@ -25,6 +25,12 @@ use regex_automata::{nfa::thompson::NFA, util::syntax};
 
 use super::{names::last_name, wrapper::as_result};
 
+/// Parsing takes some 300 bytes for each.
+const PATTERN_BYTES_MAX: usize = 64 << 10;
+/// Such as `\w` or `[a-z]`. A wide one takes kilobytes to parse, and milliseconds if case is ignored.
+const CLASSES_MAX: usize = 256;
+/// What parsing one is counted as.
+const STATES_PER_CLASS: usize = 500;
 /// What the regex library allows a compiled pattern.
 const COMPILED_BYTES_MAX: usize = 10 << 20;
 /// Enough for fifty groups of `\w+`.
@@ -32,7 +38,7 @@ const SEARCH_BYTES_MAX: usize = 32 << 20;
 /// For each end of a group, before and after a character.
 const BYTES_PER_PLACE: usize = 16;
 /// What a pattern is taken to have until it is computed.
-const STATES_UNKNOWN: usize = 30_000;
+const STATES_UNKNOWN: usize = 50_000;
 
 /// Puts the checks in.
 pub(super) fn have_checked(statement: &mut Statement) {
@@ -82,26 +88,39 @@ pub(super) fn states_behind(call: &Function) -> Result<usize> {
     }
 }
 
-/// Fails if a search would take too much. What does not parse is left for DataFusion to refuse.
+/// Fails if parsing it or a search would take too much.
 fn states(pattern: &str) -> Result<usize> {
+    let is_class = |&(first, second): &(u8, u8)| first == b'[' || first == b'\\' && b"dDpPsSwW".contains(&second);
+    let classes = pattern.bytes().tuple_windows().filter(is_class).count();
+    if pattern.len() > PATTERN_BYTES_MAX || classes > CLASSES_MAX {
+        return plan_err!("a regular expression may have {PATTERN_BYTES_MAX} bytes and {CLASSES_MAX} classes");
+    }
     let mut states = 0;
-    // Flags may come with it. `i` only adds states, but `x` makes another pattern of the same text.
+    // Flags may come with it. `x` makes another pattern of the same text.
     let has_spaces = pattern.contains(|it: char| it == '#' || it.is_whitespace());
     for ignores_spaces in [false, has_spaces].into_iter().dedup() {
-        let compiled = NFA::compiler()
-            .syntax(syntax::Config::new().case_insensitive(true).ignore_whitespace(ignores_spaces))
-            .configure(NFA::config().nfa_size_limit(Some(COMPILED_BYTES_MAX)))
-            .build(pattern);
-        match compiled {
-            Ok(it) if it.states().len() * it.group_info().slot_len() * BYTES_PER_PLACE > SEARCH_BYTES_MAX => {
-                return plan_err!("the regular expression has too many groups for its size: use (?:...)");
-            }
-            Ok(it) => states = states.max(it.states().len()),
-            Err(error) if error.size_limit().is_some() => return plan_err!("the regular expression is too large"),
-            Err(_) => {}
+        let syntax = syntax::Config::new().ignore_whitespace(ignores_spaces);
+        let (found, mut search_bytes) = measure(pattern, syntax)?;
+        // `i` gives a letter a few more states, but is slow to compile.
+        if search_bytes > SEARCH_BYTES_MAX / 8 {
+            (_, search_bytes) = measure(pattern, syntax.case_insensitive(true))?;
         }
+        if search_bytes > SEARCH_BYTES_MAX {
+            return plan_err!("the regular expression has too many groups for its size: use (?:...)");
+        }
+        states = states.max(found);
     }
-    Ok(states)
+    Ok(states + classes * STATES_PER_CLASS)
+}
+
+/// Its states, and the bytes of a search. What does not parse is left for DataFusion to refuse.
+fn measure(pattern: &str, syntax: syntax::Config) -> Result<(usize, usize)> {
+    let limit = NFA::config().nfa_size_limit(Some(COMPILED_BYTES_MAX));
+    match NFA::compiler().syntax(syntax).configure(limit).build(pattern) {
+        Ok(it) => Ok((it.states().len(), it.states().len() * it.group_info().slot_len() * BYTES_PER_PLACE)),
+        Err(error) if error.size_limit().is_some() => plan_err!("the regular expression is too large"),
+        Err(_) => Ok((0, 0)),
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
