@@ -17,7 +17,7 @@ static ALLOCATOR: MiMalloc = MiMalloc;
 
 /// Within this of the limit, or a third of it, pages are kept only briefly. A steady load still reuses most of them.
 const NEAR_BYTES_MIN: u64 = 512 << 20;
-const BRIEFLY_MILLIS: i64 = 100;
+pub const BRIEFLY_MILLIS: i64 = 100;
 /// Within this, or a quarter, none are kept, which costs a tenth of the rate of writes. It leaves room for a late look.
 const CLOSE_BYTES_MIN: u64 = 320 << 20;
 const LOOK_PERIOD: Duration = Duration::from_millis(25);

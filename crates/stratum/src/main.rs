@@ -8,6 +8,7 @@ mod machine;
 mod reload;
 mod retention;
 mod runtimes;
+mod scraps;
 mod scratch;
 mod serve;
 mod shares;

@@ -22,6 +22,7 @@ use crate::{
     flags::{Flags, Role},
     machine,
     runtimes::{Background, Runtimes},
+    scraps,
     scratch::Scratch,
     shares::{MEMORY_BYTES_MIN, Shares, affordable_cores},
     vitals,
@@ -42,7 +43,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let memory_bytes = flags.memory.map_or_else(half_the_machine, |size| size.as_u64());
     ensure!(memory_bytes >= MEMORY_BYTES_MIN, "--memory must be at least {}", ByteSize(MEMORY_BYTES_MIN));
     machine::allow_many_connections();
-    allocator::keep_under(memory_bytes).context("cannot start threads")?;
+    allocator::keep_under(memory_bytes).and_then(|()| scraps::keep_sweeping()).context("cannot start threads")?;
 
     let cores = affordable_cores(machine::cores(), memory_bytes);
     let runtimes = Runtimes::start(&flags, cores).context("cannot start threads")?;
