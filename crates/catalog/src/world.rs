@@ -65,7 +65,7 @@ pub enum Condition {
 #[async_trait]
 pub trait Ledger: Send + Sync {
     async fn get(&self, key: &Bytes) -> Result<Option<Bytes>>;
-    /// The values from `first` on, of the keys that share its first byte.
+    /// The values from `first` on, of the keys that share its first byte. Write nothing until they are read.
     async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>>;
     /// Atomic, and durable once it succeeds. After an error the ledger is of no more use.
     async fn write(&self, batch: Batch) -> Result<()>;

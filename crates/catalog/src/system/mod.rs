@@ -7,6 +7,7 @@ mod host;
 mod peers;
 mod slate;
 mod table_cache;
+mod table_scan;
 
 pub use bucket::StoreBucket;
 pub use charter::Charter;

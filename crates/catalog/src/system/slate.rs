@@ -11,18 +11,14 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::{
-    StreamExt,
-    future::BoxFuture,
-    stream::{self, BoxStream},
-};
+use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use slatedb::{
     CompactionFilter, CompactionFilterDecision, CompactionFilterError, CompactionFilterSupplier, CompactionJobContext,
     CompactorBuilder, Db, PrefixExtractor, PrefixTarget, RowEntry, ValueDeletable, WriteBatch,
     config::{
         CloseOptions, CompactionWorkerOptions, CompactorOptions, DurabilityLevel, FlushOptions, FlushType,
-        GarbageCollectorOptions, ReadOptions, ScanOptions, Settings,
+        GarbageCollectorOptions, ReadOptions, Settings,
     },
 };
 use slatedb_common::clock::{SystemClock, SystemClockTicker};
@@ -31,7 +27,7 @@ use stratum_store::Store;
 use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::table_cache;
+use super::{table_cache, table_scan};
 use crate::{
     error::{CatalogError, Result},
     leader::rows,
@@ -107,16 +103,8 @@ impl Ledger for Slate {
     }
 
     async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let options = ScanOptions::default()
-            .with_durability_filter(DurabilityLevel::Remote)
-            .with_read_ahead_bytes(4 << 20)
-            .with_max_fetch_tasks(8);
         let end = Bytes::from(vec![first[0] + 1]);
-        let rows = self.db.scan_with_options(first..end, &options).await.map_err(CatalogError::unavailable)?;
-        let values = stream::try_unfold(rows, async |mut rows| {
-            Ok(rows.next().await.map_err(CatalogError::unavailable)?.map(|row| (row.value, rows)))
-        });
-        Ok(values.boxed())
+        Ok(table_scan::values(self.db.clone(), first..end))
     }
 
     async fn write(&self, batch: Batch) -> Result<()> {
