@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use foyer::{Cache, CacheBuilder};
+use foyer::{Cache, CacheBuilder, CacheProperties, Hint};
 use stratum_format::{Bloom, Directory, FormatError, IndexDirectory, Key, KeyClass, RollupDirectory};
 use stratum_model::{Entry, Extent, Kind, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
@@ -17,6 +17,8 @@ use crate::error::Result;
 const TINY_BYTES_MAX: u64 = 64 << 10;
 /// What a place in the cache costs.
 const OVERHEAD_BYTES: usize = 192;
+/// A dense index has gigabytes of directories of smaller parts, each seldom asked for twice. They are the first to go.
+const KEPT_PEERS_MAX: u64 = 16;
 
 /// Whether this is a flushed file of a few hundred rows, of which there may be very many.
 pub(crate) fn is_tiny(entry: &Entry) -> bool {
@@ -125,7 +127,9 @@ impl Directories {
         }
         let value = Arc::new(decode(entry, &bytes[0])?);
         let parsed = Parsed { object: entry.object.clone(), memory_bytes: memory_bytes(&value), value: value.clone() };
-        self.shelf::<T>().insert((entry.object.unique, TypeId::of::<T>()), parsed);
+        let is_minor = entry.object.kind == Kind::Index && entry.part.peers() > KEPT_PEERS_MAX;
+        let properties = CacheProperties::default().with_hint(if is_minor { Hint::Low } else { Hint::Normal });
+        self.shelf::<T>().insert_with_properties((entry.object.unique, TypeId::of::<T>()), parsed, properties);
         Ok(value)
     }
 
@@ -135,5 +139,34 @@ impl Directories {
         } else {
             self.store.read_uncached(&entry.object, &[extent], reads).await
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_format::{RowsBuilder, encode_file};
+    use stratum_model::{Log, Part, Signal, Version};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn small_parts_of_an_index_push_out_only_each_other() {
+        let store = Store::in_memory();
+        let directories = Directories::new(store.clone(), 8 << 20);
+        let mut rows = RowsBuilder::new(Signal::Logs);
+        rows.push_log(&Log::default());
+        let file = encode_file(&[rows.finish()]).unwrap();
+        let open = async |unique, peers| {
+            let object = ObjectName { tenant: Default::default(), kind: Kind::Index, began: Version(0), unique };
+            let entry = Entry { part: Part::WHOLE.divide(peers).next().unwrap(), ..file.entry(object) };
+            store.put(&entry.object, file.bytes.clone()).await.unwrap();
+            directories.open(&entry, entry.directory, &Reads::default(), |_, _| Ok(()), |_| 100_000).await.unwrap();
+            entry
+        };
+        let first = [open(0, 16).await, open(1, 256).await];
+        for unique in 2..500 {
+            open(unique, 4096).await;
+        }
+        assert_eq!(first.map(|entry| directories.held::<()>(&entry).is_some()), [true, false]);
     }
 }
