@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use stratum_format::{Column, Counts, Fixed, Grain, Outcomes, RollupDirectory};
+use stratum_format::{Column, Counts, Fixed, Grain, Outcomes, RollupBlock, RollupDirectory};
 use stratum_model::{Entry, Kind, TimeRange};
 use tokio::sync::mpsc;
 
@@ -22,15 +23,24 @@ use crate::{
 const OBJECTS_AT_ONCE_MAX: usize = 256;
 /// This many cells are less to read than one more request. Errors are seldom a twentieth of all cells.
 const THIN_CELLS_MAX: f64 = 50_000.0;
+/// About as many, at each of two edges, in whole stretches of blocks.
+const THIN_BLOCKS_MAX: usize = 128;
 
 pub(super) struct Plan {
     scan: Scan,
     partial: Arc<Partial>,
     /// The times that rollups answer for, in covered files.
     pub counted: TimeRange,
-    tiles: Vec<(Grain, TimeRange)>,
+    finest: Grain,
+    /// Edges that seem thin are left to the finest grain.
+    tiles: Tiles,
+    /// The same times, by every grain.
+    dense_tiles: Tiles,
     services: Option<Vec<String>>,
 }
+
+type Tiles = Vec<(Grain, TimeRange)>;
+type Opened = (Arc<Entry>, Arc<RollupDirectory>);
 
 /// The wanted blocks of one object, by their place in its directory.
 type Fetched = (Arc<RollupDirectory>, Vec<(usize, Bytes)>);
@@ -43,25 +53,18 @@ impl Plan {
         let cells_max = if finest == Grain::Exact { THIN_CELLS_MAX * 20.0 } else { THIN_CELLS_MAX };
         let tiles = coarsest.tile(finest, scan.filter.window, |times| cells_in(scan, times) <= cells_max);
         let counted = tiles.iter().map(|tile| tile.1).reduce(TimeRange::hull)?;
-        Some(Self { scan: scan.clone(), partial: partial.clone(), counted, tiles, services: scan.filter.services() })
+        let (dense_tiles, services) = (coarsest.tile(finest, scan.filter.window, |_| false), scan.filter.services());
+        Some(Self { scan: scan.clone(), partial: partial.clone(), counted, finest, tiles, dense_tiles, services })
     }
 
-    pub fn run(self) -> BoxStream<'static, Result<RecordBatch>> {
+    pub fn run(mut self) -> BoxStream<'static, Result<RecordBatch>> {
         produce(&self.scan.query.clone(), |results| async move {
-            // Nothing is sent until all is here and verified, so that the files can still answer instead.
             let memory = self.scan.query.reserve("rollups");
-            let covered =
-                self.scan.entries(Kind::Data).filter(|file| file.covered && file.times.overlaps(self.counted));
             // Only a partial answer tells what it left out.
-            let rows = if self.scan.query.partial_at.is_some() { covered.map(|file| file.rows).sum() } else { 0 };
+            let rows = if self.scan.query.partial_at.is_some() { self.covered_rows() } else { 0 };
             self.scan.query.count_as_left(rows);
-            let entries: Vec<_> = self.scan.entries(Kind::Rollup).collect();
-            let fetches = stream::iter(entries).map(|entry| self.fetch(entry)).buffer_unordered(OBJECTS_AT_ONCE_MAX);
-            let reserve = |fetched: Option<Fetched>| {
-                let bytes = fetched.iter().flat_map(|(_, blocks)| blocks).map(|(_, bytes)| bytes.len()).sum();
-                std::future::ready(memory.try_grow(bytes).map(|()| fetched).map_err(QueryError::from))
-            };
-            match fetches.boxed().try_filter_map(reserve).try_collect::<Vec<_>>().await {
+            // Nothing is sent until all is here and verified, so that the files can still answer instead.
+            match self.fetch_all(&memory).await {
                 Ok(fetched) => {
                     self.send_states(fetched, &results).await?;
                     self.scan.query.count_as_ruled_out(rows);
@@ -79,36 +82,65 @@ impl Plan {
         })
     }
 
+    fn covered_rows(&self) -> u64 {
+        let covered = self.scan.entries(Kind::Data).filter(|file| file.covered && file.times.overlaps(self.counted));
+        covered.map(|file| file.rows).sum()
+    }
+
     fn times(&self, grain: Grain) -> Vec<TimeRange> {
         self.tiles.iter().filter(|tile| tile.0 == grain).map(|tile| tile.1).collect()
     }
 
-    async fn fetch(&self, entry: Arc<Entry>) -> Result<Option<Fetched>> {
-        if !self.tiles.iter().any(|&(grain, times)| entry.part.contains(grain as u32) && entry.times.overlaps(times)) {
-            return Ok(None);
+    async fn fetch_all(&mut self, memory: &MemoryReservation) -> Result<Vec<Fetched>> {
+        let mut opened = self.open_all().await?;
+        // An entry does not tell where in its times its cells are, so an edge that seemed thin may hold most of them.
+        let blocks = opened.iter().flat_map(|(_, directory)| directory.blocks());
+        if blocks.filter(|block| block.grain == self.finest && self.may_need(block)).count() > THIN_BLOCKS_MAX {
+            self.tiles = self.dense_tiles.clone();
+            opened = self.open_all().await?;
         }
-        let (query, outcomes) = (&self.scan.query, self.scan.filter.outcomes);
-        let read = async {
-            let directory = query.resources.directories.rollup(&entry, &query.reads).await?;
-            let wanted = directory.blocks().iter().enumerate().filter(|(_, block)| {
-                (if block.is_of_errors {
-                    outcomes.meets(Outcomes::ERRORS)
-                } else {
-                    !outcomes.is_within(Outcomes::ERRORS)
-                }) && self.tiles.iter().any(|&(grain, times)| grain == block.grain && times.overlaps(block.times))
-                    && (self.services.as_ref())
-                        .is_none_or(|names| names.iter().any(|name| block.services.may_contain(name)))
-            });
-            let (places, extents): (Vec<_>, Vec<_>) = wanted.map(|(place, block)| (place, block.extent)).unzip();
-            let bytes = query.resources.store.read(&entry.object, &extents, &query.reads).await?;
-            self.scan.steps.rollup_blocks_read.add(places.len());
-            Ok(Some((directory, places.into_iter().zip(bytes).collect())))
+        let fetches = opened.into_iter().map(|opened| self.fetch(opened, memory));
+        stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE_MAX).boxed().try_collect().await
+    }
+
+    async fn open_all(&self) -> Result<Vec<Opened>> {
+        let is_needed = |entry: &Arc<Entry>| {
+            self.tiles.iter().any(|&(grain, times)| entry.part.contains(grain as u32) && entry.times.overlaps(times))
         };
-        read.await.inspect_err(|error| {
-            if matches!(error, QueryError::Damaged(_)) {
-                query.resources.repairs.report(entry.clone());
-            }
-        })
+        let open = |entry: Arc<Entry>| async move {
+            let directory = self.scan.query.resources.directories.rollup(&entry, &self.scan.query.reads).await;
+            Ok((entry.clone(), directory.inspect_err(|error| self.report(&entry, error))?))
+        };
+        let entries: Vec<_> = self.scan.entries(Kind::Rollup).filter(is_needed).collect();
+        stream::iter(entries).map(open).buffer_unordered(OBJECTS_AT_ONCE_MAX).boxed().try_collect().await
+    }
+
+    /// For some service.
+    fn may_need(&self, block: &RollupBlock) -> bool {
+        let outcomes = self.scan.filter.outcomes;
+        (if block.is_of_errors { outcomes.meets(Outcomes::ERRORS) } else { !outcomes.is_within(Outcomes::ERRORS) })
+            && self.tiles.iter().any(|&(grain, times)| grain == block.grain && times.overlaps(block.times))
+    }
+
+    async fn fetch(&self, (entry, directory): Opened, memory: &MemoryReservation) -> Result<Fetched> {
+        let wanted = directory.blocks().iter().enumerate().filter(|(_, block)| {
+            self.may_need(block)
+                && (self.services.as_ref())
+                    .is_none_or(|names| names.iter().any(|name| block.services.may_contain(name)))
+        });
+        let (places, extents): (Vec<_>, Vec<_>) = wanted.map(|(place, block)| (place, block.extent)).unzip();
+        memory.try_grow(extents.iter().map(|extent| extent.length as usize).sum())?;
+        let query = &self.scan.query;
+        let bytes = query.resources.store.read(&entry.object, &extents, &query.reads).await.map_err(QueryError::from);
+        let bytes = bytes.inspect_err(|error| self.report(&entry, error))?;
+        self.scan.steps.rollup_blocks_read.add(places.len());
+        Ok((directory, places.into_iter().zip(bytes).collect()))
+    }
+
+    fn report(&self, entry: &Arc<Entry>, error: &QueryError) {
+        if matches!(error, QueryError::Damaged(_)) {
+            self.scan.query.resources.repairs.report(entry.clone());
+        }
     }
 
     async fn send_states(&self, fetched: Vec<Fetched>, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
@@ -126,7 +158,10 @@ impl Plan {
                 let Ok(slot) = results.reserve().await else { return Ok(()) };
                 let _turn = self.scan.query.turn().await;
                 let block = &directory.blocks()[place];
-                let counts = directory.counts(block, &bytes, &self.times(block.grain), is_wanted)?;
+                let mut counts = directory.counts(block, &bytes, &self.times(block.grain), is_wanted)?;
+                if !columns.contains(&Fixed::Time) {
+                    counts.add_up_over_time();
+                }
                 let mut cells = Weighted::of_rollup(&counts, &columns);
                 self.scan.filter.test_all(&mut cells)?;
                 if let Some(countable) = self.partial.countable().filter(|_| cells.len() > 0) {

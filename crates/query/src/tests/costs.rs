@@ -1,10 +1,10 @@
 //! What queries read.
 
-use stratum_model::{Kind, MINUTE, Signal};
+use stratum_model::{Kind, Log, MINUTE, Origin, Signal};
 
 use super::{
     fixture::Fixture,
-    records::{id_text, trace_id},
+    records::{Record, id_text, trace_id},
 };
 
 /// Sixty files, of one minute each.
@@ -95,6 +95,21 @@ async fn rollups_count_errors_at_any_bounds_and_other_rows_but_for_the_edges() {
         let stats = fixture.sql(&sql).await.unwrap().stats;
         assert!(stats.files_read == files && stats.requests <= 3 + 2 * files, "{sql}: {stats:?}");
     }
+}
+
+#[tokio::test]
+async fn a_storm_of_errors_at_the_edge_of_a_count_is_read_by_the_minute() {
+    let mut fixture = Fixture::new(4).await;
+    let error = |number: i64| {
+        let log = Log { time: fixture.start + 10 * MINUTE + number * 400_000, severity_number: 17, ..Log::default() };
+        Record::Log(Origin::default(), log)
+    };
+    let flushed = fixture.commit(Signal::Logs, (0..300_000).map(error).collect()).await;
+    fixture.merge(vec![flushed.into()], false).await;
+    let sql = format!("SELECT count(*) FROM logs WHERE level = 'ERROR' AND time < {}", fixture.time(50 * MINUTE + 7));
+    assert_eq!(fixture.lines(&sql).await, ["300000"]);
+    let plan = fixture.lines(&format!("EXPLAIN ANALYZE {sql}")).await.concat();
+    assert!(plan.contains("rollup_blocks_read=1,"), "{plan}");
 }
 
 #[tokio::test]
