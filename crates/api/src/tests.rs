@@ -37,6 +37,7 @@ async fn ready_node_on(store: Store) -> Node {
     let query = stratum_query::Config {
         memory_bytes,
         cores: 4,
+        large_queries: None,
         cache_bytes: 0,
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,

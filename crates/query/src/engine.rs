@@ -43,6 +43,8 @@ pub struct Config {
     pub memory_bytes: usize,
     /// The threads that run queries. A scan keeps two decoded row groups ready for each.
     pub cores: usize,
+    /// As many threads again, of a lower priority, for large queries. Without them all queries share the same threads.
+    pub large_queries: Option<Handle>,
     /// For partial results, beside `memory_bytes`. 0 turns their cache off.
     pub cache_bytes: usize,
     pub spill_dir: PathBuf,
@@ -82,6 +84,8 @@ struct Inner {
     running: Semaphore,
     _prefetch: AbortOnDropHandle<()>,
     slow_query: Duration,
+    /// For the traces of other nodes' joins.
+    sieve_bytes: usize,
 }
 
 struct Terms {
@@ -125,7 +129,7 @@ impl Engine {
             interest: Default::default(),
             repairs: Repairs::new(catalog.clone()),
             team: Team::new(&catalog.peers(), config.fan_out_above_bytes, config.peer_patience),
-            turns: Turns::new(config.cores),
+            turns: Turns::new(config.cores, config.large_queries),
             working_memory: crate::sql::working_memory(pool_bytes),
             cores: config.cores,
         };
@@ -136,6 +140,7 @@ impl Engine {
             resources,
             planner: Arc::new(Planner::new(runtime)),
             slow_query: config.slow_query,
+            sieve_bytes: config.memory_bytes / 32,
             admitted: Semaphore::new(QUERIES_MAX),
             running: Semaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
         }))
@@ -148,7 +153,7 @@ impl Engine {
 
     /// By which peers have this node read parts of their scans, on `runtime`. They check nobody themselves.
     pub fn peer_routes(&self, runtime: Handle) -> axum::Router {
-        Guests::new(self.0.resources.clone(), self.0.planner.clone()).routes(runtime)
+        Guests::new(self.0.resources.clone(), self.0.planner.clone(), self.0.sieve_bytes).routes(runtime)
     }
 
     /// Dropping the future stops the work.

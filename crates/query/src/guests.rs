@@ -8,6 +8,7 @@ use std::{
 
 use axum::{Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, routing::post};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use foyer::{Cache, CacheBuilder};
 use parking_lot::Mutex;
 use stratum_catalog::Snapshot;
 use tokio::{
@@ -21,7 +22,8 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::{
     error::QueryError,
     execution::{Execution, Resources},
-    fan_out::{PATH, Parcel, Refusal, Reply},
+    fan_out::{PATH, Parcel, Refusal, Reply, Sieve},
+    scan::RoughTraces,
     sql::{Leaf, Planner},
     turns::Account,
 };
@@ -31,11 +33,14 @@ const REQUEST_BYTES_MAX: usize = 16 << 20;
 /// What a parcel is charged beside the bytes that it fetches, which bounds their number.
 const PARCEL_OVERHEAD_BYTES: usize = 256 << 10;
 
+const SIEVE_OVERHEAD_BYTES: usize = 256;
+
 pub(crate) struct Guests {
     resources: Arc<Resources>,
     planner: Arc<Planner>,
     /// The scans that have a parcel here now.
     present: Mutex<HashMap<u128, Weak<Guest>>>,
+    sieves: Cache<u128, Arc<RoughTraces>>,
 }
 
 /// What the parcels of one scan share.
@@ -45,8 +50,12 @@ struct Guest {
 }
 
 impl Guests {
-    pub fn new(resources: Arc<Resources>, planner: Arc<Planner>) -> Self {
-        Self { resources, planner, present: Mutex::default() }
+    pub fn new(resources: Arc<Resources>, planner: Arc<Planner>, sieve_bytes: usize) -> Self {
+        let sieves = CacheBuilder::new(sieve_bytes).with_shards(1);
+        let sieves = sieves
+            .with_weighter(|_: &u128, traces: &Arc<RoughTraces>| SIEVE_OVERHEAD_BYTES + traces.bytes.len())
+            .build();
+        Self { resources, planner, present: Mutex::default(), sieves }
     }
 
     pub fn routes(self, runtime: Handle) -> Router {
@@ -62,17 +71,22 @@ impl Guests {
     }
 
     async fn read(&self, parcel: Parcel) -> Reply {
+        let traces = match parcel.sieve.as_ref().map(|sieve| self.traces(sieve)) {
+            Some(None) => return Reply::refusing(Refusal::Failed("the join's traces are not kept here".to_owned())),
+            traces => traces.flatten(),
+        };
         let guest = self.guest(&parcel);
         let Some(_memory) = self.admit(&guest, &parcel) else { return Reply::refusing(Refusal::Busy) };
-        let Parcel { tenant, statement, scan, time_left, pieces } = parcel;
+        let Parcel { tenant, statement, scan, scan_weight, sieve: _, time_left, pieces } = parcel;
         let (resources, deadline) = (self.resources.clone(), Instant::now() + time_left);
         // With no files, and no partial answers: it reads the pieces, all of them, and nothing else.
         let mut query = Execution::new(resources, tenant, Snapshot::empty(), deadline, None);
         query.account = guest.account.clone();
+        query.reads.expect(scan_weight as u64);
         let query = Arc::new(query);
         let read = async {
             let leaf = guest.leaf.get_or_try_init(|| self.planner.leaf(&query, statement, scan)).await?;
-            leaf.read_pieces(&query, pieces).await
+            leaf.read_pieces(&query, traces, pieces).await
         };
         let refusal = |error| match error {
             QueryError::Overloaded(_) => Refusal::Busy,
@@ -81,6 +95,17 @@ impl Guests {
         };
         let outcome = timeout_at(deadline, read).await.unwrap_or(Err(QueryError::Deadline)).map_err(refusal);
         Reply { outcome, requests: query.reads.requests(), bytes_read: query.reads.bytes() }
+    }
+
+    fn traces(&self, sieve: &Sieve) -> Option<Arc<RoughTraces>> {
+        match sieve {
+            Sieve::Named(name) => self.sieves.get(name).map(|kept| kept.value().clone()),
+            Sieve::Whole(bytes) => {
+                let traces = Arc::new(RoughTraces::decode(bytes.clone()));
+                self.sieves.insert(traces.name, traces.clone());
+                Some(traces)
+            }
+        }
     }
 
     /// Where cores are queued for already, a parcel would only add the cost of moving it.

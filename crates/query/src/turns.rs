@@ -2,6 +2,9 @@
 //!
 //! Queries that have used little go first, so a look-up never waits behind a scan for more than one turn. Among those
 //! that have used about the same, the oldest goes first: finishing one by one beats all finishing last.
+//!
+//! A turn cannot be cut short, though, and a look-up takes dozens in a row. So a query that has dropped a rank goes on
+//! in the back: on threads and turns of its own, which the kernel interrupts for those in front.
 
 use std::{
     collections::BTreeMap,
@@ -14,6 +17,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::Instant,
 };
@@ -25,7 +29,9 @@ const ROWS_PER_MICROSECOND: u64 = 10;
 
 pub(crate) struct Turns {
     cores: usize,
-    queue: Mutex<Queue>,
+    front: Arc<Mutex<Queue>>,
+    back: Option<(Handle, Arc<Mutex<Queue>>)>,
+    accounts_opened: AtomicU64,
 }
 
 struct Queue {
@@ -54,18 +60,36 @@ pub(crate) struct Turn {
 }
 
 /// Passes itself on when dropped, wherever that happens.
-struct Core(Option<Arc<Turns>>);
+struct Core(Option<Arc<Mutex<Queue>>>);
 
 impl Turns {
-    pub fn new(cores: usize) -> Arc<Self> {
-        Arc::new(Self { cores, queue: Mutex::new(Queue { free: cores, waiting: BTreeMap::new(), arrivals: 0 }) })
+    pub fn new(cores: usize, back: Option<Handle>) -> Arc<Self> {
+        let queue = || Arc::new(Mutex::new(Queue { free: cores, waiting: BTreeMap::new(), arrivals: 0 }));
+        let back = back.map(|runtime| (runtime, queue()));
+        Arc::new(Self { cores, front: queue(), back, accounts_opened: AtomicU64::new(0) })
+    }
+
+    /// That of the calling thread.
+    fn queue(&self) -> &Arc<Mutex<Queue>> {
+        match &self.back {
+            Some((runtime, queue)) if runtime.id() == Handle::current().id() => queue,
+            _ => &self.front,
+        }
+    }
+
+    /// For work on this many rows that takes no turns.
+    pub fn runtime_for(&self, rows: u64) -> Option<&Handle> {
+        self.back_if(rank(Duration::from_micros(rows / ROWS_PER_MICROSECOND)) > 0)
+    }
+
+    fn back_if(&self, is_large: bool) -> Option<&Handle> {
+        self.back.as_ref().filter(|_| is_large).map(|(runtime, _)| runtime)
     }
 
     pub fn open_account(self: &Arc<Self>) -> Account {
-        let arrival = self.queue.lock().arrive();
         Account {
             turns: self.clone(),
-            arrival,
+            arrival: self.accounts_opened.fetch_add(1, Relaxed),
             used_micros: Arc::default(),
             rows: AtomicU64::new(0),
             in_queue: Arc::new(Semaphore::new(self.cores)),
@@ -89,26 +113,35 @@ impl Account {
 
     /// Whether more are waiting than any one other query could have waiting.
     pub fn is_crowded_out(&self) -> bool {
-        let queue = self.turns.queue.lock();
-        queue.waiting.keys().filter(|(_, query, _)| *query != self.arrival).nth(self.turns.cores).is_some()
+        [&self.turns.front, self.turns.queue()].into_iter().any(|queue| {
+            queue.lock().waiting.keys().filter(|(_, query, _)| *query != self.arrival).nth(self.turns.cores).is_some()
+        })
     }
 
-    pub fn expect_rows(&self, rows: u32) {
-        self.rows.fetch_add(rows.into(), Relaxed);
+    /// Where its next task should run.
+    pub fn runtime(&self) -> Handle {
+        self.turns.back_if(self.rank() > 0).cloned().unwrap_or_else(Handle::current)
+    }
+
+    fn rank(&self) -> u32 {
+        rank(Duration::from_micros(self.used_micros.load(Relaxed).max(self.rows.load(Relaxed) / ROWS_PER_MICROSECOND)))
+    }
+
+    pub fn expect_rows(&self, rows: u64) {
+        self.rows.fetch_add(rows, Relaxed);
     }
 
     pub async fn turn(&self) -> Turn {
         let place = self.in_queue.clone().acquire_owned().await.expect("it is never closed");
         let (sender, receiver) = oneshot::channel();
         {
-            let mut queue = self.turns.queue.lock();
-            let micros = self.used_micros.load(Relaxed).max(self.rows.load(Relaxed) / ROWS_PER_MICROSECOND);
-            let key = (rank(Duration::from_micros(micros)), self.arrival, queue.arrive());
+            let mut queue = self.turns.queue().lock();
+            let key = (self.rank(), self.arrival, queue.arrive());
             queue.waiting.insert(key, sender);
             if queue.free > 0 {
                 queue.free -= 1;
                 drop(queue);
-                drop(Core(Some(self.turns.clone())));
+                drop(Core(Some(self.turns.queue().clone())));
             }
         }
         // Even with a core free, planning and replies on this thread get their chance between turns.
@@ -130,15 +163,15 @@ impl Drop for Turn {
 
 impl Drop for Core {
     fn drop(&mut self) {
-        while let Some(turns) = self.0.take() {
-            let mut queue = turns.queue.lock();
+        while let Some(shared) = self.0.take() {
+            let mut queue = shared.lock();
             let Some((_, waiter)) = queue.waiting.pop_first() else {
                 queue.free += 1;
                 return;
             };
             drop(queue);
             // A waiter whose query has ended gives it back.
-            self.0 = waiter.send(Core(Some(turns))).err().and_then(|mut unwanted| unwanted.0.take());
+            self.0 = waiter.send(Core(Some(shared))).err().and_then(|mut unwanted| unwanted.0.take());
         }
     }
 }
@@ -151,7 +184,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_newcomer_passes_a_scan_and_an_abandoned_wait_loses_no_core() {
-        let turns = Turns::new(1);
+        let turns = Turns::new(1, None);
         let [scan, holder, abandoned, look_up] = [(); 4].map(|()| turns.open_account());
         let turn = scan.turn().await;
         tokio::time::advance(2 * FIRST_RANK).await;

@@ -1,6 +1,6 @@
 //! Requests for data objects, each with a deadline and bounded retries. Names are never reused, so all can be repeated.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -9,7 +9,7 @@ use futures::{
 };
 use object_store::{GetOptions, GetResultPayload, ObjectStoreExt, path::Path};
 use stratum_model::{Kind, ObjectName};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     backend::Backend,
@@ -17,6 +17,7 @@ use crate::{
     hedge::Hedger,
     reads::Reads,
     retry::{Failure, retry, within},
+    throttle::Throttle,
 };
 
 /// A first attempt may be this slow, which is about a quarter of what S3 gives one request.
@@ -31,13 +32,19 @@ const DELETES_PER_REQUEST_MAX: usize = 250;
 
 pub(crate) struct Bucket {
     pub backend: Backend,
+    pub throttle: Arc<Throttle>,
     gets_in_flight: Semaphore,
     hedger: Hedger,
 }
 
 impl Bucket {
     pub fn new(backend: Backend) -> Self {
-        Self { gets_in_flight: Semaphore::new(backend.gets_in_flight_max), hedger: Hedger::default(), backend }
+        Self {
+            gets_in_flight: Semaphore::new(backend.gets_in_flight_max),
+            hedger: Hedger::default(),
+            throttle: Arc::default(),
+            backend,
+        }
     }
 
     pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
@@ -58,9 +65,10 @@ impl Bucket {
         let attempt = |patience: Duration| {
             let range = range.clone();
             async move {
+                let asked = Instant::now();
                 let _permit = self.gets_in_flight.acquire().await;
                 let deadline = (patience + transfer_time(range.end - range.start)) * SLOW_BODY_FACTOR;
-                within(deadline, self.get_once(object, range, patience, reads)).await?
+                within(deadline, self.get_once(object, range, asked, patience, reads)).await?
             }
         };
         match retry("GET", self.backend.patience, attempt).await {
@@ -74,6 +82,7 @@ impl Bucket {
         &self,
         object: &ObjectName,
         range: Range<u64>,
+        asked: Instant,
         patience: Duration,
         reads: &Reads,
     ) -> Result<Bytes, Failure> {
@@ -88,6 +97,7 @@ impl Bucket {
             Some(_) => within(patience, request()).await?,
         };
         let reply = reply.map_err(|error| StoreError::reading(object, error))?;
+        self.throttle.observe(asked.elapsed());
         let length = (reply.range.end - reply.range.start) as usize;
         let body = if let GetResultPayload::Stream(mut chunks) = reply.payload {
             let mut body = Vec::with_capacity(length);

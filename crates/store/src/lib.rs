@@ -2,8 +2,8 @@
 //!
 //! Invariant: a byte that [`Store::read`] returns matches the checksum that the caller gave, wherever it came from.
 //!
-//! A read passes through `reader` (shared GETs), `cache`, `join` (few GETs) and `bucket` (one patient request).
-//! Nothing here knows what an object holds.
+//! A read passes through `reader` (shared GETs), `cache`, `throttle` (small queries first), `join` (few GETs) and
+//! `bucket` (one patient request). Nothing here knows what an object holds.
 
 mod backend;
 mod bucket;
@@ -16,6 +16,7 @@ mod probe;
 mod reader;
 mod reads;
 mod retry;
+mod throttle;
 
 use std::{fmt, path::Path, sync::Arc};
 

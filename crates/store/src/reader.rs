@@ -10,6 +10,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared, WeakShared, join_all, try_join, try_join_all},
 };
+use itertools::{Either, Itertools};
 use parking_lot::Mutex;
 use stratum_model::{Extent, ObjectName};
 use tokio::runtime::Handle;
@@ -22,6 +23,9 @@ use crate::{
     join::join,
     reads::Reads,
 };
+
+/// So that the throttle bounds the number of small GETs too.
+const GET_LOAD_BYTES_MIN: u64 = 32 << 10;
 
 /// The outcome for each extent of one GET. One damaged extent does not fail a reader who wants only its neighbour.
 type Fetched = BoxFuture<'static, Result<Arc<[Result<Bytes>]>>>;
@@ -108,13 +112,27 @@ impl Read<'_> {
         if indices.is_empty() {
             return Ok(Vec::new());
         }
+        // Before the GETs are made known, so that a small query never joins one that is still waiting for room.
+        let _room = self.reader.bucket.throttle.enter(self.reads, self.load_of(&indices)).await;
+        // Another scan of the same rows may have brought some meanwhile.
+        let (mut found, indices): (Vec<_>, Vec<_>) = indices.into_iter().partition_map(|index| {
+            let cached = self.cache.and_then(|cache| cache.in_memory(&self.key(index)));
+            cached.map_or(Either::Right(index), |bytes| Either::Left((index, bytes)))
+        });
         count("bucket", indices.len());
         let sources = self.join_or_start(&indices);
         let arrivals = indices
             .into_iter()
             .zip(sources)
-            .map(|(index, (get, place))| async move { Ok((index, get.await?[place].clone()?)) });
-        try_join_all(arrivals).await
+            .map(|(index, (get, place))| async move { Ok::<_, StoreError>((index, get.await?[place].clone()?)) });
+        found.extend(try_join_all(arrivals).await?);
+        Ok(found)
+    }
+
+    /// What fetching these puts on the network, in bytes.
+    fn load_of(&self, indices: &[usize]) -> u64 {
+        let extents: Vec<_> = indices.iter().map(|&index| self.extents[index]).sorted_unstable().collect();
+        join(&extents).map(|(range, _)| (range.end - range.start).max(GET_LOAD_BYTES_MIN)).sum()
     }
 
     /// For each extent, a GET that brings it and its place there.

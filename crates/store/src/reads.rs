@@ -11,10 +11,21 @@ use std::sync::{
 #[derive(Clone, Debug, Default)]
 pub struct Reads(Arc<Counts>);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Counts {
     requests: AtomicU64,
     bytes: AtomicU64,
+    /// What it has asked for, or is known to be about to.
+    appetite_bytes: AtomicU64,
+    arrival: u64,
+}
+
+impl Default for Counts {
+    fn default() -> Self {
+        static ARRIVALS: AtomicU64 = AtomicU64::new(0);
+        let (requests, bytes, appetite_bytes) = Default::default();
+        Self { requests, bytes, appetite_bytes, arrival: ARRIVALS.fetch_add(1, Relaxed) }
+    }
 }
 
 impl Reads {
@@ -30,6 +41,20 @@ impl Reads {
     pub fn add(&self, requests: u64, bytes: u64) {
         self.0.requests.fetch_add(requests, Relaxed);
         self.0.bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// From now on it gives way as one that has read this much.
+    pub fn expect(&self, bytes: u64) {
+        self.0.appetite_bytes.fetch_max(bytes, Relaxed);
+    }
+
+    /// Returns all that it has asked for.
+    pub(crate) fn ask(&self, bytes: u64) -> u64 {
+        self.0.appetite_bytes.fetch_add(bytes, Relaxed).saturating_add(bytes)
+    }
+
+    pub(crate) fn arrival(&self) -> u64 {
+        self.0.arrival
     }
 
     pub(crate) fn count_request(&self) {

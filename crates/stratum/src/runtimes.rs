@@ -13,17 +13,21 @@ use crate::{
 const QUERY_STACK_BYTES: usize = 16 << 20;
 /// When writes alone could fill the processor, this leaves reads some 6% of it. Otherwise it changes nothing.
 const NICENESS_BESIDE_WRITES: i32 = 10;
+/// On top of that. Large queries get a sixth of a core that a small one wants too, and about as much as a later merge.
+const NICENESS_OF_LARGE_QUERIES: i32 = 7;
 
 pub struct Runtimes {
     /// Listeners, writes and the catalog.
     pub io: Runtime,
     queries: Runtime,
+    large_queries: Runtime,
     transfers: Runtime,
 }
 
 /// Where the work runs that gives way to writes.
 pub struct Background {
     pub queries: Handle,
+    pub large_queries: Handle,
     /// The requests of queries and merges to the bucket. Thousands may be queued at once, and among the queries' own
     /// long turns they would time out.
     pub transfers: Handle,
@@ -39,20 +43,27 @@ impl Runtimes {
             builder
         };
         let query_threads = if flags.has(Role::Query) { cores } else { 1 };
+        let for_queries =
+            |name, niceness| builder(name, query_threads, niceness).thread_stack_size(QUERY_STACK_BYTES).build();
         Ok(Self {
             // Two at least, so that one long poll cannot hold up a lease.
             io: builder("io", cores.max(2), 0).build()?,
-            queries: builder("query", query_threads, niceness).thread_stack_size(QUERY_STACK_BYTES).build()?,
+            queries: for_queries("query", niceness)?,
+            large_queries: for_queries("large-query", niceness + NICENESS_OF_LARGE_QUERIES)?,
             transfers: builder("transfer", (cores / 2).max(2), niceness).build()?,
         })
     }
 
     pub fn background(&self) -> Background {
-        Background { queries: self.queries.handle().clone(), transfers: self.transfers.handle().clone() }
+        Background {
+            queries: self.queries.handle().clone(),
+            large_queries: self.large_queries.handle().clone(),
+            transfers: self.transfers.handle().clone(),
+        }
     }
 
     /// Whatever still runs has been given up on, and must not keep the process alive.
     pub fn abandon(self) {
-        [self.queries, self.transfers, self.io].into_iter().for_each(Runtime::shutdown_background);
+        [self.queries, self.large_queries, self.transfers, self.io].into_iter().for_each(Runtime::shutdown_background);
     }
 }

@@ -132,7 +132,7 @@ impl Server {
         let mut queries = None;
         if flags.has(Role::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
-            peer_routes = peer_routes.merge(engine.peer_routes(self.background.queries.clone()));
+            peer_routes = peer_routes.merge(engine.peer_routes(self.background.large_queries.clone()));
             tokio::spawn(follow_query_nodes(catalog.clone(), advertise, engine.clone()));
             queries = Some(Queries::new(engine, self.background.queries.clone(), shares.replies as usize));
         }
@@ -205,6 +205,7 @@ impl Server {
         let config = stratum_query::Config {
             memory_bytes: shares.query as usize,
             cores: self.cores,
+            large_queries: Some(self.background.large_queries.clone()),
             cache_bytes: results as usize,
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,

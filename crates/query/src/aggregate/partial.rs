@@ -131,8 +131,12 @@ impl Output for Partial {
         Ok(())
     }
 
-    fn is_worth_sending(&self, run: &Run) -> bool {
-        self.place(&run.scan().query, run).is_none_or(|(memory, key)| !memory.has(key))
+    fn remembers(&self, run: &Run) -> bool {
+        self.place(&run.scan().query, run).is_some_and(|(memory, key)| memory.has(key))
+    }
+
+    fn is_worth_sending(&self, _: &Run) -> bool {
+        true
     }
 
     /// They are remembered here as well, so that a refresh asks nobody.

@@ -17,5 +17,5 @@ mod wire;
 pub(crate) use self::{
     schedule::{HERE, Schedule},
     team::{Setback, Team},
-    wire::{Done, GroupRows, PATH, Parcel, Piece, REPLY_BYTES_MAX, Refusal, Reply, Statement, Yield},
+    wire::{Done, GroupRows, PATH, Parcel, Piece, REPLY_BYTES_MAX, Refusal, Reply, Sieve, Statement, Yield},
 };

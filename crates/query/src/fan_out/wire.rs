@@ -32,8 +32,18 @@ pub(crate) struct Parcel {
     pub statement: Statement,
     /// Which of the plan's scans. A peer that planned otherwise has none by this name.
     pub scan: u128,
+    /// Of the whole scan, as far as it is known. The more there is, the more it gives way.
+    pub scan_weight: usize,
+    pub sieve: Option<Sieve>,
     pub time_left: Duration,
     pub pieces: Vec<Piece>,
+}
+
+/// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a parcel with no pieces.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Sieve {
+    Whole(Bytes),
+    Named(u128),
 }
 
 /// A run, with all that pruning found out about it.

@@ -170,13 +170,12 @@ impl<O: Output> Runs<O> {
             }
             let run =
                 Run { scan: self.scan.clone(), leaders: self.leaders.clone(), candidates: run, filters_first, bytes };
-            let Some(run) = self.spread.offer(run).await? else { continue };
+            let run = if run.announce(&*self.output) { self.spread.offer(run).await? } else { Some(run) };
+            let Some(run) = run else { continue };
             let reserved = self.make_room(bytes).await?;
             let (output, results) = (self.output.clone(), self.results.clone());
-            self.tasks.spawn(async move {
-                run.deliver(&*output, &results).await?;
-                Ok(reserved)
-            });
+            let task = async move { run.deliver(&*output, &results).await.map(|()| reserved) };
+            self.tasks.spawn_on(task, &self.scan.query.account.runtime());
         }
         Ok(())
     }
@@ -188,10 +187,11 @@ impl<O: Output> Runs<O> {
         }
         let reserved = self.make_room(sheaf.bytes()).await?;
         let (survey, output, results) = (survey.clone(), self.output.clone(), self.results.clone());
-        self.tasks.spawn(async move {
+        let task = async move {
             let _place = place;
             sheaf.deliver(&survey, &*output, &results).await.map(|()| reserved)
-        });
+        };
+        self.tasks.spawn_on(task, &self.scan.query.account.runtime());
         Ok(())
     }
 

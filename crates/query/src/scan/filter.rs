@@ -11,7 +11,7 @@ use stratum_format::{Column, Directory, Fixed, Key, KeyClass, Outcome, Outcomes,
 use stratum_model::{Nanos, Signal, TimeRange, TimeRanges, TraceId};
 
 use super::{
-    Columns, Formula, Selected,
+    Columns, Formula, RoughTraces, Selected,
     condition::{Condition, Fact, exact_times, exact_traces},
     places::Places,
 };
@@ -20,7 +20,7 @@ use crate::error::Result;
 /// With more keys than this, reading the index could cost more than the scan that it is to save.
 const KEYS_MAX: usize = 2_000;
 
-pub(super) type Traces = HashSet<TraceId, ahash::RandomState>;
+type Traces = HashSet<TraceId, ahash::RandomState>;
 
 #[derive(Clone)]
 pub(crate) struct Filter {
@@ -38,6 +38,8 @@ pub(crate) struct Filter {
     outcome_tests: Vec<Formula>,
     /// Lists of trace ids, one of which a row must have from each. They are compared as bytes, not as hex.
     trace_tests: Vec<Traces>,
+    /// What a join has use for.
+    pub(super) rough_traces: Option<Arc<RoughTraces>>,
     /// Cheapest first.
     other_tests: Vec<Formula>,
     names_ids: bool,
@@ -83,6 +85,7 @@ impl Filter {
             service_tests,
             outcome_tests,
             trace_tests,
+            rough_traces: None,
             other_tests,
             names_ids,
         })
@@ -92,16 +95,20 @@ impl Filter {
         Self { window: self.window.intersection(TimeRange::since(time)), ..self }
     }
 
-    /// Passes only the rows of these traces.
-    pub(super) fn of_traces(&self, traces: Traces) -> Self {
+    /// Rules out the rows that the index knows to have none of these keys, if they are few enough to look up.
+    pub(super) fn looking_up(&self, keys: impl ExactSizeIterator<Item = Key>) -> Self {
         let mut filter = self.clone();
-        if traces.len() <= KEYS_MAX {
-            let keys = traces.iter().map(|&id| Condition::Is(Fact::Key(Key::of_trace(id)))).collect();
+        if keys.len() <= KEYS_MAX {
+            let keys = keys.map(|key| Condition::Is(Fact::Key(key))).collect();
             filter.condition = Condition::All(vec![filter.condition, Condition::Any(keys)]);
             filter.names_ids = true;
         }
-        filter.trace_tests.push(traces);
         filter
+    }
+
+    /// Passes the rows of these traces, and hardly any others.
+    pub(super) fn among(self, traces: Arc<RoughTraces>) -> Self {
+        Self { rough_traces: Some(traces), ..self }
     }
 
     /// Holds the time of every row that passes.
@@ -177,13 +184,17 @@ impl Filter {
 
     /// Whether rows can still fail once their service, outcome and time are known to pass.
     pub(super) fn tests_more(&self) -> bool {
-        !(self.trace_tests.is_empty() && self.other_tests.is_empty())
+        self.tests_traces() || !self.other_tests.is_empty()
+    }
+
+    fn tests_traces(&self) -> bool {
+        !self.trace_tests.is_empty() || self.rough_traces.is_some()
     }
 
     /// Those that `test_more` reads.
     pub(super) fn columns(&self) -> impl Iterator<Item = &Column> {
-        let traces = self.trace_tests.iter().map(|_| &Column::Fixed(Fixed::TraceId));
-        traces.chain(self.other_tests.iter().flat_map(|test| &test.columns))
+        let traces = self.tests_traces().then_some(&Column::Fixed(Fixed::TraceId));
+        traces.into_iter().chain(self.other_tests.iter().flat_map(|test| &test.columns))
     }
 
     pub(super) fn test_outcomes(&self, rows: &mut Selected) -> Result<()> {
@@ -191,12 +202,14 @@ impl Filter {
     }
 
     pub(super) fn test_more(&self, rows: &mut Selected) -> Result<()> {
-        for wanted in &self.trace_tests {
-            if rows.len() > 0 {
-                let ids = rows.column(&Column::Fixed(Fixed::TraceId))?;
-                let is_wanted = |id: &[u8]| TraceId::from_bytes(id).is_some_and(|id| wanted.contains(&id));
-                rows.keep(&BooleanArray::from_unary(ids.as_fixed_size_binary(), is_wanted))?;
-            }
+        if self.tests_traces() && rows.len() > 0 {
+            let ids = rows.column(&Column::Fixed(Fixed::TraceId))?;
+            let passes = |id| {
+                self.trace_tests.iter().all(|wanted| wanted.contains(&id))
+                    && self.rough_traces.as_ref().is_none_or(|wanted| wanted.may_contain(id))
+            };
+            let is_wanted = |id: &[u8]| TraceId::from_bytes(id).is_some_and(passes);
+            rows.keep(&BooleanArray::from_unary(ids.as_fixed_size_binary(), is_wanted))?;
         }
         apply(&self.other_tests, rows)
     }

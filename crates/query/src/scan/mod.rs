@@ -17,6 +17,7 @@ mod look_up;
 mod pieces;
 mod places;
 mod projection;
+mod rough_traces;
 mod run;
 mod selected;
 mod sheaves;
@@ -38,6 +39,7 @@ pub(crate) use self::{
     filter::Filter,
     formula::{Columns, Formula},
     projection::Projection,
+    rough_traces::RoughTraces,
     run::Run,
     selected::Selected,
     steps::Steps,
@@ -53,6 +55,11 @@ pub(crate) trait Output: Send + Sync + 'static {
 
     /// Sends what becomes of a run's rows. A closed queue means that nobody wants them.
     fn deliver(&self, run: Run, results: &mpsc::Sender<Self::Item>) -> impl Future<Output = Result<()>> + Send;
+
+    /// Whether it knows already what the run yields.
+    fn remembers(&self, _: &Run) -> bool {
+        false
+    }
 
     /// Whether a peer could spare this node some work by reading the run.
     fn is_worth_sending(&self, _: &Run) -> bool {

@@ -55,6 +55,7 @@ impl Scan {
         let memory = self.query.reserve("yield");
         let read = async |piece| {
             let run = self.run_of(piece, leaders.clone()).await?;
+            run.announce(output);
             let (sender, mut receiver) = mpsc::channel(1);
             let collect = async {
                 let mut batches = Vec::new();

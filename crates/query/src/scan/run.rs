@@ -51,6 +51,13 @@ impl Run {
         self.candidates.iter().map(|candidate| u64::from(candidate.row_count())).sum()
     }
 
+    /// Counts it towards its query's rank, before its task is placed. Returns false if it is no work.
+    pub(super) fn announce(&self, output: &impl Output) -> bool {
+        let is_work = !output.remembers(self);
+        self.scan.query.account.expect_rows(if is_work { self.row_count() } else { 0 });
+        is_work
+    }
+
     /// Reads it on this node.
     pub(super) async fn deliver<O: Output>(self, output: &O, results: &mpsc::Sender<O::Item>) -> Result<()> {
         let (query, rows) = (self.scan.query.clone(), self.row_count());
@@ -87,7 +94,6 @@ impl Run {
     pub async fn fetch(self, columns: &[Column]) -> Result<Fetched> {
         self.files().for_each(|file| self.scan.query.count_as_read(&file[0].file.object));
         self.scan.steps.row_groups_read.add(self.candidates.len());
-        self.scan.query.account.expect_rows(self.candidates.iter().map(Candidate::row_count).sum());
         let (mut groups, mut wanted) = (Vec::new(), Vec::new());
         for (place, candidate) in self.candidates.iter().enumerate() {
             let reader = GroupReader::of_rows(candidate.directory.clone(), candidate.group, &candidate.rows);

@@ -55,6 +55,7 @@ impl Sheaf {
         };
         let deliver = |candidates| {
             let run = Run { scan: scan.clone(), leaders: None, candidates, filters_first: false, bytes: self.bytes() };
+            run.announce(output);
             run.deliver(output, results)
         };
         try_join_all(runs.into_iter().filter(|run| !run.is_empty()).map(deliver)).await.map(drop)

@@ -1,21 +1,21 @@
 //! A join on `trace_id`: the traces of its small side, as a filter on its large side.
 //!
 //! The join still tests every row, so this only saves work, and can be given up at any point. A few traces are found
-//! through the index; many are at least compared as bytes, before anything else of a row is decoded.
+//! through the index; many are at least tested as bytes, on every node, before anything else of a row is decoded.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use arrow::array::AsArray;
 use futures::TryStreamExt;
-use stratum_format::{Column, Fixed};
+use stratum_format::{Column, Fixed, Key};
 use stratum_model::TraceId;
 use tokio::sync::mpsc;
 
-use super::{Columns, Output, Run, Scan, filter::Traces};
+use super::{Columns, Output, RoughTraces, Run, Scan};
 use crate::error::Result;
 
-/// 16 MB of ids.
-const TRACES_MAX: usize = 500_000;
+/// In a set that is just growing.
+const MEMORY_PER_TRACE: usize = 64;
 
 impl Scan {
     /// A scan that may leave out the rows whose traces `other` does not find.
@@ -26,17 +26,24 @@ impl Scan {
     /// Runs the sieve, if there is one, and filters by what it finds.
     pub(super) async fn sieved(mut self) -> Result<Self> {
         let Some(sieve) = self.sieve.take() else { return Ok(self) };
-        let mut traces = Traces::default();
+        let mut traces = HashSet::with_hasher(ahash::RandomState::new());
+        let memory = self.query.reserve("sieve");
         let mut found = sieve.run(Arc::new(TraceIds));
         while let Some(ids) = found.try_next().await? {
             traces.extend(ids);
-            if traces.len() > TRACES_MAX {
+            if traces.len() > RoughTraces::COUNT_MAX || memory.try_resize(traces.len() * MEMORY_PER_TRACE).is_err() {
                 return Ok(self);
             }
         }
         self.steps.traces_from_join.add(traces.len());
-        // A peer would not know the traces, so what is left stays on this node.
-        Ok(Self { filter: Arc::new(self.filter.of_traces(traces)), name: None, ..self })
+        let rough = Arc::new(RoughTraces::of(traces.iter().copied()));
+        let filter = self.filter.looking_up(traces.into_iter().map(Key::of_trace));
+        Ok(Self { filter: Arc::new(filter.among(rough)), ..self })
+    }
+
+    /// As `sieved`, by the traces that the asking node found.
+    pub fn among(self, traces: Arc<RoughTraces>) -> Self {
+        Self { filter: Arc::new(self.filter.as_ref().clone().among(traces)), ..self }
     }
 }
 

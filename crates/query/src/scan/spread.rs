@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::future::try_join_all;
 use tokio::{
-    sync::mpsc,
+    sync::{OnceCell, mpsc},
     task::JoinSet,
     time::{Instant, timeout},
 };
@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::{Output, Run, Scan};
 use crate::{
     error::Result,
-    fan_out::{Done, HERE, Parcel, Refusal, Schedule, Setback, Yield},
+    fan_out::{Done, HERE, Parcel, Refusal, Schedule, Setback, Sieve, Yield},
 };
 
 /// Enough that a core has work while the other parcels wait for the bucket, and so few that nodes finish together.
@@ -46,11 +46,18 @@ pub(super) struct Spread<O: Output> {
 struct Away {
     addresses: Arc<[Arc<str>]>,
     schedule: Schedule<Run>,
-    /// By node: when it was last sent a parcel, and what calls back those that it has.
-    lanes: Vec<(Option<Instant>, CancellationToken)>,
+    /// By node: when it was last sent a parcel, and what its parcels share.
+    lanes: Vec<(Option<Instant>, Arc<Lane>)>,
     flights: JoinSet<Result<Landing>>,
     /// How many parcels are done, and how long they took together.
     done: (u32, Duration),
+}
+
+#[derive(Default)]
+struct Lane {
+    /// Calls back the parcels that the node has.
+    recall: CancellationToken,
+    has_sieve: OnceCell<()>,
 }
 
 struct Landing {
@@ -66,8 +73,9 @@ impl<O: Output> Spread<O> {
 
     /// Gives the run back if it is better read here and now.
     pub async fn offer(&mut self, run: Run) -> Result<Option<Run>> {
-        // Finding an id is a matter of round trips, to which a peer would only add.
-        if self.scan.name.is_none() || self.scan.filter.names_ids() || !self.output.is_worth_sending(&run) {
+        // Finding an id is a matter of round trips, to which a peer would only add. A join may have thousands.
+        let is_look_up = self.scan.filter.names_ids() && self.scan.filter.rough_traces.is_none();
+        if self.scan.name.is_none() || is_look_up || !self.output.is_worth_sending(&run) {
             return Ok(Some(run));
         }
         let weight = run.weight();
@@ -77,6 +85,7 @@ impl<O: Output> Spread<O> {
             self.away = resources.team.addresses().map(|addresses| Away::new(addresses, resources.cores));
         }
         let Some(away) = &mut self.away else { return Ok(Some(run)) };
+        self.scan.query.reads.expect(self.weight as u64);
         away.schedule.push(run.block(), run, weight);
         while let Some(landing) = away.flights.try_join_next() {
             away.land(&self.scan, landing??);
@@ -108,14 +117,15 @@ impl<O: Output> Spread<O> {
         let is_open = |node: usize| node == HERE || !resources.team.is_resting(&away.addresses[node]);
         while let Some((node, runs)) = away.schedule.next(may_grow, is_open) {
             let (scan, output, results) = (self.scan.clone(), self.output.clone(), self.results.clone());
-            let (sent, (last_sent, recall)) = (Instant::now(), &mut away.lanes[node]);
+            let (sent, (last_sent, lane)) = (Instant::now(), &mut away.lanes[node]);
             scan.steps.nodes_used.add(usize::from(last_sent.replace(sent).is_none()));
             if node != HERE {
-                let (peer, recall) = (away.addresses[node].clone(), recall.clone());
-                away.flights.spawn(async move {
-                    let undone = read_there(&scan, &peer, &recall, runs, &*output, &results).await?;
+                let (peer, lane, weight) = (away.addresses[node].clone(), lane.clone(), self.weight);
+                let flight = async move {
+                    let undone = read_there(&scan, &peer, &lane, weight, runs, &*output, &results).await?;
                     Ok(Landing { node, sent, undone })
-                });
+                };
+                away.flights.spawn_on(flight, &self.scan.query.account.runtime());
                 continue;
             }
             // One parcel goes ahead regardless, so that scans cannot deadlock each other.
@@ -124,11 +134,12 @@ impl<O: Output> Spread<O> {
                 away.schedule.give_back(HERE, runs);
                 continue;
             }
-            away.flights.spawn(async move {
+            let flight = async move {
                 try_join_all(runs.into_iter().map(|(run, _)| run.deliver(&*output, &results))).await?;
                 drop(memory);
                 Ok(Landing { node, sent, undone: None })
-            });
+            };
+            away.flights.spawn_on(flight, &self.scan.query.account.runtime());
         }
     }
 }
@@ -172,10 +183,10 @@ impl Away {
     /// Overdue is three times what a parcel usually takes. But while this node has work, waiting costs nothing.
     fn recall_overdue(&mut self, patience_min: Duration) {
         let patience = patience_min.max(3 * self.done.1 / self.done.0.max(1));
-        for (node, (last_sent, recall)) in self.lanes.iter().enumerate().skip(HERE + 1) {
+        for (node, (last_sent, lane)) in self.lanes.iter().enumerate().skip(HERE + 1) {
             let is_overdue = self.schedule.in_flight(node) > 0 && last_sent.is_some_and(|at| at.elapsed() > patience);
             if is_overdue && self.schedule.in_flight(HERE) == 0 {
-                recall.cancel();
+                lane.recall.cancel();
                 self.schedule.dismiss(node);
             }
         }
@@ -190,13 +201,14 @@ fn bytes_of(runs: &Runs) -> usize {
 async fn read_there<O: Output>(
     scan: &Scan,
     peer: &str,
-    recall: &CancellationToken,
+    lane: &Lane,
+    scan_weight: usize,
     runs: Runs,
     output: &O,
     results: &mpsc::Sender<O::Item>,
 ) -> Result<Option<(Runs, Setback)>> {
     let memory = scan.query.reserve("reply");
-    let asked = recall.run_until_cancelled(ask(scan, peer, &runs, &memory)).await;
+    let asked = lane.recall.run_until_cancelled(ask(scan, peer, lane, scan_weight, &runs, &memory)).await;
     let (done, yields) = match asked.unwrap_or(Err(Setback::Overdue)) {
         Ok(answer) => answer,
         Err(setback) => return Ok(Some((runs, setback))),
@@ -219,19 +231,29 @@ async fn read_there<O: Output>(
 async fn ask(
     scan: &Scan,
     peer: &str,
+    lane: &Lane,
+    scan_weight: usize,
     runs: &Runs,
     memory: &MemoryReservation,
 ) -> Result<(Done, Vec<Vec<RecordBatch>>), Setback> {
     let query = &scan.query;
     let (name, statement) = scan.name.zip(query.statement.get()).expect("only the scans of SQL have names");
-    let parcel = Parcel {
+    let parcel = |sieve, pieces| Parcel {
         tenant: query.tenant.clone(),
         statement: statement.clone(),
         scan: name,
+        scan_weight,
+        sieve,
         time_left: query.deadline - Instant::now(),
-        pieces: runs.iter().map(|(run, _)| run.to_piece()).collect(),
+        pieces,
     };
-    let reply = query.resources.team.call(peer, &parcel, memory).await?;
+    let (team, traces) = (&query.resources.team, scan.filter.rough_traces.as_ref());
+    if let Some(traces) = traces {
+        let whole = || parcel(Some(Sieve::Whole(traces.bytes.clone())), Vec::new());
+        lane.has_sieve.get_or_try_init(async || team.call(peer, &whole(), memory).await.map(drop)).await?;
+    }
+    let pieces = runs.iter().map(|(run, _)| run.to_piece()).collect();
+    let reply = team.call(peer, &parcel(traces.map(|traces| Sieve::Named(traces.name)), pieces), memory).await?;
     query.reads.add(reply.requests, reply.bytes_read);
     let done = reply.outcome.map_err(Setback::Refused)?;
     match done.yields.iter().map(Yield::batches).collect::<Result<Vec<_>>>() {

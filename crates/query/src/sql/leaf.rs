@@ -31,7 +31,7 @@ use crate::{
     error::QueryError,
     execution::Execution,
     fan_out::{Done, Piece},
-    scan::{Projection, Scan},
+    scan::{Projection, RoughTraces, Scan},
 };
 
 /// One partition, since the scan spreads its own work over the cores.
@@ -62,8 +62,13 @@ impl Leaf {
     }
 
     /// For another node, at the cost of `query`.
-    pub async fn read_pieces(&self, query: &Arc<Execution>, pieces: Vec<Piece>) -> Result<Done, QueryError> {
-        let scan = self.scan.charged_to(query.clone());
+    pub async fn read_pieces(
+        &self,
+        query: &Arc<Execution>,
+        traces: Option<Arc<RoughTraces>>,
+        pieces: Vec<Piece>,
+    ) -> Result<Done, QueryError> {
+        let scan = traces.into_iter().fold(self.scan.charged_to(query.clone()), Scan::among);
         match &self.yields {
             Yields::Rows(projection, _) => scan.read_pieces(&**projection, pieces).await,
             Yields::States(partial) => scan.read_pieces(&**partial, pieces).await,

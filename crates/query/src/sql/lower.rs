@@ -25,22 +25,33 @@ use crate::{
     scan::{Filter, Projection, Scan, Top},
 };
 
-/// Also returns a guess at how many rows the scans will hand on.
-pub(super) fn lower(plan: LogicalPlan, query: &Arc<Execution>, props: &ExecutionProps) -> Result<(LogicalPlan, u64)> {
-    let mut lowering = Lowering { query, props, rows_expected: 0, scans: 0 };
+/// Guesses at what the scans will hand on.
+#[derive(Default)]
+pub(super) struct Expected {
+    pub rows: u64,
+    /// At most: rollups and remembered runs yield far fewer.
+    pub states: u64,
+}
+
+pub(super) fn lower(
+    plan: LogicalPlan,
+    query: &Arc<Execution>,
+    props: &ExecutionProps,
+) -> Result<(LogicalPlan, Expected)> {
+    let mut lowering = Lowering { query, props, expected: Expected::default(), scans: 0 };
     let lowered = plan.transform_down_with_subqueries(|node| {
         Ok(match lowering.node(&node)? {
             Some(lowered) => Transformed::new(lowered, true, TreeNodeRecursion::Continue),
             None => Transformed::no(node),
         })
     })?;
-    Ok((lowered.data, lowering.rows_expected))
+    Ok((lowered.data, lowering.expected))
 }
 
 struct Lowering<'a> {
     query: &'a Arc<Execution>,
     props: &'a ExecutionProps,
-    rows_expected: u64,
+    expected: Expected,
     scans: usize,
 }
 
@@ -128,8 +139,10 @@ impl Lowering<'_> {
         self.scans += 1;
         let scan = scan.named((self.scans, signal, filters, outputs, scan.top, &aggregation));
         let shape = aggregation.map(|(keys, calls)| Shape::new(&scan.filter, &keys, &calls, self.props)).transpose()?;
-        // Partial states are far fewer than their rows.
-        self.rows_expected += scan.rows_expected() / if shape.is_some() { 16 } else { 1 };
+        match shape {
+            Some(_) => self.expected.states += scan.rows_expected() / 16,
+            None => self.expected.rows += scan.rows_expected(),
+        }
         let table =
             TableScanBuilder::new(signal.name(), provider_as_source(Arc::new(Leaf::new(scan, projection, shape))))
                 .build()?;

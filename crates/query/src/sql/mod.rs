@@ -17,20 +17,21 @@ use chrono::{DateTime, Utc};
 use datafusion::{
     datasource::provider_as_source,
     execution::{
-        SessionState, SessionStateBuilder,
+        SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
         context::{SessionConfig, SessionContext},
         memory_pool::MemoryLimit,
         runtime_env::RuntimeEnv,
     },
     logical_expr::{LogicalPlan, LogicalPlanBuilder, ScalarUDF},
     physical_optimizer::optimizer::PhysicalOptimizer,
-    physical_plan::{ExecutionPlan, execute_stream},
+    physical_plan::{ExecutionPlan, execute_stream, stream::RecordBatchReceiverStreamBuilder},
 };
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use stratum_model::Signal;
+use tokio::runtime::Handle;
 
 pub(crate) use self::{guard::working_memory, has_token::HasToken, leaf::Leaf};
-use self::{leaf::AggregateInLeaf, pipeline::SignalTable};
+use self::{leaf::AggregateInLeaf, lower::Expected, pipeline::SignalTable};
 use crate::{
     error::{QueryError, Result},
     execution::Execution,
@@ -103,7 +104,7 @@ impl Planner {
     /// The scan by this name in the plan of a statement that another node is running.
     pub async fn leaf(&self, query: &Arc<Execution>, statement: Statement, name: u128) -> Result<Leaf> {
         let (mut state, plan) = self.parse(query, statement).await?;
-        let leaf = Leaf::find(&prepare(&mut state, query, &plan).await?, name);
+        let leaf = Leaf::find(&prepare(&mut state, query, &plan).await?.0, name);
         leaf.ok_or_else(|| QueryError::Internal("two nodes planned it differently".to_owned()))
     }
 
@@ -122,16 +123,35 @@ impl Planner {
 }
 
 async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &LogicalPlan) -> Result<Batches> {
-    let physical = prepare(&mut state, query, plan).await?;
-    let schema = physical.schema();
-    Ok(Batches { schema, stream: execute_stream(physical, state.task_ctx())?.err_into().boxed() })
+    let (physical, expected) = prepare(&mut state, query, plan).await?;
+    let (schema, context) = (physical.schema(), state.task_ctx());
+    let stream = match query.resources.turns.runtime_for(expected.rows) {
+        Some(runtime) => execute_on(runtime, physical, context),
+        None => execute_stream(physical, context)?,
+    };
+    Ok(Batches { schema, stream: stream.err_into().boxed() })
+}
+
+/// Operators start their tasks on the runtime that polls them.
+fn execute_on(runtime: &Handle, plan: Arc<dyn ExecutionPlan>, context: Arc<TaskContext>) -> SendableRecordBatchStream {
+    let mut relay = RecordBatchReceiverStreamBuilder::new(plan.schema(), 1);
+    let sender = relay.tx();
+    let work = async move {
+        let mut batches = execute_stream(plan, context)?;
+        while let Some(batch) = batches.try_next().await?
+            && sender.send(Ok(batch)).await.is_ok()
+        {}
+        Ok(())
+    };
+    relay.spawn_on(work, runtime);
+    relay.build()
 }
 
 async fn prepare(
     state: &mut SessionState,
     query: &Arc<Execution>,
     plan: &LogicalPlan,
-) -> Result<Arc<dyn ExecutionPlan>> {
+) -> Result<(Arc<dyn ExecutionPlan>, Expected)> {
     let optimized = state.optimize(plan).or_else(|_| {
         // This young rule fails on some valid plans. Without it they only read more.
         state.config_mut().options_mut().optimizer.enable_leaf_expression_pushdown = false;
@@ -139,12 +159,13 @@ async fn prepare(
     })?;
     let meter = guard::Meter::new(query);
     let optimized = guard::meter(optimized, state, &meter)?;
-    let (lowered, rows_expected) = lower::lower(optimized, query, state.execution_props())?;
-    let partitions = (rows_expected / ROWS_PER_PARTITION).clamp(1, query.resources.cores.min(8) as u64);
+    let (lowered, expected) = lower::lower(optimized, query, state.execution_props())?;
+    let partitions =
+        ((expected.rows + expected.states) / ROWS_PER_PARTITION).clamp(1, query.resources.cores.min(8) as u64);
     state.config_mut().options_mut().execution.target_partitions = partitions as usize;
     let lowered = interrupt::check_deadline_in_joins(lowered, query.deadline)?;
     let physical = interrupt::yield_after_joins(state.query_planner().create_physical_plan(&lowered, state).await?)?;
-    Ok(guard::tap_operators(physical, &meter)?)
+    Ok((guard::tap_operators(physical, &meter)?, expected))
 }
 
 async fn collect(query: &Execution, Batches { schema, mut stream }: Batches) -> Result<Table> {

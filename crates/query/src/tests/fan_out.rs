@@ -22,9 +22,13 @@ use crate::{Config, Coverage, QueryError, SqlRequest};
 const FILES: i64 = 60;
 const FILE_ROWS: usize = 2000;
 const COUNTS: &str = "SELECT host, count(*) FROM logs WHERE body LIKE '%card%' GROUP BY 1 ORDER BY 1";
+/// Only its large side is worth sharing.
+const JOIN: &str = "SELECT b.span_id FROM logs a JOIN logs b ON a.trace_id = b.trace_id AND a.span_id != b.span_id
+    WHERE a.level = 'ERROR' AND b.body LIKE '%card%' ORDER BY 1";
 /// States, rows, the newest rows, and rows that only a file's directory tells from their neighbours.
-pub const QUERIES: [&str; 4] = [
+pub const QUERIES: [&str; 5] = [
     COUNTS,
+    JOIN,
     "SELECT span_id FROM logs WHERE body LIKE '%card%9%' ORDER BY 1",
     "SELECT span_id FROM logs WHERE body LIKE '%card%123%' ORDER BY time DESC, span_id LIMIT 50",
     "SELECT count(span_id) FROM logs WHERE service = 'ledger' AND level = 'ERROR' AND body LIKE '%card%'",
@@ -51,6 +55,12 @@ async fn check(conducts: &'static [Conduct], engine_refuses: bool) {
         assert!(peers.iter().all(|peer| peer.asked.load(Relaxed) > 0), "{sql}");
         assert_eq!(peers.each_ref().map(|peer| peer.failed.load(Relaxed) > 0), [engine_refuses, false], "{sql}");
     }
+}
+
+/// Of the last scan in a plan.
+fn step(plan: &str, name: &str) -> u64 {
+    let after = plan.rsplit_once(&format!("{name}=")).unwrap().1;
+    after[..after.find(|letter: char| !letter.is_ascii_digit()).unwrap()].parse().unwrap()
 }
 
 macro_rules! checks {
@@ -84,10 +94,7 @@ async fn costs_count_every_node_and_explain_shows_the_peers() {
     let peers = [fixture.peer(&[Sound]).await];
     fixture.fan_out_to(&peers);
     let plan = fixture.lines(&format!("EXPLAIN ANALYZE {COUNTS}")).await.concat();
-    let step = |name: &str| -> u64 {
-        let after = plan.split_once(&format!("{name}=")).unwrap().1;
-        after[..after.find(|letter: char| !letter.is_ascii_digit()).unwrap()].parse().unwrap()
-    };
+    let step = |name| step(&plan, name);
     assert_eq!((step("nodes_used"), step("row_groups_read"), step("parcels_taken_back")), (2, FILES as u64, 0));
     assert!((1..FILES as u64).contains(&step("row_groups_on_peers")), "{plan}");
 
@@ -95,6 +102,24 @@ async fn costs_count_every_node_and_explain_shows_the_peers() {
     // The peer reads the directories of its files again, and nothing else twice.
     assert!((1..FILES as u64).contains(&(shared.requests - alone.requests)), "{shared:?} {alone:?}");
     assert!(shared.bytes_read > alone.bytes_read);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn peers_sieve_the_large_side_of_a_join_or_leave_it_alone() {
+    let mut fixture = logs().await;
+    let explain = format!("EXPLAIN ANALYZE {JOIN}");
+    let (alone, plan_alone) = (fixture.lines(JOIN).await, fixture.lines(&explain).await.concat());
+    assert!(alone.len() > 10);
+    let rows_selected = |plan: &str| plan.rsplit_once("rows_selected=").unwrap().1.split(',').next().map(str::to_owned);
+    for (conducts, is_shared) in [(&[Sound], true), (&[Forgets], false)] {
+        let peers = [fixture.peer(conducts).await];
+        fixture.fan_out_to(&peers);
+        assert_eq!(fixture.lines(JOIN).await, alone);
+        let plan = fixture.lines(&explain).await.concat();
+        assert_eq!(step(&plan, "row_groups_on_peers") > 0, is_shared, "{plan}");
+        assert_ne!(step(&plan, "traces_from_join"), 0, "{plan}");
+        assert_eq!(rows_selected(&plan), rows_selected(&plan_alone));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

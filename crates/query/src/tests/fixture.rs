@@ -38,6 +38,7 @@ pub fn config() -> Config {
     Config {
         memory_bytes: 4 << 30,
         cores: 4,
+        large_queries: None,
         cache_bytes: 64 << 20,
         spill_dir,
         fan_out_above_bytes: 16 << 20,

@@ -19,7 +19,7 @@ use tokio::{net::TcpListener, runtime::Handle};
 use super::fixture::{Fixture, config};
 use crate::{
     Config, Engine,
-    fan_out::{Parcel, Refusal, Reply},
+    fan_out::{Parcel, Refusal, Reply, Sieve},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,6 +37,8 @@ pub enum Conduct {
     PlansOtherwise,
     /// It is told that the files are for another tenant.
     IsMisled,
+    /// It no longer has the traces of a join.
+    Forgets,
 }
 
 pub struct Peer {
@@ -108,7 +110,8 @@ async fn behave(conduct: Conduct, failed: Arc<AtomicUsize>, request: Request, ne
     let (head, body) = request.into_parts();
     let mut parcel: Parcel = postcard::from_bytes(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
     match conduct {
-        Conduct::Panics => parcel.pieces.last_mut().unwrap().groups[0].group = usize::MAX,
+        Conduct::Panics if let Some(piece) = parcel.pieces.last_mut() => piece.groups[0].group = usize::MAX,
+        Conduct::Forgets if let Some(Sieve::Named(name)) = &mut parcel.sieve => *name += 1,
         Conduct::PlansOtherwise => parcel.statement.sql = parcel.statement.sql.replace("card", "ok").into(),
         Conduct::IsMisled => parcel.tenant = "other".parse().unwrap(),
         Conduct::IsBusy => return postcard::to_stdvec(&Reply::refusing(Refusal::Busy)).unwrap().into_response(),
