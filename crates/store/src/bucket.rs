@@ -65,10 +65,9 @@ impl Bucket {
         let attempt = |patience: Duration| {
             let range = range.clone();
             async move {
-                let asked = Instant::now();
                 let _permit = self.gets_in_flight.acquire().await;
                 let deadline = (patience + transfer_time(range.end - range.start)) * SLOW_BODY_FACTOR;
-                within(deadline, self.get_once(object, range, asked, patience, reads)).await?
+                within(deadline, self.get_once(object, range, patience, reads)).await?
             }
         };
         match retry("GET", self.backend.patience, attempt).await {
@@ -82,7 +81,6 @@ impl Bucket {
         &self,
         object: &ObjectName,
         range: Range<u64>,
-        asked: Instant,
         patience: Duration,
         reads: &Reads,
     ) -> Result<Bytes, Failure> {
@@ -97,7 +95,7 @@ impl Bucket {
             Some(_) => within(patience, request()).await?,
         };
         let reply = reply.map_err(|error| StoreError::reading(object, error))?;
-        self.throttle.observe(asked.elapsed());
+        let first_byte = Instant::now();
         let length = (reply.range.end - reply.range.start) as usize;
         let body = if let GetResultPayload::Stream(mut chunks) = reply.payload {
             let mut body = Vec::with_capacity(length);
@@ -113,6 +111,7 @@ impl Bucket {
         if body.len() != length {
             return Err(StoreError::Unavailable(format!("a reply for {object} was cut short")).into());
         }
+        self.throttle.observe(length, first_byte.elapsed());
         Ok(body)
     }
 

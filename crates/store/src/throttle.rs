@@ -1,8 +1,8 @@
 //! Who gets the network. Queries that have read much share a window of bytes in flight, and the others never wait.
 //!
 //! A scan could have thousands of GETs under way, and a look-up's few would queue behind them: in the client, on the link,
-//! and at the bucket. No link's speed is known, so the window follows the wait for a first byte. It shrinks while that is
-//! longer than it is without scans, and grows otherwise. Like turns at a core, room goes to the query that has read least.
+//! and at the bucket. No link's speed is known, so the window follows how fast large replies arrive. It shrinks when they
+//! are slow, and grows while it is full and they are not. Like turns at a core, room goes to the query that has read least.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,19 +11,18 @@ use tokio::sync::oneshot;
 
 use crate::reads::Reads;
 
-/// More than nine in ten everyday queries read. A query drops a rank here, and again at every fourfold of it.
+/// More than most everyday queries read. A query drops a rank here, and again at every fourfold of it.
 const FREE_BYTES: u64 = 8 << 20;
-/// About what a link of 1.5 Gbit/s carries during one GET, so this much fills no queue.
-const WINDOW_BYTES_MIN: f64 = 8e6;
-const WINDOW_BYTES_FIRST: f64 = 32e6;
-const WINDOW_BYTES_MAX: f64 = 1e9;
-/// How far one GET moves the window, or the usual wait.
-const STEP: f64 = 0.01;
-/// The window settles where half of all GETs wait this much longer than the usual one.
-const LATE_FACTOR: f64 = 1.5;
-/// Below this it is our own scheduling that is being measured.
-const LATE_MIN: Duration = Duration::from_millis(10);
-const USUAL_FIRST: Duration = Duration::from_millis(30);
+/// Fills a link of 2 Gbit/s, and hardly any queue.
+const WINDOW_BYTES_MIN: f64 = 24e6;
+const WINDOW_BYTES_MAX: f64 = 512e6;
+/// The window settles where one large reply in six is slow.
+const GROWTH: f64 = 1.01;
+const SHRINKAGE: f64 = 0.95;
+/// A smaller reply arrives in a few bursts, and tells nothing of the link.
+const LARGE_REPLY_BYTES_MIN: usize = 512 << 10;
+/// Under half of what S3 gives one request.
+const SLOW_BYTES_PER_SECOND: f64 = 40e6;
 
 #[derive(Default)]
 pub(crate) struct Throttle(Mutex<State>);
@@ -58,10 +57,13 @@ impl Throttle {
         receiver.await.ok()
     }
 
-    /// Takes the wait for the first byte of any GET.
-    pub fn observe(&self, wait: Duration) {
+    /// Takes the size of any GET's reply, and the time from its first byte to its last.
+    pub fn observe(&self, bytes: usize, took: Duration) {
+        if bytes < LARGE_REPLY_BYTES_MIN {
+            return;
+        }
         let state = &mut *self.0.lock();
-        state.window.observe(wait, state.in_flight_bytes);
+        state.window.observe(bytes as f64 / took.as_secs_f64(), state.in_flight_bytes);
         metrics::gauge!("stratum_store_window_bytes").set(state.window.bytes);
     }
 
@@ -90,26 +92,20 @@ impl Drop for Room {
 
 struct Window {
     bytes: f64,
-    /// A running estimate of the median wait, of the times when scans can have had no part in it.
-    usual: Duration,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { bytes: WINDOW_BYTES_FIRST, usual: USUAL_FIRST }
+        Self { bytes: WINDOW_BYTES_MIN }
     }
 }
 
 impl Window {
-    fn observe(&mut self, wait: Duration, in_flight_bytes: u64) {
-        let step = |is_up| if is_up { 1.0 + STEP } else { 1.0 / (1.0 + STEP) };
-        if in_flight_bytes as f64 <= WINDOW_BYTES_MIN / 2.0 || self.bytes < 1.25 * WINDOW_BYTES_MIN {
-            self.usual = self.usual.mul_f64(step(wait > self.usual)).max(LATE_MIN / 2);
-        }
-        // A window that is mostly empty is not being tested.
-        if in_flight_bytes as f64 > self.bytes / 2.0 {
-            let is_late = wait > self.usual.mul_f64(LATE_FACTOR).max(LATE_MIN);
-            self.bytes = (self.bytes * step(!is_late)).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
+    fn observe(&mut self, bytes_per_second: f64, in_flight_bytes: u64) {
+        if bytes_per_second < SLOW_BYTES_PER_SECOND {
+            self.bytes = WINDOW_BYTES_MIN.max(self.bytes * SHRINKAGE);
+        } else if in_flight_bytes as f64 >= self.bytes {
+            self.bytes = WINDOW_BYTES_MAX.min(self.bytes * GROWTH);
         }
     }
 }
@@ -120,23 +116,23 @@ mod tests {
 
     use super::*;
 
-    /// The megabytes of a window that is kept full, on a link of this many a second, to a bucket this far away.
-    fn settled(link_megabytes: f64, median_millis: f64) -> f64 {
+    /// The megabytes of a window that is kept full of replies of 2 MB, on a link of this many a second.
+    fn settled(link_megabytes: f64) -> f64 {
         let mut window = Window::default();
-        for get in 0..20_000 {
-            let own_seconds = median_millis / 1e3 * [0.4, 0.7, 0.9, 1.1, 1.4, 3.0][get % 6];
-            let queued_seconds = (window.bytes / 1e6 / link_megabytes - median_millis / 1e3).max(0.0);
-            window.observe(Duration::from_secs_f64(own_seconds + queued_seconds), window.bytes as u64);
+        for _ in 0..1000 {
+            window.observe(f64::min(90e6, link_megabytes * 1e6 / (window.bytes / 2e6)), u64::MAX);
         }
         window.bytes / 1e6
     }
 
     #[test]
-    fn the_window_fills_the_link_and_little_more() {
-        for (link, millis) in [(400.0, 30.0), (3000.0, 30.0), (400.0, 200.0)] {
-            let share = settled(link, millis) / (link * millis / 1e3);
-            assert!((1.0..2.0).contains(&share), "{share} of what {link} MB/s carry in {millis} ms");
+    fn the_window_follows_the_link_and_grows_only_while_it_is_full() {
+        for (link, megabytes) in [(200.0, 24.0..25.0), (1200.0, 55.0..65.0), (20_000.0, 512.0..513.0)] {
+            assert!(megabytes.contains(&settled(link)), "{} MB at {link} MB/s", settled(link));
         }
+        let mut idle = Window::default();
+        idle.observe(90e6, 1 << 20);
+        assert_eq!(idle.bytes, WINDOW_BYTES_MIN);
     }
 
     #[tokio::test]
