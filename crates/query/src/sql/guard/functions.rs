@@ -27,7 +27,7 @@ use super::{
     meter::Meter,
     sizes::{Views, is_fixed_width, runs, sizes},
     windows,
-    wrapper::{has_columns, pass_for_inner},
+    wrapper::{declared_as_inner, has_columns, pass_for_inner},
 };
 use crate::error::QueryError;
 
@@ -152,9 +152,7 @@ struct Metered {
 }
 
 impl ScalarUDFImpl for Metered {
-    fn name(&self) -> &str {
-        self.inner.name()
-    }
+    declared_as_inner!();
 
     fn aliases(&self) -> &[String] {
         self.inner.aliases()
@@ -162,18 +160,6 @@ impl ScalarUDFImpl for Metered {
 
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
         self.inner.schema_name(arguments)
-    }
-
-    fn signature(&self) -> &Signature {
-        self.inner.signature()
-    }
-
-    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
-        self.inner.coerce_types(types)
-    }
-
-    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        self.inner.return_type(types)
     }
 
     fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {

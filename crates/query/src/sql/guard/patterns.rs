@@ -35,6 +35,8 @@ const STATES_PER_CLASS: usize = 500;
 const COMPILED_BYTES_MAX: usize = 10 << 20;
 /// Enough for fifty groups of `\w+`.
 const SEARCH_BYTES_MAX: usize = 32 << 20;
+/// The largest pattern stays within that with so many.
+const HARMLESS_GROUPS: usize = 1;
 /// For each end of a group, before and after a character.
 const BYTES_PER_PLACE: usize = 16;
 /// What a pattern is taken to have until it is computed.
@@ -88,14 +90,24 @@ pub(super) fn states_behind(call: &Function) -> Result<usize> {
     }
 }
 
-/// Fails if parsing it or a search would take too much.
-fn states(pattern: &str) -> Result<usize> {
+/// Each row may have its own, so a pattern is compiled only if it could have enough groups to matter.
+fn check(pattern: &str) -> Result<()> {
+    if pattern.matches('(').count() <= HARMLESS_GROUPS { classes(pattern) } else { states(pattern) }.map(drop)
+}
+
+/// Fails if parsing it would take too much.
+fn classes(pattern: &str) -> Result<usize> {
     let is_class = |&(first, second): &(u8, u8)| first == b'[' || first == b'\\' && b"dDpPsSwW".contains(&second);
     let classes = pattern.bytes().tuple_windows().filter(is_class).count();
     if pattern.len() > PATTERN_BYTES_MAX || classes > CLASSES_MAX {
         return plan_err!("a regular expression may have {PATTERN_BYTES_MAX} bytes and {CLASSES_MAX} classes");
     }
-    let mut states = 0;
+    Ok(classes)
+}
+
+/// Fails if parsing it or a search would take too much.
+fn states(pattern: &str) -> Result<usize> {
+    let (classes, mut states) = (classes(pattern)?, 0);
     // Flags may come with it. `x` makes another pattern of the same text.
     let has_spaces = pattern.contains(|it: char| it == '#' || it.is_whitespace());
     for ignores_spaces in [false, has_spaces].into_iter().dedup() {
@@ -175,7 +187,7 @@ impl ScalarUDFImpl for Check {
         let mut distinct = texts.as_string_view().iter().flatten().dedup();
         let are_letters = |flags: &str| flags.chars().all(|flag| flag.is_ascii_alphabetic() || flag == '-');
         match self {
-            Self::Pattern => distinct.try_for_each(|pattern| states(pattern).map(drop))?,
+            Self::Pattern => distinct.try_for_each(check)?,
             Self::Flags if distinct.all(are_letters) => {}
             // These fail too, but only in a row that is searched.
             Self::Flags => {

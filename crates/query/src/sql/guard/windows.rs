@@ -17,7 +17,7 @@ use datafusion::{
 
 use super::{
     meter::{Charge, Meter},
-    wrapper::pass_for_inner,
+    wrapper::{declared_as_inner, pass_for_inner},
 };
 
 /// Values up to this size are paid for with the rows that the window holds.
@@ -42,21 +42,7 @@ impl Metered {
 }
 
 impl AggregateUDFImpl for Metered {
-    fn name(&self) -> &str {
-        self.inner.name()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.inner.signature()
-    }
-
-    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
-        self.inner.coerce_types(types)
-    }
-
-    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        self.inner.return_type(types)
-    }
+    declared_as_inner!();
 
     fn return_field(&self, arguments: &[FieldRef]) -> Result<FieldRef> {
         self.inner.return_field(arguments)

@@ -41,4 +41,25 @@ macro_rules! pass_for_inner {
     };
 }
 
-pub(super) use pass_for_inner;
+/// The methods that scalar and aggregate functions both have, by which a wrapper is called as its `inner` is.
+macro_rules! declared_as_inner {
+    () => {
+        fn name(&self) -> &str {
+            self.inner.name()
+        }
+
+        fn signature(&self) -> &Signature {
+            self.inner.signature()
+        }
+
+        fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+            self.inner.coerce_types(types)
+        }
+
+        fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+            self.inner.return_type(types)
+        }
+    };
+}
+
+pub(super) use {declared_as_inner, pass_for_inner};
