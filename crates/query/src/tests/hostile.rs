@@ -191,6 +191,11 @@ fn sql_that_would_outgrow_the_node_is_refused() {
         }
         for sql in [
             format!("SELECT {}", list(900, |at| format!("repeat('x', {})", 1_000_000 + at))),
+            format!("SELECT {} FROM logs", nest("nullif(repeat('%+', 8192), @)", 30, "body")),
+            format!(
+                "SELECT {} FROM (SELECT v, repeat('x', 2000 + v % 2) s FROM {ROWS})",
+                list(50, |at| format!("CASE WHEN v > {at} THEN s ELSE 'a' END"))
+            ),
             format!("SELECT v, s FROM {LONG}, {ROWS}"),
             format!("SELECT v, s FROM {LONG} JOIN {ROWS} ON v / 100000 = length(s) % 1"),
             format!("SELECT unnest(a), a FROM (SELECT array_agg(v) a FROM {ROWS})"),

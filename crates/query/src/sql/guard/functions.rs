@@ -9,13 +9,13 @@ use arrow::{
 };
 use datafusion::{
     common::{
-        Result, ScalarValue, internal_err, plan_err,
+        DFSchema, Result, ScalarValue, internal_err, plan_err,
         scalar::copy_array_data,
         tree_node::{Transformed, TreeNode},
     },
     logical_expr::{
-        ColumnarValue, Documentation, Expr, LogicalPlan, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
-        ScalarUDFImpl, Signature, Volatility, expr_rewriter::NamePreserver,
+        Cast, ColumnarValue, Documentation, Expr, ExprSchemable, LogicalPlan, Operator, ReturnFieldArgs,
+        ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TryCast, Volatility, expr_rewriter::NamePreserver,
     },
     physical_expr::{PhysicalExpr, expressions},
     prelude::SessionContext,
@@ -36,6 +36,8 @@ const FOLDED_BYTES_MAX: usize = 1024;
 /// A call that could return more is made in slices, since the worst case is seldom near the truth.
 const WHOLE_BYTES_MAX: usize = 24 << 20;
 const SLICE_BYTES: usize = 8 << 20;
+/// Each brings its buffers to the result, and the next function copies that list to each slice of its own.
+const FEW_SLICES: usize = 32;
 /// Of one value. It bounds the time of one step too, which nothing can interrupt.
 const VALUE_BYTES_MAX: usize = 128 << 20;
 /// A shorter constant costs no more than any column when it is copied to every row.
@@ -60,9 +62,11 @@ pub(super) fn meter_calls(plan: LogicalPlan, meter: &Arc<Meter>) -> Result<Logic
     let metered = plan.transform_up_with_subqueries(|node| {
         let names = NamePreserver::new(&node);
         let makes_columns = !matches!(node, LogicalPlan::Values(_) | LogicalPlan::Limit(_));
+        let input = node.inputs().first().map_or_else(|| DFSchema::empty().into(), |input| input.schema().clone());
         node.map_expressions(|expr| {
             let name = names.save(&expr);
-            let expr = expr.transform_up(|expr| meter_node(expr, meter))?;
+            let expr =
+                expr.transform_up(|expr| meter_node(expr, meter)?.transform_data(|it| meter_copy(it, &input, meter)))?;
             let expr = if makes_columns { expr.transform_data(|expr| meter_spread(expr, meter))? } else { expr };
             Ok(expr.update_data(|expr| name.restore(expr)))
         })
@@ -111,6 +115,33 @@ fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
         }
         _ => return Ok(Transformed::no(expr)),
     }))
+}
+
+/// A cast or a `CASE` is no function, but it can copy long values, or keep those of a call that is no longer charged.
+fn meter_copy(expr: Expr, input: &DFSchema, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
+    let sources: Vec<&Expr> = match &expr {
+        Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) => vec![expr],
+        Expr::Case(case) => {
+            case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).map(Box::as_ref).collect()
+        }
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let is_of_a_call = sources.iter().any(|source| is_metered(source));
+    let is_of_a_column = matches!(expr, Expr::Case(_)) && sources.iter().any(|source| source.as_literal().is_none());
+    let is_copy = (is_of_a_call || is_of_a_column)
+        && match expr.get_type(input) {
+            Ok(DataType::Utf8View | DataType::BinaryView) | Err(_) => is_of_a_call,
+            Ok(data_type) => !is_fixed_width(&data_type),
+        };
+    Ok(if is_copy { Transformed::yes(metered(AsFunction::of(None), vec![expr], meter)) } else { Transformed::no(expr) })
+}
+
+fn is_metered(expr: &Expr) -> bool {
+    match expr {
+        Expr::Alias(alias) => is_metered(&alias.expr),
+        Expr::ScalarFunction(call) => call.func.inner().downcast_ref::<Metered>().is_some(),
+        _ => false,
+    }
 }
 
 /// For a place where a constant is copied to every row.
@@ -212,7 +243,8 @@ impl ScalarUDFImpl for Metered {
             [whole] => whole.clone(),
             _ => concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?,
         };
-        let whole = if whole.data_type().is_nested() { with_few_buffers(&whole)? } else { whole };
+        let whole =
+            if whole.data_type().is_nested() || parts.len() > FEW_SLICES { with_few_buffers(&whole)? } else { whole };
         // But whatever takes the result may write out each of them.
         charge.resize(made_bytes.max(sizes(&whole, Views::WithText).iter().sum()), name)?;
         charge.keep_while_alive(&whole);
@@ -247,7 +279,7 @@ struct AsFunction {
 
 impl AsFunction {
     fn of(operator: Option<Operator>) -> Arc<ScalarUDF> {
-        let name = operator.map_or("a constant".to_owned(), |operator| operator.to_string());
+        let name = operator.map_or("an expression".to_owned(), |operator| operator.to_string());
         Arc::new(Self { operator, name, signature: Signature::variadic_any(Volatility::Immutable) }.into())
     }
 

@@ -9,11 +9,11 @@ use std::{convert::Infallible, ops::ControlFlow};
 use arrow::{
     array::{AsArray, StringViewArray},
     compute::cast,
-    datatypes::DataType,
+    datatypes::{DataType, Field, FieldRef},
 };
 use datafusion::{
     common::{Result, plan_err},
-    logical_expr::{self, ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility},
+    logical_expr::{self, ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility},
     sql::sqlparser::ast::{
         BinaryOperator::{PGRegexIMatch, PGRegexMatch, PGRegexNotIMatch, PGRegexNotMatch},
         Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Statement, Value,
@@ -180,6 +180,12 @@ impl ScalarUDFImpl for Check {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(if *self == Self::Flags && !types[0].is_string() { DataType::Utf8 } else { types[0].clone() })
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let argument = &call.arg_fields[0];
+        let data_type = self.return_type(std::slice::from_ref(argument.data_type()))?;
+        Ok(Field::new(self.name(), data_type, argument.is_nullable()).into())
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
