@@ -19,7 +19,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Backlog, Config,
+    Config,
+    backlog::Backlog,
     merge::{MergeError, Merger},
     policy::{self, Job, Limits},
     slots::{self, Slot},

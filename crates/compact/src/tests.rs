@@ -12,7 +12,7 @@ use stratum_store::{
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{policy::Limits, *};
+use super::{backlog::Backlog, policy::Limits, *};
 
 const CONFIG: Config = Config { memory_bytes: 1 << 30, cores: 2 };
 

@@ -2,7 +2,12 @@
 
 use stratum_model::{DAY, Nanos, SECOND, TimeRange};
 
-use super::{Job, Step, limits::Limits, pools::WINDOW_MIN, tiers::RUNS_MAX};
+use super::{
+    job::{Job, Step},
+    limits::Limits,
+    pools::WINDOW_MIN,
+    tiers::RUNS_MAX,
+};
 
 /// Exporters batch for some seconds, so a row that far from the others is ordinary.
 const MARGIN_MIN: Nanos = 10 * SECOND;

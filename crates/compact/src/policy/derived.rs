@@ -9,7 +9,12 @@ use std::{cmp::Reverse, sync::Arc};
 use itertools::Itertools;
 use stratum_model::{DAY, Entry, Kind, Nanos, Part};
 
-use super::{Files, Job, Observer, QUIET_WAIT, Step, limits::Limits, tiers::longest_prefix};
+use super::{
+    job::{Files, Job, Step},
+    limits::Limits,
+    tiers::longest_prefix,
+    waiting::{Observer, QUIET_WAIT},
+};
 
 /// Rewriting this many postings or cells takes about as long as fetching them.
 const FREE_ROWS: u64 = 100_000;

@@ -16,93 +16,25 @@
 
 mod cuts;
 mod derived;
+mod job;
 mod limits;
 mod pools;
 #[cfg(test)]
 mod simulation;
 mod slices;
 mod tiers;
+mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use cuts::Cuts;
 pub(crate) use derived::should_cut;
+use job::{Files, bytes};
+pub(crate) use job::{Job, Step};
 pub(crate) use limits::Limits;
-use stratum_model::{DAY, Entry, Kind, Nanos, SECOND};
-
-type Files<'a> = Vec<&'a Arc<Entry>>;
-
-/// How long a flushed file waits for company. Shorter leaves as many first-merge files as it saves flushed ones.
-const FLUSHED_WAIT: Nanos = 2 * SECOND;
-/// How long a pool must get next to nothing before it settles. While writes go on, a pause may be chance.
-const QUIET_WAIT: Waits = Waits { writing: 15 * SECOND, idle: 2 * SECOND };
-/// The same, if the merge would mostly rewrite one file, which is a waste if more is still to come.
-const LOPSIDED_WAIT: Waits = Waits { writing: 60 * SECOND, idle: 5 * SECOND };
-/// Next to nothing is this fraction of what the largest file would take in. One slow clock must not hold a pool open.
-const QUIET_DIVISOR: u64 = 100;
-
-struct Waits {
-    writing: Nanos,
-    idle: Nanos,
-}
-
-/// Why files are merged, most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Step {
-    /// Of files that are not covered, as those are that ingesters flushed. It indexes their rows and rolls them up.
-    First,
-    /// Of indexes, or of rollups.
-    Derived,
-    /// In a pool that is still growing. A later merge will read the outputs.
-    Grow,
-    /// Into files that should never be rewritten.
-    Settle,
-}
-
-impl Step {
-    pub fn name(self) -> &'static str {
-        match self {
-            Step::First => "first",
-            Step::Derived => "derived",
-            Step::Grow => "grow",
-            Step::Settle => "settle",
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Job {
-    pub step: Step,
-    /// Of one tenant and signal, and of one kind. Data files are either all covered, or none is.
-    pub inputs: Vec<Arc<Entry>>,
-}
-
-impl Job {
-    fn new(step: Step, inputs: &[&Arc<Entry>]) -> Self {
-        Self { step, inputs: inputs.iter().copied().cloned().collect() }
-    }
-
-    pub fn bytes(&self) -> u64 {
-        bytes(&self.inputs)
-    }
-
-    pub fn rows(&self) -> u64 {
-        self.inputs.iter().map(|input| input.rows).sum()
-    }
-
-    pub fn memory_bytes(&self) -> u64 {
-        let being_written = limits::row_group_memory(self.rows());
-        being_written + self.inputs.iter().map(|input| limits::memory_to_merge(input)).sum::<u64>()
-    }
-}
-
-/// What a compactor knows of a file, beyond its entry.
-pub(crate) trait Observer {
-    /// Whether somebody is merging it, or it cannot be read.
-    fn is_taken(&self, file: &Entry) -> bool;
-    /// How long it has been waiting.
-    fn age(&mut self, file: &Entry) -> Nanos;
-}
+use stratum_model::{DAY, Entry, Kind, Nanos};
+pub(crate) use waiting::Observer;
+use waiting::{FLUSHED_WAIT, LOPSIDED_WAIT, QUIET_DIVISOR, QUIET_WAIT};
 
 /// The merges to start now among the objects of one tenant and signal. No file is in two of them.
 pub(crate) fn plan(files: &[Arc<Entry>], now: Nanos, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
@@ -167,10 +99,6 @@ fn is_quiet(pool: &Files, to_settle: &Files, is_writing: bool, observer: &mut im
     let waits = if largest * 2 > total { LOPSIDED_WAIT } else { QUIET_WAIT };
     let wait = if is_writing { waits.writing } else { waits.idle };
     bytes(pool.iter().copied().filter(|file| observer.age(file) < wait)) <= (total - largest) / QUIET_DIVISOR
-}
-
-fn bytes<'a>(files: impl IntoIterator<Item = &'a Arc<Entry>>) -> u64 {
-    files.into_iter().map(|file| file.bytes).sum()
 }
 
 /// A flushed file without rows, for tests to fill in.

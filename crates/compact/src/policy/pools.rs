@@ -8,7 +8,10 @@ use std::collections::BTreeMap;
 
 use stratum_model::{DAY, HOUR, MINUTE, Nanos};
 
-use super::{Files, bytes, limits::Limits};
+use super::{
+    job::{Files, bytes},
+    limits::Limits,
+};
 
 /// Dense data is divided no further in time, but by service.
 pub(super) const WINDOW_MIN: Nanos = 5 * MINUTE;

@@ -2,7 +2,10 @@
 
 use itertools::Itertools;
 
-use super::{Files, bytes, limits::Limits};
+use super::{
+    job::{Files, bytes},
+    limits::Limits,
+};
 
 /// One group if the files fit. Otherwise several of about one size. A file that would be alone is left out.
 pub(super) fn by_service(mut files: Files, limits: Limits) -> Vec<Files> {

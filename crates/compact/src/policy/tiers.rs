@@ -2,7 +2,10 @@
 
 use itertools::Itertools;
 
-use super::{Files, Step, bytes, limits::Limits};
+use super::{
+    job::{Files, Step, bytes},
+    limits::Limits,
+};
 
 /// How many runs may wait in a dense pool before they are merged straight into full files.
 pub(super) const RUNS_MAX: u64 = 32;

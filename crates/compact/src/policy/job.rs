@@ -1,0 +1,63 @@
+//! One merge, as the policy asks for it.
+
+use std::sync::Arc;
+
+use stratum_model::Entry;
+
+use super::limits;
+
+pub(super) type Files<'a> = Vec<&'a Arc<Entry>>;
+
+/// Why files are merged, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Step {
+    /// Of files that are not covered, as those are that ingesters flushed. It indexes their rows and rolls them up.
+    First,
+    /// Of indexes, or of rollups.
+    Derived,
+    /// In a pool that is still growing. A later merge will read the outputs.
+    Grow,
+    /// Into files that should never be rewritten.
+    Settle,
+}
+
+impl Step {
+    pub fn name(self) -> &'static str {
+        match self {
+            Step::First => "first",
+            Step::Derived => "derived",
+            Step::Grow => "grow",
+            Step::Settle => "settle",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Job {
+    pub step: Step,
+    /// Of one tenant and signal, and of one kind. Data files are either all covered, or none is.
+    pub inputs: Vec<Arc<Entry>>,
+}
+
+impl Job {
+    pub(super) fn new(step: Step, inputs: &[&Arc<Entry>]) -> Self {
+        Self { step, inputs: inputs.iter().copied().cloned().collect() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        bytes(&self.inputs)
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.inputs.iter().map(|input| input.rows).sum()
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        let being_written = limits::row_group_memory(self.rows());
+        being_written + self.inputs.iter().map(|input| limits::memory_to_merge(input)).sum::<u64>()
+    }
+}
+
+pub(super) fn bytes<'a>(files: impl IntoIterator<Item = &'a Arc<Entry>>) -> u64 {
+    files.into_iter().map(|file| file.bytes).sum()
+}
