@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{Router, body::Body};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use http::{HeaderMap, Request};
 use http_body_util::BodyExt;
 use opentelemetry_proto::tonic::{
@@ -14,6 +15,7 @@ use prost::Message;
 use serde_json::{Value as Json, json};
 use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
+use stratum_model::Kind;
 use stratum_query::Engine;
 use stratum_store::{Store, faulty::FaultyStore};
 use tonic_types::StatusExt;
@@ -206,6 +208,24 @@ async fn a_node_whose_clock_is_wrong_finds_the_last_minutes_by_every_route() {
     assert_eq!(page["rows"].as_array().unwrap().len(), 1);
     let histogram = ask("POST /api/v1/search/histogram", json!({ "signal": "spans", "from": "now-5m" })).await;
     assert_eq!(histogram["total"], 1);
+}
+
+#[tokio::test]
+async fn a_search_says_when_it_is_partial_or_stale_and_a_tail_never_skips() {
+    let store = Store::in_memory();
+    let node = ready_node_on(store.clone()).await;
+    send(&node, "POST /v1/traces", &[PROTOBUF], two_spans(&node)).await;
+    let lost: Vec<_> = store.list(Kind::Data).try_collect().await.unwrap();
+    store.delete(&lost).await.unwrap();
+    let ask = async |line| {
+        let reply =
+            send(&node, line, &[], r#"{"signal": "spans", "allow_partial": true, "after": 1, "wait_ms": 0}"#).await;
+        json!([reply.status, reply.json()["partial"], reply.json()["stale"]])
+    };
+    assert_eq!(ask("POST /api/v1/search").await, json!([200, true, false]));
+    assert_eq!(ask("POST /api/v1/search/tail").await, json!([503, null, null]));
+    node.catalog().unwrap().shutdown().await;
+    assert_eq!(ask("POST /api/v1/search").await, json!([200, true, true]));
 }
 
 #[tokio::test]

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
-use stratum_catalog::Catalog;
-use stratum_model::{DAY, Log, Nanos, Origin, Rejection, Signal, Tenant};
+use futures::{StreamExt, future::join_all};
+use stratum_catalog::{Catalog, Settings};
+use stratum_model::{DAY, Kind, Log, Nanos, Origin, Rejection, Signal, Tenant};
 use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
@@ -23,7 +23,13 @@ struct Cluster {
 
 impl Cluster {
     async fn new() -> Self {
-        let catalog = Catalog::for_tests(Store::in_memory()).await;
+        Self::with(Settings::default()).await
+    }
+
+    async fn with(new_store: Settings) -> Self {
+        let config = stratum_catalog::Config { new_store, ..Default::default() };
+        let catalog = Catalog::start(Store::in_memory(), config, Default::default()).await.unwrap();
+        catalog.ready().await;
         Self { now: catalog.clock().unwrap().now, catalog, bucket: Arc::default() }
     }
 
@@ -134,6 +140,19 @@ async fn an_outage_is_a_refusal_that_a_retry_cures() {
     cluster.bucket.inject([]);
     write_all(&ingester, &["a"], cluster.now).await;
     assert_eq!(cluster.stored().await, (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_took_too_long_to_be_committed_is_uploaded_again() {
+    let brief = Duration::from_secs(1);
+    let settings =
+        Settings { snapshot_lifetime: brief, query_timeout_max: brief, stale_limit: brief, ..Settings::default() };
+    let cluster = Cluster::with(settings).await;
+    // The upload gets through after 16 seconds, and such a store allows 10.
+    cluster.bucket.inject([Fault::Hang, Fault::Hang, Fault::Hang, Fault::Delay(Duration::from_secs(8))]);
+    write_all(&cluster.ingester(Duration::ZERO), &["a"], cluster.now).await;
+    assert_eq!(cluster.stored().await, (1, 1));
+    assert_eq!(Store::from_object_store(cluster.bucket.clone()).list(Kind::Data).count().await, 2);
 }
 
 #[tokio::test]

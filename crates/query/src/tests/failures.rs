@@ -49,3 +49,12 @@ async fn another_tenant_sees_nothing() {
     assert_eq!(lines(&answer.value.batches), ["0"]);
     assert_eq!(answer.stats.bytes_total, 0);
 }
+
+#[tokio::test]
+async fn without_a_leader_an_answer_is_stale_and_a_stream_is_refused() {
+    let fixture = Fixture::new(1).await;
+    fixture.catalog.shutdown().await;
+    assert!(fixture.sql("SELECT 1").await.unwrap().stale);
+    let streamed = fixture.engine.stream_sql(&Tenant::default(), "SELECT 1", async |_| Ok(())).await;
+    assert!(matches!(streamed, Err(QueryError::Unavailable(_))), "{streamed:?}");
+}

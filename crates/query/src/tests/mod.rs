@@ -9,5 +9,6 @@ mod hostile;
 mod peers;
 mod random;
 mod records;
+mod shortcuts;
 mod tiny_files;
 mod traces;
