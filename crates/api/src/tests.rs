@@ -32,8 +32,11 @@ pub async fn ready_node() -> Node {
 }
 
 async fn ready_node_on(store: Store) -> Node {
+    node_with(Catalog::for_tests(store.clone()).await, store)
+}
+
+fn node_with(catalog: Catalog, store: Store) -> Node {
     let (node, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), 256 << 20);
-    let catalog = Catalog::for_tests(store.clone()).await;
     let ingest =
         stratum_ingest::Config { flush_interval: Duration::ZERO, memory_bytes, peak_memory_bytes: 0, cores: 2 };
     let query = stratum_query::Config {
@@ -226,6 +229,20 @@ async fn a_search_says_when_it_is_partial_or_stale_and_a_tail_never_skips() {
     assert_eq!(ask("POST /api/v1/search/tail").await, json!([503, null, null]));
     node.catalog().unwrap().shutdown().await;
     assert_eq!(ask("POST /api/v1/search").await, json!([200, true, true]));
+}
+
+#[tokio::test]
+async fn a_search_does_not_trust_the_clock_of_a_node_that_has_found_no_leader_yet() {
+    let store = Store::from_object_store(Arc::new(FaultyStore::with_clock_behind(Duration::from_hours(7 * 24))));
+    let before = ready_node_on(store.clone()).await;
+    send(&before, "POST /v1/traces", &[PROTOBUF], two_spans(&before)).await;
+    before.catalog().unwrap().shutdown().await;
+
+    let catalog = Catalog::start(store.clone(), Default::default(), Default::default()).await.unwrap();
+    assert!(catalog.clock().is_err());
+    let search = json!({ "signal": "spans", "from": "now-1h" }).to_string();
+    let page = send(&node_with(catalog, store), "POST /api/v1/search", &[], search).await.json();
+    assert_eq!(page["rows"].as_array().map(Vec::len), Some(1), "{page}");
 }
 
 #[tokio::test]

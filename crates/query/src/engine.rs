@@ -174,7 +174,8 @@ impl Engine {
     ) -> Result<Answer<Table>> {
         let SqlRequest { sql, timeout, allow_partial, snapshot } = request;
         let terms = Terms { kind: "sql", text: sql.clone(), timeout, allow_partial, snapshot, arrived_after };
-        self.answer(tenant, terms, |query| async move { self.0.planner.sql(&query, &sql, self.now()).await }).await
+        self.answer(tenant, terms, |query| async move { self.0.planner.sql(&query, &sql, self.now().await?).await })
+            .await
     }
 
     /// For answers too large to hold: `consume` reads the rows at its own pace, for as long as any query may run. They
@@ -189,7 +190,7 @@ impl Engine {
             if query.snapshot.is_stale() {
                 return Err(QueryError::Unavailable("this node cannot reach the catalog: try another".to_owned()));
             }
-            consume(self.0.planner.start(&query, sql, self.now()).await?).await
+            consume(self.0.planner.start(&query, sql, self.now().await?).await?).await
         };
         self.answer(tenant, Terms { timeout: Duration::MAX, ..Terms::of("sql_stream", sql.to_owned()) }, work).await
     }
@@ -220,10 +221,14 @@ impl Engine {
 
     /// What `now` means in SQL and in searches. The bucket's clock is the one to trust, but it lags by up to a second,
     /// which would hide the newest rows from `time <= now()`. So this node's clock is used for as long as the two agree.
-    pub fn now(&self) -> DateTime<Utc> {
-        let own = Utc::now();
-        let bucket = self.0.catalog.clock().map(|clock| DateTime::from_timestamp_nanos(clock.now));
-        bucket.ok().filter(|&bucket| (own - bucket).num_seconds().abs() > 5).unwrap_or(own)
+    pub async fn now(&self) -> Result<DateTime<Utc>> {
+        let catalog = &self.0.catalog;
+        if !catalog.is_ready() {
+            // A node learns the bucket's time from the leader, which it waits for as any query would.
+            catalog.snapshot(None).await?;
+        }
+        let (own, bucket) = (Utc::now(), DateTime::from_timestamp_nanos(catalog.clock()?.now));
+        Ok(if (own - bucket).num_seconds().abs() > 5 { bucket } else { own })
     }
 
     async fn answer<T, F: Future<Output = Result<T>>>(

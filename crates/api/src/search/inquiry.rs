@@ -115,7 +115,7 @@ where
             Ok(search) => search,
             Err(mistake) => return Ok(point_at(mistake)),
         };
-        let (started, now) = (Instant::now(), queries.engine.now().timestamp_nanos_opt().unwrap_or_default());
+        let (started, now) = (Instant::now(), queries.engine.now().await?.timestamp_nanos_opt().unwrap_or_default());
         let end = request.to.as_ref().and_then(|to| parse_time(to, now)).unwrap_or(now);
         // Whoever has a trace's id should not need its time too.
         let from = if search.trace_id().is_some() { catalog.clock()?.oldest_accepted } else { end - HOUR };
