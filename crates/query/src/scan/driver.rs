@@ -67,7 +67,11 @@ impl Scan {
 
 async fn all_at_once<O: Output>(survey: &Arc<Survey>, runs: &mut Runs<O>) -> Result<()> {
     let mut files = survey.files().await;
-    let sheaves = stream::iter(Sheaf::gather(&mut files)).map(Either::Right);
+    // Sheaves stay on this node, which may have been told to keep nothing to itself.
+    let team = &survey.scan.query.resources.team;
+    let shares_everything = team.above_bytes == 0 && team.addresses().is_some();
+    let sheaves = if shares_everything { Vec::new() } else { Sheaf::gather(&mut files) };
+    let sheaves = stream::iter(sheaves).map(Either::Right);
     let mut work = stream::select(open_all(survey, files).map(Either::Left), sheaves);
     let places = Arc::new(Semaphore::new(SHEAVES_MAX));
     while let Some(next) = work.next().await {
