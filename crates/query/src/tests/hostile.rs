@@ -280,6 +280,7 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
         // Its worst case is many slices.
         format!("SELECT regexp_replace(rpad(v::text, 200, 'ab'), '[0-9]+', '{long}', 'g') FROM {ROWS}"),
         format!("SELECT {} FROM logs", nest("CASE WHEN host = 'a' THEN 'b' ELSE @ END", 20, "body")),
+        format!("SELECT {} FROM {ROWS}", nest("CASE v WHEN 1 THEN @ END", 35, "'row ' || v")),
         format!("SELECT {} FROM logs", nest("CASE WHEN host > 'a' THEN lower(coalesce(@, host)) END", 3, "body")),
         format!(r"SELECT regexp_match(body, '{}') FROM logs", r"(\w+)?\s*".repeat(30)),
         format!("SELECT regexp_count(s, 'x'), regexp_count(s || s, 'x+') FROM {LONG}"),

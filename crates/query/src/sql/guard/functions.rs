@@ -45,6 +45,8 @@ const SHORT_BYTES: usize = 64;
 /// Each group allocates that many centroids, however few its values.
 const CENTROIDS_MAX: i64 = 10_000;
 const DELIMITER_BYTES_MAX: usize = 1024;
+/// The name, in a refusal, of the function that only has its argument charged.
+const AS_IT_IS: &str = "an expression";
 /// They cannot amplify, and the scan and the optimiser must still recognise them.
 const UNMETERED: [&str; 4] = ["get_field", "has_token", "date_bin", "date_trunc"];
 
@@ -118,7 +120,7 @@ fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
 }
 
 /// A cast or a `CASE` is no function, but it can copy long values, or keep those of a call that is no longer charged.
-fn meter_copy(expr: Expr, input: &DFSchema, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
+fn meter_copy(mut expr: Expr, input: &DFSchema, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
     let sources: Vec<&Expr> = match &expr {
         Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) => vec![expr],
         Expr::Case(case) => {
@@ -128,12 +130,26 @@ fn meter_copy(expr: Expr, input: &DFSchema, meter: &Arc<Meter>) -> Result<Transf
     };
     let is_of_a_call = sources.iter().any(|source| is_metered(source));
     let is_of_a_column = matches!(expr, Expr::Case(_)) && sources.iter().any(|source| source.as_literal().is_none());
+    if let Expr::Case(case) = &mut expr {
+        let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
+        results.for_each(|result| unmeter_case(result));
+    }
     let is_copy = (is_of_a_call || is_of_a_column)
         && match expr.get_type(input) {
             Ok(DataType::Utf8View | DataType::BinaryView) | Err(_) => is_of_a_call,
             Ok(data_type) => !is_fixed_width(&data_type),
         };
     Ok(if is_copy { Transformed::yes(metered(AsFunction::of(None), vec![expr], meter)) } else { Transformed::no(expr) })
+}
+
+/// Only the outermost of a chain is charged, since a call between two doubles the time that typing them takes.
+fn unmeter_case(expr: &mut Expr) {
+    if let Expr::ScalarFunction(call) = expr
+        && call.name() == AS_IT_IS
+        && matches!(call.args[..], [Expr::Case(_)])
+    {
+        *expr = call.args.remove(0);
+    }
 }
 
 fn is_metered(expr: &Expr) -> bool {
@@ -279,7 +295,7 @@ struct AsFunction {
 
 impl AsFunction {
     fn of(operator: Option<Operator>) -> Arc<ScalarUDF> {
-        let name = operator.map_or("an expression".to_owned(), |operator| operator.to_string());
+        let name = operator.map_or(AS_IT_IS.to_owned(), |operator| operator.to_string());
         Arc::new(Self { operator, name, signature: Signature::variadic_any(Volatility::Immutable) }.into())
     }
 
