@@ -1,0 +1,127 @@
+//! The timed part of a run: live records, the crowd's questions and perhaps a fault, all at once.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use itertools::Itertools;
+use tokio::time::{sleep, sleep_until, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use super::args::Args;
+use super::crowd::{Call, Crowd, Sample};
+use super::rig::{Meters, Rig};
+use super::{kind, report, verdict};
+use crate::client::{Client, Fleet, Status};
+use crate::kestrel::{self, Dice, PARTS, Stream};
+use crate::load::{self, Ledger, Receipt};
+
+/// Live records flow for this long before the first question, so that there are just-written ones to ask about.
+const LEAD_IN: Duration = Duration::from_secs(3);
+pub const MINUTE: Duration = Duration::from_secs(60);
+/// A node that is found silent may have been so for this long.
+const LOSS_NOTICED_WITHIN: Duration = Duration::from_secs(4);
+
+/// All that was seen between the restart and the final count.
+pub struct Run {
+    /// Queries that were due in this time count.
+    pub period: Range<Instant>,
+    pub fault_at: Option<Instant>,
+    pub samples: Vec<Sample>,
+    pub census: Vec<Call>,
+    pub live: Stream,
+    pub receipts: Vec<[Option<Receipt>; PARTS]>,
+    pub retries: u64,
+    pub silent_nodes: Vec<String>,
+    /// From the first live record to the last answer and ack, and in a run without queries until compaction settled.
+    pub meters: [Meters; 2],
+    pub metered: Duration,
+    pub left: Status,
+    /// At the end of each whole minute of the period.
+    pub statuses: Vec<Option<Status>>,
+}
+
+pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
+    // Runs on copies of one store ask alike, and so can be compared. A second run on the same nodes asks anew.
+    let (history, seeds) = (&stored[0], Dice::new(args.data.seed, stored.len() as u64));
+    let stream = match args.data.slice_records {
+        Some(records) => Stream::live_in_slices(history.seed, args.data.rate, kestrel::now(), records),
+        None => Stream::live(history.seed, args.data.rate, kestrel::now()),
+    };
+    let stream = if args.data.rate == 0 { stream.cut(0) } else { stream };
+    let exporter = rig.exporter(args.data.gzip).holding(args.data.in_flight_max);
+    let (ledger, stop) = (Ledger::default(), CancellationToken::new());
+    let crowd = Crowd::new(&args.crowd, rig.system, &rig.fleet, history.clone(), (stream.clone(), ledger.clone()));
+    let (before, started) = (rig.meters().await?, Instant::now());
+    let start = started + LEAD_IN + args.crowd.warm_up;
+    let period = start..start + args.crowd.duration;
+    eprintln!("measuring for {}", humantime::format_duration(args.crowd.duration));
+
+    let asking = async {
+        sleep(LEAD_IN).await;
+        crowd.run(seeds, period.end).await
+    };
+    let statuses = tokio::spawn(watch(rig.fleet.clone(), crowd.clone(), period.clone()));
+    let directing = async {
+        let mut fault_at = None;
+        if let Some(fault) = args.rig.fault {
+            sleep_until((start + args.crowd.duration / 2).into()).await;
+            rig.strike(fault, |victim| crowd.avoid(victim)).await?;
+            fault_at = Some(Instant::now());
+        } else if timeout_at(period.end.into(), rig.loss()).await.is_ok() {
+            fault_at = Some(Instant::now() - LOSS_NOTICED_WITHIN);
+        }
+        sleep_until(period.end.into()).await;
+        stop.cancel();
+        rig.resume();
+        anyhow::Ok(fault_at)
+    };
+    let (live, samples, fault_at) =
+        tokio::try_join!(load::live(&exporter, &stream, &ledger, &stop), asking, directing)?;
+
+    let left = if samples.is_empty() { rig.settle(args.data.settle_max).await? } else { rig.status().await? };
+    let (meters, metered) = ([before, rig.meters().await?], started.elapsed());
+    let census = futures::future::join_all(kind::census().map(|question| crowd.call(question))).await;
+    let (receipts, retries) = (ledger.receipts(), exporter.retries());
+    Ok(Run {
+        period,
+        fault_at,
+        samples,
+        census,
+        live,
+        receipts,
+        retries,
+        silent_nodes: rig.hung(),
+        meters,
+        metered,
+        left,
+        statuses: statuses.await?,
+    })
+}
+
+pub fn minutes(period: &Range<Instant>) -> impl Iterator<Item = Range<Instant>> {
+    (0..).map(|n| period.start + MINUTE * n..period.start + MINUTE * (n + 1)).take_while(|it| it.end <= period.end)
+}
+
+/// Shows the store's state each minute, so that a long run that has gone wrong can be ended early.
+async fn watch(fleet: Fleet, crowd: Arc<Crowd>, period: Range<Instant>) -> Vec<Option<Status>> {
+    let (fleet, mut statuses) = (fleet.with_patience(MINUTE / 6), Vec::new());
+    for minute in minutes(&period).collect_vec() {
+        sleep_until(minute.end.into()).await;
+        let status = fleet.retry(Client::status).await.ok();
+        if let Some(Status { rows, files, compaction_backlog, .. }) = &status {
+            eprintln!(
+                "minute {}: {rows} records, {files} files, a backlog of {compaction_backlog}",
+                statuses.len() + 1
+            );
+        }
+        let answered = crowd.answered_in(&minute, |sample| verdict::outcome(sample, 0));
+        let waits = report::by_kind(answered.iter()).into_iter().map(|it| {
+            format!("{} {:.0}/{:.0} ({} failed of {})", it.kind.name(), it.p50_ms.0, it.p99_ms.0, it.failed, it.queries)
+        });
+        eprintln!("  p50/p99 ms, unchecked: {}", waits.format(", "));
+        statuses.push(status);
+    }
+    statuses
+}
