@@ -11,6 +11,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
 | [newest-minutes.md](newest-minutes.md) | the files that no index covers yet |
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
+| [giving-way.md](giving-way.md) | keeping large queries out of the way of small ones |
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [compaction.md](compaction.md) | which files merge, and when |
 | [cache.md](cache.md) | reading the bucket |

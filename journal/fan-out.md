@@ -19,8 +19,8 @@ Our leaf already filters, projects and does the first half of a `GROUP BY`, so n
 - **A peer whose cores are queued for refuses**, before it plans. Its guests rank behind its own small queries.
 - **Newest-first scans are shared wave by wave**, and each reply tells its best times, which rule out more for the next.
 
-Not shared: id look-ups, Jaeger's calls, rows with no filter beyond time, service and level, a join's side that was sieved by the
-other's traces, and everything above the leaf. So a join or a `GROUP BY` with millions of groups is still bound by one node.
+Not shared: id look-ups, Jaeger's calls, rows with no filter beyond time, service and level, and everything above the leaf. So a join or a
+`GROUP BY` that yields millions of rows is still bound by one node. A join's large side is shared since [giving-way.md](giving-way.md).
 
 ## Against datafusion-distributed 4.0
 

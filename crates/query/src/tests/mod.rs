@@ -6,6 +6,7 @@ mod fan_out;
 mod fixture;
 mod fuzz;
 mod hostile;
+mod large;
 mod peers;
 mod random;
 mod records;
