@@ -20,4 +20,6 @@ pub use compactor::Compactor;
 pub use config::Config;
 
 #[cfg(test)]
+mod probe;
+#[cfg(test)]
 mod tests;

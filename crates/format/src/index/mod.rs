@@ -11,6 +11,7 @@ mod builder;
 mod directory;
 mod merge;
 mod posting;
+pub mod probe;
 
 mod writer;
 

@@ -168,3 +168,50 @@ pub fn merge_rollups(inputs: &[(Arc<Entry>, Bytes)], cut: bool) -> Result<Vec<En
     let parts = if cut { Grain::ALL.map(Grain::part).to_vec() } else { vec![first.part] };
     Ok(parts.into_iter().filter_map(|part| tally.write(first.signal, &times, part)).collect())
 }
+
+/// The cells of a first merge, to be written again at other times.
+pub struct RollupSample(Signal, Vec<(Grain, super::Counts)>);
+
+impl RollupSample {
+    pub fn of((entry, bytes): &(Arc<Entry>, Bytes)) -> Self {
+        let read = |extent| verified(&entry.object, bytes, extent).unwrap();
+        let directory = RollupDirectory::decode(entry, &read(entry.directory)).unwrap();
+        let blocks = directory.blocks().iter().filter(|block| block.grain <= Grain::Second);
+        let counts = |block: &RollupBlock| directory.counts(block, &read(block.extent), &[block.times], |_| true);
+        Self(entry.signal, blocks.map(|block| (block.grain, counts(block).unwrap())).collect())
+    }
+
+    /// Those that fall in `day` once moved by each of `shifts`.
+    pub fn shifted(&self, shifts: &[Nanos], day: TimeRange, parts: &[Part]) -> Vec<EncodedFile> {
+        let mut tally = Tally::default();
+        for (grain, counts) in &self.1 {
+            let mut renumber = |series: &Series| {
+                let service = tally.names.number(counts.services.get(series.service));
+                let name = tally.names.number(counts.names.get(series.name));
+                tally.number(Series { service, name, ..*series })
+            };
+            let numbers: Vec<_> = counts.series.iter().map(&mut renumber).collect();
+            for shift in shifts {
+                let moved =
+                    |cell: &Cell| Cell { series: numbers[cell.series as usize], time: cell.time + shift, ..*cell };
+                let cells = counts.cells.iter().map(moved).filter(|cell| day.contains(cell.time));
+                match grain {
+                    Grain::Exact => tally.cells.entry((Grain::Exact, true)).or_default().extend(cells),
+                    _ => tally.seconds.extend(cells),
+                }
+            }
+        }
+        let seconds = TimeRanges::of_times(tally.seconds.iter().map(|cell| cell.time));
+        let times =
+            TimeRanges::covering(seconds.ranges().iter().map(|it| TimeRange { max: it.max + 999_999_999, ..*it }));
+        let mut cells = std::mem::take(&mut tally.seconds);
+        for grain in [Grain::Second, Grain::Minute, Grain::Hour] {
+            cells.iter_mut().for_each(|cell| cell.time = start_of(grain, cell.time));
+            add_up(&mut cells);
+            let (errors, others) = cells.iter().partition(|cell| tally.series[cell.series as usize].outcome.is_error());
+            tally.cells.extend([((grain, true), errors), ((grain, false), others)]);
+        }
+        tally.sort_series();
+        parts.iter().filter_map(|&part| tally.write(self.0, &times, part)).collect()
+    }
+}
