@@ -20,6 +20,4 @@ pub use compactor::Compactor;
 pub use config::Config;
 
 #[cfg(test)]
-mod probe;
-#[cfg(test)]
 mod tests;

@@ -255,20 +255,6 @@ impl Workload {
             assert!(world.now < last_write + HOUR, "merging does not end");
         }
         world.check_settled();
-        if self.seconds > 4_000 {
-            let of_trace = |_| {
-                let time = START + random.random_range(0..self.seconds.min(HOUR / SECOND) * SECOND);
-                let (names, times) = ([(); 4].map(|()| name(service(random))), TimeRange::window(time, SECOND));
-                let may_hold = |file: &&Arc<Entry>| names.iter().any(|name| file.services.may_contain(name));
-                world.files.iter().filter(|file| file.times.overlaps(times)).filter(may_hold).count()
-            };
-            let files: Vec<_> = (0..1_000).map(of_trace).collect();
-            println!(
-                "files for a trace of four services: mean {}, 9 in 10 {}",
-                files.iter().sum::<usize>() / 1_000,
-                ninth_decile(files)
-            );
-        }
         let grains: Vec<_> = world.files.iter().flat_map(|file| &world.contents[&file.object.unique].1).collect();
         let grains = (0..1_000).map(|_| grains[random.random_range(0..grains.len())]);
         Outcome {
@@ -372,22 +358,4 @@ fn any_workload_settles_with_every_row() {
         };
         workload.run(seed);
     }
-}
-
-#[test]
-fn probe_hours_of_kestrel() {
-    let kestrel = Workload { flushes_per_second: 32.0, compactors: 4, memory_bytes: 8 << 30, ..LIVE };
-    for seconds in [1_200, 7_200, 25_200] {
-        println!("{seconds} s: {:?}", Workload { seconds, live_rows_per_second: 1_500_000, ..kestrel }.run(1));
-    }
-}
-
-#[test]
-fn probe_an_hour_late() {
-    let kestrel =
-        Workload { flushes_per_second: 32.0, compactors: 4, memory_bytes: 8 << 30, wrong_clocks: false, ..LIVE };
-    println!(
-        "{:?}",
-        Workload { seconds: 7_200, lateness_max: HOUR, live_rows_per_second: 1_500_000, ..kestrel }.run(1)
-    );
 }

@@ -11,7 +11,6 @@ mod builder;
 mod directory;
 mod merge;
 mod posting;
-pub mod probe;
 
 mod writer;
 

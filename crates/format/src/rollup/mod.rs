@@ -15,4 +15,4 @@ pub use block::Counts;
 pub use directory::{RollupBlock, RollupDirectory};
 pub use grain::Grain;
 pub(crate) use tally::Tally;
-pub use tally::{RollupSample, merge_rollups};
+pub use tally::merge_rollups;

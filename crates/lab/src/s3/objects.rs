@@ -150,12 +150,7 @@ impl Objects {
     }
 
     pub fn get(&self, path: &str) -> Option<Arc<Object>> {
-        // For a probe: every object whose unique starts with feed and a template's number has that template's bytes.
-        let template = path.rsplit_once("-feed").map(|(_, rest)| {
-            format!("{}/template/{}", path.split('/').take(2).collect::<Vec<_>>().join("/"), &rest[..2])
-        });
-        let by_path = self.by_path.read();
-        by_path.get(path).or_else(|| by_path.get(&template?)).cloned()
+        self.by_path.read().get(path).cloned()
     }
 
     /// Stores an object if `admit` accepts the one that it would replace. The two are one atomic step.
