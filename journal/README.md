@@ -15,7 +15,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [compaction.md](compaction.md) | which files merge, and when |
 | [cache.md](cache.md) | reading the bucket |
-| [catalog-at-scale.md](catalog-at-scale.md), [full-rate.md](full-rate.md) | thirty days of catalog, and the full rate on real machines |
+| [catalog-at-scale.md](catalog-at-scale.md), [index-at-scale.md](index-at-scale.md), [full-rate.md](full-rate.md) | thirty days of catalog, fourteen of index, and the full rate on real machines |
 | [search-language.md](search-language.md), [page.md](page.md) | what people type and see |
 | [clients.md](clients.md), [access.md](access.md) | what real clients taught; keys, tenants and TLS |
 | [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [bad-input.md](bad-input.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |

@@ -17,7 +17,7 @@ Each figure is one run unless it is a range.
 | a compactor under 200 records/s, merges included | | 0.15 cores | 0.09 cores |
 | a new query node is ready | 15 s, 1.5 GB | 4.3 s, 761 MiB | 3.4 s, 770 MiB; 889 MiB after queries |
 | no acks after kill -9 of the leader at 1,000 commits/s | 10 s | | 4.2 s |
-| a leader is ready when *every* node was killed | | 13.7 s | **8.9 to 12.4 s** in six starts |
+| a leader is ready when *every* node was killed | | 13.7 s | 8.0 to 9.0 s in five starts |
 | commit p50 / p99 at 1,000/s | | | 131 / 430 ms |
 | the same, while the retention drops by two days | no delay | | 130 / 321 ms |
 
@@ -45,17 +45,37 @@ waited seconds. The status did the same work on the leader's own threads, for ea
 The first count in a process still looks at everything, and took 0.3 to 0.7 s. Late rows in all thirty days would bring the old cost back.
 
 ## A leader with no standby
-About 3 s go to waiting out the lease, 1.4 s to opening the ledger, and 4 to 8 s to reading it. I guessed that reading the ledger and
+About 3 s go to waiting out the lease, and 1.4 s to opening the ledger. Reading it took 4 to 8 s more. I guessed that reading the ledger and
 filling the shelves take equally long, and would overlap on two tasks. Alternating starts took 12.4 and 9.1 s with one task, and 9.6 and
 8.9 s with two; another with two, after heavy writing, took 11.2 s. That is noise, so it was taken out again. It is in the commit "Read the
-ledger in a task of its own, and give request ids' filters a share of memory". Run two nodes with the catalog role.
+ledger in a task of its own, and give request ids' filters a share of memory".
+
+A profile put about half of the time in SlateDB's iterators, which one task cannot make quicker. Now the range
+is cut where large tables start, and four pieces are read at once. Five starts of each, alternately, on all 32 cores at a load of 40 to 70:
+
+| | until ready | of which opening and reading | peak memory |
+|---|---|---|---|
+| one scan | 11.5, 10.6, 11.6, 11.7, 10.6 s | 6.8 to 8.1 s | 862 to 923 MiB |
+| **in pieces** | **8.7, 9.0, 8.3, 8.0, 8.5 s** | 4.3 to 5.0 s | 873 to 919 MiB |
+
+It needs spare cores. A standby still takes over in half the time, so run two nodes with the catalog role.
 
 ## Request ids
-**320M were stored, not the 500M that we aimed for:** they took 16.5 GB, 52 bytes each, and there was room for no more. That is nine hours
-at 10,000 a second. They were written straight into the ledger, in order (commit "Add a program that bulk-loads request ids"), and this store
-had no made-up files. Then came 1,000 commits/s of ten ids each, a tenth of the ids up to eleven hours late.
+Ids were written straight into the ledger, in order (commit "Add a program that bulk-loads request ids"), in a store with no made-up files.
+They take 52 bytes each. Then came 1,000 commits/s of ten ids each, a tenth of the ids late by up to the whole span of those stored.
 
-A late id needs its table's filter. The leader kept 256 MiB of those, five hours' worth.
+With **510M ids**, which are 27 GB and 14 hours, on a leader with `--memory 8GiB` that opened them in 1.5 s. The aim was a p99 under 600 ms.
+
+| one after another | commit p50 / p99 | reads from the bucket | cores | memory |
+|---|---|---|---|---|
+| the first 10 s | 126 / 295 ms | 148 GET/s, 89 MB/s | 1.6 | 1,030 MiB |
+| 60 s | 125 / 346 ms | 55 GET/s, 39 MB/s | 2.3 | 1,253 MiB |
+| 120 s | 127 / 436 ms | 42 GET/s, 2.8 MB/s | 0.59 | 1,360 MiB |
+| 300 s | 138 / 422 ms | 45 GET/s, 2.5 MB/s | 0.53 | 1,645 MiB |
+
+In the first two rows the ledger also wrote 20 to 41 MB/s, merging tables. Each commit adds a made-up entry, 490,000 in all, which nothing merges away.
+
+An earlier run, with 320M ids, found a problem. A late id needs its table's filter. The leader kept 256 MiB of those, five hours' worth.
 
 | the leader keeps | commit p50 / p99 | reads from the bucket | cores | memory |
 |---|---|---|---|---|

@@ -32,7 +32,8 @@ merge. Index objects then merge up to a day, and are cut by key range when they 
 Attribute names and resource values are keys too, with one rough time range for each service. That finds a rare key among half a
 million, or a pod whose service is not known. A needle with no key, such as `alice@example.com`, is scanned for.
 
-**A key that is everywhere must stay cheap.** It keeps at most 24 time ranges in each service, and the closest are joined.
+**A key that is everywhere must stay cheap.** It keeps at most 24 time ranges in each service, and the closest are joined. In a
+dense day rare keys are spared that ([index-at-scale.md](index-at-scale.md)).
 
 **Trace searches look up twenty traces in every object**, which is 280 GETs for 14 days (computed). So an index of spans with up to
 1.6M traces carries a bloom filter, which nodes keep with its directory. At Kestrel's density only the newest objects are that small.

@@ -1,6 +1,6 @@
 //! Reads a range of SlateDB in pieces, side by side.
 //!
-//! Its iterators cost twice what we then do with a row, and a leader that starts from nothing reads over a million.
+//! Its iterators cost as much as all that we do with a row, and a leader that starts from nothing reads over a million.
 //! The pieces share no snapshot, so nobody may write to the range meanwhile.
 
 use std::ops::Range;
