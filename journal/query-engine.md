@@ -44,6 +44,12 @@ compares 2,400 random queries. Its first failure was on the plain side: DataFusi
 `WHERE status = 'ERROR' GROUP BY ROLLUP (service, status)`, taking `status` for a constant though the rollup adds NULLs. Our scan
 declares no constants, so it is spared.
 
+**A wrong guess: that so many random queries leave nothing to miss.** 42 bugs were planted by hand in the server, one at a time, and
+19 passed their crates' own tests (the end-to-end tests were not run on them). Random records seldom hit the one case in which a
+shortcut must not apply, such as text that only looks like an id, or a row of an outer join with no partner. Commit c35d043 tests those
+by hand, and catches 15 of the 19. The other four are in no unit test: a refusal while the catalog is backlogged, the halving of a batch
+that cannot be encoded, a request that joins a batch as it closes, and a merge's count of its own rows. The planted bugs were never committed.
+
 ## Sharing a node
 
 **Memory.** At the baseline 158 of 4,685 queries were refused under 200 engineers, and small ones among them. Scans read ahead from the same
