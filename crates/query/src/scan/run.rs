@@ -2,16 +2,42 @@
 
 use std::{hash::Hash, sync::Arc};
 
+use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use stratum_format::{Column, Fixed, GroupReader};
 use stratum_model::{Entry, Extent, TimeRange};
 use tokio::sync::mpsc;
 
-use super::{Columns, Output, Scan, Selected, survey::Candidate, top::Leaders};
+use super::{Columns, Scan, Selected, survey::Candidate, top::Leaders};
 use crate::{directories::read_data, error::Result};
 
 /// A run stays within an aligned block of this many row groups, so that different queries make the same runs.
 pub(super) const RUN_GROUPS_MAX: usize = 16;
+
+/// What a scan makes of the rows that it selects.
+pub(crate) trait Output: Send + Sync + 'static {
+    type Item: Send;
+
+    fn columns(&self) -> &[Column];
+
+    /// Sends what becomes of a run's rows. A closed queue means that nobody wants them.
+    fn deliver(&self, run: Run, results: &mpsc::Sender<Self::Item>) -> impl Future<Output = Result<()>> + Send;
+
+    /// Whether it knows already what the run yields.
+    fn remembers(&self, _: &Run) -> bool {
+        false
+    }
+
+    /// Whether a peer could spare this node some work by reading the run.
+    fn is_worth_sending(&self, _: &Run) -> bool {
+        false
+    }
+
+    /// What to send for a run of which a peer has delivered these.
+    fn adopt(&self, _: &Run, _: Vec<RecordBatch>) -> Result<Vec<Self::Item>> {
+        unreachable!("no run of this output is worth sending")
+    }
+}
 
 pub(crate) struct Run {
     pub(super) scan: Scan,
