@@ -25,6 +25,7 @@ mod meter;
 mod names;
 mod parse;
 mod patterns;
+mod refusal;
 mod sizes;
 mod syntax;
 mod taps;
@@ -45,8 +46,9 @@ use datafusion::{
 use tokio::time::Instant;
 
 pub(crate) use self::meter::working_memory;
+use self::refusal::not_a_read;
 pub(super) use self::{meter::Meter, taps::tap_operators};
-use crate::error::{QueryError, Result};
+use crate::error::Result;
 
 /// Grouping under a limit allocates room for that many groups at once.
 const PREALLOCATED_GROUPS_MAX: usize = 100_000;
@@ -91,12 +93,4 @@ fn query_of(statement: &mut Statement) -> Result<&mut ast::Statement> {
         Statement::Statement(query) => Ok(query),
         _ => Err(not_a_read()),
     }
-}
-
-fn not_a_read() -> QueryError {
-    QueryError::Invalid("SQL can only read: use SELECT".to_owned())
-}
-
-fn too_complex(why: impl std::fmt::Display) -> QueryError {
-    QueryError::Invalid(format!("the SQL is too complex: {why}"))
 }

@@ -18,7 +18,7 @@ use datafusion::{
 use itertools::Itertools;
 use tokio::time::Instant;
 
-use super::too_complex;
+use super::refusal::too_complex;
 use crate::error::{QueryError, Result};
 
 /// Room for 7,000 trace ids.

@@ -9,7 +9,8 @@ use datafusion::{execution::SessionState, logical_expr::ScalarUDF};
 
 use super::{
     names::{WithTables, last_name},
-    patterns, too_complex,
+    patterns,
+    refusal::too_complex,
     weight::BYTES_PER_NODE,
 };
 use crate::error::{QueryError, Result};

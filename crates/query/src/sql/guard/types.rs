@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Statement, TableF
 
 use super::{
     names::{WithTables, last_name},
-    too_complex,
+    refusal::too_complex,
 };
 use crate::error::{QueryError, Result};
 

@@ -11,7 +11,7 @@ use datafusion::{
     optimizer::AnalyzerRule,
 };
 
-use super::too_complex;
+use super::refusal::too_complex;
 use crate::error::Result;
 
 /// In nodes of an expression.
