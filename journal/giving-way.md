@@ -29,6 +29,9 @@ A turn cannot be cut short, and a join's operators take none. A count from rollu
 Now a query that has 4M rows to read, or has used 400 ms, goes on in a second set of threads with a lower priority. The kernel interrupts those.
 That took the median of errors by service from 556 and 908 ms to about 140. It did nothing for queries that wait for the bucket.
 
+A node with under 512 MiB of `--memory` for each core has no second set, since every busy thread keeps pages of its own. With one, a node of 1 GiB reached 957 MiB
+under the checker, where 855 had been the most. That the threads were the cause is a guess.
+
 Keeping some cores free of large queries was not built: it idles them, and cannot be done on a node of one or two.
 
 ## Network: a window

@@ -7,6 +7,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::{
     flags::{Flags, Role},
     machine,
+    shares::affordable_cores,
 };
 
 /// Planning recurses once for each level of a query's nesting.
@@ -20,21 +21,22 @@ pub struct Runtimes {
     /// Listeners, writes and the catalog.
     pub io: Runtime,
     queries: Runtime,
-    large_queries: Runtime,
+    large_queries: Option<Runtime>,
     transfers: Runtime,
 }
 
 /// Where the work runs that gives way to writes.
 pub struct Background {
     pub queries: Handle,
-    pub large_queries: Handle,
+    /// `None` if `--memory` has no room for a second set of threads.
+    pub large_queries: Option<Handle>,
     /// The requests of queries and merges to the bucket. Thousands may be queued at once, and among the queries' own
     /// long turns they would time out.
     pub transfers: Handle,
 }
 
 impl Runtimes {
-    pub fn start(flags: &Flags, cores: usize) -> io::Result<Self> {
+    pub fn start(flags: &Flags, cores: usize, memory_bytes: u64) -> io::Result<Self> {
         let niceness = if flags.has(Role::Ingest) { NICENESS_BESIDE_WRITES } else { 0 };
         let builder = |name, threads, niceness| {
             let mut builder = Builder::new_multi_thread();
@@ -45,11 +47,13 @@ impl Runtimes {
         let query_threads = if flags.has(Role::Query) { cores } else { 1 };
         let for_queries =
             |name, niceness| builder(name, query_threads, niceness).thread_stack_size(QUERY_STACK_BYTES).build();
+        let has_room = affordable_cores(2 * cores, memory_bytes) == 2 * cores;
+        let large_queries = has_room.then(|| for_queries("large-query", niceness + NICENESS_OF_LARGE_QUERIES));
         Ok(Self {
             // Two at least, so that one long poll cannot hold up a lease.
             io: builder("io", cores.max(2), 0).build()?,
             queries: for_queries("query", niceness)?,
-            large_queries: for_queries("large-query", niceness + NICENESS_OF_LARGE_QUERIES)?,
+            large_queries: large_queries.transpose()?,
             transfers: builder("transfer", (cores / 2).max(2), niceness).build()?,
         })
     }
@@ -57,13 +61,16 @@ impl Runtimes {
     pub fn background(&self) -> Background {
         Background {
             queries: self.queries.handle().clone(),
-            large_queries: self.large_queries.handle().clone(),
+            large_queries: self.large_queries.as_ref().map(|runtime| runtime.handle().clone()),
             transfers: self.transfers.handle().clone(),
         }
     }
 
     /// Whatever still runs has been given up on, and must not keep the process alive.
     pub fn abandon(self) {
-        [self.queries, self.large_queries, self.transfers, self.io].into_iter().for_each(Runtime::shutdown_background);
+        [self.queries, self.transfers, self.io]
+            .into_iter()
+            .chain(self.large_queries)
+            .for_each(Runtime::shutdown_background);
     }
 }

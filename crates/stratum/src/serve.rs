@@ -46,7 +46,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     allocator::keep_under(memory_bytes).and_then(|()| scraps::keep_sweeping()).context("cannot start threads")?;
 
     let cores = affordable_cores(machine::cores(), memory_bytes);
-    let runtimes = Runtimes::start(&flags, cores).context("cannot start threads")?;
+    let runtimes = Runtimes::start(&flags, cores, memory_bytes).context("cannot start threads")?;
 
     let cache_dir = flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
     let scratch = Scratch::create_in(&cache_dir)
@@ -132,7 +132,8 @@ impl Server {
         let mut queries = None;
         if flags.has(Role::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
-            peer_routes = peer_routes.merge(engine.peer_routes(self.background.large_queries.clone()));
+            let for_guests = self.background.large_queries.as_ref().unwrap_or(&self.background.queries);
+            peer_routes = peer_routes.merge(engine.peer_routes(for_guests.clone()));
             tokio::spawn(follow_query_nodes(catalog.clone(), advertise, engine.clone()));
             queries = Some(Queries::new(engine, self.background.queries.clone(), shares.replies as usize));
         }
@@ -205,7 +206,7 @@ impl Server {
         let config = stratum_query::Config {
             memory_bytes: shares.query as usize,
             cores: self.cores,
-            large_queries: Some(self.background.large_queries.clone()),
+            large_queries: self.background.large_queries.clone(),
             cache_bytes: results as usize,
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
