@@ -202,7 +202,9 @@ impl Server {
             bytes: self.flags.cache_size.as_u64() - results,
             memory_bytes_max: shares.cache - results,
         };
-        let store = store.clone().with_cache(cache).await?;
+        // The cache reads its disk on the runtime that opened it, which starts a thread for each read under way. Among
+        // the threads of writes those would be given rows to encode, and each would keep the allocator's pages for that.
+        let store = self.background.transfers.spawn(store.clone().with_cache(cache)).await??;
         let config = stratum_query::Config {
             memory_bytes: shares.query as usize,
             cores: self.cores,
