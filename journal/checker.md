@@ -64,7 +64,7 @@ was wrong in any run.
 3. **The rate under overload** was 139,000 records/s against a peak of 211,000 (open). The machine's load went from 40 to
    100 between the two measurements, so this needs quiet cores to settle.
 
-[faults.md](faults.md) takes up the two that were open. The server had no indexes or rollups yet, so the fault that damages them found nothing to strike, and is not counted.
+[overload.md](overload.md) takes up the two that were open. The server had no indexes or rollups yet, so the fault that damages them found nothing to strike, and is not counted.
 
 ## A second look
 
@@ -96,7 +96,7 @@ skipped by both. Over a whole tail only the two ends are in doubt, and a roll ca
 | Index ids, roll up counts, and remember partial aggregates (`compaction.rs`) | **No; restored.** "Merged below 30 files" became 40 while the status counted indexes, and stayed when it no longer did. It passes at 30 |
 | Set no memory aside on the word of Content-Length (`overload.rs`) | Stricter: one test more, the old one untouched. `faults.rs` never changed |
 | Hedge slow GETs; count claimed files in the backlog (the merge policy's simulation) | **No.** Put back, "the backlog is empty while a merge runs" fails `any_workload_settles_with_every_row`. The fix went into the status, but the simulation now adds the running merges by itself, so it would pass without that fix. "Test that a claimed file counts in the backlog" has since added one in the catalog. A further review found it as strict for that cause, but narrower: it takes the claim by hand, so it would not notice a merge that let go of its claim early |
-| How `bench` strikes a node | Unchanged, for nodes that it starts. With `--url`, a query moves on from any node that is silent for 3 s, struck or not. The wait counts and the silence is printed, but a node that hangs by itself is not a failure there. `--check-one-in` spares answers only on request, and counts them |
+| How `bench` strikes a node | Unchanged, for nodes that it starts. With `--url`, a query moves on from any node that is silent for 3 s, struck or not. The wait counts and the silence is printed, but a node that hangs by itself was not a failure there. It now is, unless `--outside-faults` is given. `--check-one-in` spares answers only on request, and counts them |
 
 **The runs.** No promise was broken in any.
 

@@ -12,6 +12,9 @@ Every run is below, failed ones too. Commands are arguments of `stratum-lab chec
 | D | 5ca3374, "Answer SQL by its deadline even when the query threads are starved", before it landed | every fix; shared scans, but not the sieve for joins |
 | E | ed64328, "Record the first runs against ClickHouse" | all of these |
 | F | c1b9843, "Pass in how long a peer is waited for, so that tests of other faults never take a parcel back" | opening new objects from the change feed too |
+| G | 7480723, "Record the check of the last fixes" | nothing more that bears on these runs |
+| H | ef84a02, "Have the kernel drop refused bodies instead of copying them", before it landed | also "Let the leader's caches follow the catalog's live tables" |
+| I | 33c5027, "Give back the scraps of freed memory near the limit" | all of these |
 
 ## The runs
 
@@ -39,31 +42,13 @@ No record was lost or doubled, and no answer was wrong, in any run without a bug
 | E | the same | 1 | 0.3M | 145 | passed: at most 282 MiB |
 | A | `--scenario soak --duration 1h`, on 4 cores | 0 | 41.2M | 40,116 | **failed** `QueryStatus` and `PartialOnRequest` |
 | B | the same with `--seed 2`, without the switches or hedging | 0 | 41.9M | 41,586 | **failed** `NoOrphans` (2) only; at most 847 MiB |
+| G | the same with `--seed 3`, on 32 cores at a load average of up to 100 | 0 | 41.7M | 41,226 | **failed** `PartialOnRequest`, once; at most 821 MiB |
+| H | the same, alongside | 0 | 41.7M | 41,067 | **failed** `PartialOnRequest`, 9 times; at most 820 MiB |
 
 **Real machines** were three servers, two compactors, the S3 stand-in on a disk, and the checker, each on its own. The 107 faults
 were partitions (between nodes and from the bucket, one-way too), power losses that dropped unsynced writes, kills and pauses of the leader,
 lossy links, clocks three weeks ahead, and four machines destroyed: every server in turn, each replaced by an empty one, and
 a compactor for good. Four more partitions are not counted: one could not be set up, and three cut off a machine that was down.
-
-**The hour's soak has not passed, and has not been run on a build with the fixes.** A soak of 32 minutes on a late build did pass: 21.9M records, 22,053 answers,
-and a leader that grew from 288 MiB to 562 and then stayed between 568 and 574 for the last three tenths. For the two of an hour, median MiB of 1,024 in each tenth of the first 58 minutes:
-
-| | | | | | | | | | | |
-|---|---|---|---|---|---|---|---|---|---|---|
-| A, leader | 349 | 445 | 482 | 476 | 477 | 496 | 522 | 542 | 541 | 549 |
-| A, a follower like it | 335 | 442 | 490 | 475 | 467 | 478 | 483 | 506 | 535 | 512 |
-| B, leader | 330 | 420 | 550 | 627 | 613 | 642 | 653 | 644 | 669 | 706 |
-| B, a follower like it | 319 | 467 | 547 | 590 | 627 | 648 | 641 | 626 | 650 | 642 |
-
-The leader stays within 64 MiB of a follower, but is not flat: both creep up as their queries cover more rows, and an hour does not
-rule out a slow leak. A's failures were 55 spills onto a full disk (1), and two more things, the first still open:
-
-- 131 answers were partial with no fault in force. All had allowed it and had run for 4 s of their 5; B, with indexes, had none. The
-  checker knows of no such cause, and was left as it is.
-- Two reads of a snapshot at the very moment of its expiry got the catalog's 503, "about to expire", which the checker allows only under
-  a fault. It now waits out that margin and answers 410.
-
-B also ended with a compaction backlog of 3 that three idle minutes did not clear. I did not find out why.
 
 ## Can the checker fail?
 
@@ -86,7 +71,7 @@ Without the bug, 10 of those 24 damages made a query fail, each naming the file.
 1. **A spill onto a full disk was a 400**, which blames the query. Arrow's writer wraps the disk's error in its own. Now a 503.
 2. **The status call counted indexes and rollups as `files`.** The checker, a query's `files_total` and the tests all mean data
    files. The bytes matched exactly, so nothing had leaked. The server changed, not the check.
-3. **Queries starved acks**, and **purging cost a tenth of the writes**: see below.
+3. **Queries starved acks**, and **purging cost a tenth of the writes**: see [overload.md](overload.md).
 4. **A retry on another node judged `partial_success` afresh**, so a record just over a day ahead could be reported as stored when it
    was not. The catalog now keeps the verdict with each id, for 4 bytes.
 5. **A request could hold 2 MiB that nobody had charged.** The end-to-end test of 400 senders had failed once in 14 runs. Beside
@@ -97,48 +82,45 @@ Without the bug, 10 of those 24 damages made a query fail, each naming the file.
 6. **The lab took ports below 32,768 to be safe**, but these machines lend 16,384 and up to outgoing connections, and a restarted
    node found its port taken. It now reads the range.
 
-## Queries against acks
+## The soak
 
-On quiet hardware overload was far worse than the 66% first seen: **36%** of the peak (build A). I expected the cost of reading refused bodies. But
-the checker's queries go on meanwhile, over ever more rows, and in build B they had 29% of the core. A query's GETs also shared the threads and
-connections of commits, and its call to the leader could open a connection that a later commit then waited on.
+**None of the four soaks of an hour above passed.** One of 32 minutes did, on a build between F and G: 21.9M records and 22,053 answers.
+Median MiB of 1,024 in each tenth:
 
-`--scenario overload --duration 60s --settle 1s` on build B, two at a time; the share of the peak in each run:
+| | | | | | | | | | | |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A, leader | 349 | 445 | 482 | 476 | 477 | 496 | 522 | 542 | 541 | 549 |
+| A, a follower like it | 335 | 442 | 490 | 475 | 467 | 478 | 483 | 506 | 535 | 512 |
+| B, leader | 330 | 420 | 550 | 627 | 613 | 642 | 653 | 644 | 669 | 706 |
+| B, a follower like it | 319 | 467 | 547 | 590 | 627 | 648 | 641 | 626 | 650 | 642 |
+| G, leader | 340 | 455 | 468 | 539 | 578 | 608 | 599 | 618 | 636 | 621 |
+| G, a follower like it | 332 | 442 | 449 | 481 | 547 | 591 | 572 | 589 | 614 | 607 |
+| G, the follower without a cache | 279 | 390 | 422 | 460 | 480 | 484 | 517 | 535 | 557 | 582 |
+| H, leader, without a cache | 276 | 371 | 431 | 480 | 509 | 529 | 550 | 571 | 564 | 553 |
+| H, a follower | 320 | 455 | 475 | 517 | 538 | 620 | 600 | 619 | 638 | 626 |
+| H, another, its allocator changed after 36 minutes | 329 | 378 | 424 | 467 | 533 | 574 | **445** | **449** | **463** | **463** |
+SOAKC
 
-| queries' GETs | niceness of reads | freed pages near `--memory` | acked of peak |
-|---|---|---|---|
-| on the threads of writes | 0 | none kept | 60% |
-| on their own | 0 | none kept; kept 100 ms | 64%; 67% |
-| on their own | 5 | none kept; kept 100 or 500 ms; as usual | 81, 96%; 84, 87, 114%; 71% |
-| on their own | 8 | none kept; kept 100 or 500 ms | 95, 101%; 73, 103, 109, 112% |
-| **on their own** | **10** | none kept; **kept 100** or 500 ms | 81, 108%; 73, 90, 113% |
+**The creep was the allocator's.** G's leader would pass `LevelMemory` (602 MiB in the middle fifth, 628 in the last), but every server
+crept, even the one that neither led nor cached, and each burst of wide scans left it a step higher. mimalloc gives back only huge pages that are
+wholly free, whatever its delay. With a debugger I told a running follower of H to give back pieces of 64 KiB too, and its heap fell from 481 MiB to 328 in 8 s.
 
-The machines' own wandering drowns most of that, so profiles chose (ten shorter runs under `perf`, 74% to 130%). In overload, reads took 23% of
-the core at niceness 5, 10% at 8 and 6% at 10. The kernel took 24% for writes when no freed pages were kept, and 13 to 15% when they were kept for 100 ms, no more than with
-no purging at all. Reading refused bodies is within that.
-
-The builds that landed, under `--scenario overload --duration 60s`, one to a machine:
-
-| build | acked of peak |
+| option | verdict |
 |---|---|
-| C | 130%, 106%, **79%** |
-| D | 96%, 90%, 87%, **78%**, and one machine lost; 30 s under `perf`: 88, 94, 106, 112% |
-| E | 98%, 91%, 88% |
+| pieces of 64 KiB always | Not built. It breaks up every huge page, and ingest without those ran at 171,000 records per CPU-second against 236,000 ([ingest.md](ingest.md)) |
+| **one such sweep every 30 s, only near the limit** | Kept (`stratum/src/scraps.rs`). A node with room keeps its scraps, so its size still rises until it is near the limit. [overload.md](overload.md) has the cost |
 
-**So 80% is usual, but not shown for every run.** The peak is the best of three spells of 7.5 s, and these machines wander by more than
-the margin. In four profiles of D, writes' own code had 80 to 83% of the core under overload. Steady hardware should settle it.
+**My first suspect was the leader's own state,** and it was at most the 30 MiB or so between leader and follower. Claims, the roster, key locks, the
+timeline, removed entries, metrics' labels and a query node's maps are all pruned or bounded. SlateDB's caches were bounded, but badly: they kept every
+table ever flushed until 32 MiB and an eighth of `--memory` were full, and charged a tiny filter only its own bytes. Now entries are not cached, a table
+leaves with its merge, and each piece is charged 512 bytes more. That was found by reading, and no soak was long enough to measure it.
 
-The price is that about 45% of the checker's queries time out in such a run, against 22% before, and that other programs on the same cores also outrank a
-node's queries if it ingests. Switching the priority only under overload would be better, but a thread cannot get its priority back.
-The end-to-end tests that need no outside tools passed beside 16 and 40 busy loops on 8 cores.
+**A partial answer at its deadline is what the documents promise.** With `allow_partial` a query goes on "without files that are lost or late"
+([interface.md](../docs/interface.md)): scans stop at four fifths of the timeout, and the answer says so. All of A's 131, G's one and H's 9 had allowed it, and had run for
+4 s of their 5 or more. G's was an hour-wide count by an attribute, on the node without a cache. Six of H's came within 5 s, when another soak on the same machine stalled too.
+The checker is stricter than the promise: it allows no partial answer before the first fault, though it passes the 504 that the same query would have got without
+`allow_partial`. So on a busy machine a soak can fail for being slow. These runs count as failed, and the check was not changed for them.
 
-**The wedged node** of [checker.md](checker.md) did not come back, even on build A. The nearest I got was a node without a cache,
-on one core shared with 60 busy loops, under 60 endless scans with a deadline of 5 s:
-
-| build | ack p50 / p99 | slowest `/ready` | slowest 504 |
-|---|---|---|---|
-| A | 1.56 / 3.75 s | 1.69 s | 7.5 s |
-| C | 0.36 / 0.96 s | 0.77 s | 17.1 s |
-| E | 0.38 / 1.57 s | 0.98 s | 6.2 s |
-
-A starved thread's timer is late too, so the deadline of SQL is now also kept on the threads of writes. That of search and Jaeger is not.
+A's other failures were 55 spills onto a full disk (1), and two reads of a snapshot at the very moment of its expiry. Those got the catalog's 503,
+"about to expire", which the checker allows only under a fault. It now waits out that margin and answers 410.
+B ended with a compaction backlog of 3 that three idle minutes did not clear. I did not find out why; G and H settled.

@@ -91,7 +91,7 @@ CPU-second, and to 171,000 without transparent huge pages. The cost to queries w
 The end-to-end test of 400 senders at 512 MiB then failed once, at a load average over 100. Its message was lost, and 13
 more runs passed, so the cause is unknown. With 487 MiB seen above, memory is the likeliest; purging now also begins
 within 512 MiB of the limit, which on so small a node is always. That guess was wrong:
-[faults.md](faults.md) has the cause, and how purging and overload went on.
+[faults.md](faults.md) has the cause, and [overload.md](overload.md) how purging went on.
 
 Not charged: the one record that each thread is decoding (a 1 MiB span of empty events took a node to 296 MiB), and
 64 KiB or 2 MiB of buffers for each HTTP/1 or HTTP/2 connection.
@@ -110,7 +110,7 @@ On two cores, 400,000 records/s were all acked, at 241,000 per CPU-second. Offer
 237,000 per CPU-second and a p99 of 2.9 s: refusing costs about 2%. Two runs that offered 500,000 and 600,000 acked only
 270,000 and 292,000 at an unchanged 229,000 per CPU-second, so they got little over one of their two cores.
 
-**The promise of 80% is not yet shown for uncompressed requests.** `stratum-lab check --scenario overload` acked 90% of
+**Uncompressed requests at first missed the promise of 80%** ([overload.md](overload.md) has the cure). `stratum-lab check --scenario overload` acked 90% of
 the peak in one run of 10 s, but failed two of 30 s with 66% and 69%, at load averages of 100 to 300. Noise is not all of
 it: in the last, the kernel's share of the ingesters' CPU rose from 8% to 30%. The suspects are reading refused bodies,
 and page faults once purging begins. On one core with `flood`, 312,000 records per CPU-second at light load fell to

@@ -1,0 +1,100 @@
+# Overload
+
+**Problem.** Offered five times what it can take, a cluster must go on acking over 80% of its peak. The test is `stratum-lab check --scenario overload
+--duration 60s`, which confines three servers to one core. Builds and machines are named in [faults.md](faults.md).
+
+## Queries against acks
+
+On quiet hardware overload was far worse than the 66% first seen: **36%** of the peak (build A). I expected the cost of reading refused bodies. But
+the checker's queries go on meanwhile, over ever more rows, and in build B they had 29% of the core. A query's GETs also shared the threads and
+connections of commits, and its call to the leader could open a connection that a later commit then waited on.
+
+`--scenario overload --duration 60s --settle 1s` on build B, two at a time; the share of the peak in each run:
+
+| queries' GETs | niceness of reads | freed pages near `--memory` | acked of peak |
+|---|---|---|---|
+| on the threads of writes | 0 | none kept | 60% |
+| on their own | 0 | none kept; kept 100 ms | 64%; 67% |
+| on their own | 5 | none kept; kept 100 or 500 ms; as usual | 81, 96%; 84, 87, 114%; 71% |
+| on their own | 8 | none kept; kept 100 or 500 ms | 95, 101%; 73, 103, 109, 112% |
+| **on their own** | **10** | none kept; **kept 100** or 500 ms | 81, 108%; 73, 90, 113% |
+
+The machines' own wandering drowns most of that, so profiles chose (ten shorter runs under `perf`, 74% to 130%). In overload, reads took 23% of
+the core at niceness 5, 10% at 8 and 6% at 10. The kernel took 24% for writes when no freed pages were kept, and 13 to 15% when they were kept for 100 ms, no more than with
+no purging at all. Reading refused bodies is within that.
+
+The builds that landed, under `--scenario overload --duration 60s`, one to a machine:
+
+| build | acked of peak |
+|---|---|
+| C | 130%, 106%, **79%** |
+| D | 96%, 90%, 87%, **78%**, and one machine lost; 30 s under `perf`: 88, 94, 106, 112% |
+| E | 98%, 91%, 88% |
+
+The peak is the best of three spells of 7.5 s, and these machines wander by more than the margin.
+
+The price is that about 45% of the checker's queries time out in such a run, against 22% before, and that other programs on the same cores also outrank a
+node's queries if it ingests. Switching the priority only under overload would be better, but a thread cannot get its priority back.
+The end-to-end tests that need no outside tools passed beside 16 and 40 busy loops on 8 cores.
+
+**The wedged node** of [checker.md](checker.md) did not come back, even on build A. The nearest I got was a node without a cache,
+on one core shared with 60 busy loops, under 60 endless scans with a deadline of 5 s:
+
+| build | ack p50 / p99 | slowest `/ready` | slowest 504 |
+|---|---|---|---|
+| A | 1.56 / 3.75 s | 1.69 s | 7.5 s |
+| C | 0.36 / 0.96 s | 0.77 s | 17.1 s |
+| E | 0.38 / 1.57 s | 0.98 s | 6.2 s |
+
+A starved thread's timer is late too, so the deadlines of SQL, search and Jaeger are also kept on the threads of writes. That of Flight is not.
+
+## What a refusal costs
+
+Two of those eleven runs of a minute had failed, so I profiled build G at its peak and in overload (once, on a busy machine; it acked 84%). Per cent of the core:
+
+| | at the peak | in overload |
+|---|---|---|
+| the kernel, receiving | 1.5 | 7.2, of which 6.0 is copying |
+| the kernel, sending | 1.0 | 2.5 |
+| hyper, axum and tokio | 3.4 | 6.2 |
+| page faults | 6.6 | 1.2 |
+| queries | 8.4 | 5.1 |
+
+So it was the refused bodies after all, which I had dismissed above. It was not accepting connections, purging or small batches (24,000 records a file, against 19,000),
+and under 1 refusal in 100 came from the full queue for decoding, which may refuse a body after keeping it.
+
+| option | verdict |
+|---|---|
+| close without reading | The client sees a reset, and not the 429 with its `Retry-After` |
+| hold refusals back, so that clients offer less | It would pass by making the overload less than fivefold |
+| read refused bodies at a low priority | It takes the time from queries, which have little left |
+| **have the kernel drop them (`MSG_TRUNC`)** | Kept (`net/src/discard.rs`), and the only one built. It works for HTTP/1 without TLS. Under TLS or gRPC a refused body is still copied, and those were not measured |
+
+The runs were chosen beforehand: twelve seeds for each build, four at a time on a rented machine of 32 cores with nothing else on it, the builds taking turns. Its host had other tenants,
+so each row says for how many CPU-seconds the machine waited for its host in those 200 s.
+
+| build | seeds | waited | acked of peak | thousands a second, acked |
+|---|---|---|---|---|
+| G | 1 to 4 | 1 | 90, 91, 88, 86% | 375 to 401 |
+| G | 5 to 8 | 263 | **56, 49, 43, 56%** | 186 to 217 |
+| G | 9 to 12 | 3 | 100, 84, 88, 91% | 340 to 350 |
+| H | 1 to 4 | 5 | 92, 88, 90, 104% | 389 to 402 |
+| H | 5 to 8 | 59 | **79.6**, 88, 81, 95% | 293 to 310 |
+| H | 9 to 12 | 10 | 102, 96, 98, 93% | 418 to 430 |
+| the commit before I | 21 to 24 | 19 | 99, 106, 96, 89% | 352 to 375 |
+| the commit before I | 25 to 28 | 327 | **74, 73, 70**, 83% | 252 to 267 |
+| the commit before I | 29 to 32 | 56 | 101, 101, 91, 94% | 350 to 357 |
+| I | 21 to 24 | 70 | 92, 89, 85, 91% | 345 to 366 |
+| I | 25 to 28 | 36 | 86, 86, 84, 100% | 366 to 383 |
+| I | 29 to 32 | 29 | 92, 84, 91, 94% | 327 to 342 |
+
+**Build I passed 12 of 12, with a median of 90% and 84% at least. With the kernel dropping bodies, 32 of 36 runs passed in all; without, 8 of 12.** Every failure
+came in a round whose host kept it waiting for 59 s or more. No server can make up for a core that is taken away after its peak was measured, so expect this test to fail now and then on a shared host.
+
+In the quiet rounds the median went from 89% (G) to 94% (H), and the kernel's share in overload from 11% to 8%. The peak did not fall (median 419,000 a second, then 438,000),
+and queries kept 4 to 5% of the core, with three in ten answered, before and after. What is left of refusing is about 5% of the core, spread thinly.
+
+I's sweep of freed memory may cost something. Its median is 8 points under that of the commit before it, leaving out the starved round. But both acked the same in
+overload (medians of 356,000 and 355,000), and the difference is in the peaks, which a sweep cannot raise. Its kernel share is about one point higher.
+
+One more run of H, under `perf` while the load average fell and rose around 90, gave 137%, and says nothing.
