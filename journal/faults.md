@@ -44,6 +44,7 @@ No record was lost or doubled, and no answer was wrong, in any run without a bug
 | B | the same with `--seed 2`, without the switches or hedging | 0 | 41.9M | 41,586 | **failed** `NoOrphans` (2) only; at most 847 MiB |
 | G | the same with `--seed 3`, on 32 cores at a load average of up to 100 | 0 | 41.7M | 41,226 | **failed** `PartialOnRequest`, once; at most 821 MiB |
 | H | the same, alongside | 0 | 41.7M | 41,067 | **failed** `PartialOnRequest`, 9 times; at most 820 MiB |
+| I | the same, stopped after 42 minutes for want of time | 0 | 30M | | not judged; its 6 partial answers would have **failed** it |
 
 **Real machines** were three servers, two compactors, the S3 stand-in on a disk, and the checker, each on its own. The 107 faults
 were partitions (between nodes and from the bucket, one-way too), power losses that dropped unsynced writes, kills and pauses of the leader,
@@ -99,9 +100,10 @@ Median MiB of 1,024 in each tenth:
 | H, leader, without a cache | 276 | 371 | 431 | 480 | 509 | 529 | 550 | 571 | 564 | 553 |
 | H, a follower | 320 | 455 | 475 | 517 | 538 | 620 | 600 | 619 | 638 | 626 |
 | H, another, its allocator changed after 36 minutes | 329 | 378 | 424 | 467 | 533 | 574 | **445** | **449** | **463** | **463** |
-SOAKC
+| I, leader, stopped after 42 minutes | 343 | 483 | 488 | 509 | 515 | 554 | 542 | | | |
+| I, a follower like it | 337 | 429 | 491 | 493 | 491 | 530 | 560 | | | |
 
-**The creep was the allocator's.** G's leader would pass `LevelMemory` (602 MiB in the middle fifth, 628 in the last), but every server
+**Much of the creep is the allocator's.** G's leader would pass `LevelMemory` (602 MiB in the middle fifth, 628 in the last), but every server
 crept, even the one that neither led nor cached, and each burst of wide scans left it a step higher. mimalloc gives back only huge pages that are
 wholly free, whatever its delay. With a debugger I told a running follower of H to give back pieces of 64 KiB too, and its heap fell from 481 MiB to 328 in 8 s.
 
@@ -109,6 +111,10 @@ wholly free, whatever its delay. With a debugger I told a running follower of H 
 |---|---|
 | pieces of 64 KiB always | Not built. It breaks up every huge page, and ingest without those ran at 171,000 records per CPU-second against 236,000 ([ingest.md](ingest.md)) |
 | **one such sweep every 30 s, only near the limit** | Kept (`stratum/src/scraps.rs`). A node with room keeps its scraps, so its size still rises until it is near the limit. [overload.md](overload.md) has the cost |
+
+The sweep lowers the line and does not flatten it. I's leader stood 54 to 63 MiB under G's in the fifth to seventh tenths, but rose by 54 from the third to the seventh, where G's rose by 131.
+Near the end, 60 MiB or so of scraps came back between two sweeps. What else grows was not measured; the caches that fill with the store's size are bounded.
+H's follower, which gave back small pieces all the time, was the flattest, so that is the thing to try next, at a price in overload.
 
 **My first suspect was the leader's own state,** and it was at most the 30 MiB or so between leader and follower. Claims, the roster, key locks, the
 timeline, removed entries, metrics' labels and a query node's maps are all pruned or bounded. SlateDB's caches were bounded, but badly: they kept every
@@ -124,3 +130,9 @@ The checker is stricter than the promise: it allows no partial answer before the
 A's other failures were 55 spills onto a full disk (1), and two reads of a snapshot at the very moment of its expiry. Those got the catalog's 503,
 "about to expire", which the checker allows only under a fault. It now waits out that margin and answers 410.
 B ended with a compaction backlog of 3 that three idle minutes did not clear. I did not find out why; G and H settled.
+
+## The cache's threads
+
+One mixed run (seed 863) took a node to 957 MiB after an overload. I ran it again and got 788, but saw 38 and 59 threads of writes on the nodes with a cache, and 21 on
+the one without. The cache had been opened on the runtime of writes, so each read of its disk could start a thread there, and the allocator keeps pages for every busy thread.
+It is now opened on that of transfers. The same seed then reached 772 MiB, which proves nothing: **the cause of the 957 is not known.**

@@ -89,12 +89,12 @@ so each row says for how many CPU-seconds the machine waited for its host in tho
 | I | 29 to 32 | 29 | 92, 84, 91, 94% | 327 to 342 |
 
 **Build I passed 12 of 12, with a median of 90% and 84% at least. With the kernel dropping bodies, 32 of 36 runs passed in all; without, 8 of 12.** Every failure
-came in a round whose host kept it waiting for 59 s or more. No server can make up for a core that is taken away after its peak was measured, so expect this test to fail now and then on a shared host.
+came in a round whose host kept it waiting for 59 s or more, though one such round passed. No server can make up for a core that is taken away after its peak was measured, so expect this test to fail now and then on a shared host.
 
 In the quiet rounds the median went from 89% (G) to 94% (H), and the kernel's share in overload from 11% to 8%. The peak did not fall (median 419,000 a second, then 438,000),
 and queries kept 4 to 5% of the core, with three in ten answered, before and after. What is left of refusing is about 5% of the core, spread thinly.
 
 I's sweep of freed memory may cost something. Its median is 8 points under that of the commit before it, leaving out the starved round. But both acked the same in
-overload (medians of 356,000 and 355,000), and the difference is in the peaks, which a sweep cannot raise. Its kernel share is about one point higher.
+overload (a median of 356,000), and the difference is in the peaks, which a sweep cannot raise. Its kernel share is about one point higher.
 
 One more run of H, under `perf` while the load average fell and rose around 90, gave 137%, and says nothing.
