@@ -14,6 +14,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [giving-way.md](giving-way.md) | keeping large queries out of the way of small ones |
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [compaction.md](compaction.md) | which files merge, and when |
+| [small-files.md](small-files.md) | 500 ingesters, and ten minutes without a compactor |
 | [cache.md](cache.md) | reading the bucket |
 | [catalog-at-scale.md](catalog-at-scale.md), [index-at-scale.md](index-at-scale.md), [full-rate.md](full-rate.md) | thirty days of catalog, fourteen of index, and the full rate on real machines |
 | [search-language.md](search-language.md), [page.md](page.md) | what people type and see |

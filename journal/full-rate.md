@@ -1,4 +1,4 @@
-# Kestrel's full rate, and 500 ingesters
+# Kestrel's full rate
 
 **Writing reaches the full rate on 20 cores. Queries beside it miss their targets, by more the longer it runs.**
 
@@ -39,26 +39,6 @@ uploaded for each kept. A dense record is 35 bytes. Twenty minutes do not show w
 Each shard used 0.2 to 0.3 of its 8 cores, and on average took 250 to 280 Mbit/s and served 650 to 840. They did not limit writing. Their busiest
 15 s served 1.4 to 2.2 Gbit/s, so they may have had a part in the slowest queries.
 
-## 500 ingesters
-
-500 processes on two machines, 200,000 records/s, 24 query cores, and 8 for the compactor and the catalog. One shard, 2M records preloaded.
-Both runs were shorter than the 30 minutes that we aimed for. No answer was wrong (one total in 20 checked), and the final counts were exact.
-
-| | every 30 s, 20 minutes | every second, 18 minutes |
-|---|---|---|
-| files flushed a second | 29 | 680 |
-| live files | 80 to 280 | 900 to 1,400, once 3,400 |
-| worst everyday p99, by minute | 0.55 to 0.89 s | 0.9 to 1.6 s, **twice 2.1** |
-| compactor stopped for | 10 minutes | 106 s only |
-| files then | 17,300 | 71,700 |
-| writes sent again | 1 in the whole run, cause unknown | none |
-| queries meanwhile | over 2 s from 8,700 files; 50 failed | 8.9 s at 39,000 files; 51 failed |
-| most memory of a query node, of 26 GiB | 15.5 GiB | 18.6 GiB |
-| drained, against how fast it grew | **2.8 times** | **0.3 to 0.4 times**; 2.7 with three compactors on the same cores |
-
-Ten minutes at one-second flushes were not tried: writes are refused from 200,000 unmerged files, which is five minutes (computed).
-A first run of 3 minutes at one-second flushes had a worst everyday p99 of 0.93 s.
-
 ## Bottlenecks
 
 1. **Joins take the query nodes' network.** 68 of the first 69 slow queries were joins, which read up to 1.2 GB each: the trace id of every span in
@@ -66,18 +46,13 @@ A first run of 3 minutes at one-second flushes had a worst everyday p99 of 0.93 
    that read 1 MB slowed with the rest. Turns ration the processor, and nothing rations the network. That this is the whole cause is not shown.
    Tried, and not merged: queries that have read 128 MiB share 32 MiB of reads in flight on each node. On the same store, from cold caches, two unchecked
    minutes had a worst everyday p99 of 3.9 and 2.7 s, against 4.9 and 6.5 s in the run's last two. That is too short to judge, and still a miss; more joins failed.
-2. **A compactor's slots wait for the bucket.** It runs as many merges as it has cores, and a merge of 256 tiny files is mostly round trips. Draining, it used
-   2.7 of 8 cores and gained 200 to 300 files/s. With two more processes on the machine it used 6.1 and gained 1,850. A slot should count only while it computes. Not changed.
-3. **Every query walks every unmerged file.** With the compactor stopped, query CPU followed the file count, from 1.3 cores in all to 18, with almost no change in
-   traffic. The profile is flat: iterators over directories' stretches, allocation, and zstd. Not changed.
 
 ## Wrong guesses
 
 - The 286 files of a service's last 15 minutes were expected to break first. Everyday kinds averaged 3 to 124 GETs, and their medians held.
-- 500 ingesters were expected to swamp the leader. It took their 680 commits a second in about 12 writes.
 
 ## Next
 
 - Share a sieved scan among nodes, and keep large reads from crowding out small ones. Then repeat the run, and once with `--everyday`.
 - Run for over an hour. Percentiles and counts by attribute read their whole window, and only the 15-minute windows were ever full of dense data.
-- The 30-minute runs, ten minutes without compactors at one-second flushes, and the most that each size of cluster can take.
+- The most that each size of cluster can take.
