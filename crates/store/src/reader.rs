@@ -22,6 +22,7 @@ use crate::{
     error::{Result, StoreError},
     join::join,
     reads::Reads,
+    throttle::Rank,
 };
 
 /// So that the throttle bounds the number of small GETs too.
@@ -71,6 +72,13 @@ impl Reader {
         Ok(found)
     }
 
+    /// It goes on whether or not this is polled again, and stops when this is dropped.
+    async fn in_task<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
+        let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
+        let outcome = AbortOnDropHandle::new(runtime.spawn(work)).await;
+        outcome.map_err(|error| StoreError::Unavailable(format!("a GET was stopped: {error}")))?
+    }
+
     #[cfg(test)]
     pub fn extents_in_flight(&self) -> usize {
         self.in_flight.lock().len()
@@ -112,8 +120,22 @@ impl Read<'_> {
         if indices.is_empty() {
             return Ok(Vec::new());
         }
-        // Before the GETs are made known, so that a small query never joins one that is still waiting for room.
-        let _room = self.reader.bucket.throttle.enter(self.reads, self.load_of(&indices)).await;
+        let Some(rank) = Rank::of(self.reads, self.load_of(&indices)) else { return self.fetch_now(indices).await };
+        // In a task of its own: room that went to a future which its query had stopped polling would never be given back.
+        let (reader, object, key, extents) =
+            (self.reader.clone(), self.object.clone(), self.key, self.extents.to_vec());
+        let (cache, reads) = (self.cache.cloned(), self.reads.clone());
+        let in_turn = async move {
+            // Before the GETs are made known, so that a small query never joins one that is still waiting for room.
+            let _room = reader.bucket.throttle.enter(rank).await;
+            let read =
+                Read { reader: &reader, object: &object, key, extents: &extents, cache: cache.as_ref(), reads: &reads };
+            read.fetch_now(indices).await
+        };
+        self.reader.in_task(in_turn).await
+    }
+
+    async fn fetch_now(&self, indices: Vec<usize>) -> Result<Vec<(usize, Bytes)>> {
         // Another scan of the same rows may have brought some meanwhile.
         let (mut found, indices): (Vec<_>, Vec<_>) = indices.into_iter().partition_map(|index| {
             let cached = self.cache.and_then(|cache| cache.in_memory(&self.key(index)));
@@ -170,12 +192,8 @@ impl Read<'_> {
             cache: self.cache.cloned(),
             reads: self.reads.clone(),
         };
-        let runtime = self.reader.runtime.clone().unwrap_or_else(Handle::current);
-        let fetched = async move {
-            let outcome = AbortOnDropHandle::new(runtime.spawn(get.run())).await;
-            outcome.map_err(|error| StoreError::Unavailable(format!("a GET was stopped: {error}")))?
-        };
-        fetched.boxed().shared()
+        let reader = self.reader.clone();
+        async move { reader.in_task(get.run()).await }.boxed().shared()
     }
 }
 

@@ -199,3 +199,18 @@ async fn a_small_object_is_fetched_once_and_verified_by_its_parts() {
     assert_eq!(store.read_small(&name(3), 1_000, &extents[..1], &reads).await.unwrap(), expected[..1]);
     assert!(matches!(store.read_small(&name(3), 1_000, &extents, &reads).await, Err(StoreError::Damaged(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_query_that_stops_polling_its_reads_holds_up_no_other() {
+    let (faults, store, object) = faulty().await;
+    let (extents, expected) = parts(&object, &[(0, 1 << 20)]);
+    let ([stalled, other], name) = ([(); 2].map(|()| Reads::default()), name(1));
+    [&stalled, &other].into_iter().for_each(|reads| reads.expect(1 << 30));
+    faults.inject([SLOW; 100]);
+    let mut unpolled: Vec<_> = (0..100).map(|_| Box::pin(store.read(&name, &extents, &stalled))).collect();
+    for read in &mut unpolled {
+        assert!(futures::poll!(read).is_pending());
+    }
+    let read = tokio::time::timeout(Duration::from_secs(60), store.read(&name, &extents, &other)).await;
+    assert_eq!(read.unwrap().unwrap(), expected);
+}

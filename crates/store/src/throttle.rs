@@ -42,19 +42,33 @@ pub(crate) struct Room {
     bytes: u64,
 }
 
+/// The place in the queue of one read.
+pub(crate) struct Rank {
+    fourfolds: u32,
+    query: u64,
+    bytes: u64,
+}
+
+impl Rank {
+    /// Counts the read against its query. `None` if that has read little, and need not wait.
+    pub fn of(reads: &Reads, bytes: u64) -> Option<Self> {
+        let fourfolds = (reads.ask(bytes) / FREE_BYTES).checked_ilog2()? / 2;
+        Some(Self { fourfolds, query: reads.arrival(), bytes })
+    }
+}
+
 impl Throttle {
-    /// `None`, at once, for a query that has read little.
-    pub async fn enter(self: &Arc<Self>, reads: &Reads, bytes: u64) -> Option<Room> {
-        let rank = (reads.ask(bytes) / FREE_BYTES).checked_ilog2()? / 2;
+    /// The caller must be polled until it has dropped the room.
+    pub async fn enter(self: &Arc<Self>, Rank { fourfolds, query, bytes }: Rank) -> Room {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.0.lock();
             state.arrivals += 1;
-            let key = (rank, reads.arrival(), state.arrivals);
+            let key = (fourfolds, query, state.arrivals);
             state.waiting.insert(key, (bytes, sender));
         }
         self.leave(0);
-        receiver.await.ok()
+        receiver.await.expect("a waiter leaves the queue only with room")
     }
 
     /// Takes the size of any GET's reply, and the time from its first byte to its last.
@@ -139,19 +153,20 @@ mod tests {
     async fn a_small_query_never_waits_and_the_lesser_reader_goes_first() {
         let throttle = Arc::new(Throttle::default());
         let [holder, huge, abandoned, large, small] = [(); 5].map(|()| Reads::default());
-        let held = throttle.enter(&holder, 64 << 20).await;
+        let enter = |reads| throttle.enter(Rank::of(reads, 64 << 20).unwrap());
+        let held = enter(&holder).await;
         huge.expect(1 << 30);
-        let mut waits = [&huge, &abandoned, &large].map(|reads| throttle.enter(reads, 64 << 20).boxed());
+        let mut waits = [&huge, &abandoned, &large].map(|reads| enter(reads).boxed());
         for wait in &mut waits {
             assert!(poll!(wait).is_pending());
         }
-        assert!(throttle.enter(&small, 1 << 20).await.is_none());
+        assert!(Rank::of(&small, 1 << 20).is_none());
 
         let [mut huge_wait, abandoned_wait, large_wait] = waits;
         drop((abandoned_wait, held));
         let room = large_wait.await;
         assert!(poll!(&mut huge_wait).is_pending());
         drop(room);
-        assert!(huge_wait.await.is_some());
+        huge_wait.await;
     }
 }
