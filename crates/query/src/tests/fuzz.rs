@@ -11,7 +11,10 @@ use std::{
 };
 
 use datafusion::{
-    execution::SessionState, logical_expr::Volatility, prelude::SessionContext, sql::sqlparser::keywords::ALL_KEYWORDS,
+    execution::{SessionState, SessionStateBuilder},
+    logical_expr::Volatility,
+    prelude::SessionContext,
+    sql::sqlparser::keywords::ALL_KEYWORDS,
 };
 use stratum_fuzz::{IndexedRandom, Rng, SmallRng, edge};
 use stratum_model::Signal;
@@ -249,6 +252,8 @@ fn fuzz_sql() {
         let mut row_by_row = state.clone();
         row_by_row.config_mut().options_mut().set("datafusion.execution.batch_size", "1").unwrap();
         let row_by_row = SessionContext::new_with_state(row_by_row);
+        // Its optimiser may drop a mistake that ours keeps.
+        let unoptimised = SessionStateBuilder::from(state.clone()).with_optimizer_rules(Vec::new()).build().into();
         let names = Names::of(&state);
         let is_valid = &|sql: &str| target.is_valid(&state, sql);
         stratum_fuzz::run(1500, BYTES_MAX, |random| {
@@ -272,7 +277,9 @@ fn fuzz_sql() {
                     }
                 }
                 Err(QueryError::Invalid(error)) if writer.is_mild => {
-                    assert!(target.expected(&plain, &sql).is_none(), "{error:.200}, for {sql}");
+                    let is_rightly_refused = target.expected(&plain, &sql).is_none()
+                        || target.refusal(&unoptimised, &sql).is_some_and(|refusal| refusal == *error);
+                    assert!(is_rightly_refused, "{error:.200}, for {sql}");
                 }
                 _ => {}
             }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use arrow::util::display::ArrayFormatter;
-use datafusion::execution::SessionState;
+use datafusion::{execution::SessionState, prelude::SessionContext};
 use stratum_model::{Signal, Tenant};
 use tokio::runtime::Runtime;
 
@@ -47,10 +47,20 @@ impl Target {
         plan.and_then(|plan| plain.analyzer().execute_and_check(plan, plain.config_options(), |_, _| {})).is_ok()
     }
 
+    /// Why DataFusion alone refuses it, if it does.
+    pub fn refusal(&self, plain: &SessionContext, sql: &str) -> Option<String> {
+        let error = self.collect(plain, sql).err()?;
+        Some(QueryError::from(error).to_string())
+    }
+
+    fn collect(&self, plain: &SessionContext, sql: &str) -> datafusion::error::Result<Vec<arrow::array::RecordBatch>> {
+        stratum_fuzz::uncounted(|| self.runtime.block_on(async { plain.sql(sql).await?.collect().await }))
+    }
+
     /// What DataFusion alone answers, in order of the rows' text.
-    pub fn expected(&self, plain: &datafusion::prelude::SessionContext, sql: &str) -> Option<Vec<String>> {
+    pub fn expected(&self, plain: &SessionContext, sql: &str) -> Option<Vec<String>> {
         stratum_fuzz::uncounted(|| {
-            let batches = self.runtime.block_on(async { plain.sql(sql).await?.collect().await }).ok()?;
+            let batches = self.collect(plain, sql).ok()?;
             // It can name a time zone that there is not, and then the answer has no text.
             let mut columns = batches.iter().flat_map(|batch| batch.columns());
             columns
