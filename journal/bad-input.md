@@ -4,92 +4,74 @@ No request and no stored byte may crash a node, exhaust its memory or hold one o
 
 ## SQL
 
-111 hand-written queries were sent to a node with `--memory 512MiB`, 10,001 rows and a deadline of 1.5 s. A watchdog killed it at
-1,000 MiB. Before this work **68 of them did harm**; the shortest was `SELECT repeat('x', 2000000000)`.
+111 hand-written queries were sent to a node with `--memory 512MiB` and a deadline of 1.5 s. Before this work **68 did harm**: 10 aborted
+it, 37 took it over `--memory` and 21 held a thread. The shortest was `SELECT repeat('x', 2000000000)`. None could write or read a file.
 
-| harm | queries | examples |
+| option | verdict |
+|---|---|
+| Stop the query in the allocator | It would catch everything, but an allocator may not unwind. Not built |
+| Run SQL in a child process | Complete too, but the scan, the cache and the snapshot would cross a pipe. Not built |
+| Remove the functions that amplify | `\|\|`, a long literal and a join amplify too, and `replace` is everyday SQL |
+| Bound each stage before it starts | **Chosen**; `crates/query/src/sql/guard/mod.rs` has the map. It is a list, so it can have gaps, and each new DataFusion must be fuzzed again |
+
+A worst case is useless as a verdict: `regexp_replace(body, '[0-9]+', '<n>', 'g')` could triple its input and never does. So such a call
+is made in slices, and only what it really returned stays charged, for as long as a weak reference finds it alive.
+
+### Deep types were the wrong guess
+
+Two fuzz cases built deeply nested types, and we took a limit on depth to be the cure. It would have cured neither.
+
+- Maps nested eight deep asked for 3 GB, but so did **three**. DataFusion builds a nested value from a slice for each row, and Arrow
+  gives the result every text buffer of every slice, so the list grows by the rows at each step. `buffers.rs` gathers them.
+- `array_repeat` inside twenty `CASE`s hung, but so does any function. DataFusion keeps no expression's type, and works some out twice.
+
+So the generator was taught to stack any step that can take its own result. All six of its first runs died within 6,000 cases. It found the
+same doubling in calls by a second name (`length(length(...))`, 30 deep, asked for over 2 GB), casts, `coalesce`, subqueries and `WITH` inside
+`WITH`. `syntax.rs` and `weight.rs` now count each as DataFusion pays for it. Depth is bounded too, for the stack's sake.
+Our own cure once caused it: charging each `CASE` put a function between every two. The fuzzer found that within minutes.
+
+### Regular expressions
+
+`regexp_count(s, 'y*z|y')` is quadratic. Pricing each search at its worst would refuse ordinary ones, and rehearsing it against the clock
+would do the work twice. So `matches.rs` does the three functions that search repeatedly, and looks at the clock between matches.
+On 500,000 `y` it now stops at its deadline. The price, in CPU milliseconds on 200,000 lines, on a busy machine:
+
+| | DataFusion's | ours |
 |---|---|---|
-| abort | 10 | `1+1+...` and `EXPLAIN EXPLAIN ...` (stack); `GROUP BY ... ORDER BY max(..) LIMIT 10000000000` and a large centroid count (one allocation) |
-| over `--memory` | 37 | `repeat`, `lpad`, `range`, towers of `replace`; a 200 KB literal copied to each row; `sum(v) OVER ()` on a long input; `CUBE` of 30 keys |
-| a thread held past the deadline | 21 | 45 unclosed `CAST(`, which the parser tries in two ways each; `WITH` tables that double; `median` over a wide frame |
+| `regexp_like`, which is unchanged | 44, 56 | 46, 48, 54 |
+| `regexp_count` of `\d+` | 158, 180 | 266, 296, 298 |
+| `regexp_replace` of every `\d+` | 296, 320 | 314, 366, 376 |
 
-None could write, change a setting or read a file.
-
-### Options
-
-- **Stop the query in the allocator.** It would catch everything. But an allocator may not unwind, and returning null aborts. Not built.
-- **Run SQL in a child process.** Also complete, but the scan, the cache and the snapshot would all have to cross a pipe. Not built.
-- **Remove the functions that amplify.** `||`, a long literal and a join amplify too, and `replace` is everyday SQL.
-- **Bound each stage before it starts.** Chosen; `crates/query/src/sql/guard/mod.rs` has the map. It is a list, so it can have gaps, and
-  each new DataFusion must be fuzzed again. The generator takes its functions from DataFusion's registry for that reason.
-
-Three things were not obvious.
-
-- A worst case is useless as a verdict: `regexp_replace(body, '[0-9]+', '<n>', 'g')` could triple its input and never does. So a call whose
-  worst case is large is made in slices, and only what it really returned stays charged. Slices also let the deadline in.
-- Nothing says when a function's result has been used. The meter keeps a weak reference, and stops charging when that is dead.
-- The optimiser calls functions on constants before the query has a meter. They refuse to make over 1 KiB there, and DataFusion then
-  leaves the call for run time, where it is charged.
-
-With the first version, 3 of the 111 still did harm. Two are cured (the grouping limit, and a join's pieces that never yielded).
-
-### Wrong guesses
-
-- Weighing the plan would catch `struct(x, x)` doubling through `WITH` tables. It did with 40 steps only because that is many tables;
-  16 steps of four fields hung inside the planner, before there was a plan. Hence `breadth.rs`.
-- Slices are free. `concat` sizes its result by all the bytes behind a slice, and a test held 346 MB against a limit of 64 MiB. They are now copied.
-- Counting a `WITH` table both where it is defined and where it is used is close enough. It refused a plain chain of 20.
+A pattern takes memory too: a place for each group at each state (10 GB for 40 KB of `(a?)`, computed), and over 2 GB to parse 8 MB.
+`patterns.rs` checks each, even one that is computed or smuggled in as flags.
 
 ### Still open
 
-- **One regular expression on one long value cannot be interrupted.** `regexp_count(body, 'y*z|y')` is quadratic, and on a body of
-  500,000 `y` it holds a query thread past its deadline. Pricing every search at its worst would refuse ordinary ones.
-- Planning still cannot be interrupted. The slowest that was found within the limits, 490 additions, took 1.4 s on a busy machine.
+- **One search of one text cannot be interrupted.** It takes the text's length times the pattern's: `[0-7].{1000}x` took 7.9 s on 1 MB of hex,
+  and a query can make a text of tens of megabytes. `LIKE` and `has_token` are alike. It holds a query thread, but takes no more memory.
+- Planning and compiling patterns cannot be interrupted. The slowest found within the limits took 11 s: 1,750 wide classes, ignoring case.
 - Working memory is at least 128 MiB for all queries together, so on a node under about 512 MiB it is not inside `--memory`.
+- DataFusion panics on a few calls, such as `lpad` to a column of negative lengths. That fails the one query.
+- DataFusion's `array_has([a, b], 'x')` is NULL if `b` is, but false if the list is made otherwise. We answer as it does. The fuzzer met this
+  once, as a wrong answer, and can again.
 
 ## Fuzzing
 
-The harnesses are tests named `fuzz_*`, on `crates/fuzz`. They mutate valid input with knowledge of its structure, and an allocator counts
-what each case holds. None is guided by coverage, which would need a second build of every dependency.
+The harnesses are tests named `fuzz_*`, on `crates/fuzz`, and `make fuzz` runs them. They damage valid input with knowledge of its structure,
+mend the lengths and checksums around the damage, and count what each case holds. None is guided by coverage, which would need a second
+build of every dependency. SlateDB's own files are not fuzzed. With mild arguments, SQL must get plain DataFusion's answer.
 
-- **OTLP**: one message is changed, however deep, and the lengths around it are mended. What is accepted is also stored, merged and read back.
-- **Stored objects**: the change is made inside a zstd frame or beside it, and lengths and checksums are then made to fit.
-- **Catalog**: the simulated cluster, with charter, lease, ledger rows and peer messages garbled as they are read. SlateDB's own files are not fuzzed.
-- **SQL**: with mild arguments the answer must be plain DataFusion's, which is what shows that the guards change no answer.
+@TABLE@
 
-Each was meant to run for ten CPU-minutes. **None did**: the machine was busy, and these are the times that they got. `make fuzz` runs them all.
+What earlier runs found, beside the above. All are cured.
 
-| test | cases | accepted | CPU seconds | most held | found |
-|---|---|---|---|---|---|
-| protobuf | 1,223,125 | 58% | 149 | 46 MB | nothing |
-| JSON | 1,340,040 | 17% | 136 | 37 MB | nothing |
-| gzip and zstd | 481,345 | 5% | 139 | 83 MB | nothing |
-| data files, before the cure | 8,191 | | 62 | | a hang |
-| data files, after | 80,706 | 37% | 137 | 56 MB | nothing |
-| indexes | 1,229,879 | 55% | 405 | 60 MB | nothing |
-| rollups | 2,046,695 | 36% | 395 | 67 MB | nothing |
-| catalog | 136,330 | 73% | 411 | 0.5 MB | nothing |
-| SQL | 92,650 | 14% of the first 15,444 | 137 | 160 MB in those | a hang, which ended the run |
+| in | finding |
+|---|---|
+| data files | Parquet's reader loops for ever on a map's page with too many values, and skips a text by an unchecked length. `data/page.rs` counts first |
+| catalog | A panic on an absurd uptime in a leader's reply |
+| Jaeger | Thousands of tags overflowed the test's stack, and 8,000 held a real node's thread for over 20 s. A search may have 64 |
+| fan-out | Arrow's reader asked for the 137 GB that a damaged reply claimed. Other damage still panics in it, which fails only that query |
+| SQL's answers | A remembered aggregate served a NULL list of another type. `to_char` of one time used the first row's format for every row |
 
-- A map's page that claims more values than its repetition levels hold makes Parquet's reader loop for ever. `data/page.rs` now counts them first,
-  and bounds the other counts that the reader allocates by. Parquet also panics on malformed pages in ten places or more; those were already caught.
-- The planner reads the arguments of `map(...)` twice, so nested calls took exponential time. `syntax.rs` now counts them twice.
-
-### The second round, of 640 to 720 seconds each
-
-These are wall seconds on a busy machine, so some may be short of ten CPU-minutes. Longer runs found more, and **SQL is still not safe from a hostile user**.
-
-| test | cases | found |
-|---|---|---|
-| protobuf; JSON; gzip and zstd | 10.6M; 9.8M; 2.7M | nothing |
-| catalog | 240,915 | a panic on an absurd uptime in a leader's reply; fixed |
-| data files | | Parquet's reader skips a plain text by its length unchecked, and then asks for exabytes. `data/page.rs` now adds the lengths up first |
-| data files, indexes and rollups, after that | 0.7M; 1.9M; 3.1M, in 32 CPU-minutes | nothing |
-| SQL, ended each time by what it found | about five CPU-minutes | `CASE` nested in conditions plans in exponential time; now refused. And the two below |
-
-**Open.** Both build deeply nested types. To see one: `STRATUM_FUZZ_SEED=N cargo test --release -p stratum-query --lib fuzz_ -- --nocapture`.
-
-- Seeds 1798784524108670 and 1798783683025013: one holds a thread for over a minute, and the other asks for 3 GB. One wraps `array_repeat` in `CASE`
-  some twenty deep, and the other nests maps eight deep through `WITH`. A limit on how deeply a type may nest, in every expression, should end both.
-
-Not fuzzed: the messages by which query nodes share a scan, Flight SQL's framing, the search language and Jaeger's parameters.
+Four failures were the SQL harness's own. It counted as the node's memory its own 60 MB of text, and the reference engine's. It compared answers
+that DataFusion itself gives otherwise row by row, or that describe the plan (`arrow_field`). And it wanted an answer where only the optimiser drops a mistake.
