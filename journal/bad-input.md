@@ -61,7 +61,25 @@ The harnesses are tests named `fuzz_*`, on `crates/fuzz`, and `make fuzz` runs t
 mend the lengths and checksums around the damage, and count what each case holds. None is guided by coverage, which would need a second
 build of every dependency. SlateDB's own files are not fuzzed. With mild arguments, SQL must get plain DataFusion's answer.
 
-@TABLE@
+From new seeds, on the server's code as of "Charge only the outermost of a chain of CASEs". The time is the test's own thread's.
+
+| test | CPU minutes | cases | accepted | most held | slowest | failures |
+|---|---|---|---|---|---|---|
+| SQL | 33.4 | 995,443 | 16% | 197 MB | 1.95 s | 1 |
+| the search routes | 10.0 | 155,516 | 40% | 9 MB | 1.23 s | 0 |
+| Jaeger's parameters | 10.0 | 186,688 | 67% | 3 MB | 0.38 s | 0 |
+| Flight SQL | 10.0 | 4,768,380 | 16% | 42 MB | 1.59 s | 0 |
+| OTLP protobuf | 10.0 | 8,395,431 | 57% | 66 MB | 0.25 s | 0 |
+| OTLP JSON | 10.0 | 7,629,148 | 17% | 37 MB | 0.10 s | 0 |
+| gzip and zstd | 10.0 | 2,258,853 | 5% | 83 MB | 0.08 s | 0 |
+| data files | 10.0 | 615,016 | 35% | 59 MB | 0.14 s | 0 |
+| indexes | 10.0 | 1,769,208 | 55% | 60 MB | 0.22 s | 0 |
+| rollups | 10.0 | 3,058,183 | 36% | 67 MB | 0.22 s | 0 |
+| catalog | 10.0 | 196,556 | 73% | 0.4 MB | 0.01 s | 0 |
+| fan-out messages | 10.0 | 70,782 | 67% | 46 MB | 0.47 s | 0 |
+
+No case aborted, hung or held too much. The one failure is open, and harmless: we refuse `-to_timestamp_nanos(0, s, s)`, the negative of
+a time, which DataFusion answers (seed 1798793552470001761). Fan-out is checked for harm only, since a damaged reply that parses is believed.
 
 What earlier runs found, beside the above. All are cured.
 
