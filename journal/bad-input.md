@@ -93,3 +93,4 @@ What earlier runs found, beside the above. All are cured.
 
 Four failures were the SQL harness's own. It counted as the node's memory its own 60 MB of text, and the reference engine's. It compared answers
 that DataFusion itself gives otherwise row by row, or that describe the plan (`arrow_field`). And it wanted an answer where only the optimiser drops a mistake.
+A review of those four found one too lax: it passed any answer where DataFusion had two. Ours must now be one of them. The runs above had the lax rule.

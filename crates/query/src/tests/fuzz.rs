@@ -248,7 +248,7 @@ fn fuzz_sql() {
     Target::with(|target| {
         let plain = target.fixture.plain();
         let state = plain.state();
-        // Some of DataFusion's functions answer otherwise for a constant than for a column. Then it has no one answer.
+        // Some of DataFusion's functions answer otherwise for a constant than for a column. Then ours must be one of its two.
         let mut row_by_row = state.clone();
         row_by_row.config_mut().options_mut().set("datafusion.execution.batch_size", "1").unwrap();
         let row_by_row = SessionContext::new_with_state(row_by_row);
@@ -270,7 +270,7 @@ fn fuzz_sql() {
                     let expected = target.expected(&plain, &sql);
                     let answers = expected.map(|lines| (lines, sorted_lines(batches)));
                     if let Some((expected, given)) = answers.filter(|(expected, given)| expected != given)
-                        && target.expected(&row_by_row, &sql).as_ref() == Some(&expected)
+                        && target.expected(&row_by_row, &sql).as_ref() != Some(&given)
                     {
                         let first = expected.iter().zip(&given).find(|(expected, given)| expected != given);
                         panic!("a wrong answer to {sql}: {} rows for {}, {first:?}", given.len(), expected.len());
