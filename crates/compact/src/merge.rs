@@ -182,3 +182,26 @@ fn give_way(niceness: i32) {
         unsafe { nix::libc::nice(niceness) };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::TimeRange;
+
+    use super::*;
+    use crate::policy::made_up_file;
+
+    #[test]
+    fn a_merge_may_lose_rows_only_of_inputs_that_have_begun_to_expire_and_gain_none() {
+        let file = |rows, min| Entry { rows, times: TimeRange { min, max: 200 }.into(), ..made_up_file(0, 0) };
+        let job = Job { step: Step::First, inputs: vec![file(10, 100).into(), file(5, 150).into()] };
+        let mut index = file(1000, 100);
+        index.object.kind = Kind::Index;
+        let allowed = |keep_since| {
+            let passes =
+                |&rows: &u64| check_rows(&job, &[file(1, 100), file(rows - 1, 100), index.clone()], keep_since).is_ok();
+            (1..20).filter(passes).collect::<Vec<_>>()
+        };
+        assert_eq!(allowed(100), [15]);
+        assert_eq!(allowed(101), Vec::from_iter(5..=15));
+    }
+}

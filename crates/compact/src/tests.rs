@@ -10,9 +10,15 @@ use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
 };
+use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{backlog::Backlog, policy::Limits, *};
+use super::{
+    backlog::Backlog,
+    merge::{MergeError, Merger},
+    policy::{Job, Limits, Step},
+    *,
+};
 
 const CONFIG: Config = Config { memory_bytes: 1 << 30, cores: 2 };
 
@@ -136,6 +142,26 @@ async fn unreadable_files_stay_and_hold_up_no_others() {
     let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 2).await;
     assert_eq!(cluster.merged(&settled).await, [vec![0, 2, 4]].into());
     assert_eq!((counts(&settled), settled.totals_of_all().rows), ([3, 0, 1], 5));
+}
+
+#[tokio::test]
+async fn a_merge_that_writes_too_few_rows_is_not_swapped_in() {
+    let cluster = Cluster::start().await;
+    let files = async || entries(&cluster.catalog.snapshot(None).await.unwrap(), Kind::Data).collect::<Vec<_>>();
+    cluster.flush(&[1, 2]).await;
+    let flushed = files().await;
+    // By this entry no row has expired, yet the merge drops one.
+    let keep_since = cluster.noon + 2;
+    let untrue = Entry { times: TimeRange::at(keep_since).into(), ..Entry::clone(&flushed[0]) };
+    cluster.catalog.swap(flushed, vec![untrue]).await.unwrap();
+
+    let job = Job { step: Step::First, inputs: files().await };
+    let (catalog, store) = (cluster.catalog.clone(), cluster.store.clone());
+    let merger =
+        Merger { catalog, store, limits: Limits::within(CONFIG.memory_bytes), cores: Semaphore::new(1).into() };
+    let outcome = merger.merge(&job, keep_since, &Default::default()).await;
+    assert!(matches!(&outcome, Err(MergeError::Bug(why)) if why == "a merge of 2 rows wrote 1"), "{outcome:?}");
+    assert_eq!(files().await, job.inputs);
 }
 
 /// This catalog has no policy to count by, as when the policy would no longer start a merge that is under way.

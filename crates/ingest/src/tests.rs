@@ -4,13 +4,24 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all};
 use stratum_catalog::{Catalog, Settings};
-use stratum_model::{DAY, Kind, Log, Nanos, Origin, Rejection, Signal, Tenant};
+use stratum_format::RowsBuilder;
+use stratum_model::{
+    DAY, Entry, Kind, Log, Nanos, Origin, Part, Rejection, Signal, Span, SpanId, Tenant, TimeRange, TraceId,
+};
 use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
 };
 
-use crate::*;
+use crate::{
+    batch::Batcher,
+    copies::{Copies, Reply},
+    flush::{Flusher, Member},
+    identity::Identity,
+    lane::Lane,
+    memory::Budget,
+    *,
+};
 
 const NEVER: Duration = Duration::from_hours(24);
 
@@ -36,6 +47,21 @@ impl Cluster {
     fn ingester(&self, flush_interval: Duration) -> Ingester {
         let config = Config { flush_interval, memory_bytes: 16 << 20, peak_memory_bytes: 0, cores: 2 };
         Ingester::new(self.catalog.clone(), Store::from_object_store(self.bucket.clone()), config)
+    }
+
+    fn flusher(&self) -> Flusher {
+        let store = Store::from_object_store(self.bucket.clone());
+        Flusher { catalog: self.catalog.clone(), store, encoding: Lane::new(1) }
+    }
+
+    /// A decoded request of one log, and where its answer will come.
+    fn member(&self) -> (Member, Reply) {
+        let identity = Identity::new(&Tenant::default(), Signal::Logs, None);
+        let memory = Budget::new(16 << 20, 0).admit().unwrap();
+        let mut intake = Intake::new(Signal::Logs, self.catalog.clock().unwrap(), identity, memory);
+        intake.push_log(&Origin::default(), &mut Log { body: "a".into(), ..Log::default() }).unwrap();
+        let (reply, promise) = Arc::<Copies>::default().enter(None);
+        (Member { request: intake.finish().unwrap(), promise: promise.unwrap() }, reply)
     }
 
     /// Files and rows.
@@ -171,4 +197,82 @@ async fn a_drain_flushes_in_one_file_even_what_clients_have_left() {
     ingester.drain().await;
     assert_eq!(cluster.stored().await, (1, 2));
     assert!(matches!(write(&ingester, "c", &[cluster.now]).await, Err(WriteError::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
+    const FILES: u64 = 200_000;
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(Duration::ZERO);
+    let admitted = ingester.admit().unwrap();
+    let file = |_| Entry {
+        object: cluster.catalog.new_object(&Tenant::default(), Kind::Data).unwrap(),
+        signal: Signal::Logs,
+        bytes: 100,
+        rows: 1,
+        times: TimeRange::at(cluster.now).into(),
+        services: Default::default(),
+        part: Part::WHOLE,
+        merges: 0,
+        covered: false,
+        directory: Default::default(),
+    };
+    cluster.catalog.swap(Vec::new(), (0..FILES).map(file).collect()).await.unwrap();
+
+    let refusal = Some(WriteError::Overloaded("compaction has fallen behind"));
+    let mut log = Log { time: cluster.now, ..Log::default() };
+    let decode = move |intake: &mut Intake| intake.push_log(&Origin::default(), &mut log);
+    assert_eq!(ingester.write(admitted, envelope(), decode.clone()).await.err(), refusal, "at its commit");
+    assert_eq!(cluster.stored().await, (FILES, FILES));
+    assert_eq!(ingester.admit().err(), refusal, "before its body is read");
+
+    let snapshot = cluster.catalog.snapshot(None).await.unwrap();
+    let two = snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL).take(2).collect();
+    cluster.catalog.swap(two, Vec::new()).await.unwrap();
+    assert_eq!(cluster.stored().await.1, FILES - 2);
+    ingester.write(ingester.admit().unwrap(), envelope(), decode).await.unwrap();
+    assert_eq!(cluster.stored().await.1, FILES - 1);
+}
+
+#[tokio::test]
+async fn a_request_that_breaks_the_encoder_fails_alone() {
+    let cluster = Cluster::new().await;
+    let (mut members, replies): (Vec<_>, Vec<_>) = (0..5).map(|_| cluster.member()).unzip();
+    // A span among logs has no body to copy, and the encoder panics.
+    let mut spans = RowsBuilder::new(Signal::Spans);
+    spans.push_span(&Span { start: cluster.now, ..Span::new(TraceId([1; 16]), SpanId([1; 8])) });
+    members[3].request.parts.push(spans.finish());
+
+    cluster.flusher().flush(&Tenant::default(), members).await;
+    let answers = join_all(replies.into_iter().map(Reply::wait)).await;
+    assert!(matches!(answers[..], [Ok(_), Ok(_), Ok(_), Err(WriteError::Unavailable(_)), Ok(_)]), "{answers:?}");
+    assert_eq!(cluster.stored().await, (3, 4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_comes_as_its_batch_closes_is_stored_in_that_or_the_next() {
+    // A batch that has both an arrival and a reason to close sees either first, by chance.
+    const ROUNDS: u64 = 40;
+    let cluster = Cluster::new().await;
+    let batcher = Arc::new(Batcher {
+        flusher: cluster.flusher(),
+        budget: Budget::new(16 << 20, 0),
+        flush_interval: NEVER,
+        bytes_max: usize::MAX,
+        draining: Default::default(),
+        tasks: Default::default(),
+        open: Default::default(),
+    });
+    batcher.draining.cancel();
+    for _ in 0..ROUNDS {
+        // The first finds the last round's batch closed. The second joins one that is about to close.
+        let answers = [cluster.member(), cluster.member()].map(|(member, reply)| {
+            batcher.add(Tenant::default(), member);
+            reply.wait()
+        });
+        for answer in answers {
+            answer.await.unwrap();
+        }
+    }
+    assert_eq!(cluster.stored().await, (ROUNDS, 2 * ROUNDS));
 }
