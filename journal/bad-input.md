@@ -11,7 +11,7 @@ it, 37 took it over `--memory` and 21 held a thread. The shortest was `SELECT re
 |---|---|
 | Stop the query in the allocator | It would catch everything, but an allocator may not unwind. Not built |
 | Run SQL in a child process | Complete too, but the scan, the cache and the snapshot would cross a pipe. Not built |
-| Remove the functions that amplify | `\|\|`, a long literal and a join amplify too, and `replace` is everyday SQL |
+| Remove the functions that amplify | `\|\|`, a long literal and a join amplify too, and `replace` is everyday SQL. Never committed |
 | Bound each stage before it starts | **Chosen**; `crates/query/src/sql/guard/mod.rs` has the map. It is a list, so it can have gaps, and each new DataFusion must be fuzzed again |
 
 A worst case is useless as a verdict: `regexp_replace(body, '[0-9]+', '<n>', 'g')` could triple its input and never does. So such a call
@@ -28,12 +28,14 @@ Two fuzz cases built deeply nested types, and we took a limit on depth to be the
 So the generator was taught to stack any step that can take its own result. All six of its first runs died within 6,000 cases. It found the
 same doubling in calls by a second name (`length(length(...))`, 30 deep, asked for over 2 GB), casts, `coalesce`, subqueries and `WITH` inside
 `WITH`. `syntax.rs` and `weight.rs` now count each as DataFusion pays for it. Depth is bounded too, for the stack's sake.
+That limit, `types.rs`, was never committed alone: it came with `buffers.rs`, in "Bound nested types, patterns, repeated searches and the retyping of expressions" (d4f9cb3).
 Our own cure once caused it: charging each `CASE` put a function between every two. The fuzzer found that within minutes.
+It is in "Charge what a cast or a CASE copies" (588b251), and the cure is "Charge only the outermost of a chain of CASEs" (92015c3).
 
 ### Regular expressions
 
 `regexp_count(s, 'y*z|y')` is quadratic. Pricing each search at its worst would refuse ordinary ones, and rehearsing it against the clock
-would do the work twice. So `matches.rs` does the three functions that search repeatedly, and looks at the clock between matches.
+would do the work twice. Neither was committed. So `matches.rs` does the three functions that search repeatedly, and looks at the clock between matches.
 On 500,000 `y` it now stops at its deadline. The price, in CPU milliseconds on 200,000 lines, on a busy machine:
 
 | | DataFusion's | ours |

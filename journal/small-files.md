@@ -45,7 +45,7 @@ Counts of the busiest service, which go last and needed a task, a turn and a GET
 - **Tiny files are read in sheaves** of about 64, with one task, turn and remembered aggregate each. A sheaf ends at a file chosen by its name, so the next query makes the same ones.
 - **Nothing else walks them.** The catalog shelves them apart, and prefetch asks only for those after its last version.
 
-Not built:
+Not built, so no commit holds them:
 
 - **Each query node merging tiny files in its own memory.** Only this would make the cost independent of the file count. It is a compactor on every query node,
   2.5 ms a file or 1.7 cores each (computed), whose work is thrown away. Whoever can pay that should give those nodes the `compact` role.
@@ -55,8 +55,10 @@ What failed on the way:
 
 - **A cliff at 170,000 files.** Directories and filters shared one cache. Once they outgrew it each pass pushed out what the next needed, and a trace went from 0.3 s to 15.
   Filters now have a cache of their own, and at 194,000 files it took 0.6 s. The cliff is still there for a node with less than about 20 GiB (computed).
-- **Logs drained before any span did,** because plans list signals in order.
-- **Sheaves ignored `--fan-out-above 0`,** which an end-to-end test caught.
+  The shared cache is in "Fetch tiny files whole and once, rule them out from memory, and read them in sheaves" (b5558f5),
+  and the cure is "Keep the id filters of flushed files apart from directories" (821fb5d).
+- **Logs drained before any span did,** because plans list signals in order. That is the code before "After an outage, plan only the oldest flushed files, and merge them in turn" (0d638c0).
+- **Sheaves ignored `--fan-out-above 0`,** which an end-to-end test caught. That too is in b5558f5, and the cure is "Share tiny files too when a node is told to share everything" (8c9c9bb).
 
 ## On real machines
 
