@@ -16,6 +16,7 @@ mod question;
 mod rig;
 mod route;
 mod run;
+mod sql;
 mod wide_join;
 
 use std::fs;

@@ -5,11 +5,11 @@
 use std::collections::HashMap;
 use std::fmt::{self, Display, Formatter};
 
-use chrono::{DateTime, SecondsFormat};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::batch::{ALL_TIME, Batch, BatchId, CLASSES, LOOSE, Label, SECOND_NS, Signal, Trace, Window};
+use super::sql::{column, during, rfc3339, table};
 use super::wide_join::WideJoin;
 
 /// A census sums times modulo this prime, which cannot overflow.
@@ -292,29 +292,4 @@ pub fn record_line(batch: &Batch, n: u32) -> String {
             format!("{id}|{n}|{}|{service}|{host}|{ids}|{}|{}", time / 1000, batch.operation(n), batch.duration_us(n))
         }
     }
-}
-
-pub fn table(signal: Signal) -> &'static str {
-    match signal {
-        Signal::Logs => "logs",
-        Signal::Spans => "spans",
-    }
-}
-
-pub fn column(label: Label, signal: Signal) -> &'static str {
-    match (label, signal) {
-        (Label::Service, _) => "service",
-        (Label::Host, _) => "host",
-        (Label::Level, Signal::Logs) => "level",
-        (Label::Level, Signal::Spans) => "status",
-        (Label::Route, _) => "attributes['route']",
-    }
-}
-
-pub fn during(window: &Window) -> String {
-    format!("time >= '{}' AND time < '{}'", rfc3339(window.start), rfc3339(window.end))
-}
-
-pub fn rfc3339(time_ns: i64) -> String {
-    DateTime::from_timestamp_nanos(time_ns).to_rfc3339_opts(SecondsFormat::Nanos, true)
 }

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::batch::{Label, SECOND_NS};
-use super::question::{Call, Question, Search, Tally, column, rfc3339, table};
+use super::question::{Call, Question, Search, Tally};
+use super::sql::{column, rfc3339, table};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Route {

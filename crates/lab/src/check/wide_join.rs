@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::batch::{Batch, LOOSE, Label, Signal, Window};
-use super::question::{column, during};
+use super::sql::{column, during};
 
 /// For each batch of logs: the joined rows, and the sum of the marks of their logs and spans.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 
+use super::evidence::faults_at;
 use super::facts::Facts;
 use super::findings::Findings;
 use crate::check::caller::Caller;
@@ -35,7 +36,7 @@ pub fn check(facts: &Facts, knock: &Knock, findings: &mut Findings) {
             (Promise::Isolated, is_empty && (is_refused_with(200) || matches!(knock.status, 404 | 504)))
         }
     };
-    findings.expect(promise, kept, || format!("{:.900}{}", format!("{knock:?}"), super::faults_at(facts, knock.at)));
+    findings.expect(promise, kept, || format!("{:.900}{}", format!("{knock:?}"), faults_at(facts, knock.at)));
 }
 
 fn is_nothing(value: &Value) -> bool {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use itertools::Itertools;
 
+use super::evidence::describe;
 use super::facts::{Facts, Life, Presence, View, field, is_stored};
 use super::findings::Findings;
 use crate::check::batch::{Batch, BatchId, Identity, LOOSE, LOOSE_LEVEL, Signal, Trace};
@@ -290,7 +291,7 @@ impl<'a> Trial<'a> {
     }
 
     fn violate(&mut self, promise: Promise, what: String) {
-        self.findings.violate(promise, || format!("{what}\n{}", super::describe(self.facts, self.reading)));
+        self.findings.violate(promise, || format!("{what}\n{}", describe(self.facts, self.reading)));
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod answers;
+mod evidence;
 mod facts;
 mod findings;
 mod operations;
@@ -11,11 +12,10 @@ mod tests;
 mod verdict;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use rayon::prelude::*;
 
-use super::history::{Event, Moment, Reading, Reply};
+use super::history::Event;
 use super::plan::Scenario;
 use super::promise::Promise;
 use super::route::Route;
@@ -88,28 +88,4 @@ fn check_tenant(facts: &Facts, widen: fn(Findings) -> Findings) -> Findings {
     protocol::check_writes(facts, &mut findings);
     protocol::check_readings(facts, &mut findings);
     findings
-}
-
-/// Enough about a reading to find it in the nodes' logs and to ask it again.
-fn describe(facts: &Facts, reading: &Reading) -> String {
-    let Reading { question, route, node, pinned, during, reply, .. } = reading;
-    let call = route.call(question).to_string();
-    let reply = match reply {
-        Reply::Answer(a) => format!("snapshot {:?}, stale {}, partial {}", a.snapshot, a.stale, a.partial),
-        failure => format!("{failure:?}"),
-    };
-    let time = chrono::DateTime::from_timestamp_nanos(facts.settings.epoch_ns + (during.start * 1e9) as i64).time();
-    format!(
-        "node {node} at {during:.3?} ({time}), pinned {pinned:?}: {reply}\n{call:.700}{}",
-        faults_near(facts, during)
-    )
-}
-
-fn faults_at(facts: &Facts, at: Moment) -> String {
-    faults_near(facts, &(at..at))
-}
-
-fn faults_near(facts: &Facts, during: &Range<Moment>) -> String {
-    let near = facts.faults.iter().filter(|f| f.during.start < during.end && during.start < f.during.end + 10.0);
-    near.map(|fault| format!("\nnear {:?} at {:.1?}: {}", fault.kind, fault.during, fault.detail)).collect()
 }

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use regex::Regex;
 use serde::Serialize;
 
+use super::access;
+use super::evidence::faults_at;
 use super::facts::{Facts, field};
 use super::findings::Findings;
-use super::{access, faults_at};
 use crate::check::batch::{BatchId, SECOND_NS};
 use crate::check::history::{Event, Fault, Moment, Outcome, Overload, Sample, Verification};
 use crate::check::plan::{FaultKind, Scenario};

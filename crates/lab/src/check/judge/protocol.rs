@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::describe;
+use super::evidence::{describe, faults_near};
 use super::facts::Facts;
 use super::findings::Findings;
 use crate::check::history::{Moment, Outcome, Reading, Reply};
@@ -16,8 +16,7 @@ const DAMAGE_WORDS: [&str; 7] = ["not found", "notfound", "nosuchkey", "missing"
 pub fn check_writes(facts: &Facts, findings: &mut Findings) {
     for life in facts.batches.values() {
         for attempt in &life.attempts {
-            let evidence =
-                || format!("{attempt:.3?} of {:?}{}", life.batch, super::faults_near(facts, &attempt.during));
+            let evidence = || format!("{attempt:.3?} of {:?}{}", life.batch, faults_near(facts, &attempt.during));
             match attempt.outcome {
                 Outcome::Acked { rejected, .. } => {
                     let unstorable = u64::from(life.batch.unstorable);

@@ -6,8 +6,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use super::Load;
 use super::readers::{draw_question, draw_tally, window_around};
+use super::state::Load;
 use crate::check::batch::{Batch, Label, SECOND_NS, Signal};
 use crate::check::history::{Answer, Reply};
 use crate::check::question::{Call, Matcher, Question, Search, Tally};

@@ -15,7 +15,7 @@ use tonic::Code;
 use tonic::transport::Channel;
 
 use crate::check::history::Answer;
-use crate::check::question::rfc3339;
+use crate::check::sql::rfc3339;
 use crate::client::Failure;
 
 pub async fn ask(channel: Channel, key: Option<String>, sql: String) -> Result<Answer, Failure> {

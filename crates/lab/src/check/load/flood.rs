@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::export::export;
-use super::{Load, sleep};
+use super::state::{Load, sleep};
 use crate::check::batch::Batch;
 use crate::check::history::{Event, Moment, Overload, Transport};
 use crate::client::Export;

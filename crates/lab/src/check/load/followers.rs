@@ -9,8 +9,8 @@ use rand::seq::IndexedRandom;
 use serde_json::Value;
 
 use super::readers::window_around;
+use super::state::{Load, sleep};
 use super::target::Page;
-use super::{Load, sleep};
 use crate::check::batch::{Label, Signal};
 use crate::check::history::{Answer, Event, Moment, Reading, Reply};
 use crate::check::question::{Call, Question};

@@ -7,9 +7,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
-use super::Load;
 use super::export::export;
 use super::readers::draw_question;
+use super::state::Load;
 use crate::check::batch::Batch;
 use crate::check::caller::Caller;
 use crate::check::history::{Event, Knock};

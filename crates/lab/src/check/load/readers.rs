@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use super::{Load, sleep};
+use super::state::{Load, sleep};
 use crate::check::batch::{ALL_TIME, Batch, Label, SECOND_NS, Signal, Window};
 use crate::check::history::{Answer, Event, Moment, Reading, Reply};
 use crate::check::question::{Call, Question, Search, Tally, disjoint};

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::export::export;
-use super::{Ledger, Load, sleep};
+use super::state::{Ledger, Load, sleep};
 use crate::check::batch::{Batch, Identity, SECOND_NS, Signal, TICK_NS};
 use crate::check::history::{Attempt, Event, Outcome, Transport};
 use crate::client::Export;
