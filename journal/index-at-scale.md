@@ -84,17 +84,36 @@ Errors by service over 24 hours, at 40,000 errors a second and with bounds at an
 | 200 engineers, who ask it 2.9 times a second; no cache | 203 / 303 | 42 | 4.5 | 94 ms |
 | 200 who ask nothing else, 39 times a second; cached | 127 / 432 | 0.6 | 0.1 | 67 ms |
 
+## From 20M records to 2.5 billion
+Mean GETs and MB, measured. The first two columns are ten users without a cache ([docs/benchmarks.md](../docs/benchmarks.md)). The third is the run at the full rate, with
+commit 5f1c804: 200 engineers and caches of 20 GiB, while the store grew from 200M. The builds differ, and the cache hides reads, so it is no like-for-like curve.
+
+| | 20M | 200M | up to 2.5B | its p99, ms |
+|---|--:|--:|--:|--:|
+| an old trace | 14, 1.2 | 15, 2.0 | 6.5, 1.0 | 371 |
+| an unknown trace | 8, 0.1 | 4.2, 0.02 | 1.8, 0.03 | 230 |
+| a trace's logs | 25, 1.0 | 26, 1.4 | 27, 1.3 | 475 |
+| an id in a body or attribute | 25, 0.8 | 30, 2.4 | 56, 10.7 | 936 |
+| a search for 20 traces | 12, 3.4 | 43, 13 | 102, 31 | 1,318 |
+| errors by service | 4, 0.2 | 5.2, 0.6 | 9.4, 0.9 | 331 |
+
+A node peaked at 305 and 423 MB with the first two sizes ([id-index.md](id-index.md)), and at 16.2 of its 26 GiB with the third, caches included.
+A trace is by design four round trips at any size, if nothing is held: the index's directories and blocks, then the files' directories and chunks.
+
 ## Projected to full size
 The probe has the index of a full store and thin data; the run at the full rate ([full-rate.md](full-rate.md)) has dense data, live writes and little history.
 The projection adds the p99 of the one to what the other adds, which overstates, since their slow cases seldom coincide.
 
 | with 200 engineers, p99 | at the full rate, measured | 14 days add | **projected** | target |
 |---|--:|--:|--:|--:|
-| a trace by id over 14 days | 1.24 s | 0.23 s | **1.5 s** | 2 s |
-| errors by service over 24 hours | 3.23 s | at most 0.30 s | **3.5 s** | 10 s |
+| a trace by id over 14 days | 0.37 s | 0.23 s | **0.6 s** | 2 s |
+| errors by service over 24 hours | 0.33 s | at most 0.30 s | **0.6 s** | 10 s |
+| an id in a body or attribute | 0.94 s | 0.19 s | 1.1 s | 2 s |
+| a search for 20 traces | 1.32 s | at most 1.19 s | up to 2.5 s, **which may miss** | 2 s |
 
-An old trace of four services must also open the dense files that may hold them in that second: 23 if 1% of rows are up to an hour late, and 102 if up to
-six hours and some clocks are wrong (simulated). That is one round trip, as it is for a new trace.
+That run's old traces were in thin files, and its dense ones were new and often cached. An old trace of four services must open the dense files that may hold
+them in that second: 23 if 1% of rows are up to an hour late, and 102 if up to six hours and some clocks are wrong (simulated). That is one round trip, as it
+is for any trace, but of more GETs than were measured. Another 0.3 s for it (a guess) would still be under half the target.
 
 **S3's limit** is 5,500 GETs/s for a prefix. Names are dealt at random over 64 prefixes in each of `data/`, `index/` and `rollup/`, so the index's 4,400 a second
 are 70 for each. An object that every look-up reads gets about 70 more (computed). But S3 divides a bucket by prefix only as load grows, and says
