@@ -182,6 +182,7 @@ found and the checker had not, so the campaign was stopped and begun again with 
 | | two cores, `--faults 56`, seeds 1171 and 1172 | 112 | 18.4M | 10,151 | passed |
 | | `--scenario outage --duration 10m --seed 1131` | 1 | 0.3M | 170 | passed: at most 267 MiB, and all nodes served 3.4 s after it ended |
 | | `--scenario failover --faults 15 --seed 1141` | 15 | 1.3M | 963 | passed: acks back 4.3 to 4.5 s after a kill, 1.3 to 2.2 s after SIGTERM |
+| | the same on a machine of its own, `--seed 1142 --rate 150000 --memory 4GiB` | 15 | 12.0M | 1,117 | passed: 4.1 to 4.8 s, and 1.4 to 2.6 s |
 | | real machines: `--nodes … --duration 16m --rate 20000 --seed 1151` | 107 | 16.6M | 14,382 | passed |
 
 Records and answers are the first tenant's. The campaign also judged 2,460 wide joins, 13,861 answers by other routes, 16,831 to other tenants and 8,573 refusals
