@@ -55,6 +55,17 @@ On the same store, with the searchers and no ingest, a minute each:
 
 **The price** is that the largest scans go last. When there is more to read than the network carries, they are the ones that run out of time.
 
+**A deadlock**, which a review found and no test had. Room was held by the reader's future. A scan stops polling its opens while it waits for its runs, and
+those waited for the room that the opens held. Six cold scans of 700 files all ran out of time on an idle node. The wait now has a task of its own (5f1c804).
+
+**On one machine,** at 100M records, side by side with the build before (7480723) on a busy machine. Runs of 40 s, before that fix:
+
+| | before | after |
+|---|---|---|
+| `--preset heavy`: a trace's p99, ms | 730, 470 | 320, 397 |
+| the same: a substring's p50 and p99 | 717 and 1483; 603 and 1576 | 506 and 1735; 559 and 1713 |
+| `--preset dashboards`: the worst p99, once | 1202 | 695 |
+
 ## Three things that profiles found
 
 1. **Page faults.** A query node spent up to half its CPU in the kernel, and stalled 44,000 times in twelve minutes to make a huge page: its disk cache had filled the
