@@ -22,7 +22,7 @@ leader, another writing node, was cut off for 30 s, all at once.
 | the worst of them in minute 20 | | 6.5 s | 1.2 s | |
 | joins | | 45 of 702 passed 60 s | 16 s; none of 737 failed | 19 s |
 | backlog, in files | level | 540 to 1,100 | 510 to 940 | 680 |
-| wrong answers; the final count of 2.5 billion | none; exact | none; exact | @@CHECK | |
+| wrong answers; the final count of 2.5 billion | none; exact | none; exact | none; exact | |
 
 Traces and lines are always checked, but of totals, percentiles and trace searches only one in 300.
 In the first run the query node was not replaced. In the second, the two came back empty after 96 and 163 s. The benchmark does not wait for `/ready`, so
@@ -41,12 +41,13 @@ where its busiest second reached 3.7 to 4.5. Those seconds may have had a part i
 
 ## On fewer machines
 
-These are rates that held, not the most that would. No checked answer was wrong.
+These are rates that held, not the most that would. No checked answer was wrong. The later two had only two machines for the bucket and the load.
 
 | cores | commit | preloaded | records/s | minutes | ack p99 | worst everyday p99 |
 |---|---|---|---|---|---|---|
 | 16 | 851ac22 | 10M | 475,000 | 4 | 1.39 s | 0.60 s |
 | 32 | 851ac22 | 20M | 950,000 | 4 | 1.05 s | 0.80 s |
+| 32 | 5f1c804 | 100M | 950,000 | 8 | 1.48 s | 1.08 s |
 @@FEWER
 
 ## What was in the way

@@ -98,3 +98,11 @@ I's sweep of freed memory may cost something. Its median is 8 points under that 
 overload (a median of 356,000), and the difference is in the peaks, which a sweep cannot raise. Its kernel share is about one point higher.
 
 One more run of H, under `perf` while the load average fell and rose around 90, gave 137%, and says nothing.
+
+## The final build
+
+5f1c804, seeds 1001 to 1010, one after another on a virtual machine of 8 cores with nothing else on it: 85, **78**, 89, 83, 101, 92, 99, 89, **79** and 91%.
+**So two of ten still fail.** The peaks ranged from 446,000 to 626,000 records a second, and the acked rates from 395,000 to 517,000. We did not record how long the host kept
+the machine waiting. Two cures have raised the usual share to about 90%, which is less margin than such machines wander by.
+
+Not built: doing less for each record while refusing, such as writing no id filter (4% of a write). It would slow the look-ups of an incident.
