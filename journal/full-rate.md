@@ -48,7 +48,7 @@ These are rates that held, not the most that would. No checked answer was wrong.
 | 16 | 851ac22 | 10M | 475,000 | 4 | 1.39 s | 0.60 s |
 | 32 | 851ac22 | 20M | 950,000 | 4 | 1.05 s | 0.80 s |
 | 32 | 5f1c804 | 100M | 950,000 | 8 | 1.48 s | 1.08 s |
-@@FEWER
+| 16 | 5f1c804 | 50M | 475,000 | 8 | **1.64 s** | 0.71 s |
 
 ## What was in the way
 
