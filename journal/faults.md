@@ -15,6 +15,7 @@ Every run is below, failed ones too. Commands are arguments of `stratum-lab chec
 | G | 7480723, "Record the check of the last fixes" | nothing more that bears on these runs |
 | H | ef84a02, "Have the kernel drop refused bodies instead of copying them", before it landed | also "Let the leader's caches follow the catalog's live tables" |
 | I | 33c5027, "Give back the scraps of freed memory near the limit" | all of these |
+| J | 5f1c804, "Wait for room on the network in a task, so that a scan which pauses its opens cannot hold it" | its other runs are in [checker.md](checker.md) and [overload.md](overload.md) |
 
 ## The runs
 
@@ -45,6 +46,7 @@ No record was lost or doubled, and no answer was wrong, in any run without a bug
 | G | the same with `--seed 3`, on 32 cores at a load average of up to 100 | 0 | 41.7M | 41,226 | **failed** `PartialOnRequest`, once; at most 821 MiB |
 | H | the same, alongside | 0 | 41.7M | 41,067 | **failed** `PartialOnRequest`, 9 times; at most 820 MiB |
 | I | the same, stopped after 42 minutes for want of time | 0 | 30M | | not judged; its 6 partial answers would have **failed** it |
+| J | the same with `--seed 4`, alone on its machine | 0 | 41.4M | 41,364 | **failed** `LevelMemory` only: 58 MiB more, where 51 are allowed; at most 715 MiB |
 
 **Real machines** were three servers, two compactors, the S3 stand-in on a disk, and the checker, each on its own. The 107 faults
 were partitions (between nodes and from the bucket, one-way too), power losses that dropped unsynced writes, kills and pauses of the leader,
@@ -85,7 +87,7 @@ Without the bug, 10 of those 24 damages made a query fail, each naming the file.
 
 ## The soak
 
-**None of the four soaks of an hour above passed.** One of 32 minutes did, on a build between F and G: 21.9M records and 22,053 answers.
+**None of the five soaks of an hour above passed.** One of 32 minutes did, on a build between F and G: 21.9M records and 22,053 answers.
 Median MiB of 1,024 in each tenth:
 
 | | | | | | | | | | | |
@@ -102,6 +104,9 @@ Median MiB of 1,024 in each tenth:
 | H, another, its allocator changed after 36 minutes | 329 | 378 | 424 | 467 | 533 | 574 | **445** | **449** | **463** | **463** |
 | I, leader, stopped after 42 minutes | 343 | 483 | 488 | 509 | 515 | 554 | 542 | | | |
 | I, a follower like it | 337 | 429 | 491 | 493 | 491 | 530 | 560 | | | |
+| J, leader | 354 | 417 | 501 | 499 | 503 | 505 | 505 | 523 | 552 | 580 |
+| J, a follower like it | 345 | 420 | 488 | 504 | 508 | 507 | 516 | 527 | 574 | 588 |
+| J, the follower without a cache | 287 | 359 | 450 | 476 | 479 | 491 | 501 | 494 | 512 | 543 |
 
 **Much of the creep is the allocator's.** G's leader would pass `LevelMemory` (602 MiB in the middle fifth, 628 in the last), but every server
 crept, even the one that neither led nor cached, and each burst of wide scans left it a step higher. mimalloc gives back only huge pages that are
@@ -115,6 +120,9 @@ wholly free, whatever its delay. With a debugger I told a running follower of H 
 The sweep lowers the line and does not flatten it. I's leader stood 54 to 63 MiB under G's in the fifth to seventh tenths, but rose by 54 from the third to the seventh, where G's rose by 131.
 Near the end, 60 MiB or so of scraps came back between two sweeps. What else grows was not measured; the caches that fill with the store's size are bounded.
 H's follower, which gave back small pieces all the time, was the flattest, so that is the thing to try next, at a price in overload.
+
+**J was level for half an hour and then rose, on all three servers alike.** So it is not leading that grows. The level stretch lies just under 512 MiB, where sweeping begins,
+so the sweep may have hidden a steady rise until it had nothing left to give back. That is a guess: nobody has yet measured the live heap apart from the resident size.
 
 **My first suspect was the leader's own state,** and it was at most the 30 MiB or so between leader and follower. Claims, the roster, key locks, the
 timeline, removed entries, metrics' labels and a query node's maps are all pruned or bounded. SlateDB's caches were bounded, but badly: they kept every
