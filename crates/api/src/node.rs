@@ -105,7 +105,11 @@ impl Node {
 
     /// How long a query may take whose request asked for `millis`.
     pub(crate) fn timeout(&self, millis: Option<u64>) -> Result<Duration, Failure> {
-        Ok(millis.map_or(TIMEOUT_DEFAULT, Duration::from_millis).min(self.catalog()?.settings().query_timeout_max))
+        Ok(millis.map_or(TIMEOUT_DEFAULT, Duration::from_millis).min(self.timeout_max()?))
+    }
+
+    pub(crate) fn timeout_max(&self) -> Result<Duration, Failure> {
+        Ok(self.catalog()?.settings().query_timeout_max)
     }
 
     /// As [`Self::query_within`], for an API that has no way to ask for a timeout.
@@ -116,8 +120,10 @@ impl Node {
         self.query_within(self.timeout(None)?, query).await
     }
 
-    /// As [`Self::run_query`], but fails soon after `timeout`. The engine keeps the deadline too, but on threads that
-    /// give way to writes, where its timer can be seconds late.
+    /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future stops it.
+    ///
+    /// It fails soon after `timeout`. The engine keeps the deadline too, but on threads that give way to writes, where
+    /// its timer can be seconds late.
     pub(crate) async fn query_within<T: Send + 'static, F>(
         &self,
         timeout: Duration,
@@ -126,17 +132,10 @@ impl Node {
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        tokio::time::timeout(timeout + DEADLINE_GRACE, self.run_query(query)).await.map_err(|_| QueryError::Deadline)?
-    }
-
-    /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future stops it.
-    pub(crate) async fn run_query<T: Send + 'static, F>(&self, query: impl FnOnce(Queries) -> F) -> Result<T, Failure>
-    where
-        F: Future<Output = Result<T, Failure>> + Send + 'static,
-    {
         let queries = self.parts()?.queries.as_ref().ok_or_else(|| lacks_role("query"))?;
         let task = AbortOnDropHandle::new(queries.runtime.spawn(query(queries.clone())));
-        task.await.map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?
+        let outcome = tokio::time::timeout(timeout + DEADLINE_GRACE, task).await.map_err(|_| QueryError::Deadline)?;
+        outcome.map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?
     }
 
     fn parts(&self) -> Result<&Parts, Failure> {

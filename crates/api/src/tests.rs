@@ -36,6 +36,10 @@ async fn ready_node_on(store: Store) -> Node {
 }
 
 fn node_with(catalog: Catalog, store: Store) -> Node {
+    node_that_queries_on(tokio::runtime::Handle::current(), catalog, store)
+}
+
+pub fn node_that_queries_on(runtime: tokio::runtime::Handle, catalog: Catalog, store: Store) -> Node {
     let (node, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), 256 << 20);
     let ingest =
         stratum_ingest::Config { flush_interval: Duration::ZERO, memory_bytes, peak_memory_bytes: 0, cores: 2 };
@@ -52,7 +56,7 @@ fn node_with(catalog: Catalog, store: Store) -> Node {
     let engine = Engine::new(catalog.clone(), store.clone(), query);
     node.open(Parts {
         ingester: Some(Ingester::new(catalog.clone(), store, ingest)),
-        queries: Some(Queries::new(engine, tokio::runtime::Handle::current(), memory_bytes)),
+        queries: Some(Queries::new(engine, runtime, memory_bytes)),
         catalog,
     });
     node

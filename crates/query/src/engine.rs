@@ -94,13 +94,22 @@ struct Terms {
     text: String,
     timeout: Duration,
     allow_partial: bool,
+    never_stale: bool,
     snapshot: Option<Version>,
     arrived_after: Option<Version>,
 }
 
 impl Terms {
     fn of(kind: &'static str, text: String) -> Self {
-        Self { kind, text, timeout: TIMEOUT_DEFAULT, allow_partial: false, snapshot: None, arrived_after: None }
+        Self {
+            kind,
+            text,
+            timeout: TIMEOUT_DEFAULT,
+            allow_partial: false,
+            never_stale: false,
+            snapshot: None,
+            arrived_after: None,
+        }
     }
 }
 
@@ -173,7 +182,7 @@ impl Engine {
         arrived_after: Option<Version>,
     ) -> Result<Answer<Table>> {
         let SqlRequest { sql, timeout, allow_partial, snapshot } = request;
-        let terms = Terms { kind: "sql", text: sql.clone(), timeout, allow_partial, snapshot, arrived_after };
+        let terms = Terms { timeout, allow_partial, snapshot, arrived_after, ..Terms::of("sql", sql.clone()) };
         self.answer(tenant, terms, |query| async move { self.0.planner.sql(&query, &sql, self.now().await?).await })
             .await
     }
@@ -187,12 +196,10 @@ impl Engine {
         consume: impl FnOnce(Batches) -> F,
     ) -> Result<Answer<T>> {
         let work = |query: Arc<Execution>| async move {
-            if query.snapshot.is_stale() {
-                return Err(QueryError::Unavailable("this node cannot reach the catalog: try another".to_owned()));
-            }
             consume(self.0.planner.start(&query, sql, self.now().await?).await?).await
         };
-        self.answer(tenant, Terms { timeout: Duration::MAX, ..Terms::of("sql_stream", sql.to_owned()) }, work).await
+        let terms = Terms { timeout: Duration::MAX, never_stale: true, ..Terms::of("sql_stream", sql.to_owned()) };
+        self.answer(tenant, terms, work).await
     }
 
     /// Those of `ids` that exist, in the order given.
@@ -243,13 +250,18 @@ impl Engine {
         // No longer, or the snapshot's files could be deleted under the query.
         let timeout = terms.timeout.min(catalog.settings().query_timeout_max);
         let overloaded = |_| QueryError::Overloaded("too many queries are waiting on this node: try again".to_owned());
+        let cut_off =
+            |error| QueryError::Unavailable(format!("this node cannot reach the catalog: try another ({error})"));
         let _admitted = admitted.try_acquire().map_err(overloaded)?;
         let stopwatch = Stopwatch::start(self.0.slow_query, tenant, terms.kind, &terms.text);
         let run = async {
+            // It may wait out a takeover, and must not keep a place meanwhile from queries that can be stale.
+            let fresh = if terms.never_stale { Some(catalog.fresh_snapshot().await.map_err(cut_off)?) } else { None };
             let _running = running.acquire().await;
-            let snapshot = match terms.arrived_after {
-                None => catalog.snapshot(terms.snapshot).await?,
-                Some(after) => catalog.arrivals(after, terms.snapshot).await?,
+            let snapshot = match (fresh, terms.arrived_after) {
+                (Some(fresh), _) => fresh,
+                (None, None) => catalog.snapshot(terms.snapshot).await?,
+                (None, Some(after)) => catalog.arrivals(after, terms.snapshot).await?,
             };
             metrics::histogram!("stratum_query_wait_seconds", "kind" => terms.kind).record(started.elapsed());
             let partial_at = terms.allow_partial.then(|| started + timeout.mul_f32(0.8));

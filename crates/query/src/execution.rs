@@ -5,7 +5,7 @@ use std::{
     fmt,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use stratum_catalog::Snapshot;
 use stratum_model::{ObjectName, Tenant};
 use stratum_store::{Reads, Store};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     directories::Directories,
@@ -71,14 +72,15 @@ pub(crate) struct Execution {
     pub snapshot: Snapshot,
     pub reads: Reads,
     pub deadline: Instant,
-    /// When scans give up and leave time to finish with what they have. `None` unless a partial answer is allowed.
+    /// When the scans of a partial answer stop, to leave time for the rest. `None` unless one is allowed.
     pub partial_at: Option<Instant>,
     /// Set if the plan came from SQL, so that a peer can make the same one.
     pub statement: OnceLock<Statement>,
     pub account: Arc<Account>,
     rows_searched: AtomicU64,
     rows_left: AtomicU64,
-    is_partial: AtomicBool,
+    /// Cancelled when the bucket first fails to deliver some rows.
+    whole: CancellationToken,
     files_read: Mutex<HashSet<ObjectName>>,
 }
 
@@ -90,7 +92,7 @@ impl Execution {
         deadline: Instant,
         partial_at: Option<Instant>,
     ) -> Self {
-        let (reads, statement, rows_searched, rows_left, is_partial, files_read) = Default::default();
+        let (reads, statement, rows_searched, rows_left, whole, files_read) = Default::default();
         let account = Arc::new(resources.turns.open_account());
         Self {
             resources,
@@ -103,23 +105,30 @@ impl Execution {
             account,
             rows_searched,
             rows_left,
-            is_partial,
+            whole,
             files_read,
         }
     }
 
     /// The only way to go on without some rows: it marks the answer, or gives the error back.
     pub fn tolerate(&self, error: QueryError) -> Result<()> {
-        let is_of_storage = matches!(error, QueryError::Damaged(_) | QueryError::Unavailable(_) | QueryError::Deadline);
+        let is_of_storage = matches!(error, QueryError::Damaged(_) | QueryError::Unavailable(_));
         if self.partial_at.is_none() || !is_of_storage {
             return Err(error);
         }
-        self.is_partial.store(true, Relaxed);
+        self.whole.cancel();
         Ok(())
     }
 
     pub fn is_partial(&self) -> bool {
-        self.is_partial.load(Relaxed)
+        self.whole.is_cancelled()
+    }
+
+    /// Returns once the answer is partial already and time is short: a silent bucket takes long to give up on, file
+    /// after file. Lateness alone makes no answer partial, since a busy node is late too.
+    pub async fn time_to_cut_losses(&self) {
+        self.whole.cancelled().await;
+        sleep_until(self.partial_at.unwrap_or(self.deadline)).await;
     }
 
     /// Waits for a core.

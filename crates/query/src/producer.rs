@@ -6,15 +6,12 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use tokio::{sync::mpsc, task::JoinSet, time::timeout_at};
+use tokio::{sync::mpsc, task::JoinSet};
 
-use crate::{
-    error::{QueryError, Result},
-    execution::Execution,
-};
+use crate::{error::Result, execution::Execution};
 
-/// The work starts in a task of its own when the stream is first polled, and stops when it is dropped. If a partial
-/// answer is allowed, it is also stopped in time for one.
+/// The work starts in a task of its own when the stream is first polled, and stops when it is dropped. If the answer
+/// has become partial, it is also stopped in time for that.
 pub(crate) fn produce<T: Send + 'static, F: Future<Output = Result<()>> + Send + 'static>(
     query: &Arc<Execution>,
     work: impl FnOnce(mpsc::Sender<T>) -> F,
@@ -24,8 +21,11 @@ pub(crate) fn produce<T: Send + 'static, F: Future<Output = Result<()>> + Send +
     let start = async move {
         let mut task = JoinSet::new();
         task.spawn(async move {
-            let Some(deadline) = query.partial_at else { return work.await };
-            timeout_at(deadline, work).await.unwrap_or_else(|_| query.tolerate(QueryError::Deadline))
+            tokio::select! {
+                biased;
+                outcome = work => outcome,
+                () = query.time_to_cut_losses(), if query.partial_at.is_some() => Ok(()),
+            }
         });
         // The queue closes however the work ends, so only its outcome tells whether every item was sent.
         let outcome = async move { task.join_next().await.expect("it was spawned")?.map(|()| None) };

@@ -1,6 +1,6 @@
 //! When to ask the bucket again, and when to give up.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use crate::error::{Result, StoreError};
 
@@ -8,6 +8,8 @@ use crate::error::{Result, StoreError};
 pub(crate) const ATTEMPTS_MAX: u32 = 10;
 /// Patience doubles with each, so a silent outage is reported after fifteen times the first patience.
 const TIMEOUTS_MAX: u32 = 4;
+/// More than the turns at a core that it takes to connect, send a request and read its reply.
+const PATIENCE_STEPS: u32 = 15;
 const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
@@ -23,8 +25,16 @@ impl<E: Into<StoreError>> From<E> for Failure {
     }
 }
 
+/// Counts `patience` in steps, and a step that ends late as one. So the time in which this node got no processor is
+/// not held against the bucket.
 pub(crate) async fn within<T>(patience: Duration, future: impl Future<Output = T>) -> Result<T, Failure> {
-    tokio::time::timeout(patience, future).await.map_err(|_| Failure::TimedOut)
+    let mut future = pin!(future);
+    for _ in 0..PATIENCE_STEPS {
+        if let Ok(value) = tokio::time::timeout(patience / PATIENCE_STEPS, &mut future).await {
+            return Ok(value);
+        }
+    }
+    Err(Failure::TimedOut)
 }
 
 /// Repeats `attempt`, which must be harmless to repeat and must end by itself, using the patience that it is given.
@@ -55,5 +65,30 @@ pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
         // Requests that were throttled together must not return together.
         tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
         pause = PAUSE_MAX.min(pause * 2);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{advance, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_seldom_runs_does_not_blame_the_bucket_unless_that_is_silent() {
+        let starve = async {
+            loop {
+                advance(Duration::from_secs(60)).await;
+            }
+        };
+        let _starving = tokio::spawn(starve);
+        let needs_five_turns = || async {
+            for _ in 0..5 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let patience = Duration::from_millis(750);
+        assert_eq!(retry("GET", patience, |patience| within(patience, needs_five_turns())).await, Ok(()));
+        assert!(retry("GET", patience, |patience| within(patience, std::future::pending::<()>())).await.is_err());
     }
 }

@@ -17,7 +17,7 @@ const SMALL_BYTES_MAX: usize = 1 << 20;
 
 /// Plans the query, but reads no rows.
 pub async fn describe(node: &Node, tenant: Tenant, sql: String) -> Result<SchemaRef, Failure> {
-    node.run_query(async move |queries| {
+    node.query_within(node.timeout_max()?, async move |queries| {
         let schema = |batches: Batches| ready(Ok(portable::schema(&batches.schema)));
         Ok(queries.engine.stream_sql(&tenant, &sql, schema).await?.value)
     })
@@ -29,16 +29,16 @@ pub fn run(node: Node, tenant: Tenant, sql: String) -> impl Stream<Item = Result
     // One message waits while the next is made.
     let (sender, mut receiver) = mpsc::channel(1);
     let outcome = async move {
-        let query = node.run_query(async move |queries| {
+        node.query_within(node.timeout_max()?, async move |queries| {
             Ok(queries
                 .engine
                 .stream_sql(&tenant, &sql, |batches| send(batches, sender, &queries.large_streams))
                 .await?)
-        });
-        query.await.err().map(Err)
+        })
+        .await
     };
     let messages = stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
-    stream::select(messages, stream::once(outcome).filter_map(ready))
+    stream::select(messages, stream::once(outcome).filter_map(|outcome| ready(outcome.err().map(Err))))
 }
 
 async fn send(
@@ -67,4 +67,29 @@ async fn send(
         sender.send(message).await.map_err(|_| QueryError::Unavailable("the client has gone".to_owned()))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_catalog::Catalog;
+    use stratum_store::Store;
+    use tokio::{runtime::Builder, time::timeout};
+
+    use super::*;
+    use crate::tests::node_that_queries_on;
+
+    #[test]
+    fn the_deadline_is_kept_though_the_threads_for_queries_never_run() {
+        let [io, starved] = [(); 2].map(|()| Builder::new_current_thread().enable_all().build().unwrap());
+        io.block_on(async {
+            let store = Store::in_memory();
+            let node = node_that_queries_on(starved.handle().clone(), Catalog::for_tests(store.clone()).await, store);
+            tokio::time::pause();
+            let described = describe(&node, Tenant::default(), "SELECT 1".to_owned());
+            let streamed = run(node.clone(), Tenant::default(), "SELECT 1".to_owned()).try_collect::<Vec<_>>();
+            let both = timeout(2 * node.timeout_max().unwrap(), futures::future::join(described, streamed));
+            let late = Failure::from(QueryError::Deadline);
+            assert_eq!(both.await, Ok((Err(late.clone()), Err(late))));
+        });
+    }
 }

@@ -18,7 +18,8 @@ struct Request {
     sql: String,
     /// The default is 30 seconds. The store's --query-timeout-max caps it.
     timeout_ms: Option<u64>,
-    /// Answer without the files that cannot be read in time, and say so, rather than fail.
+    /// Answer without the files that the bucket cannot deliver, and say so, rather than fail. A query that is only slow
+    /// still fails at its deadline.
     allow_partial: Option<bool>,
     /// Reads the `snapshot` of an earlier answer again.
     #[schemars(with = "Option<u64>")]

@@ -12,7 +12,7 @@ use crate::{
     config::Config,
     error::{CatalogError, Result},
     leader::Surroundings,
-    node::{self, Contact, Heard, Link},
+    node::{self, Contact, Heard, Link, Wanted},
     settings::Settings,
     state::Snapshot,
     system::{self, Charter, Process, StoreBucket},
@@ -111,15 +111,20 @@ impl Catalog {
     }
 
     /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current one is the last
-    /// that it confirmed, marked as stale; past the stale limit there is none.
+    /// that it confirmed, marked as stale. Past the stale limit it waits for the leader, unless that is an outage by now.
     pub async fn snapshot(&self, at: Option<Version>) -> Result<Snapshot> {
-        node::snapshot(&self.link, at).await
+        node::snapshot(&self.link, Wanted { at, ..Wanted::default() }, &self.stop).await
+    }
+
+    /// The current snapshot. Where [`Catalog::snapshot`] would be stale, this waits.
+    pub async fn fresh_snapshot(&self) -> Result<Snapshot> {
+        node::snapshot(&self.link, Wanted { never_stale: true, ..Wanted::default() }, &self.stop).await
     }
 
     /// As [`Catalog::snapshot`], but with only the rows that were stored after the version `after`, in the files that
     /// they arrived in. Those last as long as `after` itself can be read.
     pub async fn arrivals(&self, after: Version, at: Option<Version>) -> Result<Snapshot> {
-        node::arrivals(&self.link, after, at).await
+        node::snapshot(&self.link, Wanted { at, after: Some(after), never_stale: false }, &self.stop).await
     }
 
     /// Changes whenever this node learns of a newer version's files.

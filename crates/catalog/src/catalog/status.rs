@@ -11,6 +11,7 @@ use crate::{
     node::Link,
     protocol::{Node, Reply, Request, least_merge_memory},
     state::Totals,
+    world::within,
 };
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -37,7 +38,8 @@ impl Catalog {
 
     pub async fn totals_of(&self, tenant: &Tenant) -> Result<Totals> {
         if self.link.holds_files() {
-            return Ok(self.snapshot(None).await?.totals(tenant));
+            // Whoever asks for the status wants to hear of trouble, not to wait it out.
+            return Ok(within(2 * PATIENCE, "asking the leader", self.snapshot(None)).await?.totals(tenant));
         }
         match self.link.call(&Request::Totals(tenant.clone()), PATIENCE).await? {
             Reply::Totals(totals) => Ok(totals),

@@ -39,8 +39,8 @@ pub struct Contact {
     pub latest: Option<Heard>,
     /// The latest pulse whose version the replica had reached.
     pub confirmed: Option<Heard>,
-    /// Whether a call has failed since the last pulse.
-    pub has_failed: bool,
+    /// When a call first failed, if one has since the last pulse.
+    pub failing_since: Option<Instant>,
 }
 
 pub struct Link {
@@ -120,7 +120,7 @@ impl Link {
             Ok(reply) => return Ok(reply),
             Err(error) => error,
         };
-        self.contact.update(|contact| contact.has_failed = true);
+        self.contact.update(|contact| *contact.failing_since.get_or_insert(self.around.host.now()));
         Err(error)
     }
 
@@ -142,7 +142,7 @@ impl Link {
     pub fn hear(&self, pulse: Pulse, asked: Instant) -> Heard {
         let heard = Heard { pulse, asked, answered: self.around.host.now() };
         self.contact.update(|contact| {
-            contact.has_failed = false;
+            contact.failing_since = None;
             if contact.latest.is_none_or(|latest| latest.pulse.version <= pulse.version) {
                 contact.latest = Some(heard);
             }
@@ -161,15 +161,15 @@ impl Link {
     }
 
     pub(super) fn is_out_of_touch(&self) -> bool {
-        let Contact { latest, has_failed, .. } = self.contact.read(|contact| *contact);
-        has_failed || latest.is_none_or(|latest| self.around.host.since(latest.answered) >= SILENCE_MAX)
+        let Contact { latest, failing_since, .. } = self.contact.read(|contact| *contact);
+        failing_since.is_some() || latest.is_none_or(|latest| self.around.host.since(latest.answered) >= SILENCE_MAX)
     }
 
     pub(super) async fn until_out_of_touch(&self) {
         while !self.is_out_of_touch() {
             let silence = self.contact.read(|contact| contact.latest.map(|it| self.around.host.since(it.answered)));
             let left = SILENCE_MAX.saturating_sub(silence.unwrap_or_default()) + Duration::from_millis(1);
-            timeout(left, self.contact.wait_until(|contact| contact.has_failed)).await.ok();
+            timeout(left, self.contact.wait_until(|contact| contact.failing_since.is_some())).await.ok();
         }
     }
 

@@ -8,4 +8,4 @@ mod reading;
 pub use candidate::stand_by;
 pub use follower::follow;
 pub use link::{Contact, Heard, Link};
-pub use reading::{arrivals, snapshot};
+pub use reading::{Wanted, snapshot};

@@ -2,13 +2,17 @@
 //!
 //! Each query asks the leader for the current version itself. The answer is then newer than the query, costs one round
 //! trip, and needs no I/O on the leader. The files of that version have usually come down the feed already.
+//!
+//! A query that gets no prompt answer takes a stale snapshot if one will do. If none will, it waits for the next that
+//! this node confirms, because a slow leader and a lost one look alike at first.
 
 use std::time::Duration;
 
 use stratum_model::Version;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
-use super::link::{Heard, Link};
+use super::link::{Contact, Heard, Link};
 use crate::{
     error::{CatalogError, Result},
     state::{Snapshot, State},
@@ -20,34 +24,56 @@ const PATIENCE: Duration = Duration::from_millis(800);
 /// Once a call has failed. A leader that is back answers well within it.
 const PATIENCE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const STARTUP_PATIENCE: Duration = Duration::from_secs(10);
+/// Calls that have failed for this long are an outage, which is refused at once. A takeover needs about a third of it.
+const OUTAGE_AFTER: Duration = Duration::from_secs(15);
 
-pub async fn snapshot(link: &Link, at: Option<Version>) -> Result<Snapshot> {
-    read(link, at, None).await
+#[derive(Clone, Copy, Default)]
+pub struct Wanted {
+    /// `None` for the current version.
+    pub at: Option<Version>,
+    /// Only the rows that were stored after this version.
+    pub after: Option<Version>,
+    pub never_stale: bool,
 }
 
-pub async fn arrivals(link: &Link, after: Version, at: Option<Version>) -> Result<Snapshot> {
-    read(link, at, Some(after)).await
+/// The replica, with the pulse that vouches for it.
+struct View {
+    state: State,
+    heard: Heard,
+    is_fresh: bool,
 }
 
-async fn read(link: &Link, at: Option<Version>, after: Option<Version>) -> Result<Snapshot> {
+/// Once `stop` is cancelled this node follows no leader, so nothing more is waited for.
+pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> Result<Snapshot> {
     if !link.holds_files() {
         return Err(CatalogError::Invalid("this node does not hold the list of files".into()));
     }
+    let (host, Wanted { at, after, .. }) = (&link.around.host, wanted);
+    let began = host.now();
     timeout(STARTUP_PATIENCE, link.contact.wait_until(|contact| contact.confirmed.is_some())).await.ok();
 
-    let ((state, heard), doubt) = match current(link).await {
-        Ok(current) => (current, None),
-        Err(error) => (recent(link).ok_or_else(|| error.clone())?, Some(error)),
+    let View { state, heard, is_fresh } = match current(link).await {
+        Ok(current) => current,
+        Err(error) => {
+            let failing_for = link.contact.read(|contact| contact.failing_since.map(|since| host.since(since)));
+            let patience = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
+            tokio::select! {
+                biased;
+                view = link.contact.wait(|contact| good_enough(link, contact, wanted, began)) => view,
+                () = stop.cancelled() => return Err(error),
+                () = sleep(patience) => return Err(error),
+            }
+        }
     };
     for version in at.into_iter().chain(after) {
         if version > state.version() {
-            return Err(doubt.unwrap_or(CatalogError::UnknownVersion(version)));
+            return Err(CatalogError::UnknownVersion(version));
         }
         check_unexpired(link, &state, heard, version).await?;
     }
     let version = at.unwrap_or(state.version());
     let snapshot = after.map_or_else(|| state.snapshot_at(version), |after| state.arrivals(after, version));
-    Ok(if at.is_none() && doubt.is_some() { snapshot.into_stale() } else { snapshot })
+    Ok(if at.is_none() && !is_fresh { snapshot.into_stale() } else { snapshot })
 }
 
 async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<()> {
@@ -66,18 +92,21 @@ async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Vers
     Err(CatalogError::Expired(version))
 }
 
-async fn current(link: &Link) -> Result<(State, Heard)> {
-    let has_failed = link.contact.read(|contact| contact.has_failed);
+async fn current(link: &Link) -> Result<View> {
+    let has_failed = link.contact.read(|contact| contact.failing_since.is_some());
     let heard = link.pulse(if has_failed { PATIENCE_AFTER_FAILURE } else { PATIENCE }).await?;
     let caught_up = async { Ok(link.around.replica.reached(heard.pulse.version).await) };
     let state = within(PATIENCE, "catching up with the leader", caught_up).await?;
     link.confirm(heard);
-    Ok((state, heard))
+    Ok(View { state, heard, is_fresh: true })
 }
 
-/// The replica, if it was known to be current within the stale limit.
-fn recent(link: &Link) -> Option<(State, Heard)> {
-    let confirmed = link.contact.read(|contact| contact.confirmed)?;
-    let state = link.around.replica.get()?;
-    (link.around.host.since(confirmed.asked) < link.around.settings.stale_limit).then_some((state, confirmed))
+/// The replica, if it was confirmed within the stale limit and will do for a query that `began` then. A pulse that
+/// anyone on this node asked for since is as good as the query's own.
+fn good_enough(link: &Link, contact: &Contact, wanted: Wanted, began: Instant) -> Option<View> {
+    let (heard, state) = (contact.confirmed?, link.around.replica.get()?);
+    let is_fresh = heard.asked > began;
+    let is_recent = link.around.host.since(heard.asked) < link.around.settings.stale_limit;
+    let stale_will_do = !wanted.never_stale && wanted.at.max(wanted.after) <= Some(state.version());
+    (is_recent && (is_fresh || stale_will_do)).then_some(View { state, heard, is_fresh })
 }

@@ -68,6 +68,37 @@ fn queries_do_not_wait_for_a_paused_leader() {
 }
 
 #[test]
+fn a_read_that_cannot_be_stale_waits_out_a_takeover_but_not_an_outage() {
+    check(50, |cluster| async move {
+        cluster.member(LEADER).process.pause();
+        let worker = cluster.member(QUERY).worker;
+        assert_eq!(worker.query_afresh().await, Ok(()));
+
+        cluster.member(STANDBY).process.kill();
+        for patience in [16, 1] {
+            let asked = Instant::now();
+            assert!(worker.query_afresh().await.is_err_and(|error| error.is_retryable()));
+            assert!(asked.elapsed() < seconds(patience));
+        }
+    });
+}
+
+#[test]
+fn a_read_that_must_wait_for_its_node_to_catch_up_misses_nothing() {
+    check(50, |cluster| async move {
+        let (writer, reader) = (cluster.member(INGEST).worker, cluster.member(QUERY).worker);
+        let reads = async {
+            sleep(seconds(1)).await;
+            while writer.ingest().await != Ok(true) {}
+            let version = cluster.member(LEADER).worker.catalog.snapshot(None).await.unwrap().version();
+            let (fresh, named) = futures::join!(reader.query_afresh(), reader.catalog.snapshot(Some(version)));
+            assert_eq!((fresh, named.map(|snapshot| snapshot.version())), (Ok(()), Ok(version)));
+        };
+        futures::join!(cluster.cut_for(cluster.routes_to_nodes(Place::Node(QUERY)), seconds(7)), reads);
+    });
+}
+
+#[test]
 fn a_leader_that_no_peer_reaches_resigns() {
     check(20, |cluster| async move {
         cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));

@@ -7,7 +7,7 @@ use stratum_model::{Entry, Kind, Nanos, Part, RequestId, SECOND, Signal, Tenant,
 use tokio::time::{Instant, sleep};
 
 use super::{bucket::SimulatedBucket, oracle::Row, universe::Universe};
-use crate::{Catalog, CatalogError, CommitOutcome, Result, SwapOutcome};
+use crate::{Catalog, CatalogError, CommitOutcome, Result, Snapshot, SwapOutcome};
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -117,8 +117,16 @@ impl Worker {
 
     /// Reads the current snapshot. Returns whether it was stale.
     pub async fn query(&self) -> Result<bool> {
+        self.read(self.catalog.snapshot(None)).await
+    }
+
+    pub async fn query_afresh(&self) -> Result<()> {
+        self.read(self.catalog.fresh_snapshot()).await.map(|is_stale| assert!(!is_stale))
+    }
+
+    async fn read(&self, snapshot: impl Future<Output = Result<Snapshot>>) -> Result<bool> {
         let (asked, settings) = (Instant::now(), self.catalog.settings());
-        let snapshot = self.catalog.snapshot(None).await?;
+        let snapshot = snapshot.await?;
         let mut oracle = self.universe.oracle.lock();
         oracle.check_freshness(&snapshot, asked, &settings);
         oracle.read(&snapshot, asked, &settings);

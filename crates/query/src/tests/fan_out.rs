@@ -170,15 +170,21 @@ async fn a_lost_file_is_an_error_or_is_counted_as_left_whoever_was_to_read_it() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_answer_that_ran_out_of_time_says_how_far_it_got() {
+async fn lateness_makes_no_answer_partial_but_one_that_is_stops_in_time_and_says_how_far_it_got() {
     let mut fixture = logs().await;
     let peers = [fixture.peer(&[IsPaused]).await];
     fixture.fan_out_to(&peers);
     let sql = "SELECT count(span_id) FROM logs";
     let request = SqlRequest { allow_partial: true, timeout: Duration::from_millis(900), ..Fixture::request(sql) };
+    assert_eq!(fixture.engine.sql(&Tenant::default(), request.clone()).await.unwrap_err(), QueryError::Deadline);
+
+    let lost = fixture.entries(Signal::Logs, Kind::Data).await[0].object.clone();
+    fixture.store.delete(&[lost]).await.unwrap();
+    // A new engine, which has not opened the file yet.
+    fixture.fan_out_to(&peers);
     let answer = fixture.engine.sql(&Tenant::default(), request).await.unwrap();
     let Coverage { rows_searched, rows_left } = answer.stats.coverage.unwrap();
-    assert!(answer.partial && rows_left > 0);
+    assert!(answer.partial && rows_left > FILE_ROWS as u64);
     assert_eq!(rows_searched + rows_left, 120_000);
     assert_eq!(lines(&answer.value.batches), [rows_searched.to_string()]);
 }
