@@ -189,9 +189,9 @@ Records and answers are the first tenant's. The campaign also judged 2,460 wide 
 of keys; 26,180 queries failed or got no reply. "Two cores" is a `--server` that runs the binary under `taskset`, so that there is memory enough for large queries to get
 threads of their own.
 
-**The five failures were not fixed, and the checks were not changed.** All lay before the first fault, within 25 s of starting 17 clusters at once on a busy machine,
+**The five failures were fixed only [later](starved.md), and the checks were not changed.** All lay before the first fault, within 25 s of starting 17 clusters at once on a busy machine,
 when acks took up to 8 s. Flight SQL refused 11 times because it could not confirm a snapshot, and three queries that had allowed it were partial at their
-deadline. The documents allow both, and the checker does not until a fault has struck. The second campaign started its runs 8 s apart, ten at a time, at a load average
+deadline. The documents allowed both, and the checker does not until a fault has struck. The second campaign started its runs 8 s apart, ten at a time, at a load average
 of about 60 and not 200. That, and not the new build, is the likely reason why it did not meet them. Seed 901 also seemed to break `FilesOutliveReaders`, but was stopped in
 the middle of `FlippedBytes`, which is recorded only when it ends.
 

@@ -129,7 +129,7 @@ timeline, removed entries, metrics' labels and a query node's maps are all prune
 table ever flushed until 32 MiB and an eighth of `--memory` were full, and charged a tiny filter only its own bytes. Now entries are not cached, a table
 leaves with its merge, and each piece is charged 512 bytes more. That was found by reading, and no soak was long enough to measure it.
 
-**A partial answer at its deadline is what the documents promise.** With `allow_partial` a query goes on "without files that are lost or late"
+**A partial answer at its deadline was what the documents promised** ([no longer](starved.md)). With `allow_partial` a query goes on "without files that are lost or late"
 ([interface.md](../docs/interface.md)): scans stop at four fifths of the timeout, and the answer says so. All of A's 131, G's one and H's 9 had allowed it, and had run for
 4 s of their 5 or more. G's was an hour-wide count by an attribute, on the node without a cache. Six of H's came within 5 s, when another soak on the same machine stalled too.
 The checker is stricter than the promise: it allows no partial answer before the first fault, though it passes the 504 that the same query would have got without
