@@ -1,5 +1,7 @@
 //! Old records are refused, expire and are deleted, by a setting that lives in the store.
 
+use std::process::Command;
+
 use serde_json::json;
 use stratum_lab::s3::Family;
 
@@ -53,6 +55,40 @@ async fn a_store_named_on_the_command_line_is_the_one_that_changes() {
 
     let mut command = named.cluster.nodes[0].command("retention");
     assert!(!command.args(["1d", "--url", other.client(0).url()]).output().unwrap().status.success());
+}
+
+#[tokio::test]
+async fn at_a_terminal_the_retention_is_shortened_only_with_consent() {
+    let bed = Bed::single().await;
+    let url = bed.client(0).url().to_string();
+    // Gives whether it succeeded, and what it asked.
+    let typing = |typed: &str, arguments: &[&str]| {
+        let script = "import os, subprocess, sys; keys, terminal = os.openpty(); os.write(keys, sys.argv[1].encode()); \
+            sys.exit(subprocess.call(sys.argv[2:], stdin=terminal))";
+        let plain = bed.cluster.nodes[0].command("retention");
+        let mut command = Command::new("python3");
+        command.args(["-c", script, typed]).arg(plain.get_program());
+        command.args(plain.get_args().take(if arguments.contains(&"--url") { 1 } else { 2 })).args(arguments);
+        for (name, value) in plain.get_envs() {
+            match value {
+                Some(value) => command.env(name, value),
+                None => command.env_remove(name),
+            };
+        }
+        let output = command.output().unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+
+    assert_eq!(typing("n\n", &["60d"]), (true, String::new()));
+    for (typed, arguments) in [("\n", &["1m"][..]), ("no\n", &["1m", "--url", &url])] {
+        let (has_changed, asked) = typing(typed, arguments);
+        assert!(!has_changed && asked.contains("from 60 days to 1 minute."), "{asked}");
+    }
+    assert_eq!(rejected(&bed, now() - 25 * DAY).await, 0);
+    assert!(typing("y\n", &["20d"]).0);
+    assert_eq!(rejected(&bed, now() - 25 * DAY).await, 1);
+    assert_eq!(typing("n\n", &["10d", "--yes"]), (true, String::new()));
+    assert_eq!(rejected(&bed, now() - 15 * DAY).await, 1);
 }
 
 async fn rejected(bed: &Bed, time: u64) -> u64 {
