@@ -52,18 +52,16 @@ impl Condition {
                 Self::Any(list.list.iter().map(equals).collect())
             }
             Expr::IsNotNull(expr) => not_null(expr),
-            Expr::Like(like) => match column_of(signal, &like.expr).zip(text_of(&like.pattern)) {
-                // Unicode's case folding is not ours, and an escape could hide a wildcard.
-                Some((column, pattern))
-                    if !like.negated
-                        && !like.case_insensitive
-                        && like.escape_char.is_none()
-                        && !pattern.contains('\\') =>
-                {
-                    Self::All(whole_tokens(pattern).map(|needle| Self::holds(column.clone(), needle)).collect())
+            // `sql::guard` has made calls of these operators.
+            Expr::ScalarFunction(call) if matches!(call.name(), "LIKE" | "ILIKE" | "NOT LIKE" | "NOT ILIKE") => {
+                match column_of(signal, &call.args[0]).zip(text_of(&call.args[1])) {
+                    // Unicode's case folding is not ours, and an escape could hide a wildcard.
+                    Some((column, pattern)) if call.name() == "LIKE" && !pattern.contains('\\') => {
+                        Self::All(whole_tokens(pattern).map(|needle| Self::holds(column.clone(), needle)).collect())
+                    }
+                    _ => not_null(&call.args[0]),
                 }
-                _ => not_null(&like.expr),
-            },
+            }
             Expr::ScalarFunction(call) if call.name() == "has_token" => {
                 let arguments = column_of(signal, &call.args[0]).zip(text_of(&call.args[1]));
                 arguments.map_or(Self::UNKNOWN, |(column, needle)| Self::holds(column, needle))

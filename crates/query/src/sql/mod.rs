@@ -77,7 +77,7 @@ impl Planner {
         };
         let mut rules = PhysicalOptimizer::new().rules;
         rules.insert(0, Arc::new(AggregateInLeaf(state().build().task_ctx())));
-        let state = state().with_physical_optimizer_rules(rules);
+        let state = state().with_optimizer_rules(guard::optimizer_rules()).with_physical_optimizer_rules(rules);
         let context = SessionContext::new_with_state(state.build());
         guard::register(&context);
         context.register_udf(ScalarUDF::from(HasToken::default()));
@@ -152,10 +152,10 @@ async fn prepare(
     query: &Arc<Execution>,
     plan: &LogicalPlan,
 ) -> Result<(Arc<dyn ExecutionPlan>, Expected)> {
-    let optimized = state.optimize(plan).or_else(|_| {
+    let optimized = guard::optimize(state, plan, query.deadline).or_else(|_| {
         // This young rule fails on some valid plans. Without it they only read more.
         state.config_mut().options_mut().optimizer.enable_leaf_expression_pushdown = false;
-        state.optimize(plan)
+        guard::optimize(state, plan, query.deadline)
     })?;
     let meter = guard::Meter::new(query);
     let optimized = guard::meter(optimized, state, &meter)?;

@@ -21,9 +21,9 @@ use stratum_model::Signal;
 
 use super::{
     fixture::{Fixture, config},
-    hostile::{BYTES_MAX, Target, nest, sorted_lines, tower},
+    hostile::{BYTES_MAX, Target, nest, tower, with_heading},
 };
-use crate::{Config, QueryError};
+use crate::Config;
 
 /// `@` is an expression, and `#` a literal number.
 #[rustfmt::skip]
@@ -61,6 +61,7 @@ const OTHERS: &[&str] = &[
 const MILD: &[&str] = &[
     "v", "v", "s", "s", "l", "l", "time", "1", "2", "0", "NULL", "0.5", "'a'", "'é,b'", "'%Y'", "'(.)'", "'g'", "'hex'",
     "'day'", "true", "[1, 2]", "['a', NULL]", "[l, l]", "interval '1 day'", "date '2020-01-01'",
+    "'%o_%'", r"'[\w ]{1,20}'",
 ];
 #[rustfmt::skip]
 const EXTREME: &[&str] = &[
@@ -165,7 +166,9 @@ impl Writer<'_> {
 
     fn call(&mut self, names: &[String], depth: usize) -> String {
         let (name, count) = (names.choose(self.random).unwrap(), *[1, 1, 2, 2, 3, 3, 4].choose(self.random).unwrap());
-        format!("{name}({})", self.fill(&["@"; 4][..count].join(", "), depth.max(1)))
+        // The rest of what that function reports is how its argument was planned.
+        let part = if self.is_mild && name == "arrow_field" { "['data_type']" } else { "" };
+        format!("{name}({}){part}", self.fill(&["@"; 4][..count].join(", "), depth.max(1)))
     }
 
     /// A few calls and operators around `@`, which if possible can be given their own result.
@@ -243,6 +246,14 @@ impl Writer<'_> {
     }
 }
 
+/// Where DataFusion names a column by printing its expression, the functions that the guard put in show.
+fn is_alike(expected: &[String], given: &[String]) -> bool {
+    let names_a_check =
+        |line: &str| ["_pattern(", "checked_flags(", "searched_text("].iter().any(|it| line.contains(it));
+    expected.len() == given.len()
+        && expected.iter().zip(given).all(|(expected, given)| expected == given || names_a_check(given))
+}
+
 #[test]
 fn fuzz_sql() {
     Target::with(|target| {
@@ -265,23 +276,22 @@ fn fuzz_sql() {
             stratum_fuzz::show(&sql);
             let answer = target.ask(&sql, Duration::from_millis(if writer.is_mild { 300_000 } else { 200 }));
             match &answer {
-                // That function reports how its argument was planned.
-                Ok(batches) if writer.is_mild && !sql.contains("arrow_field") => {
-                    let expected = target.expected(&plain, &sql);
-                    let answers = expected.map(|lines| (lines, sorted_lines(batches)));
-                    if let Some((expected, given)) = answers.filter(|(expected, given)| expected != given)
-                        && target.expected(&row_by_row, &sql).as_ref() != Some(&given)
+                _ if !writer.is_mild => {}
+                Ok(batches) => {
+                    let given = with_heading(batches);
+                    let mut references = [&plain, &row_by_row].into_iter().filter_map(|it| target.expected(it, &sql));
+                    if let Some(expected) = references.next().filter(|expected| !is_alike(expected, &given))
+                        && references.all(|other| !is_alike(&other, &given))
                     {
                         let first = expected.iter().zip(&given).find(|(expected, given)| expected != given);
-                        panic!("a wrong answer to {sql}: {} rows for {}, {first:?}", given.len(), expected.len());
+                        panic!("a wrong answer to {sql}: {} lines for {}, {first:?}", given.len(), expected.len());
                     }
                 }
-                Err(QueryError::Invalid(error)) if writer.is_mild => {
+                Err(error) => {
                     let is_rightly_refused = target.expected(&plain, &sql).is_none()
-                        || target.refusal(&unoptimised, &sql).is_some_and(|refusal| refusal == *error);
-                    assert!(is_rightly_refused, "{error:.200}, for {sql}");
+                        || target.refusal(&unoptimised, &sql).as_ref() == Some(error);
+                    assert!(is_rightly_refused, "{:.200}, for {sql}", error.to_string());
                 }
-                _ => {}
             }
             answer.is_ok()
         });

@@ -1,10 +1,11 @@
 //! SQL that once crashed a node, exhausted its memory or held a thread for ever, and plain SQL that the cures must
 //! leave alone.
 
-use std::time::Duration;
+use std::{panic::AssertUnwindSafe, time::Duration};
 
-use arrow::util::display::ArrayFormatter;
+use arrow::{array::RecordBatch, util::display::ArrayFormatter};
 use datafusion::{execution::SessionState, prelude::SessionContext};
+use futures::FutureExt;
 use stratum_model::{Signal, Tenant};
 use tokio::runtime::Runtime;
 
@@ -36,7 +37,7 @@ impl Target {
         std::thread::scope(|scope| thread.spawn_scoped(scope, run).unwrap().join().unwrap());
     }
 
-    pub fn ask(&self, sql: &str, timeout: Duration) -> Result<Vec<arrow::array::RecordBatch>, QueryError> {
+    pub fn ask(&self, sql: &str, timeout: Duration) -> Result<Vec<RecordBatch>, QueryError> {
         let request = SqlRequest { timeout, ..Fixture::request(sql) };
         Ok(self.runtime.block_on(self.fixture.engine.sql(&Tenant::default(), request))?.value.batches)
     }
@@ -48,29 +49,34 @@ impl Target {
     }
 
     /// Why DataFusion alone refuses it, if it does.
-    pub fn refusal(&self, plain: &SessionContext, sql: &str) -> Option<String> {
-        let error = self.collect(plain, sql).err()?;
-        Some(QueryError::from(error).to_string())
+    pub fn refusal(&self, plain: &SessionContext, sql: &str) -> Option<QueryError> {
+        self.collect(plain, sql)?.err().map(QueryError::from)
     }
 
-    fn collect(&self, plain: &SessionContext, sql: &str) -> datafusion::error::Result<Vec<arrow::array::RecordBatch>> {
-        stratum_fuzz::uncounted(|| self.runtime.block_on(async { plain.sql(sql).await?.collect().await }))
+    /// `None` if it panics.
+    fn collect(&self, plain: &SessionContext, sql: &str) -> Option<datafusion::error::Result<Vec<RecordBatch>>> {
+        let answer = AssertUnwindSafe(async { plain.sql(sql).await?.collect().await });
+        stratum_fuzz::uncounted(|| self.runtime.block_on(answer.catch_unwind()).ok())
     }
 
-    /// What DataFusion alone answers, in order of the rows' text.
+    /// What DataFusion alone answers, as `with_heading` writes it.
     pub fn expected(&self, plain: &SessionContext, sql: &str) -> Option<Vec<String>> {
-        stratum_fuzz::uncounted(|| {
-            let batches = self.collect(plain, sql).ok()?;
-            // It can name a time zone that there is not, and then the answer has no text.
-            let mut columns = batches.iter().flat_map(|batch| batch.columns());
-            columns
-                .all(|column| ArrayFormatter::try_new(column, &Default::default()).is_ok())
-                .then(|| sorted_lines(&batches))
-        })
+        stratum_fuzz::uncounted(|| Some(with_heading(&self.collect(plain, sql)?.ok()?)))
     }
 }
 
-pub fn sorted_lines(batches: &[arrow::array::RecordBatch]) -> Vec<String> {
+/// The names and types of the columns, if there are rows, and then the rows in order of their text.
+pub fn with_heading(batches: &[RecordBatch]) -> Vec<String> {
+    let schema = batches.iter().find(|batch| batch.num_rows() > 0).map(RecordBatch::schema_ref);
+    let fields = schema.into_iter().flat_map(|schema| schema.fields());
+    let heading = fields.flat_map(|field| [field.name().clone(), field.data_type().to_string()]);
+    // A type can name a time zone that there is not, and then the rows have no text.
+    let mut columns = batches.iter().flat_map(|batch| batch.columns());
+    let has_text = columns.all(|column| ArrayFormatter::try_new(column, &Default::default()).is_ok());
+    heading.chain(sorted_lines(if has_text { batches } else { &[] })).collect()
+}
+
+fn sorted_lines(batches: &[RecordBatch]) -> Vec<String> {
     let mut lines = lines(batches);
     lines.sort();
     lines
@@ -245,6 +251,40 @@ fn a_pattern_that_is_too_large_is_refused_however_it_comes() {
 }
 
 #[test]
+fn a_search_that_could_not_be_stopped_in_time_is_refused() {
+    let (any_character, wide) = (r"[\x00-\x{10FFFF}]", "'x.{2000}[yz]'");
+    let searches = [
+        format!("@ ~ {wide}"),
+        format!("@ !~* {wide}"),
+        format!("@ SIMILAR TO {wide}"),
+        format!("regexp_like(@, {wide}, 's')"),
+        format!("regexp_count(@, {wide})"),
+        format!("regexp_instr(@, {wide})"),
+        format!("regexp_match(@, {wide})"),
+        format!("regexp_replace(@, {wide}, '')"),
+        "@ ~ ('x.{' || 2000 || '}[yz]')".into(),
+        "regexp_like(@, '(?:x.?) {1000}[yz]', 'x')".into(),
+        format!("@ LIKE '%x{}y%'", "_".repeat(2000)),
+        "@ NOT ILIKE '%x' || repeat('_', 2000) || 'y%'".into(),
+        format!("has_token(@, '{}')", "x".repeat(2000)),
+    ];
+    Target::with(|target| {
+        let check = |sql: String, refusal| check(target, &sql, refusal);
+        for search in &searches {
+            // The optimiser would search the second.
+            for text in ["s".to_owned(), format!("'{}'", "x".repeat(200_000))] {
+                check(format!("SELECT {} FROM {LONG}", search.replace('@', &text)), "too long to search");
+            }
+        }
+        check("SELECT 1 FROM logs WHERE rpad(body, 20000) ~ '[a-z]{20000}'".into(), "too long to search");
+        check(format!("SELECT 1 FROM logs WHERE body ILIKE '{}'", "k_".repeat(100_000)), "LIKE may have");
+        check(format!("SELECT 'a' ~* '{}'", any_character.repeat(250)), "classes as large");
+        check(format!("SELECT 'a' ~ ('(?i)' || '{}')", any_character.repeat(30)), "classes as large");
+        check(format!("SELECT {}", list(58, |at| format!("'a' ~* '{}{at}'", any_character.repeat(30)))), "each WITH");
+    });
+}
+
+#[test]
 fn nested_texts_do_not_multiply_their_buffers() {
     Target::with(|target| {
         check(target, &format!("SELECT {} FROM logs", nest("MAP {'a': @}", 3, "body")), "answered");
@@ -265,6 +305,8 @@ fn the_deadline_stops_work_within_a_batch() {
             format!(r"SELECT count(*) FROM {ROWS} WHERE 'a' ~ ('\w{{100}}' || v)"),
             format!(r"SELECT count(*) FROM {ROWS} WHERE 'a' SIMILAR TO ('\w{{100}}' || v)"),
             format!("SELECT count(*) FROM {ROWS} WHERE 'a' LIKE rpad(v::text, 2000, '_')"),
+            // One batch, whose every row is within the limit.
+            format!("SELECT count(*) FROM {ROWS} WHERE repeat(md5(v::text), 100) ~ '[0-7].{{1000}}[x-z]'"),
             format!("SELECT regexp_count(s, 'x*z|x') FROM {LONG}"),
             format!("SELECT regexp_instr(s, 'x*z|x', 1, 500000) FROM {LONG}"),
             format!("SELECT regexp_replace(s, 'x*z|x', '', 'g') FROM {LONG}"),
@@ -276,10 +318,32 @@ fn the_deadline_stops_work_within_a_batch() {
 }
 
 #[test]
+fn the_deadline_stops_the_optimiser() {
+    let patterns = (0..18).map(|at| format!("body ~ (p || {at})")).collect::<Vec<_>>().join(" OR ");
+    let table = format!("SELECT body, '(?i)()(){} ' p FROM logs", "k".repeat(60_000));
+    // If it went on, it would find that the needle has no token.
+    let sql = format!("SELECT 1 FROM ({table}) WHERE {patterns} OR has_token(body, right(p, 1))");
+    Target::with(|target| check(target, &sql, "out of time"));
+}
+
+#[test]
+fn the_optimiser_does_not_parse_a_dear_pattern() {
+    Target::with(|target| {
+        // It would refuse the class, even with no row to search.
+        for search in [r"body ~ '\p{Nothing}'", r"regexp_like(body, '\p{Nothing}')"] {
+            check(target, &format!("SELECT {search} FROM logs WHERE service = 'none'"), "answered");
+            check(target, &format!("SELECT {search} FROM logs"), "property not found");
+        }
+    });
+}
+
+#[test]
 fn plain_sql_is_answered_as_datafusion_answers_it() {
     let ids = list(7000, |at| format!("'{at:032x}'"));
     let terms = (0..400).map(|at| format!("body = 'text {at}'")).collect::<Vec<_>>().join(" OR ");
-    let long = "x".repeat(300);
+    let (long, any) = ("x".repeat(300), "_".repeat(500));
+    let words = (0..100).map(|at| format!("w{at}")).collect::<Vec<_>>().join("|");
+    let line = " upstream connect error or disconnect before headers".repeat(8);
     let queries = [
         format!("SELECT count(*) FROM logs WHERE trace_id IN ({ids})"),
         format!("SELECT count(*) FROM logs WHERE {terms}"),
@@ -293,6 +357,17 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
         format!("SELECT {} FROM {ROWS}", nest("CASE v WHEN 1 THEN @ END", 35, "'row ' || v")),
         format!("SELECT {} FROM logs", nest("CASE WHEN host > 'a' THEN lower(coalesce(@, host)) END", 3, "body")),
         format!(r"SELECT regexp_match(body, '{}') FROM logs", r"(\w+)?\s*".repeat(30)),
+        // A megabyte is the largest record.
+        format!(
+            r"SELECT s ~ '{words}', s ~* '(\d+\.){{3}}\d+ [\w.]+@[\w.]+ [0-9a-f]{{64}}', s ILIKE '%{line}%', has_token(s, '{line}')
+            FROM (SELECT repeat(s, 2) || '{line} w99' s FROM {LONG})"
+        ),
+        // Each is searched in many slices.
+        format!(
+            "SELECT v, s ~ '7[a-z]{{1,900}}$', regexp_replace(s, '7[a-z]{{1,900}}$', ''), s LIKE '_7{any}%'
+            FROM (SELECT v, rpad(nullif(v, 17)::text, 900, 'x') s FROM generate_series(1, 1500) g(v))"
+        ),
+        "SELECT 'a1' ~ '[0-9]{1,40}', regexp_replace('a-1', '-[\\w.]+', '') FROM logs WHERE body !~ '\\pL{20}'".into(),
         format!("SELECT regexp_count(s, 'x'), regexp_count(s || s, 'x+') FROM {LONG}"),
         format!(
             r"SELECT regexp_count(s, p), regexp_count(s, p, n, f), regexp_instr(s, p, n, m), regexp_instr(s, p, 1, n, f, m - 1),
@@ -308,9 +383,10 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
             .map(|(name, values)| format!("(SELECT unnest([{values}, NULL]) {name})"))
             .join(", ")
         ),
+        "SELECT regexp_match('row ' || v, 'a', NULL) FROM range(3) g(v)".into(),
         "SELECT MAP {'a': {'b': [body, host]}}['a']['b'][1], array_sort(array_distinct([host, body])) FROM logs".into(),
         "SELECT body LIKE '%' || service || '_%', level NOT ILIKE lower(level), host SIMILAR TO host FROM logs".into(),
-        "SELECT service || '/' || host, count(*) FILTER (WHERE body ~ host) FROM logs GROUP BY 1".into(),
+        "SELECT service || '/' || host, count(*) FILTER (WHERE body ~ host) n FROM logs GROUP BY 1".into(),
         "SELECT lower(level), upper(host), count(*) FROM logs GROUP BY CUBE(lower(level), upper(host))".into(),
         "SELECT DISTINCT concat(service, (SELECT max(body) FROM logs)), (SELECT min(host) FROM logs) FROM logs".into(),
         "SELECT length(repeat('ab', 1000000)), cardinality(range(100000)), uuid() = uuid()".into(),
@@ -324,7 +400,7 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
     Target::with(|target| {
         let plain = target.fixture.plain();
         for sql in queries {
-            let answer = target.ask(&sql, Duration::from_secs(300)).map(|batches| sorted_lines(&batches));
+            let answer = target.ask(&sql, Duration::from_secs(300)).map(|batches| with_heading(&batches));
             let expected = target.expected(&plain, &sql).unwrap_or_else(|| panic!("{sql:.200} is not valid"));
             assert!(answer.as_ref() == Ok(&expected), "{sql:.200}: {:.300}", format!("{answer:?}"));
         }
@@ -336,6 +412,8 @@ fn what_fuzzing_found_wrong_is_right() {
     Target::with(|target| {
         let lines = |sql: &str| sorted_lines(&target.ask(sql, Duration::from_secs(300)).unwrap());
         assert_eq!(lines("SELECT to_char(date '2020-01-02', f) FROM (VALUES ('%Y'), ('%d')) t(f)"), ["02", "2020"]);
+        // DataFusion can negate one time but not a column of them, and this call gives one for all rows.
+        assert_eq!(lines("SELECT DISTINCT -to_timestamp_nanos(0, body, body) FROM logs"), ["1970-01-01T00:00:00Z"]);
         // The second must not be given what is remembered of the first.
         for list in ["NULL::text[]", "NULL::int[]"] {
             assert_eq!(lines(&format!("SELECT {list} k, count(*) FROM logs GROUP BY k")), ["NULL | 1000"]);

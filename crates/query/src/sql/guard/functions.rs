@@ -3,31 +3,37 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, RecordBatch, make_array},
+    array::{Array, RecordBatch},
     compute::concat,
     datatypes::{DataType, Field, FieldRef, Schema},
 };
 use datafusion::{
     common::{
         DFSchema, Result, ScalarValue, internal_err, plan_err,
-        scalar::copy_array_data,
         tree_node::{Transformed, TreeNode},
     },
+    config::ConfigOptions,
     logical_expr::{
-        Cast, ColumnarValue, Documentation, Expr, ExprSchemable, LogicalPlan, Operator, ReturnFieldArgs,
-        ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TryCast, Volatility, expr_rewriter::NamePreserver,
+        Cast, ColumnarValue, Documentation, Expr, ExprSchemable, LogicalPlan,
+        Operator::{self, RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch, StringConcat},
+        ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TryCast, Volatility,
+        expr_rewriter::NamePreserver,
     },
+    optimizer::AnalyzerRule,
     physical_expr::{PhysicalExpr, expressions},
     prelude::SessionContext,
 };
 
 use super::{
     buffers::with_few_buffers,
-    cost, matches,
+    cost,
     meter::Meter,
+    patterns::Check,
+    searches,
     sizes::{Views, is_fixed_width, runs, sizes},
+    width::Dialect,
     windows,
-    wrapper::{declared_as_inner, has_columns, pass_for_inner},
+    wrapper::{declared_as_inner, has_columns, pass_for_inner, slice},
 };
 use crate::error::QueryError;
 
@@ -48,7 +54,7 @@ const DELIMITER_BYTES_MAX: usize = 1024;
 /// The name, in a refusal, of the function that only has its argument charged.
 const AS_IT_IS: &str = "an expression";
 /// They cannot amplify, and the scan and the optimiser must still recognise them.
-const UNMETERED: [&str; 4] = ["get_field", "has_token", "date_bin", "date_trunc"];
+const UNMETERED: [&str; 3] = ["get_field", "date_bin", "date_trunc"];
 
 /// The optimiser calls functions of constants while planning, before there is a query to charge.
 pub(super) fn limit_folding(context: &SessionContext) {
@@ -57,6 +63,55 @@ pub(super) fn limit_folding(context: &SessionContext) {
     for function in amplifiers {
         context.register_udf(Metered { inner: function.clone(), meter: None }.into());
     }
+}
+
+/// The optimiser parses each copy of a regular expression in each pass, in case it is plain text. Where `patterns` has
+/// hidden the text, this makes the search a function that the optimiser knows nothing of.
+#[derive(Debug)]
+pub(super) struct HidePatterns;
+
+impl AnalyzerRule for HidePatterns {
+    fn name(&self) -> &str {
+        "hide_patterns"
+    }
+
+    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        let hidden = plan.transform_up_with_subqueries(|node| {
+            let names = NamePreserver::new(&node);
+            node.map_expressions(|expr| {
+                if !expr.exists(|part| Ok(is_hidden(part)))? {
+                    return Ok(Transformed::no(expr));
+                }
+                let name = names.save(&expr);
+                Ok(expr.transform_up(|part| Ok(hide_pattern(part)))?.update_data(|expr| name.restore(expr)))
+            })
+        });
+        Ok(hidden?.data)
+    }
+}
+
+fn hide_pattern(expr: Expr) -> Transformed<Expr> {
+    Transformed::yes(match expr {
+        Expr::BinaryExpr(binary) if is_regex(binary.op) && is_hidden(&binary.left) => {
+            AsFunction::of(Some(binary.op)).call(vec![*binary.left, *binary.right])
+        }
+        Expr::ScalarFunction(call) if call.name() == "regexp_like" && is_hidden(&call.args[0]) => {
+            ScalarUDF::from(Metered { inner: call.func, meter: None }).call(call.args)
+        }
+        _ => return Transformed::no(expr),
+    })
+}
+
+fn is_hidden(text: &Expr) -> bool {
+    match text {
+        Expr::Cast(cast) => is_hidden(&cast.expr),
+        Expr::ScalarFunction(call) => call.name() == Check::Text.name(),
+        _ => false,
+    }
+}
+
+fn is_regex(operator: Operator) -> bool {
+    matches!(operator, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch)
 }
 
 /// For an optimised plan.
@@ -77,33 +132,29 @@ pub(super) fn meter_calls(plan: LogicalPlan, meter: &Arc<Meter>) -> Result<Logic
 }
 
 fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
-    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch, StringConcat};
     let spread = |expr| meter_spread(expr, meter);
     Ok(Transformed::yes(match expr {
+        Expr::ScalarFunction(mut call) if call.name() == Check::Text.name() => call.args.remove(0),
         Expr::ScalarFunction(call) if !UNMETERED.contains(&call.name()) => {
             let folding = call.func.inner().downcast_ref::<Metered>();
-            metered(folding.map_or(&call.func, |folding| &folding.inner).clone(), call.args, meter)
+            meter_call(folding.map_or(&call.func, |folding| &folding.inner).clone(), call.args, meter)
         }
-        Expr::BinaryExpr(binary)
-            if binary.op == StringConcat
-                || matches!(binary.op, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch)
-                    && binary.right.as_literal().is_none() =>
-        {
-            metered(AsFunction::of(Some(binary.op)), vec![*binary.left, *binary.right], meter)
+        Expr::BinaryExpr(binary) if binary.op == StringConcat || is_regex(binary.op) => {
+            meter_call(AsFunction::of(Some(binary.op)), vec![*binary.left, *binary.right], meter)
         }
-        Expr::Like(like) if like.pattern.as_literal().is_none() && like.escape_char.is_none_or(|it| it == '\\') => {
+        Expr::Like(like) if like.escape_char.is_none_or(|it| it == '\\') => {
             let operator = match (like.negated, like.case_insensitive) {
                 (false, false) => Operator::LikeMatch,
                 (false, true) => Operator::ILikeMatch,
                 (true, false) => Operator::NotLikeMatch,
                 (true, true) => Operator::NotILikeMatch,
             };
-            metered(AsFunction::of(Some(operator)), vec![*like.expr, *like.pattern], meter)
+            meter_call(AsFunction::of(Some(operator)), vec![*like.expr, *like.pattern], meter)
         }
         // DataFusion takes its pattern for a regular expression.
-        Expr::SimilarTo(like) if like.pattern.as_literal().is_none() && like.escape_char.is_none() => {
+        Expr::SimilarTo(like) if like.escape_char.is_none() => {
             let operator = if like.negated { RegexNotMatch } else { RegexMatch };
-            metered(AsFunction::of(Some(operator)), vec![*like.expr, *like.pattern], meter)
+            meter_call(AsFunction::of(Some(operator)), vec![*like.expr, *like.pattern], meter)
         }
         Expr::Case(_) => expr.map_children(spread)?.data,
         Expr::AggregateFunction(ref call) => {
@@ -117,6 +168,15 @@ fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
         }
         _ => return Ok(Transformed::no(expr)),
     }))
+}
+
+fn meter_call(function: Arc<ScalarUDF>, arguments: Vec<Expr>, meter: &Arc<Meter>) -> Expr {
+    let Some(dialect) = Dialect::of(function.name()) else { return metered(function, arguments, meter) };
+    // One that gives only a truth takes memory only to compile a pattern for each row.
+    let takes_memory = cost::of_amplifier(function.name()).is_some()
+        || dialect != Dialect::Needle && arguments[1].as_literal().is_none();
+    let search = searches::timed(function, dialect, meter);
+    if takes_memory { metered(search, arguments, meter) } else { search.call(arguments) }
 }
 
 /// A cast or a `CASE` is no function, but it can copy long values, or keep those of a call that is no longer charged.
@@ -242,11 +302,8 @@ impl ScalarUDFImpl for Metered {
         for &(start, length, bytes) in &slices {
             charge.resize(made_bytes + bytes, name)?;
             let length = length.min(rows);
-            let part = slice(&call, start, length)?;
-            let part = match matches::invoke(name, &part, meter).unwrap_or_else(|| self.inner.invoke_with_args(part))? {
-                ColumnarValue::Scalar(value)
-                    if slices.len() == 1 && !has_columns(&call) && value.size() <= FOLDED_BYTES_MAX =>
-                {
+            let part = match self.inner.invoke_with_args(slice(&call, start, length)?)? {
+                ColumnarValue::Scalar(value) if slices.len() == 1 && value.size() <= FOLDED_BYTES_MAX => {
                     return Ok(ColumnarValue::Scalar(value));
                 }
                 part => part.into_array(length)?,
@@ -268,21 +325,6 @@ impl ScalarUDFImpl for Metered {
     }
 }
 
-fn slice(call: &ScalarFunctionArgs, start: usize, rows: usize) -> Result<ScalarFunctionArgs> {
-    let mut part = ScalarFunctionArgs { number_rows: rows, ..call.clone() };
-    for argument in &mut part.args {
-        let ColumnarValue::Array(array) = argument else { continue };
-        if rows < array.len() {
-            // A copy, because some functions size their result by all the bytes behind a slice.
-            *array = make_array(copy_array_data(&array.slice(start, rows).to_data()));
-        }
-        if call.return_type().is_nested() {
-            *array = with_few_buffers(array)?;
-        }
-    }
-    Ok(part)
-}
-
 pass_for_inner!(Metered);
 
 /// An operator, or with none, its one operand as it is.
@@ -295,13 +337,25 @@ struct AsFunction {
 
 impl AsFunction {
     fn of(operator: Option<Operator>) -> Arc<ScalarUDF> {
-        let name = operator.map_or(AS_IT_IS.to_owned(), |operator| operator.to_string());
+        let name = match operator {
+            None => AS_IT_IS.to_owned(),
+            Some(Operator::LikeMatch) => "LIKE".to_owned(),
+            Some(Operator::ILikeMatch) => "ILIKE".to_owned(),
+            Some(Operator::NotLikeMatch) => "NOT LIKE".to_owned(),
+            Some(Operator::NotILikeMatch) => "NOT ILIKE".to_owned(),
+            Some(operator) => operator.to_string(),
+        };
         Arc::new(Self { operator, name, signature: Signature::variadic_any(Volatility::Immutable) }.into())
     }
 
-    /// Over a table of its operands.
-    fn physical(&self, operands: &[FieldRef]) -> (Arc<dyn PhysicalExpr>, Schema) {
-        let column = |at: usize| Arc::new(expressions::Column::new(operands[at].name(), at));
+    /// Over a table of its operands, which lacks the second if that is `constant`.
+    fn physical(&self, operands: &[FieldRef], constant: Option<ScalarValue>) -> (Arc<dyn PhysicalExpr>, Schema) {
+        let column = |at: usize| -> Arc<dyn PhysicalExpr> {
+            match &constant {
+                Some(constant) if at == 1 => Arc::new(expressions::Literal::new(constant.clone())),
+                _ => Arc::new(expressions::Column::new(operands[at].name(), at)),
+            }
+        };
         let like =
             |negated, ignores_case| Arc::new(expressions::LikeExpr::new(negated, ignores_case, column(0), column(1)));
         let expr: Arc<dyn PhysicalExpr> = match self.operator {
@@ -332,15 +386,20 @@ impl ScalarUDFImpl for AsFunction {
     }
 
     fn return_field_from_args(&self, operands: ReturnFieldArgs) -> Result<FieldRef> {
-        let (expr, schema) = self.physical(operands.arg_fields);
+        let (expr, schema) = self.physical(operands.arg_fields, None);
         expr.return_field(&schema)
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let rows = if has_columns(&call) { call.number_rows } else { 1 };
-        let columns = call.args.iter().map(|operand| operand.to_array(rows)).collect::<Result<Vec<_>>>()?;
+        // A column of patterns is far slower to search with than one.
+        let (operands, constant) = match &call.args[..] {
+            [ColumnarValue::Array(_), ColumnarValue::Scalar(constant)] => (&call.args[..1], Some(constant.clone())),
+            all => (all, None),
+        };
+        let columns = operands.iter().map(|operand| operand.to_array(rows)).collect::<Result<Vec<_>>>()?;
         let fields = columns.iter().map(|column| Field::new("", column.data_type().clone(), true));
-        let (expr, schema) = self.physical(&fields.map(Arc::new).collect::<Vec<_>>());
+        let (expr, schema) = self.physical(&fields.map(Arc::new).collect::<Vec<_>>(), constant);
         let result = expr.evaluate(&RecordBatch::try_new(Arc::new(schema), columns)?)?.into_array(rows)?;
         Ok(if has_columns(&call) { result.into() } else { ScalarValue::try_from_array(&result, 0)?.into() })
     }

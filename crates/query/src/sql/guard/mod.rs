@@ -1,15 +1,17 @@
 //! Keeps one query from taking a node's stack, memory or threads.
 //!
-//! DataFusion trusts its SQL. Planning cannot be interrupted and is exponential in several ways, and much of what it
-//! allocates while running is outside its memory pool. So each stage is bounded before it starts:
+//! DataFusion trusts its SQL. Planning never yields and is exponential in several ways, and much of what it allocates
+//! while running is outside its memory pool. So each stage is bounded before it starts:
 //!
 //! | before | module | bounds |
 //! |---|---|---|
 //! | and while parsing | `parse` | tokens, and the parser's backtracking |
 //! | planning | `syntax`, `types` | depth, types, and size with every `WITH` and alias written out |
-//! | a pattern is used | `patterns` | the memory of one search |
+//! | a pattern is used | `patterns` | the memory of one search, and what the optimiser may compile or search |
 //! | optimising | `weight` | size with every column's definition written out |
+//! | a rule is applied | `optimising` | the time of many rules |
 //! | a function is called | `functions`, `cost` | the bytes that it can return |
+//! | a text is searched | `searches`, `width` | the time of one search |
 //! | a text is searched again | `matches` | the time of many searches |
 //! | a nested value is passed on | `buffers` | the buffers that it refers to |
 //! | a window is evaluated | `windows` | the bytes that its aggregates return |
@@ -23,14 +25,17 @@ mod functions;
 mod matches;
 mod meter;
 mod names;
+mod optimising;
 mod parse;
 mod patterns;
 mod refusal;
+mod searches;
 mod sizes;
 mod syntax;
 mod taps;
 mod types;
 mod weight;
+mod width;
 mod windows;
 mod wrapper;
 
@@ -47,7 +52,11 @@ use tokio::time::Instant;
 
 pub(crate) use self::meter::working_memory;
 use self::refusal::not_a_read;
-pub(super) use self::{meter::Meter, taps::tap_operators};
+pub(super) use self::{
+    meter::Meter,
+    optimising::{optimize, optimizer_rules},
+    taps::tap_operators,
+};
 use crate::error::Result;
 
 /// Grouping under a limit allocates room for that many groups at once.
@@ -55,9 +64,11 @@ const PREALLOCATED_GROUPS_MAX: usize = 100_000;
 
 pub(super) fn register(context: &SessionContext) {
     context.add_analyzer_rule(Arc::new(weight::AfterCoercion));
+    context.add_analyzer_rule(Arc::new(functions::HidePatterns));
     functions::limit_folding(context);
-    context.register_udf(patterns::Check::Pattern.into());
-    context.register_udf(patterns::Check::Flags.into());
+    for check in patterns::Check::ALL {
+        context.register_udf(check.into());
+    }
 }
 
 /// A plan that only reads, and that the optimiser can be trusted with.

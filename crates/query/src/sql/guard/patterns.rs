@@ -3,6 +3,8 @@
 //!
 //! A pattern may be computed, and DataFusion runs patterns at every stage, even while it plans. So the statement itself
 //! is changed, to pass each through a function that gives it back or fails. Around a constant, that is folded away.
+//!
+//! The optimiser would also search a constant text, with no deadline. Unless the pattern is slight, the text is hidden.
 
 use std::{convert::Infallible, ops::ControlFlow};
 
@@ -12,7 +14,7 @@ use arrow::{
     datatypes::{DataType, Field, FieldRef},
 };
 use datafusion::{
-    common::{Result, plan_err},
+    common::{DataFusionError, Result, plan_err},
     logical_expr::{self, ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility},
     sql::sqlparser::ast::{
         BinaryOperator::{PGRegexIMatch, PGRegexMatch, PGRegexNotIMatch, PGRegexNotMatch},
@@ -23,14 +25,25 @@ use datafusion::{
 use itertools::Itertools;
 use regex_automata::{nfa::thompson::NFA, util::syntax};
 
-use super::{names::last_name, wrapper::as_result};
+use super::{
+    names::last_name,
+    optimising,
+    width::{Dialect, vast_classes, ways_with_spaces},
+    wrapper::as_result,
+};
 
 /// Parsing takes some 300 bytes for each.
-const PATTERN_BYTES_MAX: usize = 64 << 10;
-/// Such as `\w` or `[a-z]`. A wide one takes kilobytes to parse, and milliseconds if case is ignored.
+pub(super) const PATTERN_BYTES_MAX: usize = 64 << 10;
+/// Such as `\w` or `[a-z]`. One can take kilobytes to parse.
 const CLASSES_MAX: usize = 256;
 /// What parsing one is counted as.
 const STATES_PER_CLASS: usize = 500;
+/// Such as `\pL` or `[\w.]`. One can take milliseconds if case is ignored.
+const VAST_CLASSES_MAX: usize = 32;
+const STATES_PER_VAST_CLASS: usize = 12_500;
+/// The optimiser may search with a pattern of no more bytes and width.
+const SLIGHT_BYTES_MAX: usize = 256;
+const SLIGHT_WIDTH_MAX: usize = 16;
 /// What the regex library allows a compiled pattern.
 const COMPILED_BYTES_MAX: usize = 10 << 20;
 /// Enough for fifty groups of `\w+`.
@@ -41,76 +54,111 @@ const HARMLESS_GROUPS: usize = 1;
 const BYTES_PER_PLACE: usize = 16;
 /// What a pattern is taken to have until it is computed.
 const STATES_UNKNOWN: usize = 50_000;
+/// What that pays for.
+const COMPUTED_VAST_CLASSES_MAX: usize = STATES_UNKNOWN / STATES_PER_VAST_CLASS;
 
 /// Puts the checks in.
 pub(super) fn have_checked(statement: &mut Statement) {
     let _ = visit_expressions_mut(statement, |expr| {
         match expr {
-            Expr::SimilarTo { pattern, .. }
+            Expr::SimilarTo { expr: text, pattern, .. }
             | Expr::BinaryOp {
+                left: text,
                 op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch,
                 right: pattern,
-                ..
-            } => Check::Pattern.put_around(pattern),
+            } => check_search(Dialect::Regex, text, pattern),
+            Expr::Like { expr: text, pattern, .. } | Expr::ILike { expr: text, pattern, .. } => {
+                check_search(Dialect::Like, text, pattern);
+            }
             Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
-                let flags_at = match &*last_name(name) {
-                    "regexp_like" | "regexp_match" => 2,
-                    "regexp_count" | "regexp_replace" => 3,
-                    "regexp_instr" => 4,
-                    _ => return ControlFlow::<Infallible>::Continue(()),
-                };
-                for (at, check) in [(1, Check::Pattern), (flags_at, Check::Flags)] {
-                    if let Some(argument) = list.args.get_mut(at) {
-                        let (FunctionArg::Unnamed(arg)
-                        | FunctionArg::Named { arg, .. }
-                        | FunctionArg::ExprNamed { arg, .. }) = argument;
-                        if let FunctionArgExpr::Expr(argument) = arg {
-                            check.put_around(argument);
-                        }
-                    }
-                }
+                check_call(&last_name(name), &mut list.args);
             }
             _ => {}
         }
-        ControlFlow::Continue(())
+        ControlFlow::<Infallible>::Continue(())
     });
+}
+
+fn check_call(name: &str, arguments: &mut [FunctionArg]) {
+    let Some(dialect) = Dialect::of(name) else { return };
+    let mut arguments = arguments.iter_mut().map(|argument| {
+        let (FunctionArg::Unnamed(arg) | FunctionArg::Named { arg, .. } | FunctionArg::ExprNamed { arg, .. }) =
+            argument;
+        if let FunctionArgExpr::Expr(argument) = arg { Some(argument) } else { None }
+    });
+    if let Some((Some(text), Some(pattern))) = arguments.next_tuple() {
+        check_search(dialect, text, pattern);
+    }
+    let before_flags = match name {
+        "regexp_like" | "regexp_match" => 0,
+        "regexp_count" | "regexp_replace" => 1,
+        "regexp_instr" => 2,
+        _ => return,
+    };
+    if let Some(Some(flags)) = arguments.nth(before_flags) {
+        Check::Flags.put_around(flags);
+    }
+}
+
+fn check_search(dialect: Dialect, text: &mut Expr, pattern: &mut Expr) {
+    let is_slight = |pattern: &str| {
+        pattern.len() <= SLIGHT_BYTES_MAX
+            && dialect.width(pattern) <= SLIGHT_WIDTH_MAX
+            && (dialect != Dialect::Regex || vast_classes(pattern) == 0)
+    };
+    if !as_literal(pattern).is_some_and(is_slight) {
+        Check::Text.put_around(text);
+    }
+    if dialect == Dialect::Regex {
+        as_literal(pattern).map_or(Check::Pattern, |_| Check::Literal).put_around(pattern);
+    }
+}
+
+fn as_literal(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Value(value) if let Value::SingleQuotedString(text) = &value.value => Some(text),
+        _ => None,
+    }
 }
 
 /// If `call` is the check of a pattern, the pattern's states. The time to compile it follows them.
 pub(super) fn states_behind(call: &Function) -> Result<usize> {
     let FunctionArguments::List(list) = &call.args else { return Ok(0) };
-    match &list.args[..] {
-        _ if last_name(&call.name) != Check::Pattern.name() => Ok(0),
-        [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(value)))]
-            if let Value::SingleQuotedString(pattern) = &value.value =>
-        {
-            states(pattern)
+    match (last_name(&call.name), &list.args[..]) {
+        (name, [FunctionArg::Unnamed(FunctionArgExpr::Expr(pattern))]) if name == Check::Literal.name() => {
+            as_literal(pattern).map_or(Ok(0), |pattern| states(pattern, VAST_CLASSES_MAX))
         }
-        _ => Ok(STATES_UNKNOWN),
+        (name, _) => Ok(if name == Check::Pattern.name() { STATES_UNKNOWN } else { 0 }),
     }
 }
 
 /// Each row may have its own, so a pattern is compiled only if it could have enough groups to matter.
 fn check(pattern: &str) -> Result<()> {
-    if pattern.matches('(').count() <= HARMLESS_GROUPS { classes(pattern) } else { states(pattern) }.map(drop)
+    optimising::check_deadline()?;
+    let check = if pattern.matches('(').count() <= HARMLESS_GROUPS { classes } else { states };
+    check(pattern, COMPUTED_VAST_CLASSES_MAX).map(drop)
 }
 
-/// Fails if parsing it would take too much.
-fn classes(pattern: &str) -> Result<usize> {
+/// What its classes count as, in states. Fails if parsing it would take too much.
+fn classes(pattern: &str, vast_max: usize) -> Result<usize> {
     let is_class = |&(first, second): &(u8, u8)| first == b'[' || first == b'\\' && b"dDpPsSwW".contains(&second);
     let classes = pattern.bytes().tuple_windows().filter(is_class).count();
     if pattern.len() > PATTERN_BYTES_MAX || classes > CLASSES_MAX {
         return plan_err!("a regular expression may have {PATTERN_BYTES_MAX} bytes and {CLASSES_MAX} classes");
     }
-    Ok(classes)
+    let vast = if classes == 0 { 0 } else { vast_classes(pattern) };
+    if vast > vast_max {
+        return plan_err!(
+            r"a regular expression may have {VAST_CLASSES_MAX} classes as large as \pL or [\w.], or {COMPUTED_VAST_CLASSES_MAX} if it is computed"
+        );
+    }
+    Ok(classes * STATES_PER_CLASS + vast * STATES_PER_VAST_CLASS)
 }
 
 /// Fails if parsing it or a search would take too much.
-fn states(pattern: &str) -> Result<usize> {
-    let (classes, mut states) = (classes(pattern)?, 0);
-    // Flags may come with it. `x` makes another pattern of the same text.
-    let has_spaces = pattern.contains(|it: char| it == '#' || it.is_whitespace());
-    for ignores_spaces in [false, has_spaces].into_iter().dedup() {
+fn states(pattern: &str, vast_max: usize) -> Result<usize> {
+    let (classes, mut states) = (classes(pattern, vast_max)?, 0);
+    for ignores_spaces in ways_with_spaces(pattern) {
         let syntax = syntax::Config::new().ignore_whitespace(ignores_spaces);
         let (found, mut search_bytes) = measure(pattern, syntax)?;
         // `i` gives a letter a few more states, but is slow to compile.
@@ -122,7 +170,7 @@ fn states(pattern: &str) -> Result<usize> {
         }
         states = states.max(found);
     }
-    Ok(states + classes * STATES_PER_CLASS)
+    Ok(states + classes)
 }
 
 /// Its states, and the bytes of a search. What does not parse is left for DataFusion to refuse.
@@ -138,11 +186,17 @@ fn measure(pattern: &str, syntax: syntax::Config) -> Result<(usize, usize)> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Check {
     Pattern,
+    /// It only marks a pattern for `states_behind`, which checks it.
+    Literal,
     /// They are pasted before the pattern, so anything but letters could add to it.
     Flags,
+    /// It always fails, so nothing that holds it is folded. It is taken out of the optimised plan.
+    Text,
 }
 
 impl Check {
+    pub const ALL: [Self; 4] = [Self::Pattern, Self::Literal, Self::Flags, Self::Text];
+
     fn put_around(self, expr: &mut Expr) {
         let argument = FunctionArg::Unnamed(std::mem::replace(expr, Expr::value(Value::Null)).into());
         let list = FunctionArgumentList { duplicate_treatment: None, args: vec![argument], clauses: Vec::new() };
@@ -163,7 +217,9 @@ impl ScalarUDFImpl for Check {
     fn name(&self) -> &str {
         match self {
             Self::Pattern => "checked_pattern",
+            Self::Literal => "literal_pattern",
             Self::Flags => "checked_flags",
+            Self::Text => "searched_text",
         }
     }
 
@@ -179,7 +235,8 @@ impl ScalarUDFImpl for Check {
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        Ok(if *self == Self::Flags && !types[0].is_string() { DataType::Utf8 } else { types[0].clone() })
+        let may_be_spoilt = *self == Self::Flags && !types[0].is_null();
+        Ok(if may_be_spoilt && !types[0].is_string() { DataType::Utf8 } else { types[0].clone() })
     }
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
@@ -189,17 +246,20 @@ impl ScalarUDFImpl for Check {
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let texts = cast(&call.args[0].to_array(1)?, &DataType::Utf8View)?;
-        let mut distinct = texts.as_string_view().iter().flatten().dedup();
-        let are_letters = |flags: &str| flags.chars().all(|flag| flag.is_ascii_alphabetic() || flag == '-');
+        let texts = || cast(&call.args[0].to_array(1)?, &DataType::Utf8View).map_err(DataFusionError::from);
         match self {
-            Self::Pattern => distinct.try_for_each(check)?,
-            Self::Flags if distinct.all(are_letters) => {}
-            // These fail too, but only in a row that is searched.
+            Self::Text => return plan_err!("a search with such a pattern cannot be made while planning"),
+            Self::Literal => {}
+            Self::Pattern => texts()?.as_string_view().iter().flatten().dedup().try_for_each(check)?,
             Self::Flags => {
-                let spoil = |flags| if are_letters(flags) { flags } else { " only letters " };
-                let spoilt: StringViewArray = texts.as_string_view().iter().map(|flags| flags.map(spoil)).collect();
-                return as_result(&spoilt, &call);
+                let are_letters = |flags: &str| flags.chars().all(|flag| flag.is_ascii_alphabetic() || flag == '-');
+                let texts = texts()?;
+                if !texts.as_string_view().iter().flatten().dedup().all(are_letters) {
+                    // These fail too, but only in a row that is searched.
+                    let spoil = |flags| if are_letters(flags) { flags } else { " only letters " };
+                    let spoilt: StringViewArray = texts.as_string_view().iter().map(|flags| flags.map(spoil)).collect();
+                    return as_result(&spoilt, &call);
+                }
             }
         }
         call.args.remove(0).cast_to(call.return_field.data_type(), None)

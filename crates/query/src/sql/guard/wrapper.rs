@@ -1,10 +1,15 @@
 //! What the wrappers of DataFusion's functions share.
 
-use arrow::{array::Array, compute::cast};
+use arrow::{
+    array::{Array, make_array},
+    compute::cast,
+};
 use datafusion::{
-    common::{Result, ScalarValue},
+    common::{Result, ScalarValue, scalar::copy_array_data},
     logical_expr::{ColumnarValue, ScalarFunctionArgs},
 };
+
+use super::buffers::with_few_buffers;
 
 pub(super) fn has_columns(call: &ScalarFunctionArgs) -> bool {
     call.args.iter().any(|argument| matches!(argument, ColumnarValue::Array(_)))
@@ -14,6 +19,21 @@ pub(super) fn has_columns(call: &ScalarFunctionArgs) -> bool {
 pub(super) fn as_result(values: &dyn Array, call: &ScalarFunctionArgs) -> Result<ColumnarValue> {
     let values = cast(values, call.return_type())?;
     Ok(if has_columns(call) { values.into() } else { ScalarValue::try_from_array(&values, 0)?.into() })
+}
+
+pub(super) fn slice(call: &ScalarFunctionArgs, start: usize, rows: usize) -> Result<ScalarFunctionArgs> {
+    let mut part = ScalarFunctionArgs { number_rows: rows, ..call.clone() };
+    for argument in &mut part.args {
+        let ColumnarValue::Array(array) = argument else { continue };
+        if rows < array.len() {
+            // A copy, because some functions size their result by all the bytes behind a slice.
+            *array = make_array(copy_array_data(&array.slice(start, rows).to_data()));
+        }
+        if call.return_type().is_nested() {
+            *array = with_few_buffers(array)?;
+        }
+    }
+    Ok(part)
 }
 
 /// Has a wrapper print, hash and compare as its `inner`, so that equal plans of two queries stay equal.
