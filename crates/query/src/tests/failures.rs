@@ -1,7 +1,13 @@
-use stratum_model::{Signal, Tenant};
+use std::{iter::repeat_n, sync::Arc, time::Duration};
 
-use super::fixture::{Fixture, lines};
-use crate::{QueryError, SqlRequest};
+use stratum_model::{Signal, Tenant};
+use stratum_store::{
+    Store,
+    faulty::{Fault, FaultyStore},
+};
+
+use super::fixture::{Fixture, config, lines};
+use crate::{Engine, QueryError, SqlRequest, TIMEOUT_DEFAULT};
 
 #[tokio::test]
 async fn a_lost_file_is_an_error_that_names_it_or_a_partial_answer() {
@@ -18,6 +24,20 @@ async fn a_lost_file_is_an_error_that_names_it_or_a_partial_answer() {
     let answer = fixture.engine.sql(&Tenant::default(), request).await.unwrap();
     assert!(answer.partial);
     assert_eq!(lines(&answer.value.batches), ["10"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_bucket_gives_a_partial_answer_but_only_once_it_has_been_given_up_on() {
+    let mut fixture = Fixture::new(1).await;
+    fixture.flush(Signal::Logs, 10, 0..1, 100).await;
+    let bucket = Arc::new(FaultyStore::default());
+    bucket.inject(repeat_n(Fault::Hang, 1000));
+    let engine = Engine::new(fixture.catalog.clone(), Store::from_object_store(bucket), config());
+    for (timeout, outcome) in [(Duration::from_secs(5), Err(QueryError::Deadline)), (TIMEOUT_DEFAULT, Ok(true))] {
+        let request =
+            SqlRequest { allow_partial: true, timeout, ..Fixture::request("SELECT count(span_id) FROM logs") };
+        assert_eq!(engine.sql(&Tenant::default(), request).await.map(|answer| answer.partial), outcome);
+    }
 }
 
 #[tokio::test]
