@@ -50,7 +50,8 @@ Before is the build of the last check. Each cell is 503s, partial answers, and r
 **The last two still fail.** In a burst each thread has about a three-hundredth of a core (computed), the S3 stand-in's too, and for over 15 s a node hears from
 no leader with a valid lease. That is an outage as far as a node can know. A longer lease would cost the 6 s takeover, and a longer wait would only move the line.
 
-Every kind of fault, seeds 2001 and 2002 side by side on three cores, passed afterwards.
+Every kind of fault, seeds 2001 and 2002 side by side on three cores, passed afterwards, and so did `--scenario failover --faults 9 --seed 2041`.
+Each of the six new tests fails with its fix taken out.
 
 ## Wrong guesses
 
