@@ -23,7 +23,9 @@ mod verify;
 
 pub use bloom::Bloom;
 pub use column::{Bag, Column, Fixed, Storage};
-pub use data::{Directory, Group, GroupReader, MergeOptions, Stretch, encode_file, merge_files, sample_times};
+pub use data::{
+    Directory, Group, GroupReader, MergeOptions, Stretch, encode_file, encode_file_in_haste, merge_files, sample_times,
+};
 pub use encoded::EncodedFile;
 pub use error::FormatError;
 pub use index::{IndexDirectory, Sighting, merge_indexes};

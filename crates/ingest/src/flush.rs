@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use stratum_catalog::{Catalog, CommitOutcome};
-use stratum_format::{EncodedFile, encode_file};
+use stratum_format::{EncodedFile, encode_file, encode_file_in_haste};
 use stratum_model::{Kind, Receipt, Tenant};
 use stratum_store::Store;
 use tokio::time::Instant;
 
-use crate::{Ack, WriteError, copies::Promise, intake::Request, lane::Lane};
+use crate::{Ack, WriteError, copies::Promise, intake::Request, lane::Lane, pressure::Pressure};
 
 /// No round begins later than this: by then clients have given up, and will send their requests again.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -27,6 +27,7 @@ pub(crate) struct Flusher {
     pub catalog: Catalog,
     pub store: Store,
     pub encoding: Lane,
+    pub pressure: Pressure,
 }
 
 impl Flusher {
@@ -70,7 +71,10 @@ impl Flusher {
 
     async fn encode(&self, members: &[Member]) -> Result<EncodedFile, WriteError> {
         let rows: Vec<_> = members.iter().flat_map(|member| member.request.parts.iter().cloned()).collect();
-        self.encoding.run(move || encode_file(&rows)).await?.map_err(WriteError::unavailable)
+        let is_hasty = self.pressure.calls_for_haste(Instant::now());
+        metrics::counter!("stratum_ingest_hasty_files_total").increment(is_hasty.into());
+        let encode = if is_hasty { encode_file_in_haste } else { encode_file };
+        self.encoding.run(move || encode(&rows)).await?.map_err(WriteError::unavailable)
     }
 
     async fn commit(

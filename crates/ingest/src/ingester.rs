@@ -6,6 +6,7 @@ use bytes::Bytes;
 use stratum_catalog::Catalog;
 use stratum_model::{Signal, Tenant};
 use stratum_store::Store;
+use tokio::time::Instant;
 
 use crate::{
     Ack, Intake, Reservation, WriteError,
@@ -16,6 +17,7 @@ use crate::{
     intake::Request,
     lane::Lane,
     memory::Budget,
+    pressure::Pressure,
 };
 
 /// About 80,000 records, which take a tenth of a second to encode. More would lengthen the wait for an ack.
@@ -40,6 +42,7 @@ pub struct Envelope {
 
 #[derive(Clone)]
 pub struct Ingester {
+    cores: usize,
     decoding: Arc<Lane>,
     copies: Arc<Copies>,
     batcher: Arc<Batcher>,
@@ -48,7 +51,12 @@ pub struct Ingester {
 impl Ingester {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         let batcher = Batcher {
-            flusher: Flusher { catalog, store, encoding: Lane::new(config.cores) },
+            flusher: Flusher {
+                catalog,
+                store,
+                encoding: Lane::new(config.cores),
+                pressure: Pressure::new(Instant::now()),
+            },
             budget: Budget::new(config.memory_bytes, config.peak_memory_bytes),
             flush_interval: config.flush_interval,
             // Small enough that several batches flush while the next one fills.
@@ -59,11 +67,19 @@ impl Ingester {
         };
         // Two at least, since one may be waiting for the memory of those behind it.
         let decoding = Arc::new(Lane::new(config.cores.max(2)));
-        Self { decoding, copies: Arc::default(), batcher: Arc::new(batcher) }
+        Self { cores: config.cores, decoding, copies: Arc::default(), batcher: Arc::new(batcher) }
     }
 
     /// Comes before the first byte of a body is read. The caller charges the body to the reservation as it arrives.
     pub fn admit(&self) -> Result<Reservation, WriteError> {
+        let (admission, flusher) = (self.find_room(), &self.batcher.flusher);
+        // Haste would not help a node that waits for the bucket or for compaction.
+        let is_computing = self.decoding.jobs() + flusher.encoding.jobs() >= self.cores;
+        flusher.pressure.count_request(Instant::now(), admission.is_err() && is_computing);
+        admission
+    }
+
+    fn find_room(&self) -> Result<Reservation, WriteError> {
         self.check_room()?;
         self.batcher.flusher.check_room()?;
         self.batcher.flusher.catalog.clock().map_err(WriteError::unavailable)?;

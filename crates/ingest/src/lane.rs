@@ -33,8 +33,17 @@ impl Lane {
     }
 
     pub fn is_behind(&self) -> bool {
-        let rounds = (Arc::strong_count(&self.queue) - 1) / self.threads;
+        let rounds = self.queued() / self.threads;
         Duration::from_micros(rounds as u64 * self.job_micros.load(Relaxed)) > WAIT_MAX
+    }
+
+    /// Those that run and those that wait.
+    pub fn jobs(&self) -> usize {
+        self.threads - self.turns.available_permits() + self.queued()
+    }
+
+    fn queued(&self) -> usize {
+        Arc::strong_count(&self.queue) - 1
     }
 
     /// A panic in `job` is an error for it alone.
@@ -69,7 +78,7 @@ mod tests {
             let mut job = Box::pin(lane.run(|| ()));
             assert!(futures::poll!(&mut job).is_pending());
             jobs.push(job);
-            assert_eq!(lane.is_behind(), behind);
+            assert_eq!((lane.is_behind(), lane.jobs()), (behind, 1 + jobs.len()));
         }
         drop(jobs);
         assert!(!lane.is_behind());

@@ -17,6 +17,7 @@ mod ingester;
 mod intake;
 mod lane;
 mod memory;
+mod pressure;
 
 pub use ack::Ack;
 pub use error::WriteError;

@@ -1,10 +1,14 @@
 //! Ingesters against a real catalog in memory.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, Barrier},
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all};
 use stratum_catalog::{Catalog, Settings};
-use stratum_format::RowsBuilder;
+use stratum_format::{Directory, KeyClass, RowsBuilder};
 use stratum_model::{
     DAY, Entry, Kind, Log, Nanos, Origin, Part, Rejection, Signal, Span, SpanId, Tenant, TimeRange, TraceId,
 };
@@ -12,6 +16,7 @@ use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
 };
+use tokio::time::Instant;
 
 use crate::{
     batch::Batcher,
@@ -20,6 +25,7 @@ use crate::{
     identity::Identity,
     lane::Lane,
     memory::Budget,
+    pressure::Pressure,
     *,
 };
 
@@ -51,7 +57,12 @@ impl Cluster {
 
     fn flusher(&self) -> Flusher {
         let store = Store::from_object_store(self.bucket.clone());
-        Flusher { catalog: self.catalog.clone(), store, encoding: Lane::new(1) }
+        Flusher {
+            catalog: self.catalog.clone(),
+            store,
+            encoding: Lane::new(1),
+            pressure: Pressure::new(Instant::now()),
+        }
     }
 
     /// A decoded request of one log, and where its answer will come.
@@ -232,6 +243,41 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
     assert_eq!(cluster.stored().await.1, FILES - 2);
     ingester.write(ingester.admit().unwrap(), envelope(), decode).await.unwrap();
     assert_eq!(cluster.stored().await.1, FILES - 1);
+}
+
+/// Whether a file has its filters of ids, if it is flushed after a second in which memory was full.
+async fn has_filters_after_refusals(busy_cores: usize) -> bool {
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(Duration::ZERO);
+    let (gate, mut writes) = (Arc::new(Barrier::new(busy_cores + 1)), Vec::new());
+    for _ in 0..busy_cores {
+        let (ingester, gate, memory) = (ingester.clone(), gate.clone(), ingester.admit().unwrap());
+        let decode = move |_: &mut Intake| Ok(_ = gate.wait());
+        writes.push(tokio::spawn(async move { ingester.write(memory, envelope(), decode).await }));
+    }
+    let mut hoard = ingester.admit().unwrap();
+    hoard.resize(13 << 20).await.unwrap();
+    for _ in 0..100 {
+        assert!(ingester.admit().is_err());
+        tokio::task::yield_now().await;
+    }
+    drop(hoard);
+    gate.wait();
+    join_all(writes).await;
+    tokio::time::advance(Duration::from_secs(1)).await;
+    write_all(&ingester, &["a"], cluster.now).await;
+
+    let snapshot = cluster.catalog.snapshot(None).await.unwrap();
+    let file = snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL).next().unwrap();
+    let bytes = cluster.flusher().store.get(&file.object, file.bytes).await.unwrap();
+    let Range { start, end } = file.directory.range();
+    Directory::decode(&file, &bytes[start as usize..end as usize]).unwrap().filters(KeyClass::Id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_refusals_for_want_of_processor_bring_haste() {
+    assert!(has_filters_after_refusals(1).await);
+    assert!(!has_filters_after_refusals(2).await);
 }
 
 #[tokio::test]

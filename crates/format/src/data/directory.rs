@@ -34,6 +34,8 @@ pub(super) enum Filters {
     /// Traces and ids, in a flushed file, which no index covers yet.
     Ids,
     Words,
+    /// In a file that was flushed in haste. Every look-up reads its rows, until they are merged.
+    Nothing,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -168,6 +170,7 @@ impl Directory {
         match self.contents.filters {
             Filters::Ids => matches!(class, KeyClass::Trace | KeyClass::Id),
             Filters::Words => class == KeyClass::Word && self.signal() == Signal::Logs,
+            Filters::Nothing => false,
         }
     }
 

@@ -22,6 +22,7 @@ pub(super) fn of_group(group: &GroupBuilder, filters: Filters) -> Option<Vec<u8>
             }
         }
         Filters::Words => Key::for_each_new_word(group.bodies(), |key| _ = keys.insert(key)),
+        Filters::Nothing => {}
     }
     let if_small = if filters == Filters::Ids { SMALL_BYTES_MAX.min(keys.len() * SMALL_BYTES_PER_ID) } else { 0 };
     let size_bytes = if_small.max(keys.len() * Bloom::BITS_PER_KEY_MIN / 8);

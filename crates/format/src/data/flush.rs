@@ -12,6 +12,15 @@ use crate::{
 
 /// One sorted file of all of `batches`, which must be of one signal and hold at least one row.
 pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
+    encode(batches, Purpose::Flush)
+}
+
+/// The same rows for less work, in a file without bloom filters. Its first merge makes up for that.
+pub fn encode_file_in_haste(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
+    encode(batches, Purpose::HastyFlush)
+}
+
+fn encode(batches: &[Rows], purpose: Purpose) -> Result<EncodedFile, FormatError> {
     let mut counts = KeyCounts::default();
     batches.iter().for_each(|rows| count_keys(rows.table(), &mut counts));
     let layout = Layout::choose(batches[0].signal(), &counts);
@@ -20,7 +29,7 @@ pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
     let sources: Vec<_> = sources.iter().collect();
     let places = sorted(&batches.iter().map(|rows| (rows.table(), 0..rows.len())).collect::<Vec<_>>());
 
-    let mut writer = FileWriter::new(layout, Purpose::Flush)?;
+    let mut writer = FileWriter::new(layout, purpose)?;
     let mut rest = &places[..];
     while !rest.is_empty() {
         rest = writer.append(&sources, rest)?;

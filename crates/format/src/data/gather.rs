@@ -6,6 +6,7 @@ use parquet::{basic::Encoding, bloom_filter::Sbbf, errors::Result, schema::types
 use super::{
     Group,
     chunk_writer::{ChunkWriter, EncodedChunk, Levels, Paging},
+    directory::Filters,
     encoding,
     layout::{KeyCounts, Layout},
     texts::Texts,
@@ -138,11 +139,11 @@ impl GroupBuilder {
     }
 
     /// A chunk for each leaf of `schema`, which is that of the layout.
-    pub fn encode(&mut self, schema: &SchemaDescriptor, paging: Paging) -> Result<Vec<EncodedChunk>> {
+    pub fn encode(&mut self, schema: &SchemaDescriptor, paging: Paging, filters: Filters) -> Result<Vec<EncodedChunk>> {
         let mut chunks = Vec::new();
         for FixedBuilder { column, presence, values } in &mut self.fixed {
             let chunk = ChunkWriter::new(schema.column(chunks.len()), presence.levels(self.rows), paging);
-            chunks.push(values.encode(*column, chunk)?);
+            chunks.push(values.encode(*column, chunk, filters)?);
         }
         let mut encode = |texts: &mut Texts, levels: Levels| -> Result<()> {
             let mut chunk = ChunkWriter::new(schema.column(chunks.len()), levels, paging);
@@ -240,7 +241,7 @@ impl FixedBuilder {
 
 impl FixedValues {
     /// Statistics and bloom filters are for other readers, and only where they can rule something out.
-    fn encode(&mut self, column: Fixed, mut chunk: ChunkWriter) -> Result<EncodedChunk> {
+    fn encode(&mut self, column: Fixed, mut chunk: ChunkWriter, filters: Filters) -> Result<EncodedChunk> {
         match self {
             Self::Texts(texts) => texts.write(&mut chunk)?,
             Self::Integers(times) if column.storage() == Storage::Time => {
@@ -265,7 +266,7 @@ impl FixedValues {
             {
                 chunk.with_bounds(|rows| bounds(&integers[rows]))
             }
-            (Fixed::TraceId, Self::Ids(ids, width)) => {
+            (Fixed::TraceId, Self::Ids(ids, width)) if filters != Filters::Nothing => {
                 let mut filter = Sbbf::new_with_ndv_fpp(Group::ROWS_MAX as u64, TRACE_FILTER_ERROR_RATE)?;
                 ids.chunks(*width).for_each(|id| filter.insert(id));
                 filter.fold_to_target_fpp(TRACE_FILTER_ERROR_RATE);

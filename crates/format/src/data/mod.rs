@@ -25,6 +25,6 @@ mod texts;
 mod writer;
 
 pub use directory::{Directory, Group, Stretch};
-pub use flush::encode_file;
+pub use flush::{encode_file, encode_file_in_haste};
 pub use merge::{MergeOptions, merge_files, sample_times};
 pub use reader::GroupReader;

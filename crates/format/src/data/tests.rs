@@ -45,6 +45,11 @@ fn random_span(random: &mut SmallRng, number: u64) -> StoredSpan {
 }
 
 pub(super) fn random_file(seed: u64, rows: u64) -> (Vec<StoredSpan>, Stored) {
+    let (sent, batches) = random_batches(seed, rows);
+    (sent, stored(&encode_file(&batches).unwrap()))
+}
+
+fn random_batches(seed: u64, rows: u64) -> (Vec<StoredSpan>, Vec<Rows>) {
     let mut random = SmallRng::seed_from_u64(seed);
     let sent: Vec<_> = (0..rows).map(|row| random_span(&mut random, seed << 32 | row)).collect();
     let batch = |spans: &[StoredSpan]| {
@@ -55,8 +60,8 @@ pub(super) fn random_file(seed: u64, rows: u64) -> (Vec<StoredSpan>, Stored) {
         }
         builder.finish()
     };
-    let file = encode_file(&sent.chunks(700).map(batch).collect::<Vec<_>>()).unwrap();
-    (sent, stored(&file))
+    let batches = sent.chunks(700).map(batch).collect();
+    (sent, batches)
 }
 
 pub(super) fn stored(file: &EncodedFile) -> Stored {
@@ -108,6 +113,16 @@ fn spans_come_back_as_they_were_sent() {
         let (sent, file) = random_file(rows, rows);
         assert_same(read_spans(&file), sent);
     }
+}
+
+#[test]
+fn a_merge_leaves_no_trace_of_haste() {
+    let (sent, batches) = random_batches(4, 20_000);
+    let [usual, hasty] = [encode_file, encode_file_in_haste].map(|encode| stored(&encode(&batches).unwrap()));
+    assert_ne!(usual.1, hasty.1);
+    assert_same(read_spans(&hasty), sent);
+    let merged = |file| merge_files(&[file], &hourly(0, u64::MAX)).unwrap().into_iter().map(|output| output.bytes);
+    assert!(merged(usual).eq(merged(hasty)));
 }
 
 #[test]

@@ -39,6 +39,8 @@ const SPAN_PAGE_ROWS_MAX: usize = 1024;
 pub(super) enum Purpose {
     /// The file lives for seconds, so the time to write it matters more than its size.
     Flush,
+    /// Writes are being refused for want of that time.
+    HastyFlush,
     /// The file is likely to be merged again.
     FirstMerge,
     LaterMerge,
@@ -65,6 +67,7 @@ impl FileWriter {
     pub fn new(layout: Layout, purpose: Purpose) -> Result<Self, FormatError> {
         let (zstd_level, filters) = match purpose {
             Purpose::Flush => (1, Filters::Ids),
+            Purpose::HastyFlush => (1, Filters::Nothing),
             Purpose::FirstMerge => (1, Filters::Words),
             Purpose::LaterMerge => (3, Filters::Words),
         };
@@ -142,7 +145,7 @@ impl FileWriter {
     }
 
     fn close_group(&mut self) -> Result<(), FormatError> {
-        let encoded = self.open_group.encode(self.parquet.schema_descr(), self.paging)?;
+        let encoded = self.open_group.encode(self.parquet.schema_descr(), self.paging, self.filters)?;
         let mut group_writer = self.parquet.next_row_group()?;
         for chunk in encoded {
             group_writer.append_column(&chunk.bytes, chunk.description)?;

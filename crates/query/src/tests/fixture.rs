@@ -15,7 +15,9 @@ use datafusion::{
 };
 use rand::{SeedableRng, rngs::SmallRng};
 use stratum_catalog::{Catalog, CommitOutcome, SwapOutcome};
-use stratum_format::{MergeOptions, RowsBuilder, encode_file, merge_files, merge_indexes, merge_rollups};
+use stratum_format::{
+    MergeOptions, RowsBuilder, encode_file, encode_file_in_haste, merge_files, merge_indexes, merge_rollups,
+};
 use stratum_model::*;
 use stratum_store::{CacheConfig, Store};
 
@@ -30,6 +32,8 @@ pub struct Fixture {
     /// The start of yesterday.
     pub start: Nanos,
     pub records: Vec<Record>,
+    /// How the next files are flushed.
+    pub is_hasty: bool,
 }
 
 pub fn config() -> Config {
@@ -56,6 +60,7 @@ impl Fixture {
             start: TimeRange::window(catalog.clock().unwrap().now, DAY).min - DAY,
             random: SmallRng::seed_from_u64(seed),
             records: Vec::new(),
+            is_hasty: false,
             catalog,
             store,
         }
@@ -86,7 +91,8 @@ impl Fixture {
             }
         }
         self.records.extend(records);
-        let file = encode_file(&[builder.finish()]).unwrap();
+        let encode = if self.is_hasty { encode_file_in_haste } else { encode_file };
+        let file = encode(&[builder.finish()]).unwrap();
         let entry = file.entry(self.catalog.new_object(&Tenant::default(), Kind::Data).unwrap());
         self.store.put(&entry.object, file.bytes).await.unwrap();
         let outcome = self.catalog.commit(entry.clone(), Vec::new()).await.unwrap();

@@ -225,11 +225,18 @@ async fn pruned_answers_equal_full_scans() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn answers_from_files_without_filters_equal_full_scans() {
+    for_each_seed(|seed| async move { check(Fixture { is_hasty: true, ..Fixture::new(seed + 5_000).await }).await })
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn answers_from_many_tiny_files_equal_full_scans() {
     for_each_seed(|seed| async move {
         let mut fixture = Fixture::new(seed + 1_000).await.with_cache().await;
         for (signal, file) in itertools::iproduct!(Signal::ALL, 0..150) {
             let rows = *[1, 10, 100].choose(&mut fixture.random).unwrap();
+            fixture.is_hasty = file % 5 == 0;
             let minutes_late = *[0, 0, 90].choose(&mut fixture.random).unwrap();
             fixture.flush(signal, rows, file - minutes_late..file + 1, IDS).await;
         }

@@ -1,0 +1,80 @@
+//! Decides when files are written in haste.
+//!
+//! Refusing costs the processor something too, so a swamped node would store less than a merely busy one. It makes up for
+//! that by leaving work to compaction: a record that is slow to find for a while is worth more than one turned away.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// As long as a refused client is told to stay away, so that each period sees them all.
+const PERIOD: Duration = Duration::from_secs(1);
+
+pub(crate) struct Pressure(Mutex<Period>);
+
+struct Period {
+    began: Instant,
+    requests: u64,
+    crowded_out: u64,
+    follows_a_swamped_one: bool,
+}
+
+impl Pressure {
+    pub fn new(now: Instant) -> Self {
+        Self(Mutex::new(Period::begin(now, false)))
+    }
+
+    /// A request is crowded out if it is refused while writes have work for every core.
+    pub fn count_request(&self, now: Instant, is_crowded_out: bool) {
+        let mut period = self.0.lock();
+        period.advance(now);
+        period.requests += 1;
+        period.crowded_out += u64::from(is_crowded_out);
+    }
+
+    /// Whether most requests of the last period were crowded out.
+    pub fn calls_for_haste(&self, now: Instant) -> bool {
+        let mut period = self.0.lock();
+        period.advance(now);
+        period.follows_a_swamped_one
+    }
+}
+
+impl Period {
+    fn begin(now: Instant, follows_a_swamped_one: bool) -> Self {
+        Self { began: now, requests: 0, crowded_out: 0, follows_a_swamped_one }
+    }
+
+    fn advance(&mut self, now: Instant) {
+        let age = now - self.began;
+        if age >= PERIOD {
+            *self = Self::begin(now, age < 2 * PERIOD && 2 * self.crowded_out > self.requests);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each second has ten requests, of which so many are crowded out.
+    fn check(seconds: &[u32], silence: Duration, expected: bool) {
+        let mut now = Instant::now();
+        let pressure = Pressure::new(now);
+        for &crowded_out in seconds {
+            (0..10).for_each(|request| pressure.count_request(now, request < crowded_out));
+            now += PERIOD;
+        }
+        assert_eq!(pressure.calls_for_haste(now + silence), expected, "{seconds:?}");
+    }
+
+    #[test]
+    fn haste_lasts_only_while_most_requests_are_crowded_out() {
+        check(&[], Duration::ZERO, false);
+        check(&[5, 5, 5], Duration::ZERO, false);
+        check(&[0, 0, 6], Duration::ZERO, true);
+        check(&[10, 10, 2], Duration::ZERO, false);
+        check(&[10, 10, 10], PERIOD, false);
+    }
+}
