@@ -25,14 +25,14 @@ pub(crate) struct Backend {
 }
 
 impl Backend {
-    pub fn open(url: &str) -> Result<Self> {
+    pub fn open(url: &str, idle_connections_max: usize) -> Result<Self> {
         if holds_password(url) || std::env::var("AWS_ENDPOINT_URL").is_ok_and(|endpoint| holds_password(&endpoint)) {
             let cure =
                 "take them out of --store and AWS_ENDPOINT_URL, and use AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
             return Err(StoreError::Config(format!("credentials in a URL would end up in logs: {cure}")));
         }
         match url.split_once("://") {
-            Some(("s3", location)) => Self::s3(location),
+            Some(("s3", location)) => Self::s3(AmazonS3Builder::from_env(), location, idle_connections_max),
             Some(("file", folder)) => Self::folder(folder),
             None => Self::folder(url),
             Some(_) => Err("give a folder or s3://bucket/prefix, and the endpoint in AWS_ENDPOINT_URL".into()),
@@ -68,7 +68,11 @@ impl Backend {
         })
     }
 
-    fn s3(location: &str) -> Result<Self, Box<dyn std::error::Error>> {
+    fn s3(
+        builder: AmazonS3Builder,
+        location: &str,
+        idle_connections_max: usize,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         if bucket.is_empty() {
             return Err("it names no bucket".into());
@@ -79,11 +83,17 @@ impl Backend {
             let retry = RetryConfig { backoff, max_retries, retry_timeout: Duration::from_secs(5) };
             Ok(Arc::new(PrefixStore::new(builder.with_retry(retry).build()?, prefix.clone())))
         };
-        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+        let builder = builder.with_bucket_name(bucket).with_allow_http(true);
         let control = client(builder.clone(), 3)?;
         // Data carries its own checksums, and its requests have deadlines that fit their size.
-        let builder = builder.with_unsigned_payload(true);
-        let data = client(builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h"), 0)?;
+        let builder = builder
+            .with_unsigned_payload(true)
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+            .with_config(
+                AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost),
+                idle_connections_max.to_string(),
+            );
+        let data = client(builder, 0)?;
         Ok(Self { name: format!("s3://{location}"), control, ..Self::of(data) })
     }
 }
@@ -92,4 +102,48 @@ impl Backend {
 fn holds_password(url: &str) -> bool {
     let before_host = url.split_once("://").and_then(|(_, rest)| rest.split_once('@'));
     before_host.is_some_and(|(user, _)| user.contains(':'))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::try_join_all;
+    use object_store::ObjectStoreExt;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+        task::JoinSet,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_burst_leaves_only_so_many_connections_open() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let builder = AmazonS3Builder::new().with_endpoint(endpoint).with_skip_signature(true);
+        let (backend, path) = (Backend::s3(builder, "bucket", 4).unwrap(), Path::from("object"));
+        let answer_all_at_once = async {
+            let mut connections = Vec::new();
+            while connections.len() < 20 {
+                connections.push(listener.accept().await.unwrap().0);
+            }
+            let mut open = JoinSet::new();
+            for mut connection in connections {
+                open.spawn(async move {
+                    while connection.read(&mut [0; 4096]).await.is_ok_and(|bytes| bytes > 0) {
+                        connection.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+                    }
+                });
+            }
+            open
+        };
+        let (heads, mut open) =
+            tokio::join!(try_join_all((0..20).map(|_| backend.data.head(&path))), answer_all_at_once);
+        heads.unwrap();
+        while open.len() > 4 {
+            tokio::time::timeout(Duration::from_secs(30), open.join_next()).await.expect("too many stay open");
+        }
+        let reused = tokio::select! { head = backend.data.head(&path) => head.is_ok(), _ = listener.accept() => false };
+        assert!(reused);
+    }
 }

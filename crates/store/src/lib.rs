@@ -50,7 +50,12 @@ impl Store {
     ///
     /// GETs run on the runtime that this is called on, so a reader on a busy runtime does not cause false timeouts.
     pub fn open(url: &str) -> Result<Self> {
-        Backend::open(url).map(Self::new)
+        Self::open_keeping(url, usize::MAX)
+    }
+
+    /// Like [`Store::open`], with a limit on the idle connections that a burst of GETs leaves behind.
+    pub fn open_keeping(url: &str, idle_connections_max: usize) -> Result<Self> {
+        Backend::open(url, idle_connections_max).map(Self::new)
     }
 
     pub fn in_memory() -> Self {

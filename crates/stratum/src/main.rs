@@ -8,7 +8,6 @@ mod machine;
 mod reload;
 mod retention;
 mod runtimes;
-mod scraps;
 mod scratch;
 mod serve;
 mod shares;

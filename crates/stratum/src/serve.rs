@@ -22,9 +22,8 @@ use crate::{
     flags::{Flags, Role},
     machine,
     runtimes::{Background, Runtimes},
-    scraps,
     scratch::Scratch,
-    shares::{MEMORY_BYTES_MIN, Shares, affordable_cores},
+    shares::{MEMORY_BYTES_MIN, Shares, affordable_cores, affordable_idle_connections},
     vitals,
 };
 
@@ -43,7 +42,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let memory_bytes = flags.memory.map_or_else(half_the_machine, |size| size.as_u64());
     ensure!(memory_bytes >= MEMORY_BYTES_MIN, "--memory must be at least {}", ByteSize(MEMORY_BYTES_MIN));
     machine::allow_many_connections();
-    allocator::keep_under(memory_bytes).and_then(|()| scraps::keep_sweeping()).context("cannot start threads")?;
+    allocator::keep_under(memory_bytes).context("cannot start threads")?;
 
     let cores = affordable_cores(machine::cores(), memory_bytes);
     let runtimes = Runtimes::start(&flags, cores, memory_bytes).context("cannot start threads")?;
@@ -161,7 +160,7 @@ impl Server {
     /// With connections of its own, since a connection is served by the runtime that opened it.
     fn open_in_background(&self) -> Result<Store, StoreError> {
         let _runtime = self.background.transfers.enter();
-        Store::open(&self.flags.store)
+        Store::open_keeping(&self.flags.store, affordable_idle_connections(self.memory_bytes))
     }
 
     fn catalog_config(&self, advertise: String) -> stratum_catalog::Config {

@@ -16,6 +16,13 @@ pub fn affordable_cores(cores: usize, memory_bytes: u64) -> usize {
     cores.min((memory_bytes / BYTES_PER_CORE).max(2) as usize)
 }
 
+/// An idle connection to the bucket keeps the buffer of its largest reply, some 400 KiB, and a scan may leave a thousand.
+const BYTES_PER_IDLE_CONNECTION: u64 = 16 << 20;
+
+pub fn affordable_idle_connections(memory_bytes: u64) -> usize {
+    (memory_bytes / BYTES_PER_IDLE_CONNECTION).max(64) as usize
+}
+
 /// In bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shares {
