@@ -41,6 +41,8 @@ const ORDERLESS: &[&str] = &[
     "SELECT @",
     "SELECT v FROM t WHERE (@) IS NOT NULL",
     "SELECT @ k, count(*) FROM t GROUP BY k",
+    "SELECT count(*) FROM t GROUP BY ROLLUP(@, @)",
+    "SELECT v, count(@) OVER (PARTITION BY @ ORDER BY @) FROM t",
     "SELECT unnest(@), v FROM t",
     "SELECT DISTINCT @ FROM t, (SELECT @ c FROM t WHERE v < 3)",
     "SELECT v, c FROM t JOIN (SELECT v w, @ c FROM t) ON v % 7 = w",
@@ -50,6 +52,7 @@ const OTHERS: &[&str] = &[
     "SELECT @ k, $ m FROM t GROUP BY k ORDER BY m LIMIT #",
     "SELECT $ OVER (ORDER BY v ROWS BETWEEN # PRECEDING AND # FOLLOWING) FROM t",
     "SELECT $ OVER (PARTITION BY @) FROM t",
+    "SELECT string_agg(@, @ ORDER BY @) FROM t",
     "SELECT ^ OVER (ORDER BY @) FROM t",
     "SELECT * FROM t ORDER BY @ LIMIT # OFFSET #",
     "SELECT DISTINCT ON (@) * FROM t LIMIT #",
@@ -67,7 +70,7 @@ const MILD: &[&str] = &[
 const EXTREME: &[&str] = &[
     "#", "#", "#", "-#", "(v * #)", "1e308", "'NaN'::double", "''", "repeat(s, #)", "repeat('%+', #)", "range(#)",
     "array_repeat(s, #)", "interval '# seconds'", "'#'", "'%#Y'", "'.{#}'", "to_timestamp(#)",
-    "repeat('(.?)', #)", "'.*z|.'",
+    "repeat('(.?)', #)", "'.*z|.'", "(SELECT range(#) FROM range(1))", "(SELECT {'a': range(#)})['a']",
 ];
 /// Those that are planned as a `CASE`, or build a type, are drawn more often than the registry would give them.
 #[rustfmt::skip]

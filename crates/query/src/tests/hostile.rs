@@ -220,6 +220,23 @@ fn sql_that_would_outgrow_the_node_is_refused() {
         ] {
             check(sql, "working memory");
         }
+        // Wherever DataFusion copies a constant to every row.
+        for constant in [&long_literal, "(SELECT max(range(60000 + v)) FROM generate_series(1, 1) g(v))"] {
+            for sql in [
+                "SELECT count(*) OVER (ORDER BY @) FROM t",
+                "SELECT count(*) OVER (PARTITION BY (SELECT @ FROM range(1))) FROM t",
+                "SELECT count(@) OVER () FROM t",
+                "SELECT lag(@) OVER (ORDER BY v) FROM t",
+                "SELECT first_value(@) OVER (ORDER BY v) FROM t",
+                "SELECT string_agg(@, ',') FROM t",
+                "SELECT string_agg(v::text, ',' ORDER BY @) FROM t",
+                "SELECT (SELECT {'a': @})['a'] FROM t",
+                "SELECT count(*) FROM t GROUP BY GROUPING SETS ((@), (v))",
+            ] {
+                check(format!("WITH t AS (SELECT v FROM {ROWS}) {}", sql.replace('@', constant)), "working memory");
+            }
+        }
+        check(format!("SELECT lag(v::text, 9000, {long_literal}) OVER (ORDER BY v) FROM {ROWS}"), "default");
         let doubling = format!("SELECT 'x' UNION ALL SELECT {} FROM r", ["s"; 200].join(" || "));
         check(format!("WITH RECURSIVE r(s) AS ({doubling}) SELECT count(s) FROM r"), "working memory");
         check(format!("SELECT string_agg(body, {long_literal}) FROM logs"), "delimiter");
@@ -388,6 +405,15 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
         "SELECT body LIKE '%' || service || '_%', level NOT ILIKE lower(level), host SIMILAR TO host FROM logs".into(),
         "SELECT service || '/' || host, count(*) FILTER (WHERE body ~ host) n FROM logs GROUP BY 1".into(),
         "SELECT lower(level), upper(host), count(*) FROM logs GROUP BY CUBE(lower(level), upper(host))".into(),
+        "SELECT body LIKE '%a%', service || host, body ~ '[a-z]{20}', count(*) FROM logs
+            GROUP BY ROLLUP(body LIKE '%a%', service || host, body ~ '[a-z]{20}')"
+            .into(),
+        format!(
+            "SELECT lag(v::text, 1, '{long}') OVER w, lead('{long}') OVER w, (SELECT {{'a': '{long}'}})['a'],
+                count(*) OVER (PARTITION BY '{long}' ORDER BY (SELECT max(body) FROM logs))
+            FROM range(50) g(v) WINDOW w AS (ORDER BY v)"
+        ),
+        format!("SELECT string_agg('{long}', '{long}'), string_agg(host, ',' ORDER BY host, '{long}') FROM logs"),
         "SELECT DISTINCT concat(service, (SELECT max(body) FROM logs)), (SELECT min(host) FROM logs) FROM logs".into(),
         "SELECT length(repeat('ab', 1000000)), cardinality(range(100000)), uuid() = uuid()".into(),
         "SELECT unnest(string_to_array(body, ' ')) word, count(*) FROM logs GROUP BY word".into(),

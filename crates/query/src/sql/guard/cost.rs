@@ -64,7 +64,7 @@ pub(super) fn of_other(name: &str, returns_fixed_width: bool) -> Cost {
         "btrim" | "ltrim" | "rtrim" => |row| row.all() + row.long_needle(),
         "strpos" => |row| row.constants() + row.long_needle(),
         "checked_pattern" => |row| row.all() + row.pattern(0),
-        "LIKE" | "ILIKE" | "NOT LIKE" | "NOT ILIKE" => |row| row.size(1) * WILDCARD_BYTES,
+        "LIKE" | "ILIKE" | "NOT LIKE" | "NOT ILIKE" => |row| row.constants() + row.size(1) * WILDCARD_BYTES,
         _ if returns_fixed_width => |row| row.constants(),
         _ => |row| row.all(),
     }

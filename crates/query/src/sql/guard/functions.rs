@@ -3,24 +3,23 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, RecordBatch},
+    array::Array,
     compute::concat,
-    datatypes::{DataType, Field, FieldRef, Schema},
+    datatypes::{DataType, FieldRef},
 };
 use datafusion::{
     common::{
-        DFSchema, Result, ScalarValue, internal_err, plan_err,
-        tree_node::{Transformed, TreeNode},
+        DFSchema, Result, ScalarValue, plan_err,
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     config::ConfigOptions,
     logical_expr::{
         Cast, ColumnarValue, Documentation, Expr, ExprSchemable, LogicalPlan,
         Operator::{self, RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch, StringConcat},
-        ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TryCast, Volatility,
+        ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TryCast,
         expr_rewriter::NamePreserver,
     },
     optimizer::AnalyzerRule,
-    physical_expr::{PhysicalExpr, expressions},
     prelude::SessionContext,
 };
 
@@ -28,6 +27,7 @@ use super::{
     buffers::with_few_buffers,
     cost,
     meter::Meter,
+    operators::{AS_IT_IS, AsFunction},
     patterns::Check,
     searches,
     sizes::{Views, is_fixed_width, runs, sizes},
@@ -50,9 +50,8 @@ const VALUE_BYTES_MAX: usize = 128 << 20;
 const SHORT_BYTES: usize = 64;
 /// Each group allocates that many centroids, however few its values.
 const CENTROIDS_MAX: i64 = 10_000;
-const DELIMITER_BYTES_MAX: usize = 1024;
-/// The name, in a refusal, of the function that only has its argument charged.
-const AS_IT_IS: &str = "an expression";
+/// It is copied to every row, uncharged.
+const PARAMETER_BYTES_MAX: usize = 1024;
 /// They cannot amplify, and the scan and the optimiser must still recognise them.
 const UNMETERED: [&str; 3] = ["get_field", "date_bin", "date_trunc"];
 
@@ -77,14 +76,15 @@ impl AnalyzerRule for HidePatterns {
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let hidden = plan.transform_up_with_subqueries(|node| {
-            let names = NamePreserver::new(&node);
-            node.map_expressions(|expr| {
-                if !expr.exists(|part| Ok(is_hidden(part)))? {
-                    return Ok(Transformed::no(expr));
-                }
-                let name = names.save(&expr);
-                Ok(expr.transform_up(|part| Ok(hide_pattern(part)))?.update_data(|expr| name.restore(expr)))
-            })
+            let mut hides = false;
+            node.apply_expressions(|expr| {
+                hides = hides || expr.exists(|part| Ok(is_hidden(part)))?;
+                Ok(TreeNodeRecursion::Continue)
+            })?;
+            if !hides {
+                return Ok(Transformed::no(node));
+            }
+            keeping_names(node, |expr| expr.transform_up(|part| Ok(hide_pattern(part))))
         });
         Ok(hidden?.data)
     }
@@ -117,24 +117,38 @@ fn is_regex(operator: Operator) -> bool {
 /// For an optimised plan.
 pub(super) fn meter_calls(plan: LogicalPlan, meter: &Arc<Meter>) -> Result<LogicalPlan> {
     let metered = plan.transform_up_with_subqueries(|node| {
-        let names = NamePreserver::new(&node);
         let makes_columns = !matches!(node, LogicalPlan::Values(_) | LogicalPlan::Limit(_));
         let input = node.inputs().first().map_or_else(|| DFSchema::empty().into(), |input| input.schema().clone());
-        node.map_expressions(|expr| {
-            let name = names.save(&expr);
+        keeping_names(node, |expr| {
             let expr =
                 expr.transform_up(|expr| meter_node(expr, meter)?.transform_data(|it| meter_copy(it, &input, meter)))?;
-            let expr = if makes_columns { expr.transform_data(|expr| meter_spread(expr, meter))? } else { expr };
-            Ok(expr.update_data(|expr| name.restore(expr)))
+            if makes_columns { expr.transform_data(|expr| meter_spread(expr, meter)) } else { Ok(expr) }
         })
     });
     Ok(metered?.data)
+}
+
+/// Rewrites each expression of `node`. Those of a grouping set are columns of their own.
+fn keeping_names(
+    node: LogicalPlan,
+    rewrite: impl Fn(Expr) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let names = NamePreserver::new(&node);
+    let column = |expr: Expr| {
+        let name = names.save(&expr);
+        Ok(rewrite(expr)?.update_data(|expr| name.restore(expr)))
+    };
+    node.map_expressions(|expr| if let Expr::GroupingSet(_) = expr { expr.map_children(column) } else { column(expr) })
 }
 
 fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
     let spread = |expr| meter_spread(expr, meter);
     Ok(Transformed::yes(match expr {
         Expr::ScalarFunction(mut call) if call.name() == Check::Text.name() => call.args.remove(0),
+        // A field of a constant is copied to every row.
+        Expr::ScalarFunction(call) if call.name() == "get_field" && !call.args[0].any_column_refs() => {
+            metered(call.func, call.args, meter)
+        }
         Expr::ScalarFunction(call) if !UNMETERED.contains(&call.name()) => {
             let folding = call.func.inner().downcast_ref::<Metered>();
             meter_call(folding.map_or(&call.func, |folding| &folding.inner).clone(), call.args, meter)
@@ -157,14 +171,22 @@ fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
             meter_call(AsFunction::of(Some(operator)), vec![*like.expr, *like.pattern], meter)
         }
         Expr::Case(_) => expr.map_children(spread)?.data,
-        Expr::AggregateFunction(ref call) => {
-            check_parameters(call.func.name(), &call.params.args)?;
-            if call.func.name() == "string_agg" { expr } else { expr.map_children(spread)?.data }
+        Expr::AggregateFunction(mut call) => {
+            let parameter = take_parameter(call.func.name(), &mut call.params.args)?;
+            let mut call = Expr::AggregateFunction(call).map_children(spread)?.data;
+            if let Expr::AggregateFunction(call) = &mut call {
+                call.params.args.extend(parameter);
+            }
+            call
         }
         Expr::WindowFunction(mut call) => {
-            check_parameters(call.fun.name(), &call.params.args)?;
+            let parameter = take_parameter(call.fun.name(), &mut call.params.args)?;
             call.fun = windows::metered(call.fun, meter);
-            Expr::WindowFunction(call)
+            let mut call = Expr::WindowFunction(call).map_children(spread)?.data;
+            if let Expr::WindowFunction(call) = &mut call {
+                call.params.args.extend(parameter);
+            }
+            call
         }
         _ => return Ok(Transformed::no(expr)),
     }))
@@ -235,20 +257,25 @@ fn metered(inner: Arc<ScalarUDF>, arguments: Vec<Expr>, meter: &Arc<Meter>) -> E
     ScalarUDF::from(Metered { inner, meter: Some(meter.clone()) }).call(arguments)
 }
 
-fn check_parameters(aggregate: &str, arguments: &[Expr]) -> Result<()> {
-    let Some(last) = arguments.iter().skip(1).next_back() else { return Ok(()) };
+/// Checks the last argument, and takes it out if DataFusion needs it to stay a literal however long it is.
+fn take_parameter(function: &str, arguments: &mut Vec<Expr>) -> Result<Option<Expr>> {
+    let Some(last) = arguments.iter().skip(1).next_back() else { return Ok(None) };
     let last = last.clone().unalias();
     let count = || last.as_literal()?.cast_to(&DataType::Int64).ok().and_then(|count| i64::try_from(count).ok());
-    match aggregate {
-        "string_agg" if last.as_literal().is_some_and(|delimiter| delimiter.size() > DELIMITER_BYTES_MAX) => {
-            plan_err!("the delimiter of string_agg is too long")
+    match (function, last.as_literal()) {
+        ("string_agg" | "lag" | "lead", Some(value)) if value.size() > PARAMETER_BYTES_MAX => {
+            plan_err!(
+                "the {} of {function} is too long",
+                if function == "string_agg" { "delimiter" } else { "default" }
+            )
         }
-        "approx_percentile_cont" | "approx_percentile_cont_with_weight"
-            if last.as_literal().is_some() && count().is_none_or(|centroids| centroids > CENTROIDS_MAX) =>
+        ("string_agg" | "lag" | "lead", Some(_)) => Ok(arguments.pop()),
+        ("approx_percentile_cont" | "approx_percentile_cont_with_weight", Some(_))
+            if count().is_none_or(|centroids| centroids > CENTROIDS_MAX) =>
         {
-            plan_err!("{aggregate} takes at most {CENTROIDS_MAX} centroids")
+            plan_err!("{function} takes at most {CENTROIDS_MAX} centroids")
         }
-        _ => Ok(()),
+        _ => Ok(None),
     }
 }
 
@@ -303,6 +330,13 @@ impl ScalarUDFImpl for Metered {
             charge.resize(made_bytes + bytes, name)?;
             let length = length.min(rows);
             let part = match self.inner.invoke_with_args(slice(&call, start, length)?)? {
+                // Some functions of constants give one row, which stands for all.
+                ColumnarValue::Array(one) if one.len() == 1 && length != 1 && !has_columns(&call) => {
+                    ScalarValue::try_from_array(&one, 0)?.into()
+                }
+                part => part,
+            };
+            let part = match part {
                 ColumnarValue::Scalar(value) if slices.len() == 1 && value.size() <= FOLDED_BYTES_MAX => {
                     return Ok(ColumnarValue::Scalar(value));
                 }
@@ -326,81 +360,3 @@ impl ScalarUDFImpl for Metered {
 }
 
 pass_for_inner!(Metered);
-
-/// An operator, or with none, its one operand as it is.
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct AsFunction {
-    operator: Option<Operator>,
-    name: String,
-    signature: Signature,
-}
-
-impl AsFunction {
-    fn of(operator: Option<Operator>) -> Arc<ScalarUDF> {
-        let name = match operator {
-            None => AS_IT_IS.to_owned(),
-            Some(Operator::LikeMatch) => "LIKE".to_owned(),
-            Some(Operator::ILikeMatch) => "ILIKE".to_owned(),
-            Some(Operator::NotLikeMatch) => "NOT LIKE".to_owned(),
-            Some(Operator::NotILikeMatch) => "NOT ILIKE".to_owned(),
-            Some(operator) => operator.to_string(),
-        };
-        Arc::new(Self { operator, name, signature: Signature::variadic_any(Volatility::Immutable) }.into())
-    }
-
-    /// Over a table of its operands, which lacks the second if that is `constant`.
-    fn physical(&self, operands: &[FieldRef], constant: Option<ScalarValue>) -> (Arc<dyn PhysicalExpr>, Schema) {
-        let column = |at: usize| -> Arc<dyn PhysicalExpr> {
-            match &constant {
-                Some(constant) if at == 1 => Arc::new(expressions::Literal::new(constant.clone())),
-                _ => Arc::new(expressions::Column::new(operands[at].name(), at)),
-            }
-        };
-        let like =
-            |negated, ignores_case| Arc::new(expressions::LikeExpr::new(negated, ignores_case, column(0), column(1)));
-        let expr: Arc<dyn PhysicalExpr> = match self.operator {
-            Some(operator @ (Operator::LikeMatch | Operator::ILikeMatch)) => {
-                like(false, operator == Operator::ILikeMatch)
-            }
-            Some(operator @ (Operator::NotLikeMatch | Operator::NotILikeMatch)) => {
-                like(true, operator == Operator::NotILikeMatch)
-            }
-            Some(operator) => Arc::new(expressions::BinaryExpr::new(column(0), operator, column(1))),
-            None => column(0),
-        };
-        (expr, Schema::new(operands))
-    }
-}
-
-impl ScalarUDFImpl for AsFunction {
-    fn name(&self) -> &str {
-        &self.name
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        internal_err!("the field is asked for instead")
-    }
-
-    fn return_field_from_args(&self, operands: ReturnFieldArgs) -> Result<FieldRef> {
-        let (expr, schema) = self.physical(operands.arg_fields, None);
-        expr.return_field(&schema)
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let rows = if has_columns(&call) { call.number_rows } else { 1 };
-        // A column of patterns is far slower to search with than one.
-        let (operands, constant) = match &call.args[..] {
-            [ColumnarValue::Array(_), ColumnarValue::Scalar(constant)] => (&call.args[..1], Some(constant.clone())),
-            all => (all, None),
-        };
-        let columns = operands.iter().map(|operand| operand.to_array(rows)).collect::<Result<Vec<_>>>()?;
-        let fields = columns.iter().map(|column| Field::new("", column.data_type().clone(), true));
-        let (expr, schema) = self.physical(&fields.map(Arc::new).collect::<Vec<_>>(), constant);
-        let result = expr.evaluate(&RecordBatch::try_new(Arc::new(schema), columns)?)?.into_array(rows)?;
-        Ok(if has_columns(&call) { result.into() } else { ScalarValue::try_from_array(&result, 0)?.into() })
-    }
-}

@@ -25,6 +25,7 @@ mod functions;
 mod matches;
 mod meter;
 mod names;
+mod operators;
 mod optimising;
 mod parse;
 mod patterns;
