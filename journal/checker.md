@@ -213,3 +213,21 @@ among its targets, and is not counted. Afterwards `stratum verify` found no dama
 | Tests of the command line, TLS, retention and metrics; two helpers in the faulty store | Only additions |
 
 The SQL fuzzer's changes are in the server's own crate, and were reviewed by others. So was the larger cache above.
+
+## A fourth look
+
+By someone new again, after [lateness stopped being a 503 or a partial answer](starved.md). The load and the faults were not touched, so old seeds draw what they drew.
+
+| newly promised | held by |
+| --- | --- |
+| A 503 or a partial answer needs a failed read of the bucket, or 15 s without a leader | **`HonestCause`, which is new.** Until now the first fault of a run excused both for the rest of it |
+| `allow_partial` goes on without a lost or damaged file | the same |
+| …or one that the bucket refuses, or leaves unanswered for 12 s; a slow one is a 504 | Tried by hand on one file of four. Lost, damaged, 500, 503, 403 and silent (12.3 s) each gave a 503, or the other three files' exact count and coverage. Slow gave a 504 or everything |
+| Files that are written without filters under overload change no answer | `ExactLookups` and `WholeTraces`. In four mixed runs, 7 of the 12 servers were seen to count such files |
+| `stratum retention` asks nothing in a script | the fault `Expiry` |
+| Limits on patterns, and a deadline overrun by three seconds at most | not the checker |
+
+`HonestCause` can fail: the histories of seeds 1101, 1102 and 1121, from before the change, break it 9, 35 and 10 times. On cf483c1, `--seed 3001 --runs 4` kept it and all the rest, over 112 faults and 28.9M records.
+
+**The test that was replaced** in "Keep a starved node from answering 503 or in part" is as strict for the new meaning. It keeps the peer, the timeout and all three assertions, wants more rows left than the lost
+file holds, and adds the 504. The other two test files that the commit changed only gained helpers and tests.

@@ -42,6 +42,7 @@ promises! {
     RetryableRefusal: "A good write is acked or refused retryably, never with a status that drops it.",
     Rejections: "Exactly the records that can never be stored are rejected, whatever a node's clock says.",
     QueryStatus: "A query fails only with a documented status, and only for a cause.",
+    HonestCause: "Lateness is no 503 and no partial answer, and damage fails no query that allowed one.",
     FilesOutliveReaders: "No file is deleted while a readable snapshot lists it.",
     DamageNamed: "A damaged or lost data file gives an error that names it.",
     Expiry: "Records past the retention expire.",

@@ -2,6 +2,7 @@
 
 mod access;
 mod answers;
+mod causes;
 mod evidence;
 mod facts;
 mod findings;
@@ -87,5 +88,6 @@ fn check_tenant(facts: &Facts, widen: fn(Findings) -> Findings) -> Findings {
         .reduce(Findings::default, Findings::merge);
     protocol::check_writes(facts, &mut findings);
     protocol::check_readings(facts, &mut findings);
+    causes::check(facts, &mut findings);
     findings
 }

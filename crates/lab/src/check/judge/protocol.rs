@@ -89,14 +89,18 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
                 // A 503 for a damaged file is the one failure that a retry cannot cure.
                 let says_what_to_do = retryable.is_some_and(|retryable| retryable || *status == 503);
                 findings.expect(Promise::QueryStatus, documented && says_what_to_do, evidence);
-                let error = error.to_lowercase();
-                if DAMAGE_WORDS.iter().any(|word| error.contains(word)) && !is_during_damage(facts, reading) {
+                if speaks_of_damage(error) && !is_during_damage(facts, reading) {
                     findings.expect(Promise::FilesOutliveReaders, false, evidence);
                 }
             }
             Reply::Silence(_) => {}
         }
     }
+}
+
+pub fn speaks_of_damage(error: &str) -> bool {
+    let error = error.to_lowercase();
+    DAMAGE_WORDS.iter().any(|word| error.contains(word))
 }
 
 fn is_during_damage(facts: &Facts, reading: &Reading) -> bool {

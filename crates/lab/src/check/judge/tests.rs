@@ -319,6 +319,25 @@ fn failures_are_honest() {
 }
 
 #[test]
+fn lateness_is_neither_an_outage_nor_a_partial_answer() {
+    use FaultKind::{KillNode, LostFile, Overload, PauseLeader, StoreHangs};
+    let partial = amended(saw(50.0, 5, &[]), |reading, answer| (reading.allow_partial, answer.partial) = (true, true));
+    check(&[partial.clone(), fault(StoreHangs, 30.0..36.0)], &[]);
+    check(&[partial.clone(), fault(StoreHangs, 30.0..34.0)], &[HonestCause]);
+    check(&[partial, fault(Overload, 45.0..55.0)], &[HonestCause]);
+
+    let refused = |kind, last_fresh| {
+        [saw(last_fresh, 5, &[logs()]), fault(kind, last_fresh + 1.0..55.0), failed(50.0, None, 503, "no leader")]
+    };
+    check(&refused(PauseLeader, 35.0), &[]);
+    check(&refused(PauseLeader, 40.0), &[HonestCause]);
+    check(&refused(KillNode, 40.0), &[]);
+
+    let Event::Asked(lost) = failed(50.0, None, 503, "x is missing") else { unreachable!() };
+    check(&[Event::Asked(Reading { allow_partial: true, ..lost }), fault(LostFile, 45.0..55.0)], &[HonestCause]);
+}
+
+#[test]
 fn records_may_expire_only_past_the_retention_and_then_must() {
     let old = Batch { start_ns: EPOCH_NS - 20 * 86_400 * SECOND_NS, ..batch(3, Signal::Logs) };
     let ending = |days: f64, batches: &[Batch]| {
