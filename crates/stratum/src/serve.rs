@@ -18,7 +18,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    access,
+    access, allocator,
     flags::{Flags, Role},
     machine,
     runtimes::{Background, Runtimes},
@@ -42,6 +42,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let memory_bytes = flags.memory.map_or_else(half_the_machine, |size| size.as_u64());
     ensure!(memory_bytes >= MEMORY_BYTES_MIN, "--memory must be at least {}", ByteSize(MEMORY_BYTES_MIN));
     machine::allow_many_connections();
+    allocator::keep_under(memory_bytes).context("cannot start threads")?;
 
     let cores = affordable_cores(machine::cores(), memory_bytes);
     let runtimes = Runtimes::start(&flags, cores, memory_bytes).context("cannot start threads")?;
