@@ -302,6 +302,16 @@ fn a_search_that_could_not_be_stopped_in_time_is_refused() {
 }
 
 #[test]
+fn a_text_is_not_copied_at_once_for_every_row_of_flags() {
+    let sql =
+        format!("SELECT regexp_like('{}', 'x', substr('is', 1 + v % 2, 1)) FROM range(2000) g(v)", "x".repeat(200_000));
+    Target::with(|target| {
+        let (answer, bytes) = stratum_fuzz::peak_bytes(0, || target.ask(&sql, Duration::from_secs(300)));
+        assert!(answer.is_ok() && bytes < 64 << 20, "{:?}, in {bytes} bytes", answer.err());
+    });
+}
+
+#[test]
 fn nested_texts_do_not_multiply_their_buffers() {
     Target::with(|target| {
         check(target, &format!("SELECT {} FROM logs", nest("MAP {'a': @}", 3, "body")), "answered");

@@ -60,7 +60,7 @@ pub(super) fn of_amplifier(name: &str) -> Option<Cost> {
 /// For any other function. One that returns a number or a truth costs only the copies that it makes of a constant.
 pub(super) fn of_other(name: &str, returns_fixed_width: bool) -> Cost {
     match name {
-        "regexp_like" | "~" | "~*" | "!~" | "!~*" => |row| row.pattern(1),
+        "regexp_like" | "~" | "~*" | "!~" | "!~*" => |row| row.constants() + row.pattern(1),
         "btrim" | "ltrim" | "rtrim" => |row| row.all() + row.long_needle(),
         "strpos" => |row| row.constants() + row.long_needle(),
         "checked_pattern" => |row| row.all() + row.pattern(0),

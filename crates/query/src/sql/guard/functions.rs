@@ -194,9 +194,9 @@ fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
 
 fn meter_call(function: Arc<ScalarUDF>, arguments: Vec<Expr>, meter: &Arc<Meter>) -> Expr {
     let Some(dialect) = Dialect::of(function.name()) else { return metered(function, arguments, meter) };
-    // One that gives only a truth takes memory only to compile a pattern for each row.
+    // One that gives only a truth takes memory only if each row has a pattern or flags of its own.
     let takes_memory = cost::of_amplifier(function.name()).is_some()
-        || dialect != Dialect::Needle && arguments[1].as_literal().is_none();
+        || dialect != Dialect::Needle && arguments[1..].iter().any(|argument| argument.as_literal().is_none());
     let search = searches::timed(function, dialect, meter);
     if takes_memory { metered(search, arguments, meter) } else { search.call(arguments) }
 }
