@@ -99,10 +99,69 @@ overload (a median of 356,000), and the difference is in the peaks, which a swee
 
 One more run of H, under `perf` while the load average fell and rose around 90, gave 137%, and says nothing.
 
+## Haste
+
+Two runs in ten still failed on 5f1c804 (78 and 79%), so a swamped node had to do less for each record than a busy one. Per cent of the core, by `perf`, one run each.
+The first column mixes the three spells; in the best of them, writes had 92% and reads 6%.
+
+| | 5f1c804, finding the peak | in overload | with haste, in overload |
+|---|---|---|---|
+| decoding and building rows | 22.5 | 26.6 | 32.1 |
+| sorting and encoding | 11.5 | 15.9 | 17.6 |
+| **bloom filters of ids** | 8.9 | **11.9** | **0.3** |
+| zstd | 8.4 | 10.9 | 12.4 |
+| copying, allocating and the rest | 11.4 | 16.5 | 18.3 |
+| hyper, axum and tokio | 3.1 | 4.9 | 5.3 |
+| the kernel, without page faults | 4.1 | 7.3 | 8.1 |
+| page faults | 5.3 | 0.8 | 1.1 |
+| queries and their transfers | 24.7 | 5.1 | 4.7 |
+
+| option | verdict |
+|---|---|
+| make merges yield | They already do, and in this scenario they run on other cores |
+| take more from queries | They have 5% left |
+| cheaper refusals still | About 5% of the core, in pieces of 1% or so. Even at no cost that gives only 100% |
+| keep more freed pages | Faults are 1%. But nodes run at up to 700 MiB, and from 704 MiB none are kept |
+| zstd at level -1, -3 or -7 | Tried as a setting, and not committed. On Kestrel its share falls from 14% to 11, 10 and 9%, and files grow by 19, 24 and 36%. In overload, -3 left decoding and encoding the same 49.7% of the core |
+| **no bloom filters while swamped** | Kept (`ingest/src/pressure.rs`) |
+
+A node is swamped if in the last second it refused most writes while decoding and encoding had a job for every core. So a short burst does not cost the filters, and nor does
+a slow bucket, where haste would not help. No file was hasty while a peak was being measured, and about all were from 15 s into the overload.
+
+Seeds 2001 to 2010, chosen beforehand. The two builds ran side by side on six cores each, and swapped cores each time. Others' work kept the machine's load average at 54 to 81.
+Rates are thousands of records a second.
+
+| seed | before: peak | acked | share | with haste: peak | acked | share |
+|---|---|---|---|---|---|---|
+| 2001 | 410 | 355 | 86% | 432 | 418 | 97% |
+| 2002 | 403 | 347 | 86% | 398 | 448 | 113% |
+| 2003 | 349 | 377 | 108% | 436 | 479 | 110% |
+| 2004 | 461 | 429 | 93% | 436 | 440 | 101% |
+| 2005 | 462 | 416 | 90% | 442 | 511 | 116% |
+| 2006 | 424 | 400 | 94% | 425 | 483 | 113% |
+| 2007 | 451 | 412 | 91% | 466 | 490 | 105% |
+| 2008 | 414 | 396 | 96% | 418 | 492 | 118% |
+| 2009 | 413 | 395 | 96% | 451 | 528 | 117% |
+| 2010 | 457 | 370 | 81% | 430 | 450 | 105% |
+| median | 419 | 395 | **92%** | 434 | 481 | **111%** |
+
+A record acked in overload cost 2.08 µs of the core, against 2.53. That is 22% more records, where the profiles account for 14 to 17%; the peaks, which haste does not touch, differ by 4%.
+The checker's queries were answered as often (59% of them, against 60%), memory peaked alike (719 and 717 MiB), and the settled store has 36 bytes a record either way.
+A run takes 15 s longer, with more records to merge and audit. Three trials under `perf` came first, on seed 1: 94% before, 100% with haste, and 115% with zstd at -3 as well.
+
+**The price is paid by look-ups**, until the file's first merge. Over 4M records of Kestrel in 48 unmerged files, on a node without a cache and a bucket without latency, twice each:
+
+| | with filters | hasty |
+|---|---|---|
+| a trace by its id | 3 MB, 9 to 10 ms | 38 MB, 29 to 36 ms |
+| an id in the bodies | 12 MB, 29 to 30 ms | 106 MB, 123 to 130 ms |
+| a word in the bodies | 102 MB, 119 to 125 ms | 101 MB, 107 to 119 ms |
+
+Where compaction shares the swamped cores, that lasts as long as the overload. I had ruled this out before for that reason. But a refused record cannot be looked up at all, and its sender may drop it.
+Expect less of a gain on other data: filters are 6% of writing Kestrel, and 12% of writing the checker's records.
+
 ## The final build
 
 5f1c804, seeds 1001 to 1010, one after another on a virtual machine of 8 cores with nothing else on it: 85, **78**, 89, 83, 101, 92, 99, 89, **79** and 91%.
 **So two of ten still fail.** The peaks ranged from 446,000 to 626,000 records a second, and the acked rates from 395,000 to 517,000. We did not record how long the host kept
 the machine waiting. Two cures have raised the usual share to about 90%, which is less margin than such machines wander by.
-
-Not built: doing less for each record while refusing, such as writing no id filter (4% of a write). It would slow the look-ups of an incident.
