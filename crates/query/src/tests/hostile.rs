@@ -214,6 +214,13 @@ fn sql_that_would_outgrow_the_node_is_refused() {
             ),
             format!("SELECT v, s FROM {LONG}, {ROWS}"),
             format!("SELECT v, s FROM {LONG} JOIN {ROWS} ON v / 100000 = length(s) % 1"),
+            // No one row fills a batch, but each is in it a hundred times.
+            "SELECT v, s FROM (SELECT repeat('x', 200000 + v) s, v w FROM range(100) g(v))
+                JOIN range(100) h(v) ON v / 1000 = w / 1000"
+                .into(),
+            "SELECT v, s FROM (SELECT length(body) v FROM logs)
+                JOIN (SELECT length(body) w, repeat('%+', 32768) s FROM logs) ON v % 7 = w"
+                .into(),
             format!("SELECT unnest(a), a FROM (SELECT array_agg(v) a FROM {ROWS})"),
             format!("SELECT first_value(repeat('x', 500000 / (v * v))) OVER (ORDER BY v) FROM {ROWS}"),
             "SELECT max(s) FROM (SELECT sum(v) OVER () s FROM generate_series(1, 1000000000) g(v))".into(),
@@ -427,6 +434,8 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
         "SELECT DISTINCT concat(service, (SELECT max(body) FROM logs)), (SELECT min(host) FROM logs) FROM logs".into(),
         "SELECT length(repeat('ab', 1000000)), cardinality(range(100000)), uuid() = uuid()".into(),
         "SELECT unnest(string_to_array(body, ' ')) word, count(*) FROM logs GROUP BY word".into(),
+        // One wide row does not stand for the others.
+        format!("SELECT count(s || w) FROM (SELECT repeat('x', 100000 / (v * v)) s FROM {ROWS}), range(20) h(w)"),
         "SELECT a.body, b.body FROM logs a JOIN logs b ON lower(a.trace_id) = b.trace_id".into(),
         "SELECT v, array_agg(v) OVER (ORDER BY v ROWS 3 PRECEDING), count(*) OVER () FROM range(100000) g(v)".into(),
         "SELECT max(s) FROM (SELECT sum(v) OVER (ORDER BY v DESC) s FROM range(1000000) g(v))".into(),

@@ -3,7 +3,7 @@
 //! A join, an `unnest` and `first_value` copy one value to thousands of rows. A window keeps rows until their frames
 //! end. And rows that share one long text are small until a sort or a grouping writes each of them out.
 
-use std::{fmt, sync::Arc};
+use std::{cmp::Reverse, fmt, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, RecordBatch},
@@ -102,19 +102,43 @@ fn in_pieces(batch: RecordBatch) -> Vec<RecordBatch> {
     runs(&sizes, BATCH_BYTES_MAX).into_iter().map(|(start, rows, _)| batch.slice(start, rows)).collect()
 }
 
-fn widest_row(batch: &RecordBatch) -> usize {
-    row_sizes(batch.columns(), batch.num_rows(), Views::Alone).into_iter().max().unwrap_or(0)
+/// What has gone into one side of a join.
+#[derive(Default)]
+struct Side {
+    /// At most a batch.
+    rows: usize,
+    /// The bytes of the widest, widest first.
+    wide_rows: Vec<usize>,
+}
+
+impl Side {
+    fn add(&mut self, batch: &RecordBatch, narrow_bytes: usize) {
+        let known = self.wide_rows.len();
+        let sizes = row_sizes(batch.columns(), batch.num_rows(), Views::Alone);
+        self.wide_rows.extend(sizes.into_iter().filter(|&bytes| bytes > narrow_bytes));
+        if self.wide_rows.len() > known {
+            self.wide_rows.sort_by_key(|&bytes| Reverse(bytes));
+            self.wide_rows.truncate(BATCH_ROWS);
+        }
+        self.rows = BATCH_ROWS.min(self.rows + batch.num_rows());
+    }
+
+    /// The most that its wide rows can take of one batch of the join, in which each can meet every row of `other`.
+    fn bytes_with(&self, other: &Self) -> usize {
+        let places = |at: usize| other.rows.min(BATCH_ROWS.saturating_sub(at * other.rows));
+        self.wide_rows.iter().enumerate().map(|(at, bytes)| bytes * places(at)).sum()
+    }
 }
 
 fn tap_join(join: Plan, meter: &Arc<Meter>) -> Result<Plan> {
-    // Of each side: its widest row, and how many rows.
-    let seen = Arc::new(Mutex::new([(0, 0); 2]));
-    let meter = meter.clone();
+    // A whole batch of such rows is too small to matter.
+    let narrow_bytes = meter.bytes_max / 16 / BATCH_ROWS;
+    let (sides, meter) = (Mutex::<[Side; 2]>::default(), meter.clone());
     tap_inputs(join, move |side, batch| {
-        let (widest, mut seen) = (widest_row(batch), seen.lock());
-        seen[side] = (widest.max(seen[side].0), BATCH_ROWS.min(seen[side].1 + batch.num_rows()));
-        let [(left_bytes, left_rows), (right_bytes, right_rows)] = *seen;
-        let fits = left_bytes * right_rows + right_bytes * left_rows <= meter.bytes_max;
+        let mut sides = sides.lock();
+        sides[side].add(batch, narrow_bytes);
+        let [left, right] = &*sides;
+        let fits = left.bytes_with(right) + right.bytes_with(left) <= meter.bytes_max;
         if fits { meter.check_deadline() } else { Err(meter.too_large("a join of such long values").into()) }
     })
 }
