@@ -47,11 +47,50 @@ On 500,000 `y` it now stops at its deadline. The price, in CPU milliseconds on 2
 A pattern takes memory too: a place for each group at each state (10 GB for 40 KB of `(a?)`, computed), and over 2 GB to parse 8 MB.
 `patterns.rs` checks each, even one that is computed or smuggled in as flags.
 
+### The time of one search, and of planning
+
+Nothing can interrupt the search of one text. At worst it takes 8 to 12 ns for each byte and each place of the pattern at which it can be at once: the pattern's *width*.
+
+| option | verdict |
+|---|---|
+| Walk the automaton ourselves, and look at the clock | It would refuse nothing, but finds no groups, and gives up at `\b` outside ASCII. Not built |
+| Limit the pattern's length times the text's | A pasted line or a list of words is long, but not slow. Not built |
+| Limit its width times the text's length, and search a batch in slices | **Chosen**: `width.rs`, `searches.rs`. Plain text counts 1 or 2 a word |
+
+The limit is 2²⁸, so that a width of 256 can search the largest record. Half of that would halve the overrun, and refuse more. Seconds, on one core, with a deadline of 0.3:
+
+| | before | after |
+|---|--:|---|
+| `[0-7].{1000}x` on 1 MB of hex | 8.3 | refused |
+| the like of it on 512 rows of 4 KB, in one batch | 13.6 | stopped at 1.8 |
+| `LIKE` with 4,000 `_` on 1 MB | 4.4 | refused |
+| `has_token` of 20,000 `a` in a million | 15.4 | refused |
+| just inside the limit: a width of 30 on 8 MB | 3.0 | 3.0 |
+| planning 1,750 classes of all Unicode, with `~*`; with `(?i)` | 9.5; 21.0 | refused |
+| planning 18 computed patterns of 60 KB | 18.2 | stopped at 0.4 |
+| planning 30 such classes in a filter over 30 `UNION`s | 7.7 | stopped at 0.3 |
+
+We guessed that a price for such classes would cure planning. The last two rows have that price in both columns: the optimiser parses every copy of a
+pattern in every pass. So now it sees only slight patterns, and each of its rules looks at the clock (`optimising.rs`).
+
+Everyday searches are no slower. Milliseconds for a million lines, the best of seven, twice, on a busy machine, before the change to the optimiser:
+
+| | before | after |
+|---|---|---|
+| `LIKE '%timeout%'` | 121, 103 | 114, 84 |
+| `has_token` | 186, 122 | 123, 115 |
+| `took \d{4}ms` | 213, 166 | 147, 172 |
+| any of 100 words, ignoring case | 298, 235 | 299, 233 |
+
 ### Still open
 
-- **One search of one text cannot be interrupted.** It takes the text's length times the pattern's: `[0-7].{1000}x` took 7.9 s on 1 MB of hex,
-  and a query can make a text of tens of megabytes. `LIKE` and `has_token` are alike. It holds a query thread, but takes no more memory.
-- Planning and compiling patterns cannot be interrupted. The slowest found within the limits took 11 s: 1,750 wide classes, ignoring case.
+- **A large scalar subquery that is used many times can exhaust a node's memory.** Its value is kept uncharged: 40 lists of 1.5 million numbers held 473 MB.
+  And DataFusion prints it, to name a function's argument, once for each use: a list of a million in 20 `WHEN`s held 459 MB, and in 100 asked for over 2 GB.
+  The fuzzer meets it (seeds 1798802198200043155 and 1798802198300004262). It was found too late for the last fault runs. "Charge the value of a scalar subquery,
+  which is kept until the query ends" (67ba057) cures the first half, and was taken back for that reason. A limit there on the value's bytes times its uses cures the second.
+- A search just inside the limit holds a query thread for three seconds. What comes before and after the optimiser is bounded in size, but does not look at the clock.
+- A regular expression that names a class that there is not, such as `\p{Nothing}`, fails only once a row is searched.
+- Where DataFusion names a column by printing its expression, as under `FILTER`, the guard's functions show in the name.
 - Working memory is at least 128 MiB for all queries together, so on a node under about 512 MiB it is not inside `--memory`.
 - DataFusion panics on a few calls, such as `lpad` to a column of negative lengths. That fails the one query.
 - DataFusion's `array_has([a, b], 'x')` is NULL if `b` is, but false if the list is made otherwise. We answer as it does. The fuzzer met this
@@ -80,8 +119,8 @@ From new seeds, on the server's code as of "Charge only the outermost of a chain
 | catalog | 10.0 | 196,556 | 73% | 0.4 MB | 0.01 s | 0 |
 | fan-out messages | 10.0 | 70,782 | 67% | 46 MB | 0.47 s | 0 |
 
-No case aborted, hung or held too much. The one failure is open, and harmless: we refuse `-to_timestamp_nanos(0, s, s)`, the negative of
-a time, which DataFusion answers (seed 1798793552470001761). Fan-out is checked for harm only, since a damaged reply that parses is believed.
+No case aborted, hung or held too much. In the one failure we refused `-to_timestamp_nanos(0, s, s)`, which DataFusion answers. That is cured.
+Fan-out is checked for harm only, since a damaged reply that parses is believed.
 
 What earlier runs found, beside the above. All are cured.
 
@@ -95,4 +134,22 @@ What earlier runs found, beside the above. All are cured.
 
 Four failures were the SQL harness's own. It counted as the node's memory its own 60 MB of text, and the reference engine's. It compared answers
 that DataFusion itself gives otherwise row by row, or that describe the plan (`arrow_field`). And it wanted an answer where only the optimiser drops a mistake.
-A review of those four found one too lax: it passed any answer where DataFusion had two. Ours must now be one of them. The runs above had the lax rule.
+A review of those four found one too lax: it passed any answer where DataFusion had two. Ours must now be one of them. The runs in the table of tests had the lax rule.
+
+### SQL again, more strictly
+
+Now the names and types of columns are compared too, and the type that `arrow_field` reports. A failure of any kind needs DataFusion to fail as well, or to fail
+in the same words without its optimiser. Still unchecked are an answer where DataFusion has none, and a name in which the guard's functions show.
+Each row is a later build, on new seeds.
+
+| CPU minutes | cases | found |
+|--:|--:|---|
+| 12 | 375,713 | Those names. The harness's own panic on a time zone that there is not |
+| 15 | 468,624 | `regexp_match` with NULL for flags gave another type of text. Cured |
+| 5, and a run that aborted | 156,592 | **A long constant in a window's `ORDER BY` asked for 17 GB.** By hand we then found the same in a window's other parts, `string_agg`, grouping sets and a struct's field. Cured, and the generator taught to write them |
+| 20 | 620,457 | Nothing |
+| 15 | 475,753 | A join held 386 MB, and by hand **1.6 GB**: only its widest row was counted, though a batch can hold many. Cured |
+| 12 | 391,085 | Two cases held 390 MB: the scalar subqueries, above. **Open** |
+| 11 | 357,470 | Nothing; at most 333 MB and 1.5 s. This is the same build, "Count every wide row that a batch of a join can hold, not only the widest" (e1dc23f) |
+
+So a clean run of half an hour proved little. The first hole had outlasted a million cases, and the others showed only once the generator wrote large subqueries.
