@@ -214,6 +214,7 @@ fn sql_that_would_outgrow_the_node_is_refused() {
             ),
             format!("SELECT v, s FROM {LONG}, {ROWS}"),
             format!("SELECT v, s FROM {LONG} JOIN {ROWS} ON v / 100000 = length(s) % 1"),
+            format!("SELECT {}", list(40, |at| format!("(SELECT range({}) FROM range(1)) IS NULL", 1_500_000 + at))),
             // No one row fills a batch, but each is in it a hundred times.
             "SELECT v, s FROM (SELECT repeat('x', 200000 + v) s, v w FROM range(100) g(v))
                 JOIN range(100) h(v) ON v / 1000 = w / 1000"

@@ -19,6 +19,7 @@ use datafusion::{
     physical_plan::{
         DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties,
         joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec},
+        scalar_subquery::ScalarSubqueryExec,
         stream::RecordBatchStreamAdapter,
         unnest::UnnestExec,
         windows::{BoundedWindowAggExec, WindowAggExec},
@@ -50,6 +51,8 @@ pub(in crate::sql) fn tap_operators(plan: Plan, meter: &Arc<Meter>) -> Result<Pl
             tap_unnest(step, lists, meter)?
         } else if is_join(&step) {
             tap_join(step, meter)?
+        } else if step.is::<ScalarSubqueryExec>() {
+            tap_subqueries(step, meter)?
         } else {
             step
         };
@@ -140,6 +143,18 @@ fn tap_join(join: Plan, meter: &Arc<Meter>) -> Result<Plan> {
         let [left, right] = &*sides;
         let fits = left.bytes_with(right) + right.bytes_with(left) <= meter.bytes_max;
         if fits { meter.check_deadline() } else { Err(meter.too_large("a join of such long values").into()) }
+    })
+}
+
+/// The value of each is kept until the query ends. They are the inputs after the first.
+fn tap_subqueries(step: Plan, meter: &Arc<Meter>) -> Result<Plan> {
+    // Of each, since one inside a recursive query gives its value again and again.
+    let charges: Vec<_> = step.children().iter().map(|_| Mutex::new(meter.no_charge())).collect();
+    tap_inputs(step, move |input, batch| {
+        if input == 0 || batch.num_rows() != 1 {
+            return Ok(());
+        }
+        charges[input].lock().resize(row_sizes(batch.columns(), 1, Views::WithText)[0], "a subquery")
     })
 }
 
