@@ -215,6 +215,13 @@ fn sql_that_would_outgrow_the_node_is_refused() {
             format!("SELECT v, s FROM {LONG}, {ROWS}"),
             format!("SELECT v, s FROM {LONG} JOIN {ROWS} ON v / 100000 = length(s) % 1"),
             format!("SELECT {}", list(40, |at| format!("(SELECT range({}) FROM range(1)) IS NULL", 1_500_000 + at))),
+            format!(
+                "SELECT lower(CASE {} END) FROM range(3) g(v)",
+                (0..30)
+                    .map(|at| format!("WHEN v = {at} AND (SELECT range(1000000) FROM range(1)) IS NULL THEN 'a'"))
+                    .collect::<Vec<_>>()
+                    .join(" ")
+            ),
             // No one row fills a batch, but each is in it a hundred times.
             "SELECT v, s FROM (SELECT repeat('x', 200000 + v) s, v w FROM range(100) g(v))
                 JOIN range(100) h(v) ON v / 1000 = w / 1000"

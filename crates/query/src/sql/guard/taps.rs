@@ -15,7 +15,7 @@ use datafusion::{
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     execution::{SendableRecordBatchStream, TaskContext},
-    physical_expr::{PhysicalExpr, window::WindowExpr},
+    physical_expr::{PhysicalExpr, scalar_subquery::ScalarSubqueryExpr, window::WindowExpr},
     physical_plan::{
         DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties,
         joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec},
@@ -150,11 +150,26 @@ fn tap_join(join: Plan, meter: &Arc<Meter>) -> Result<Plan> {
 fn tap_subqueries(step: Plan, meter: &Arc<Meter>) -> Result<Plan> {
     // Of each, since one inside a recursive query gives its value again and again.
     let charges: Vec<_> = step.children().iter().map(|_| Mutex::new(meter.no_charge())).collect();
+    // DataFusion prints it, for the name of a function's argument, as often as it is used.
+    let mut uses = 0;
+    step.children()[0].apply(|below| {
+        below.apply_expressions(&mut |expr| {
+            expr.apply(|part| {
+                uses += usize::from(part.is::<ScalarSubqueryExpr>());
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    let meter = meter.clone();
     tap_inputs(step, move |input, batch| {
         if input == 0 || batch.num_rows() != 1 {
             return Ok(());
         }
-        charges[input].lock().resize(row_sizes(batch.columns(), 1, Views::WithText)[0], "a subquery")
+        let bytes = row_sizes(batch.columns(), 1, Views::WithText)[0];
+        if bytes * uses > meter.bytes_max {
+            return Err(meter.too_large("so many uses of a subquery").into());
+        }
+        charges[input].lock().resize(bytes, "a subquery")
     })
 }
 
