@@ -84,10 +84,6 @@ Everyday searches are no slower. Milliseconds for a million lines, the best of s
 
 ### Still open
 
-- **A large scalar subquery that is used many times can exhaust a node's memory.** Its value is kept uncharged: 40 lists of 1.5 million numbers held 473 MB.
-  And DataFusion prints it, to name a function's argument, once for each use: a list of a million in 20 `WHEN`s held 459 MB, and in 100 asked for over 2 GB.
-  The fuzzer meets it (seeds 1798802198200043155 and 1798802198300004262). It was found too late for the last fault runs. "Charge the value of a scalar subquery,
-  which is kept until the query ends" (67ba057) cures the first half, and was taken back for that reason. A limit there on the value's bytes times its uses cures the second.
 - A search just inside the limit holds a query thread for three seconds. What comes before and after the optimiser is bounded in size, but does not look at the clock.
 - A regular expression that names a class that there is not, such as `\p{Nothing}`, fails only once a row is searched.
 - Where DataFusion names a column by printing its expression, as under `FILTER`, the guard's functions show in the name.
@@ -149,7 +145,7 @@ Each row is a later build, on new seeds.
 | 5, and a run that aborted | 156,592 | **A long constant in a window's `ORDER BY` asked for 17 GB.** By hand we then found the same in a window's other parts, `string_agg`, grouping sets and a struct's field. Cured, and the generator taught to write them |
 | 20 | 620,457 | Nothing |
 | 15 | 475,753 | A join held 386 MB, and by hand **1.6 GB**: only its widest row was counted, though a batch can hold many. Cured |
-| 12 | 391,085 | Two cases held 390 MB: the scalar subqueries, above. **Open** |
+| 12 | 391,085 | Two cases held 390 MB: a scalar subquery's value was kept uncharged, and DataFusion prints it once for each use. By hand, a list of a million in 100 `WHEN`s asked for over **2 GB**. Cured after the next row |
 | 11 | 357,470 | Nothing; at most 333 MB and 1.5 s. This is the same build, "Count every wide row that a batch of a join can hold, not only the widest" (e1dc23f) |
 
 So a clean run of half an hour proved little. The first hole had outlasted a million cases, and the others showed only once the generator wrote large subqueries.
