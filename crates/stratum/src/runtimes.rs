@@ -66,11 +66,26 @@ impl Runtimes {
         }
     }
 
-    /// Whatever still runs has been given up on, and must not keep the process alive.
+    /// Whatever still runs has been given up on, and ends with the process, all at once. Runtimes that were shut down would
+    /// cancel their tasks one by one, and a listener that was still up would report that to a client as a bug.
     pub fn abandon(self) {
-        [self.queries, self.transfers, self.io]
-            .into_iter()
-            .chain(self.large_queries)
-            .for_each(Runtime::shutdown_background);
+        std::mem::forget(self);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[test]
+    fn abandoning_cancels_no_query_that_a_listener_waits_for() {
+        let [io, queries, transfers] = [(); 3].map(|()| Runtime::new().unwrap());
+        let query = queries.spawn(async { sleep(Duration::from_millis(200)).await });
+        Runtimes { io, queries, large_queries: None, transfers }.abandon();
+        Runtime::new().unwrap().block_on(query).unwrap();
     }
 }
