@@ -23,7 +23,9 @@ pub fn check(facts: &Facts, findings: &mut Findings) {
             causes.any(|cause| cause.start < reading.during.end && reading.during.start < cause.end + PATIENCE_S)
         };
         let has_cause = match &reading.reply {
-            Reply::Answer(answer) if answer.partial && sees_faults => follows(fails_reads),
+            Reply::Answer(answer) if answer.partial && sees_faults => {
+                follows(fails_reads) || (follows(shifts_a_clock) && was_refused_for_its_clock(facts, reading))
+            }
             Reply::Failure { error, .. } if reading.allow_partial && speaks_of_damage(error) => false,
             Reply::Failure { status: 503, .. } if sees_faults => {
                 follows(fails_reads) || follows(stops_a_node_or_a_spill) || !had_a_leader_lately(facts, reading)
@@ -37,6 +39,19 @@ pub fn check(facts: &Facts, findings: &mut Findings) {
 fn fails_reads(kind: FaultKind) -> bool {
     matches!(kind, BucketPartition | OneWayBucketPartition | FlippedBytes | LostFile | DamagedIndex)
         || matches!(kind, StoreErrors | StoreLostReplies | StoreHangs | StoreOutage)
+}
+
+fn shifts_a_clock(kind: FaultKind) -> bool {
+    matches!(kind, ClockHours | ClockWeeks)
+}
+
+/// Unlike the stand-in, S3 refuses a request that was signed at the wrong time. The node's errors then quote it.
+fn was_refused_for_its_clock(facts: &Facts, partial: &Reading) -> bool {
+    facts.readings.iter().any(|reading| {
+        reading.node == partial.node
+            && (reading.during.end - partial.during.end).abs() < PATIENCE_S
+            && matches!(&reading.reply, Reply::Failure { error, .. } if error.contains("RequestTimeTooSkewed"))
+    })
 }
 
 /// The faults of caches and clocks may restart their node.

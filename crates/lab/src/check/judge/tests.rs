@@ -320,10 +320,12 @@ fn failures_are_honest() {
 
 #[test]
 fn lateness_is_neither_an_outage_nor_a_partial_answer() {
-    use FaultKind::{KillNode, LostFile, Overload, PauseLeader, StoreHangs};
+    use FaultKind::{ClockWeeks, KillNode, LostFile, Overload, PauseLeader, StoreHangs};
     let partial = amended(saw(50.0, 5, &[]), |reading, answer| (reading.allow_partial, answer.partial) = (true, true));
     check(&[partial.clone(), fault(StoreHangs, 30.0..36.0)], &[]);
     check(&[partial.clone(), fault(StoreHangs, 30.0..34.0)], &[HonestCause]);
+    check(&[partial.clone(), fault(ClockWeeks, 45.0..55.0)], &[HonestCause]);
+    check(&[partial.clone(), fault(ClockWeeks, 45.0..55.0), failed(49.0, None, 503, "RequestTimeTooSkewed")], &[]);
     check(&[partial, fault(Overload, 45.0..55.0)], &[HonestCause]);
 
     let refused = |kind, last_fresh| {
