@@ -21,6 +21,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [clients.md](clients.md), [access.md](access.md) | what real clients taught; keys, tenants and TLS |
 | [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [bad-input.md](bad-input.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
 | [overload.md](overload.md) | keeping acks up when five times too much is offered |
+| [level-memory.md](level-memory.md) | what made memory creep, and mimalloc against jemalloc |
 | [starved.md](starved.md) | why a node that is short of processor time is late, and neither unavailable nor partial |
 | [benchmark.md](benchmark.md), [s3-stand-in.md](s3-stand-in.md), [clickhouse.md](clickhouse.md) | how speed is measured |
 

@@ -115,14 +115,14 @@ wholly free, whatever its delay. With a debugger I told a running follower of H 
 | option | verdict |
 |---|---|
 | pieces of 64 KiB always | Not built. It breaks up every huge page, and ingest without those ran at 171,000 records per CPU-second against 236,000 ([ingest.md](ingest.md)) |
-| **one such sweep every 30 s, only near the limit** | Kept (`stratum/src/scraps.rs`). A node with room keeps its scraps, so its size still rises until it is near the limit. [overload.md](overload.md) has the cost |
+| **one such sweep every 30 s, only near the limit** | Kept (`stratum/src/allocator.rs`). A node with room keeps its scraps, so its size still rises until it is near the limit. [overload.md](overload.md) has the cost |
 
 The sweep lowers the line and does not flatten it. I's leader stood 54 to 63 MiB under G's in the fifth to seventh tenths, but rose by 54 from the third to the seventh, where G's rose by 131.
 Near the end, 60 MiB or so of scraps came back between two sweeps. What else grows was not measured; the caches that fill with the store's size are bounded.
 H's follower, which gave back small pieces all the time, was the flattest, so that is the thing to try next, at a price in overload.
 
 **J was level for half an hour and then rose, on all three servers alike.** So it is not leading that grows. The level stretch lies just under 512 MiB, where sweeping begins,
-so the sweep may have hidden a steady rise until it had nothing left to give back. That is a guess: nobody has yet measured the live heap apart from the resident size.
+so the sweep may have hidden a steady rise until it had nothing left to give back. That was so: [level-memory.md](level-memory.md) found what rose, and has the soaks that passed.
 
 **My first suspect was the leader's own state,** and it was at most the 30 MiB or so between leader and follower. Claims, the roster, key locks, the
 timeline, removed entries, metrics' labels and a query node's maps are all pruned or bounded. SlateDB's caches were bounded, but badly: they kept every
