@@ -45,7 +45,7 @@ the server without a cache it fell from about 130 MiB to 58.
 | a short idle timeout | Wide scans come every few seconds, and keep the whole pool fresh |
 | one pool for small replies and another for large | Not built. It would spare look-ups a handshake on a small node, for one more client |
 
-**Chosen:** a node keeps one idle connection for each 16 MiB of `--memory`, and 64 at least. From 16 GiB up that is no limit. On a small node a burst beyond it opens
+**Chosen:** a node keeps 64 idle connections, and one more for each 8 MiB of `--memory` over 1 GiB. From about 8 GiB up that is no limit. On a small node a burst beyond it opens
 new connections, which on S3 means TLS handshakes; that was not measured. Near the limit, scraps of freed memory are now swept up every 5 s instead of every 30.
 I made both changes at once, so I do not know whether the first would have been enough.
 

@@ -17,10 +17,12 @@ pub fn affordable_cores(cores: usize, memory_bytes: u64) -> usize {
 }
 
 /// An idle connection to the bucket keeps the buffer of its largest reply, some 400 KiB, and a scan may leave a thousand.
-const BYTES_PER_IDLE_CONNECTION: u64 = 16 << 20;
+const BYTES_PER_IDLE_CONNECTION: u64 = 8 << 20;
+/// Of `--memory`, what a node needs too badly to spend any on them.
+const TIGHT_BYTES: u64 = 512 << 20;
 
 pub fn affordable_idle_connections(memory_bytes: u64) -> usize {
-    (memory_bytes / BYTES_PER_IDLE_CONNECTION).max(64) as usize
+    (memory_bytes.saturating_sub(TIGHT_BYTES) / BYTES_PER_IDLE_CONNECTION).max(64) as usize
 }
 
 /// In bytes.
