@@ -80,7 +80,7 @@ async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Vers
     // The pulse was taken at some moment between the two, so this node knows the leader's uptime only that well.
     let [may_have_expired, has_expired] = [heard.asked, heard.answered].map(|taken| {
         let uptime = heard.pulse.uptime.saturating_add(link.around.host.since(taken));
-        version < state.head().timeline.oldest_readable(uptime, &link.around.settings)
+        version < state.head().timeline.oldest_readable(uptime, heard.pulse.version, &link.around.settings)
     });
     if !may_have_expired {
         return Ok(());

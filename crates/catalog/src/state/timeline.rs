@@ -39,9 +39,12 @@ impl Timeline {
         mark.map_or(Nanos::MIN, |mark| mark.expired_before)
     }
 
-    /// The oldest version on which a query may start at `uptime`.
-    pub fn oldest_readable(&self, uptime: Duration, settings: &Settings) -> Version {
-        self.floor(self.marks_older(uptime, settings.read_window())).max(self.read_floor)
+    /// The oldest version on which a query may start at `uptime`, by the clock of a leader that had published `known`.
+    ///
+    /// That clock cannot date later marks. A leader that stalls runs on, and its successor starts from the last write.
+    pub fn oldest_readable(&self, uptime: Duration, known: Version, settings: &Settings) -> Version {
+        let datable = self.marks.partition_point(|mark| mark.version <= known);
+        self.floor(self.marks_older(uptime, settings.read_window()).min(datable)).max(self.read_floor)
     }
 
     pub fn tick(&mut self, version: Version, uptime: Duration, expire_before: Nanos, settings: &Settings) {
@@ -84,7 +87,8 @@ mod tests {
     fn floors_trail_by_the_lifetimes() {
         let check = |minutes, readable, floor| {
             let timeline = after(minutes);
-            assert_eq!(timeline.oldest_readable(Duration::from_mins(minutes), &Settings::default()).0, readable);
+            let (uptime, known) = (Duration::from_mins(minutes), Version(10 * minutes + 1));
+            assert_eq!(timeline.oldest_readable(uptime, known, &Settings::default()).0, readable);
             assert_eq!((timeline.read_floor.0, timeline.commit_floor.0), (floor, floor));
         };
         check(10, 0, 0);
@@ -92,6 +96,13 @@ mod tests {
         check(17, 60, 0);
         check(18, 70, 10);
         check(100, 890, 830);
+    }
+
+    #[test]
+    fn a_stalled_leaders_clock_expires_nothing_that_its_successor_wrote() {
+        // It wrote version 21 after two minutes, and then nothing for an hour.
+        let oldest = after(5).oldest_readable(Duration::from_mins(62), Version(21), &Settings::default());
+        assert_eq!(oldest, Version(20));
     }
 
     #[test]
