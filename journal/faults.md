@@ -84,6 +84,12 @@ Without the bug, 10 of those 24 damages made a query fail, each naming the file.
    without the fix, since its requests were refused for their `Host`; it now checks that they are still waiting.
 6. **The lab took ports below 32,768 to be safe**, but these machines lend 16,384 and up to outgoing connections, and a restarted
    node found its port taken. It now reads the range.
+7. **A node that was exiting answered a query with a 500**, once in 1,303 faults (seed 907 on e1dc23f). It shut down the threads of queries before those of its listeners,
+   which reported the cancelled task as a bug. Sorting each such error would have left every other half-stopped state, so now nothing is shut down: the process ends, as in a crash.
+8. **Snapshots a tenth of a second old were called expired** (seed 922 on b4cf057, which had passed on the build before). A leader wrote nothing for 10 s, which was the checker's whole
+   window for reading again, while its clock ran on. Its successor's clock began at the last write. A node then dated the successor's versions by the old leader's last pulse.
+   A pulse now dates only the versions that it knew. With the default lifetimes the stall would have had to last 11 minutes. The simulation had never shown it, probably because
+   there a node takes in a state and its pulse in one step. So only a unit test of the rule holds the fix.
 
 ## The soak
 

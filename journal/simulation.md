@@ -33,7 +33,7 @@ A run costs 25 ms of CPU, and the tests run 1,000. Seeds 0 to 99,999 passed. Of 
 fenced write, 17% a commit below the floor and 83% a lost compaction race.
 
 Seven of them passed without a single commit, which showed that the final check of service was content with an "already stored" or an
-empty flush. It now demands a commit, and seeds 0 to 29,999 passed again with that.
+empty flush. It now demands a commit, and seeds 0 to 29,999 passed again with that. Seeds 0 to 99,999 passed on a981c27.
 
 ## Can it fail?
 
