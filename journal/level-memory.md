@@ -75,4 +75,15 @@ was made with:** 5457c05 has no rule that holds a node under `--memory` in overl
 
 ## The soaks since
 
-SOAKS
+`--scenario soak --duration 1h`, each some 41M records and 41,000 answers. [checker.md](checker.md) lists every run. The leader's median resident MiB in each tenth:
+
+| build | seed | | |
+|---|---|---|---|
+| 5f1c804, before | 4 | 354 417 501 499 503 505 505 523 552 580 | failed |
+| e1dc23f | 4 | 355 418 473 483 486 485 493 498 501 499 | passed |
+| e1dc23f | 3 | 355 441 489 478 492 496 493 491 501 496 | passed |
+| e1dc23f, a leader without a cache | 5 | 277 338 406 414 403 428 436 431 448 452 | passed |
+
+The servers with a cache level off just under 512 MiB, where sweeping begins, and that hid a rise once before. This time the live heap was seen to be nearly level too.
+**A node with room still grows.** The one without a cache is never swept, and gains about 1 MiB a minute, which is most of what the rule allows. Its live heap went only from
+61 to 69 MiB in the run at twice the rate, so I take the rest for scraps, which stop at the line. No soak has been longer than an hour.
