@@ -160,8 +160,14 @@ A run takes 15 s longer, with more records to merge and audit. Three trials unde
 Where compaction shares the swamped cores, that lasts as long as the overload. I had ruled this out before for that reason. But a refused record cannot be looked up at all, and its sender may drop it.
 Expect less of a gain on other data: filters are 6% of writing Kestrel, and 12% of writing the checker's records.
 
-## The final build
+## The same seeds, before and after haste
 
-5f1c804, seeds 1001 to 1010, one after another on a virtual machine of 8 cores with nothing else on it: 85, **78**, 89, 83, 101, 92, 99, 89, **79** and 91%.
-**So two of ten still fail.** The peaks ranged from 446,000 to 626,000 records a second, and the acked rates from 395,000 to 517,000. We did not record how long the host kept
-the machine waiting. Two cures have raised the usual share to about 90%, which is less margin than such machines wander by.
+Seeds 1001 to 1010, one after another on a virtual machine of 8 cores with nothing else on it. We did not record how long the host kept the machine waiting.
+
+| build | acked of peak, % | peak, thousands a second | acked |
+|---|---|---|---|
+| 5f1c804, before | 85, **78**, 89, 83, 101, 92, 99, 89, **79**, 91 | 446 to 626 | 395 to 517 |
+| e1dc23f, and seeds 1011 and 1012 | 110, 131, 93, 92, 119, 123, 104, 121, 117, 122, 164, 105 | 362 to 533 | 424 to 610 |
+
+It was another machine, whose peaks were lower, so the runs side by side above are the fair comparison. A share over 100% does not mean that overload makes a node faster:
+it writes cheaper files, and compaction pays later. [checker.md](checker.md) has the runs of later builds.
