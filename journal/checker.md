@@ -231,3 +231,67 @@ By someone new again, after [lateness stopped being a 503 or a partial answer](s
 
 **The test that was replaced** in "Keep a starved node from answering 503 or in part" is as strict for the new meaning. It keeps the peer, the timeout and all three assertions, wants more rows left than the lost
 file holds, and adds the 504. The other two test files that the commit changed only gained helpers and tests.
+
+### The runs after it
+
+Seeds were chosen beforehand, and each was run once on each build. No record was lost or doubled, and no answer was wrong. Four runs failed: two for
+bugs in the server, and two for a mistake in the new check.
+
+| build | is the commit |
+| --- | --- |
+| K | e1dc23f, "Count every wide row that a batch of a join can hold…" |
+| L | b4cf057, "End a leaving node's queries with its process, not with a 500" |
+| M, the last | a981c27, "Do not let a deposed leader's clock expire its successor's snapshots" |
+
+*The 17* are the runs of 0d34a5a [above](#the-last-check), started all at once as they were then. The load average here was about 100 to 150, where it had been 200.
+The new seeds were started all at once too, three of each twelve with `--fan-out-above 16MiB`.
+
+| build | runs | faults | acked records | answers | result |
+| --- | --- | --- | --- | --- | --- |
+| K | the 17 | 1,303 | 223.3M | 129,209 | **907 failed** `QueryStatus` (1); **921 failed** `HonestCause` (2) |
+| | 1201 to 1209, 1211 to 1213 | 1,080 | 212.6M | 103,282 | passed |
+| | SeaweedFS, 1221 and 1222 | 112 | 25.4M | 12,519 | **1222 failed** `HonestCause` (2) |
+| | real machines, 1251 | 112 | 25.3M | 21,380 | passed |
+| L | the 17 | 1,305 | 243.3M | 130,024 | **922 failed** `SnapshotLifetime` (3) |
+| | 1301 to 1309, 1311 to 1313 | 1,080 | 250.4M | 110,431 | passed |
+| | SeaweedFS, 1321 and 1322 | 112 | 21.1M | 10,000 | passed |
+| | a 10-minute outage, 1331 | 1 | 0.3M | 143 | passed |
+| | real machines, 1351 | 36 | 8.3M | 7,887 | stopped to make room for M, so without its last audit. Nothing was broken until then |
+| M | the 17 | 1,305 | 260.0M | 128,053 | passed |
+| | 1401 to 1409, 1411 to 1413 | 1,079 | 243.6M | 111,685 | passed; each of 28 kinds 36 times or more; at most 751 of 1,024 MiB |
+| | SeaweedFS, 1421 and 1422 | 112 | 24.3M | 11,270 | passed |
+| | SeaweedFS, 1451 and 1452, `--kinds store-hangs,pause-leader` | 64 | 7.8M | 8,823 | passed |
+| | a 10-minute outage, 1431 | 1 | 0.3M | 146 | passed: at most 266 MiB |
+| | real machines, 1461 | 117 | 24.8M | 20,577 | passed |
+
+1. **A node that was leaving answered a query with a 500**, "task was cancelled", 4 ms after it had given up waiting for its last answers. Fixed in L.
+2. **The check was wrong.** SeaweedFS, unlike the stand-in, refuses a request that was signed by a clock weeks off. So the bucket did fail those reads, and the partial
+   answers were honest. The check now excuses one under a clock's fault if that node's own errors quote `RequestTimeTooSkewed`. Someone else reviewed that, and both histories pass it.
+   It showed that the documents promised too much: against such a bucket, a node with a wrong clock does no harm, but cannot read or even start.
+3. **A leader that had just been deposed said that its successor's snapshots had expired**, three times, a second or less after they were handed out. Fixed in M.
+
+Each of the two bugs came once in about 5,000 faults, and a seed does not fix timing. So that 907 and 922 then passed says little, and bugs as rare may be left.
+
+**Real machines** were as before, with `--duration 24m --rate 20000`. M's 117 faults were 59 partitions, 33 power losses (12 of all four servers at once), 11 kills and pauses of the leader,
+6 clocks, 5 lossy links, and 3 machines destroyed: the leader, which was replaced, a later leader, and the compactor. K's were 62, 29, 7, 6, 5 and 3. Four kills and pauses found no leader, and are not counted.
+After each, `stratum verify` found no damage, and just as many objects as the bucket held.
+
+**The timed scenarios** had a virtual machine of 8 cores to themselves, and all passed.
+
+| build | `overload --duration 60s` | acked of peak | `failover --faults 15` | acks back after a kill | after SIGTERM |
+| --- | --- | --- | --- | --- | --- |
+| K | 1001 to 1012 | 92 to 164% | 1241 | 4.0 to 4.7 s | 1.7 to 2.3 s |
+| L | 1002, 1009, 1021 to 1030 | 105 to 156% | 1341 | 4.2 to 4.7 s | 1.4 to 2.6 s |
+| M | 1002, 1009, 1041 to 1048 | 91 to 137% | 1441 | 4.2 to 4.6 s | 1.6 to 2.5 s |
+
+A share over 100% is no speed-up. The peak is measured over seconds and varied from 321,000 to 536,000 records/s, and an overloaded node [writes cheaper files](overload.md).
+
+**Soaks of an hour** ran on such machines too, two to a machine for 20 to 40 minutes. Two more, on 455289d with seeds 4 and 6, were stopped after three minutes for L, with nothing broken.
+
+| build | seed | acked records | answers | the leader's MiB, middle and last fifth | result |
+| --- | --- | --- | --- | --- | --- |
+| K | 4 | 41.4M | 41,409 | 486, 500 | passed |
+| K | 3 | 41.7M | 41,278 | 494, 498 | passed |
+| K | 5 | 41.8M | 41,407 | 409, 449 | passed. Its leader was the server without a cache |
+
+The servers with a cache level off just under 512 MiB, where sweeping begins, so that may hide a rise. The one without stays below that, and still gained 20 to 40 MiB of the 51 allowed.
