@@ -270,7 +270,7 @@ The new seeds were started all at once too, three of each twelve with `--fan-out
    It showed that the documents promised too much: against such a bucket, a node with a wrong clock does no harm, but cannot read or even start.
 3. **A leader that had just been deposed said that its successor's snapshots had expired**, three times, a second or less after they were handed out. Fixed in M.
 
-Each of the two bugs came once in about 5,000 faults, and a seed does not fix timing. So that 907 and 922 then passed says little, and bugs as rare may be left.
+Each of the two bugs came once in thousands of faults, and a seed does not fix timing. So that 907 and 922 then passed says little, and bugs as rare may be left.
 
 **Real machines** were as before, with `--duration 24m --rate 20000`. M's 117 faults were 59 partitions, 33 power losses (12 of all four servers at once), 11 kills and pauses of the leader,
 6 clocks, 5 lossy links, and 3 machines destroyed: the leader, which was replaced, a later leader, and the compactor. K's were 62, 29, 7, 6, 5 and 3. Four kills and pauses found no leader, and are not counted.
@@ -293,5 +293,7 @@ A share over 100% is no speed-up. The peak is measured over seconds and varied f
 | K | 4 | 41.4M | 41,409 | 486, 500 | passed |
 | K | 3 | 41.7M | 41,278 | 494, 498 | passed |
 | K | 5 | 41.8M | 41,407 | 409, 449 | passed. Its leader was the server without a cache |
+| L | 4 | 41.4M | 41,345 | 482, 497 | passed |
+| L | 6 | 41.3M | 41,521 | 407, 446 | passed. So was this one's |
 
 The servers with a cache level off just under 512 MiB, where sweeping begins, so that may hide a rise. The one without stays below that, and still gained 20 to 40 MiB of the 51 allowed.
