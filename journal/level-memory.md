@@ -83,6 +83,8 @@ was made with:** 5457c05 has no rule that holds a node under `--memory` in overl
 | e1dc23f | 4 | 355 418 473 483 486 485 493 498 501 499 | passed |
 | e1dc23f | 3 | 355 441 489 478 492 496 493 491 501 496 | passed |
 | e1dc23f, a leader without a cache | 5 | 277 338 406 414 403 428 436 431 448 452 | passed |
+| b4cf057 | 4 | 345 425 479 481 479 492 492 496 494 500 | passed |
+| b4cf057, a leader without a cache | 6 | 279 335 372 395 401 416 421 421 444 448 | passed |
 
 The servers with a cache level off just under 512 MiB, where sweeping begins, and that hid a rise once before. This time the live heap was seen to be nearly level too.
 **A node with room still grows.** The one without a cache is never swept, and gains about 1 MiB a minute, which is most of what the rule allows. Its live heap went only from
