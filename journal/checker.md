@@ -294,6 +294,7 @@ A share over 100% is no speed-up. The peak is measured over seconds and varied f
 | K | 3 | 41.7M | 41,278 | 494, 498 | passed |
 | K | 5 | 41.8M | 41,407 | 409, 449 | passed. Its leader was the server without a cache |
 | L | 4 | 41.4M | 41,345 | 482, 497 | passed |
-| L | 6 | 41.3M | 41,521 | 407, 446 | passed. So was this one's |
+| L | 6 | 41.3M | 41,521 | 407, 446 | passed. Its leader had no cache either |
+| M | 4 | 41.4M | 41,383 | 493, 503 | passed |
 
-The servers with a cache level off just under 512 MiB, where sweeping begins, so that may hide a rise. The one without stays below that, and still gained 20 to 40 MiB of the 51 allowed.
+The servers with a cache level off just under 512 MiB, where sweeping begins, so that may hide a rise. The one without stays below that, and still gained 17 to 40 MiB of the 51 allowed.
