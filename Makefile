@@ -4,27 +4,27 @@ RUST_VERSION := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 REQUIREMENTS := crates/stratum/tests/e2e/python/requirements.txt
 GO_MODULES := crates/stratum/tests/e2e/go
 GO_VERSION := $(shell sed -n 's/^go //p' $(GO_MODULES)/*/go.mod | sort -V | tail -n 1)
-PAGE := web/dist/page/index.html
+UI := web/dist/ui/index.html
 PACKAGES := web/node_modules/.package-lock.json
 # Where rustup puts cargo, for a shell that has not been restarted since.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build page test test-page fuzz deny sample tools demo toolchain linters go node chromium
+.PHONY: build ui test test-ui fuzz deny sample tools demo toolchain linters go node chromium
 
 build: toolchain
-	@$(MAKE) --no-print-directory page || rm -rf $(dir $(PAGE))
+	@$(MAKE) --no-print-directory ui || rm -rf $(dir $(UI))
 	cargo build --release --locked --workspace
-	@test -f $(PAGE) || echo "The server is built, but its web page is left out. Run 'make page' to see why." >&2
+	@test -f $(UI) || echo "The server is built, but its web UI is left out. Run 'make ui' to see why." >&2
 
-test: linters deny tools page chromium
+test: linters deny tools ui chromium
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace --no-fail-fast
-	@$(MAKE) --no-print-directory test-page
+	@$(MAKE) --no-print-directory test-ui
 
-test-page: page chromium build
+test-ui: ui chromium build
 	cd web && npm run --silent check && npm run --silent e2e
 
 # See docs/formats.md.
@@ -84,10 +84,10 @@ go:
 	.venv/bin/pip install --quiet --disable-pip-version-check --requirement $<
 	touch $@
 
-page: $(PAGE)
+ui: $(UI)
 
 # Folders are listed too, so that deleting a file counts as a change.
-$(PAGE): $(PACKAGES) web/index.html web/vite.config.ts $(shell find web/src) | node
+$(UI): $(PACKAGES) web/index.html web/vite.config.ts $(shell find web/src) | node
 	cd web && npm run --silent build
 
 $(PACKAGES): web/package-lock.json | node
@@ -96,8 +96,8 @@ $(PACKAGES): web/package-lock.json | node
 node:
 	@node --version 2>/dev/null | awk '{ print "20.19"; print substr($$1, 2) } END { if (!NR) print "1\n0" }' \
 		| sort -C -t. -k1,1n -k2,2n && npm --version >/dev/null 2>&1 \
-		|| $(call missing,Node.js 20.19 or newer and npm for the web page. See https://nodejs.org)
+		|| $(call missing,Node.js 20.19 or newer and npm for the web UI. See https://nodejs.org)
 
 chromium:
 	@command -v "$${CHROMIUM:-chromium}" >/dev/null \
-		|| $(call missing,Chromium for the page's tests. On Debian: apt-get install chromium. Or set CHROMIUM to its path)
+		|| $(call missing,Chromium for the web UI's tests. On Debian: apt-get install chromium. Or set CHROMIUM to its path)

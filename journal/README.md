@@ -11,13 +11,13 @@ One file for each decision that would be costly to undo: the problem, the option
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
 | [newest-minutes.md](newest-minutes.md) | the files that no index covers yet |
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
-| [giving-way.md](giving-way.md) | keeping large queries out of the way of small ones |
+| [query-priority.md](query-priority.md) | keeping large queries out of the way of small ones |
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [compaction.md](compaction.md) | which files merge, and when |
 | [small-files.md](small-files.md) | 500 ingesters, and ten minutes without a compactor |
 | [cache.md](cache.md) | reading the bucket |
 | [catalog-at-scale.md](catalog-at-scale.md), [index-at-scale.md](index-at-scale.md), [full-rate.md](full-rate.md) | thirty days of catalog, fourteen of index, and the full rate on real machines |
-| [search-language.md](search-language.md), [page.md](page.md) | what people type and see |
+| [search-language.md](search-language.md), [web-ui.md](web-ui.md) | what people type and see |
 | [clients.md](clients.md), [access.md](access.md) | what real clients taught; keys, tenants and TLS |
 | [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [bad-input.md](bad-input.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
 | [overload.md](overload.md) | keeping acks up when five times too much is offered |

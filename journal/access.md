@@ -11,7 +11,7 @@ tenant only through what that layer hands it, so a route that is added outside t
 
 - `/metrics` needs a key, since its counters tell each tenant how much the others write. `admin` would do, but then Prometheus could shorten
   the retention. Hence a fourth scope.
-- The status needs `read`, because the page shows it, and counts only the caller's tenant. An ingest-only node holds no list of files, so it
+- The status needs `read`, because the web UI shows it, and counts only the caller's tenant. An ingest-only node holds no list of files, so it
   asks the leader. `snapshot` and `compaction_backlog` stay shared: versions for each tenant would mean a catalog for each.
 - The write rate is charged after decompression. Bytes on the wire are known sooner, but a sender could then multiply its limit by
   compressing. The size is unknown at admission, so a request goes in on credit. That also lets in one that is larger than the burst.
@@ -64,7 +64,7 @@ Two wrong guesses, both in tests. Python's exporter seemed to fail over TLS: `RE
 that is denied by the bucket does not step down, as a test waited for: it keeps trying to renew, and only stops answering.
 
 The sample met a real change within the hour: request ids began to carry their rejections, and the test no longer got through with the older
-sample. It fails slowly, by running out of patience, where a clear error would be better.
+sample. It fails slowly, by timing out, where a clear error would be better.
 
 ## The code that lost
 

@@ -26,10 +26,10 @@ The shorter retention removed at least 42,000 data files, and their days' indexe
 
 ## Look-ups
 A scan asked the catalog for every entry in its time range, and a look-up has none. Now the index is asked first, and covered files are
-searched for only around its sightings. Each shelf keeps its uncovered files a second time, and its indexes a second time by part, which
+searched for only around its hits. Each entry set keeps its uncovered files a second time, and its indexes a second time by part, which
 cost 9 MiB. The same code spares a count that rollups answer the walk over the files between its edges.
 
-I had expected to keep covered and uncovered files on separate shelves. But a search by time would then be two, and the uncovered are
+I had expected to keep covered and uncovered files in separate sets. But a search by time would then be two, and the uncovered are
 so few that a plain list does.
 
 ## The compactor and the status
@@ -40,13 +40,13 @@ waited seconds. The status did the same work on the leader's own threads, for ea
 |---|---|
 | plan only the last two days | misses history and late rows |
 | follow the change feed | a second source of truth, and a reload needs a case of its own |
-| **a fingerprint of each day's entries, kept by the shelves** | chosen: a day is planned again when its fingerprint changes or it ends |
+| **a fingerprint of each day's entries, kept by the file index** | chosen: a day is planned again when its fingerprint changes or it ends |
 
 The first count in a process still looks at everything, and took 0.3 to 0.7 s. Late rows in all thirty days would bring the old cost back.
 
 ## A leader with no standby
 About 3 s go to waiting out the lease, and 1.4 s to opening the ledger. Reading it took 4 to 8 s more. I guessed that reading the ledger and
-filling the shelves take equally long, and would overlap on two tasks. Alternating starts took 12.4 and 9.1 s with one task, and 9.6 and
+filling the file index take equally long, and would overlap on two tasks. Alternating starts took 12.4 and 9.1 s with one task, and 9.6 and
 8.9 s with two; another with two, after heavy writing, took 11.2 s. That is noise, so it was taken out again. It is in the commit "Read the
 ledger in a task of its own, and give request ids' filters a share of memory".
 

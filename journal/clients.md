@@ -33,7 +33,7 @@ We chose the one that kept every line, and document the processor for those who 
 We had written the API from how Jaeger translates OTLP, and had a unit test that said so. The first comparison with Jaeger itself found 281 differing
 fields on four made-up traces and the lists of names, and 170 on the TrainTicket sample, its repeated spans included. We had missed that Jaeger adjusts a trace each time it is read.
 
-- Tags are sorted, a log's `event` comes first, and so does the reference that the page draws a span under.
+- Tags are sorted, a log's `event` comes first, and so does the reference that the web UI draws a span under.
 - A span gets a warning if it lies outside its parent or has none. Real traces have many, so we compute the same, to the nanosecond.
 - `traceID=` names unknown ids in `errors`. Dependencies, and version 3's search and lists, were missing altogether.
 

@@ -7,20 +7,20 @@ But everyday queries take milliseconds of CPU and must not pay for a hop, and an
 
 Our leaf already filters, projects and does the first half of a `GROUP BY`, so nothing but the leaf has to travel.
 
-- **The asking node prunes; peers only read.** A parcel names files, row groups and rows. Files never change, so a peer needs no
+- **The asking node prunes; peers only read.** A task names files, row groups and rows. Files never change, so a peer needs no
   snapshot and no word with the leader. It plans the same SQL with the same `now()`, and finds the scan by a hash of what it does.
   That is one more planning for each peer, and no codec for expressions. A peer that planned otherwise refuses.
 - **The first 16 MiB are read at home, and only the rest is shared.** Nothing is estimated, and nothing waits for a decision. What
-  pruning, rollups and remembered states spare is never counted. States that peers send are remembered too, so a refresh asks nobody.
-- **Runs of 16 row groups are hashed to nodes, and a node has 8 parcels a core at most.** One that runs out takes from the longest queue.
-- **A late parcel is taken back, not raced.** Then a run is in one place at a time, and counting it twice cannot be written. The price
+  pruning, rollups and cached states spare is never counted. States that peers send are cached too, so a refresh asks nobody.
+- **Morsels of 16 row groups are hashed to nodes, and a node has 8 tasks a core at most.** One that runs out takes from the longest queue.
+- **A late task is taken back, not raced.** Then a morsel is in one place at a time, and counting it twice cannot be written. The price
   is the late peer's work, and that its reads go uncounted. It happens only once the asking node is idle, and after 750 ms at least.
 - **A reply is whole or nothing**, up to 8 MiB. A scan that yields more goes back to one node.
-- **A peer whose cores are queued for refuses**, before it plans. Its guests rank behind its own small queries.
+- **A peer whose cores are queued for refuses**, before it plans. Its remote tasks rank behind its own small queries.
 - **Newest-first scans are shared wave by wave**, and each reply tells its best times, which rule out more for the next.
 
 Not shared: id look-ups, Jaeger's calls, rows with no filter beyond time, service and level, and everything above the leaf. So a join or a
-`GROUP BY` that yields millions of rows is still bound by one node. A join's large side is shared since [giving-way.md](giving-way.md).
+`GROUP BY` that yields millions of rows is still bound by one node. A join's large side is shared since [query-priority.md](query-priority.md).
 
 ## Against datafusion-distributed 4.0
 
@@ -72,19 +72,19 @@ service's newest lines. Three runs of each, alternately, of 10 and 22 s.
 | newest lines beside 2 users: p50, ms | 96, 101, 104 | 128, 123, 119 |
 | newest lines beside 24 users: p50, ms | 139, 147, 139 | 146, 143, 149 |
 
-Seven in ten parcels were refused as busy. The rest evened out the nodes. The cost is in the fifth row: when scans use every node,
+Seven in ten tasks were refused as busy. The rest evened out the nodes. The cost is in the fifth row: when scans use every node,
 no small query finds an idle one. An earlier, noisier pair of runs had one with no gain at 24 users (2.4 and 2.5 a second).
 
 ## What went wrong
 
-- Parcels first shared the catalog's connections. A connection runs on the threads that opened it, so a commit could have waited
+- Tasks first shared the catalog's connections. A connection runs on the threads that opened it, so a commit could have waited
   behind a scan. That was found by reading, not by a test.
-- The test of a panicking peer failed on a loaded machine with the right answer: printing the backtrace took over 750 ms, so the parcel was
+- The test of a panicking peer failed on a loaded machine with the right answer: printing the backtrace took over 750 ms, so the task was
   taken back before the panic was seen. Taking back could as well have hidden a hang, so now only the test of a paused peer allows it.
-- The 16 MiB and the 8 parcels were reasoned, not searched for.
+- The 16 MiB and the 8 tasks were reasoned, not searched for.
 
 ## The code that lost
 
 - datafusion-distributed: c06860e, which 04c801e, "Remove datafusion-distributed, which lost" undoes.
 - Ballista, and the library with retries: `spikes/engine` in 8ffcbfd.
-- Parcels on the catalog's connections: f39aead, "Share large scans among the query nodes".
+- Tasks on the catalog's connections: f39aead, "Share large scans among the query nodes".

@@ -9,7 +9,7 @@ Every run is below, failed ones too. Commands are arguments of `stratum-lab chec
 | A | e096790, "Record the baseline" | no indexes or rollups |
 | B | 1b36b2f, "Index ids, roll up counts, and remember partial aggregates", before it landed | with switches for the bugs and the experiments, never landed |
 | C | 7336746, "Keep freed pages briefly before keeping none", or the next, before they landed | fixes 1 to 4; no shared scans |
-| D | 5ca3374, "Answer SQL by its deadline even when the query threads are starved", before it landed | every fix; shared scans, but not the sieve for joins |
+| D | 5ca3374, "Answer SQL by its deadline even when the query threads are starved", before it landed | every fix; shared scans, but not the runtime filter for joins |
 | E | ed64328, "Record the first runs against ClickHouse" | all of these |
 | F | c1b9843, "Pass in how long a peer is waited for, so that tests of other faults never take a parcel back" | opening new objects from the change feed too |
 | G | 7480723, "Record the check of the last fixes" | nothing more that bears on these runs |
@@ -87,9 +87,9 @@ Without the bug, 10 of those 24 damages made a query fail, each naming the file.
 7. **A node that was exiting answered a query with a 500**, once in 1,303 faults (seed 907 on e1dc23f). It shut down the threads of queries before those of its listeners,
    which reported the cancelled task as a bug. Sorting each such error would have left every other half-stopped state, so now nothing is shut down: the process ends, as in a crash.
 8. **Snapshots a tenth of a second old were called expired** (seed 922 on b4cf057, which had passed on the build before). A leader wrote nothing for 10 s, which was the checker's whole
-   window for reading again, while its clock ran on. Its successor's clock began at the last write. A node then dated the successor's versions by the old leader's last pulse.
-   A pulse now dates only the versions that it knew. With the default lifetimes the stall would have had to last 11 minutes. The simulation had never shown it, probably because
-   there a node takes in a state and its pulse in one step. So only a unit test of the rule holds the fix.
+   window for reading again, while its clock ran on. Its successor's clock began at the last write. A node then dated the successor's versions by the old leader's last heartbeat.
+   A heartbeat now dates only the versions that it knew. With the default lifetimes the stall would have had to last 11 minutes. The simulation had never shown it, probably because
+   there a node takes in a state and its heartbeat in one step. So only a unit test of the rule holds the fix.
 
 ## The soak
 
@@ -130,7 +130,7 @@ H's follower, which gave back small pieces all the time, was the flattest, so th
 **J was level for half an hour and then rose, on all three servers alike.** So it is not leading that grows. The level stretch lies just under 512 MiB, where sweeping begins,
 so the sweep may have hidden a steady rise until it had nothing left to give back. That was so: [level-memory.md](level-memory.md) found what rose, and has the soaks that passed.
 
-**My first suspect was the leader's own state,** and it was at most the 30 MiB or so between leader and follower. Claims, the roster, key locks, the
+**My first suspect was the leader's own state,** and it was at most the 30 MiB or so between leader and follower. Claims, the membership, key locks, the
 timeline, removed entries, metrics' labels and a query node's maps are all pruned or bounded. SlateDB's caches were bounded, but badly: they kept every
 table ever flushed until 32 MiB and an eighth of `--memory` were full, and charged a tiny filter only its own bytes. Now entries are not cached, a table
 leaves with its merge, and each piece is charged 512 bytes more. That was found by reading, and no soak was long enough to measure it.

@@ -29,7 +29,7 @@ so read times as ±30%.
 
 ## What was chosen
 
-**Sorted by (service, time), with up to 64 keys of each bag promoted to columns, file by file.**
+**Sorted by (service, time), with up to 64 keys of each attribute map promoted to columns, file by file.**
 
 **Values are stored as the text that SQL shows, beside a signature of their types.** A key may hold a number in one row and text in
 the next. Typed columns would mean several columns for one key, and a cast in every query. Signatures repeat from row to row, and
@@ -38,8 +38,8 @@ only the reader of whole spans looks at them. The price: attributes come back in
 **Small row groups, of 16,384 rows.** In a large row group, the pages of one row lie far apart, each behind its column's
 dictionary: about 25 columns times two reads for each place that a trace touches (computed). A small one is a single read.
 
-**Our own directory, beside Parquet's footer.** Small row groups make the footer large, and it has no checksums that a range read
-can use without parsing pages. The directory holds, for each row group, its times, services and levels, and for each column chunk
+**Our own footer, beside Parquet's.** Small row groups make Parquet's large, and it has no checksums that a range read
+can use without parsing pages. Ours holds, for each row group, its times, services and levels, and for each column chunk
 its place and checksum. The catalog entry says where it is, so opening a file is one read. Chunks are decoded by Parquet's own
 reader, one field at a time. The footer, statistics and page indexes are still written, for other readers.
 
@@ -51,7 +51,7 @@ reader, one field at a time. The footer, statistics and page indexes are still w
 for failed traces and words such as `timeout` now read a row group or two of each file. The price is that a busy service's newest lines
 are in two places. Sorting all errors to the front of the file was considered, and would have made that two places for every service.
 
-**The directory lists each service's rows**, with their levels and rough times. So the `service` column is never read, a service that
+**The footer lists each service's rows**, with their levels and rough times. So the `service` column is never read, a service that
 is absent costs no GET, and a small service decodes only its own rows of a shared group.
 
 **A row group ends with its service once it has 4,096 rows, and spans stop at 8,192.** On a day's file of the benchmark's data:

@@ -59,7 +59,7 @@ In the first run 68 of the first 69 slow queries were joins, and kinds that read
 | bottleneck | how we knew | cure |
 |---|---|---|
 | A dense day's indexes and rollups stopped merging | a simulation of the policy at that density | [index-at-scale.md](index-at-scale.md) |
-| Page faults stalled query nodes | half their CPU was the kernel's | [giving-way.md](giving-way.md) |
+| Page faults stalled query nodes | half their CPU was the kernel's | [query-priority.md](query-priority.md) |
 | A count read millions of errors one by one | 1.4 s for 187 kB, in the slow-query log | the same |
 | A join read every span's trace id on one node | the slow-query log | the same |
 | Large queries filled the cores and the network | switches, changed every minute | the same |

@@ -36,7 +36,7 @@ million, or a pod whose service is not known. A needle with no key, such as `ali
 dense day rare keys are spared that ([index-at-scale.md](index-at-scale.md)).
 
 **Trace searches look up twenty traces in every object**, which is 280 GETs for 14 days (computed). So an index of spans with up to
-1.6M traces carries a bloom filter, which nodes keep with its directory. At Kestrel's density only the newest objects are that small.
+1.6M traces carries a bloom filter, which nodes keep with its footer. At Kestrel's density only the newest objects are that small.
 
 **Damage.** A merged index no longer knows which files it came from. If one cannot be read, the files that it overlaps are scanned, and
 one swap drops that day's indexes and rollups and marks its files as not covered. The compactors then cover them as they would

@@ -34,7 +34,7 @@ The machine's 32 cores were at a load of 30 to 90 throughout. Each figure is one
   The price: 24M records on three nodes of 640 MiB, whose parts are tiny, settled in 197 s, against 135 s before.
 - **A key kept 24 time ranges in a service, whatever the density.** A busy service writes 160,000 lines in each second between them.
   Now a key keeps every posting if it has at most 4 for each part of that size: 16,384 in the smallest. Indexes that are not cut are as they were.
-- **Directories of small parts are seldom asked for twice,** and would have pushed those of data files out of memory. They now go first.
+- **Footers of small parts are seldom asked for twice,** and would have pushed those of data files out of memory. They now go first.
 
 | a quiet part of today is rewritten to take in (simulated) | rewrites | median objects today |
 |---|--:|--:|
@@ -69,12 +69,12 @@ traces in so thin a store, so 2.5 more a second each found 20. No answer was wro
 | an id in a body or attribute | 304 / 559 | 123 | 4.7 | 373, 20 |
 | **a search for 20 whole traces** | 553 / 1,189 | **1,107** | 32 | |
 
-In all that was 4,400 GETs/s, 140 MB/s and 1.6 cores. The index is two round trips: directories, then blocks. A new node's first look-up took 243 ms, 166 GETs
+In all that was 4,400 GETs/s, 140 MB/s and 1.6 cores. The index is two round trips: footers, then blocks. A new node's first look-up took 243 ms, 166 GETs
 and 4.5 MB; the same again, 166 ms, 86 GETs and 1.3 MB. The partly merged day is 9 of the 65 made-up objects that it asks.
 Traces that share a 16th of the hash space also shared a block here, so a real search would make up to 150 more GETs.
 
-A smallest part of logs has a directory of 119 kB, 236 kB in memory, and blocks of 16 kB. All directories of 14 days would be 21 GB, and no node needs them:
-the two largest sizes of part take 60 MB, and their filters up to 500 MB (computed). The nodes filled their share for directories, and peaked at 2.1 GiB in all.
+A smallest part of logs has a footer of 119 kB, 236 kB in memory, and blocks of 16 kB. All footers of 14 days would be 21 GB, and no node needs them:
+the two largest sizes of part take 60 MB, and their filters up to 500 MB (computed). The nodes filled their share for footers, and peaked at 2.1 GiB in all.
 
 Errors by service over 24 hours, at 40,000 errors a second and with bounds at any nanosecond, on one node. These counts are made up, and were not checked.
 
@@ -98,7 +98,7 @@ commit 5f1c804: 200 engineers and caches of 20 GiB, while the store grew from 20
 | errors by service | 4, 0.2 | 5.2, 0.6 | 9.4, 0.9 | 331 |
 
 A node peaked at 305 and 423 MB with the first two sizes ([id-index.md](id-index.md)), and at 16.2 of its 26 GiB with the third, caches included.
-A trace is by design four round trips at any size, if nothing is held: the index's directories and blocks, then the files' directories and chunks.
+A trace is by design four round trips at any size, if nothing is held: the index's footers and blocks, then the files' footers and chunks.
 
 ## Projected to full size
 The probe has the index of a full store and thin data; the run at the full rate ([full-rate.md](full-rate.md)) has dense data, live writes and little history.
@@ -120,7 +120,7 @@ are 70 for each. An object that every look-up reads gets about 70 more (computed
 SlowDown meanwhile: a bucket's first incident may meet the limit once for all. That was not tested.
 
 ## Wrong guesses
-- Directories were expected to be too large, and merges too large for memory. Neither is. The trouble was in the policy, whose simulation had only ever played data files.
+- Footers were expected to be too large, and merges too large for memory. Neither is. The trouble was in the policy, whose simulation had only ever played data files.
 - The look-up of one trace was expected to be the dear one. It is the search, which pays for twenty: a trace must be whole, so each is looked for in every day.
 
 ## Known limits

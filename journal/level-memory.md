@@ -11,7 +11,7 @@ On 5f1c804 the soak failed as before (seed 4, 55 minutes). One server's live hea
 | allocated by | minutes 10 to 15 | 24 to 30 | 40 to 45 |
 |---|--:|--:|--:|
 | the cache of extents | 87 | 88 | 86 |
-| directories and filters | 31 | 31 | 30 |
+| footers and filters | 31 | 31 | 30 |
 | **hyper's read buffers** | **11** | **30** | **29** |
 | requests lately stored | 1 | 2 | 3 |
 | everything | 156 | 188 | 182 |

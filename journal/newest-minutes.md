@@ -1,7 +1,7 @@
 # The newest minutes
 
 **The problem.** Every query in an incident reads the files that were flushed in the last few seconds. No index covers them, and
-they are replaced so quickly that a node has never seen them before. A look-up pays for each with a GET for its directory, and then
+they are replaced so quickly that a node has never seen them before. A look-up pays for each with a GET for its footer, and then
 with its bodies or trace ids.
 
 ## Options
@@ -13,7 +13,7 @@ All three have the first merge start two seconds after a flush, and index the ro
 - **Filters and prefetch**: query nodes also open new objects as the change feed brings them.
 
 Two nodes on 8 cores, 150,000 records a second coming in, 80 MiB of cache each, ten people asking about 22 queries a second between
-them. Three runs of each, in turn; every answer was right. "Scan" was the same build with `Directory::filters` answering no, so it still
+them. Three runs of each, in turn; every answer was right. "Scan" was the same build with `Footer::filters` answering no, so it still
 paid for writing the filters.
 
 | | scan | filters | filters and prefetch |

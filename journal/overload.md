@@ -99,12 +99,12 @@ overload (a median of 356,000), and the difference is in the peaks, which a swee
 
 One more run of H, under `perf` while the load average fell and rose around 90, gave 137%, and says nothing.
 
-## Haste
+## Degraded flushing
 
 Two runs in ten still failed on 5f1c804 (78 and 79%), so a swamped node had to do less for each record than a busy one. Per cent of the core, by `perf`, one run each.
 The first column mixes the three spells; in the best of them, writes had 92% and reads 6%.
 
-| | 5f1c804, finding the peak | in overload | with haste, in overload |
+| | 5f1c804, finding the peak | in overload | with degraded flushing, in overload |
 |---|---|---|---|
 | decoding and building rows | 22.5 | 26.6 | 32.1 |
 | sorting and encoding | 11.5 | 15.9 | 17.6 |
@@ -126,12 +126,12 @@ The first column mixes the three spells; in the best of them, writes had 92% and
 | **no bloom filters while swamped** | Kept (`ingest/src/pressure.rs`) |
 
 A node is swamped if in the last second it refused most writes while decoding and encoding had a job for every core. So a short burst does not cost the filters, and nor does
-a slow bucket, where haste would not help. No file was hasty while a peak was being measured, and about all were from 15 s into the overload.
+a slow bucket, where degraded flushing would not help. No file was degraded while a peak was being measured, and about all were from 15 s into the overload.
 
 Seeds 2001 to 2010, chosen beforehand. The two builds ran side by side on six cores each, and swapped cores each time. Others' work kept the machine's load average at 54 to 81.
 Rates are thousands of records a second.
 
-| seed | before: peak | acked | share | with haste: peak | acked | share |
+| seed | before: peak | acked | share | with degraded flushing: peak | acked | share |
 |---|---|---|---|---|---|---|
 | 2001 | 410 | 355 | 86% | 432 | 418 | 97% |
 | 2002 | 403 | 347 | 86% | 398 | 448 | 113% |
@@ -145,13 +145,13 @@ Rates are thousands of records a second.
 | 2010 | 457 | 370 | 81% | 430 | 450 | 105% |
 | median | 419 | 395 | **92%** | 434 | 481 | **111%** |
 
-A record acked in overload cost 2.08 µs of the core, against 2.53. That is 22% more records, where the profiles account for 14 to 17%; the peaks, which haste does not touch, differ by 4%.
+A record acked in overload cost 2.08 µs of the core, against 2.53. That is 22% more records, where the profiles account for 14 to 17%; the peaks, which degraded flushing does not touch, differ by 4%.
 The checker's queries were answered as often (59% of them, against 60%), memory peaked alike (719 and 717 MiB), and the settled store has 36 bytes a record either way.
-A run takes 15 s longer, with more records to merge and audit. Three trials under `perf` came first, on seed 1: 94% before, 100% with haste, and 115% with zstd at -3 as well.
+A run takes 15 s longer, with more records to merge and audit. Three trials under `perf` came first, on seed 1: 94% before, 100% with degraded flushing, and 115% with zstd at -3 as well.
 
 **The price is paid by look-ups**, until the file's first merge. Over 4M records of Kestrel in 48 unmerged files, on a node without a cache and a bucket without latency, twice each:
 
-| | with filters | hasty |
+| | with filters | degraded |
 |---|---|---|
 | a trace by its id | 3 MB, 9 to 10 ms | 38 MB, 29 to 36 ms |
 | an id in the bodies | 12 MB, 29 to 30 ms | 106 MB, 123 to 130 ms |
@@ -160,7 +160,7 @@ A run takes 15 s longer, with more records to merge and audit. Three trials unde
 Where compaction shares the swamped cores, that lasts as long as the overload. I had ruled this out before for that reason. But a refused record cannot be looked up at all, and its sender may drop it.
 Expect less of a gain on other data: filters are 6% of writing Kestrel, and 12% of writing the checker's records.
 
-## The same seeds, before and after haste
+## The same seeds, before and after degraded flushing
 
 Seeds 1001 to 1010, one after another on a virtual machine of 8 cores with nothing else on it. We did not record how long the host kept the machine waiting.
 

@@ -1,4 +1,4 @@
-# Aggregates: rollups, and remembered partial results
+# Aggregates: rollups, and cached partial results
 
 **The problem.** Six of a dashboard's nine panels are aggregates, and at the baseline each read every row that it counted. Errors by
 service over a day took 198 GETs at 20M records. At Kestrel's size it would take 7,500 even from counts kept in each file (computed).
@@ -10,7 +10,7 @@ service over a day took 198 GETs at 20M records. At Kestrel's size it would take
 | rewrite the SQL plan to sum a table of counts | It serves counts only, and every phrasing needs a rule of its own. |
 | **take DataFusion's first half of the aggregation into the scan** | The scan yields partial states, and does not have to say where from. |
 
-The second gives three sources one way out: rollups, states remembered from earlier queries, and rows. It also lets a peer do the
+The second gives three sources one way out: rollups, states cached from earlier queries, and rows. It also lets a peer do the
 work and send back little. Whether rollups can answer is decided from the optimised expressions: they may use only the service, level,
 name, kind and status, and the time only inside something that bins it. So `count(DISTINCT upper(service))` in a CTE works, and
 `date_trunc('hour', time AT TIME ZONE 'Asia/Kolkata')` rightly does not.
@@ -36,7 +36,7 @@ miss the target here, and the p99 is mostly noise.
 
 | | p50 of a panel, ms | worst p99, ms | GETs for errors by host | cores |
 |---|---|---|---|---|
-| remembered | 427-702; 388-663 | 4,110; 4,203 | 8.3; 7.7 | 3.55; 3.43 |
+| cached | 427-702; 388-663 | 4,110; 4,203 | 8.3; 7.7 | 3.55; 3.43 |
 | not, with its share given to the data cache | 1,291-1,552; 857-1,036 | 5,741; 2,359 | 10.2; 8.8 | 3.93; 3.45 |
 
 It halves the median, so it is kept. That it helps the tail is not shown: the tail comes from a burst that meets a large merge, whose

@@ -40,10 +40,10 @@ Counts of the busiest service, which go last and needed a task, a turn and a GET
 - **A small merge counts against the cores only while it computes.** Four merges for each core may be under way. A plan sees only the oldest 16,384
   free files, and first merges go by age.
 - **A flushed file of up to 64 KiB is fetched whole, once,** as the feed brings it. Every later column comes from the cache, and is verified as it is cut out.
-- **A look-up asks a filter in memory first,** with no directory and no task. Filters of small files have 32 bits or more for a key in place of 10, which adds 5% to a tiny file:
+- **A look-up asks a filter in memory first,** with no footer and no task. Filters of small files have 32 bits or more for a key in place of 10, which adds 5% to a tiny file:
   erring once in a hundred is a thousand files in 100,000.
-- **Tiny files are read in sheaves** of about 64, with one task, turn and remembered aggregate each. A sheaf ends at a file chosen by its name, so the next query makes the same ones.
-- **Nothing else walks them.** The catalog shelves them apart, and prefetch asks only for those after its last version.
+- **Tiny files are read in batches** of about 64, with one morsel, CPU permit and cached aggregate each. A file batch ends at a file chosen by its name, so the next query makes the same ones.
+- **Nothing else walks them.** The catalog keeps them apart, and prefetch asks only for those after its last version.
 
 Not built, so no commit holds them:
 
@@ -53,12 +53,12 @@ Not built, so no commit holds them:
 
 What failed on the way:
 
-- **A cliff at 170,000 files.** Directories and filters shared one cache. Once they outgrew it each pass pushed out what the next needed, and a trace went from 0.3 s to 15.
+- **A cliff at 170,000 files.** Footers and filters shared one cache. Once they outgrew it each pass pushed out what the next needed, and a trace went from 0.3 s to 15.
   Filters now have a cache of their own, and at 194,000 files it took 0.6 s. The cliff is still there for a node with less than about 20 GiB (computed).
   The shared cache is in "Fetch tiny files whole and once, rule them out from memory, and read them in sheaves" (b5558f5),
   and the cure is "Keep the id filters of flushed files apart from directories" (821fb5d).
 - **Logs drained before any span did,** because plans list signals in order. That is the code before "After an outage, plan only the oldest flushed files, and merge them in turn" (0d638c0).
-- **Sheaves ignored `--fan-out-above 0`,** which an end-to-end test caught. That too is in b5558f5, and the cure is "Share tiny files too when a node is told to share everything" (8c9c9bb).
+- **File batches ignored `--fan-out-above 0`,** which an end-to-end test caught. That too is in b5558f5, and the cure is "Share tiny files too when a node is told to share everything" (8c9c9bb).
 
 ## On real machines
 

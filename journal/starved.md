@@ -8,13 +8,13 @@ reach, or that the bucket has lost data. The truth was "too slow", which is a 50
 
 | | was | is |
 |---|---|---|
-| Flight SQL, if the leader took over 0.8 s or its lease had lapsed for a moment | 503 at once | waits for the next pulse that this node gets |
+| Flight SQL, if the leader took over 0.8 s or its lease had lapsed for a moment | 503 at once | waits for the next heartbeat that this node gets |
 | Any query past `--stale-limit`, or one that names a snapshot that has not arrived yet | 503 at once | the same |
 | `allow_partial` | scans stopped at 4/5 of the timeout | only once the bucket has failed a read |
-| The store's patience | by the clock, so a thread that did not run blamed the bucket | in 15 steps, of which a late one counts once |
+| The store's timeout | by the clock, so a thread that did not run blamed the bucket | in 15 steps, of which a late one counts once |
 | Flight's deadline | kept on the starved threads: no reply at all | kept on the io threads, as SQL's is |
 
-A late peer already cost only time. A waiting query sends nothing more to the slow leader: the node's follower asks anyway, and a pulse asked for
+A late peer already cost only time. A waiting query sends nothing more to the slow leader: the node's follower asks anyway, and a heartbeat asked for
 after the query began is as good as its own. So fewer answers are stale, too. The store's steps were found by reading; no run here needed them.
 
 **How long to wait.** Until the deadline would turn a lost leader into five minutes of silence over Flight. A bound for each query would make every
@@ -30,7 +30,7 @@ At the default `--stale-limit` that changes nothing over HTTP.
 | **Stop at 4/5 only if a file has been left out already** | Lateness never makes an answer partial, and one that is partial still arrives |
 
 Lost: "whatever you can scan in this time", and a partial answer from a silent bucket within a timeout under 12 s, or 24 s if an index or a rollup is tried first (computed).
-The page offers a partial answer only after a 503 and waits 30 s, and the command line never asks for one.
+The web UI offers a partial answer only after a 503 and waits 30 s, and the command line never asks for one.
 
 ## Runs
 

@@ -3,9 +3,9 @@ import { defineConfig } from "vitest/config";
 const MINUTE_MS = 60_000;
 
 export default defineConfig({
-  // One flat folder, which `crates/page` embeds. Nothing is inlined, because the page's policy forbids `data:`.
+  // One flat folder, which `crates/ui` embeds. Nothing is inlined, because the web UI's policy forbids `data:`.
   build: {
-    outDir: "dist/page",
+    outDir: "dist/ui",
     assetsDir: "",
     assetsInlineLimit: 0,
     // Libraries' "use client" marks mean nothing in a page that is all client.

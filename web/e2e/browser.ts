@@ -25,7 +25,7 @@ export function setUp(nodeFlags: string[] = []) {
   });
   afterAll(() => Promise.all([browser?.close(), cluster.stop()]));
 
-  /** The test fails if the tab throws, breaks the page's policy or asks another origin for anything. */
+  /** The test fails if the tab throws, breaks the web UI's policy or asks another origin for anything. */
   async function open(path: string, prepare?: (page: Page) => Promise<unknown>): Promise<Page> {
     const page = await browser!.newPage({ viewport: { width: 1440, height: 900 }, timezoneId: "Asia/Kolkata" });
     const faults: string[] = [];

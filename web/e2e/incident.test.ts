@@ -28,7 +28,7 @@ async function sendShop() {
         ORDERS.map(({ number, ids }) => ({ ...ids, spanId: spanId(0), body, level: number % 60 ? "INFO" : "ERROR" })),
       ),
     );
-  // Logs first: the page looks again only once, when the store stops being empty.
+  // Logs first: the web UI looks again only once, when the store stops being empty.
   await lines(storefront, "order received");
   const payments = [false, true].flatMap((isBad) => {
     const resource = { "service.name": "payments", "host.name": "pay-1", "service.version": isBad ? "2.4.1" : "2.4.0" };
@@ -95,7 +95,7 @@ test("from a spike to the bad release, a failing trace and its logs, by links th
   expect(await results(page).first().innerText()).toContain("charged order 2399");
   expect(await page.locator(".status-bar").innerText()).toMatch(/s · read [\d.]+ \w+ of [\d.]+ \w+/);
 
-  // The page finds the spike by itself, and what sets it apart.
+  // The web UI finds the spike by itself, and what sets it apart.
   await page.getByRole("button", { name: "What is different?" }).click();
   await expect.poll(() => new URL(page.url()).searchParams.get("spike")).toBe(`${at(25)}_${at(30)}`);
   const difference = page.getByRole("complementary", { name: "What is different?" });

@@ -1,4 +1,4 @@
-// The page on a cluster that has keys.
+// The web UI on a cluster that has keys.
 
 import { createHash } from "node:crypto";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
@@ -16,7 +16,7 @@ afterAll(() => rmSync(folder, { recursive: true }));
 
 const { cluster, open } = setUp(["--keys", join(folder, "keys.toml")]);
 
-test("the page asks until it has a key that reads, keeps it out of the address, and can forget it", async () => {
+test("the web UI asks until it has a key that reads, keeps it out of the address, and can forget it", async () => {
   await cluster.send("/v1/logs", logs({}, [{ ms: Date.now() - 1000, body: "secret" }]), "quill");
   const page = await open("/");
   const enter = async (key: string) => {

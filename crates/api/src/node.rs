@@ -122,7 +122,7 @@ impl Node {
 
     /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future stops it.
     ///
-    /// It fails soon after `timeout`. The engine keeps the deadline too, but on threads that give way to writes, where
+    /// It fails soon after `timeout`. The engine keeps the deadline too, but on threads of lower priority than writes, where
     /// its timer can be seconds late.
     pub(crate) async fn query_within<T: Send + 'static, F>(
         &self,

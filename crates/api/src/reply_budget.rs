@@ -30,7 +30,7 @@ impl ReplyBudget {
 
     /// The reply is whole before its status is sent, so a 200 never lacks rows.
     pub fn respond(&self, value: &impl Serialize) -> Result<Response, Failure> {
-        let mut reply = Reply { budget: self.clone(), bytes: Vec::new(), steps: 0, failure: None };
+        let mut reply = ChargedBody { budget: self.clone(), bytes: Vec::new(), steps: 0, failure: None };
         match serde_json::to_writer(&mut reply, value) {
             Ok(()) => Ok(([(CONTENT_TYPE, "application/json")], Bytes::from_owner(reply)).into_response()),
             Err(error) => Err(reply.failure.take().unwrap_or_else(|| Failure::invalid(error))),
@@ -38,14 +38,14 @@ impl ReplyBudget {
     }
 }
 
-struct Reply {
+struct ChargedBody {
     budget: ReplyBudget,
     bytes: Vec<u8>,
     steps: usize,
     failure: Option<Failure>,
 }
 
-impl Reply {
+impl ChargedBody {
     #[cold]
     fn charge(&mut self, steps: usize) -> Result<(), Failure> {
         if steps * CHARGE_STEP_BYTES >= self.budget.reply_bytes_max {
@@ -60,7 +60,7 @@ impl Reply {
     }
 }
 
-impl io::Write for Reply {
+impl io::Write for ChargedBody {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let steps = (self.bytes.len() + bytes.len()) / CHARGE_STEP_BYTES;
         if steps > self.steps
@@ -78,13 +78,13 @@ impl io::Write for Reply {
     }
 }
 
-impl AsRef<[u8]> for Reply {
+impl AsRef<[u8]> for ChargedBody {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
 }
 
-impl Drop for Reply {
+impl Drop for ChargedBody {
     fn drop(&mut self) {
         self.budget.free_steps.add_permits(self.steps);
     }

@@ -50,7 +50,7 @@ pub fn node_that_queries_on(runtime: tokio::runtime::Handle, catalog: Catalog, s
         cache_bytes: 0,
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,
-        peer_patience: Default::default(),
+        peer_timeout: Default::default(),
         slow_query: Duration::MAX,
     };
     let engine = Engine::new(catalog.clone(), store.clone(), query);

@@ -65,7 +65,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
         part: Part::WHOLE,
         merges: u8::MAX,
         covered: true,
-        directory: Default::default(),
+        footer: Default::default(),
     })
 }
 

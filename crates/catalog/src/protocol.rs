@@ -15,7 +15,7 @@ pub const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Apply(Arc<Operation>),
-    Pulse,
+    Heartbeat,
     /// The heartbeat of every node, and the change feed of those that pass a cursor. If the node is `in_touch`, having
     /// got its last answer, the leader waits for news before it gives the next.
     Follow {
@@ -41,9 +41,9 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Outcome(Outcome),
-    Pulse(Pulse, Option<Page>),
+    Heartbeat(Heartbeat, Option<Page>),
     Status {
-        pulse: Pulse,
+        heartbeat: Heartbeat,
         leader: String,
         nodes: Vec<Node>,
         backlog: Option<usize>,
@@ -73,7 +73,7 @@ pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
 
 /// What was true on the leader at some moment between a request and its reply.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct Heartbeat {
     pub version: Version,
     pub uptime: Duration,
     /// By the bucket's clock.

@@ -84,7 +84,7 @@ pub struct Horizon {
     pub commit_floor: Version,
 }
 
-pub async fn within<T>(patience: Duration, what: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
-    let timed_out = |_| CatalogError::Unavailable(format!("{what} took over {patience:?}"));
-    tokio::time::timeout(patience, work).await.map_err(timed_out)?
+pub async fn within<T>(timeout: Duration, what: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let timed_out = |_| CatalogError::Unavailable(format!("{what} took over {timeout:?}"));
+    tokio::time::timeout(timeout, work).await.map_err(timed_out)?
 }

@@ -158,7 +158,7 @@ fn check_rows(job: &Job, outputs: &[Entry], keep_since: Nanos) -> Result<(), Mer
     Err(MergeError::Bug(format!("a merge of {} rows wrote {written}", job.rows())))
 }
 
-/// Runs `work` on a new thread that gives way to queries and writes.
+/// Runs `work` on a new thread of lower priority than queries and writes.
 ///
 /// Not on Tokio's blocking pool: a thread cannot get its priority back, and shutdown would wait for a long merge.
 async fn in_background<T: Send + 'static>(
@@ -167,8 +167,8 @@ async fn in_background<T: Send + 'static>(
 ) -> Result<T, MergeError> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("merge".into()).spawn(move || {
-        // Starving first merges would slow the very queries that starve them, so those give way only a little.
-        give_way(if step == Step::First { 2 } else { 8 });
+        // Starving first merges would slow the very queries that starve them, so their priority is only a little lower.
+        lower_priority(if step == Step::First { 2 } else { 8 });
         let _ = sender.send(work());
     })?;
     receiver.await.map_err(|_| MergeError::Bug("a merge panicked".into()))
@@ -176,7 +176,7 @@ async fn in_background<T: Send + 'static>(
 
 /// Only Linux keeps a niceness for each thread.
 #[expect(unsafe_code, reason = "nix has no wrapper for nice")]
-fn give_way(niceness: i32) {
+fn lower_priority(niceness: i32) {
     if cfg!(target_os = "linux") {
         // SAFETY: it takes an integer and touches no memory.
         unsafe { nix::libc::nice(niceness) };

@@ -1,4 +1,4 @@
-//! A set of keys that may claim a stranger, but never denies a member.
+//! A set of keys that has false positives, but no false negatives.
 
 use parquet::bloom_filter::Sbbf;
 

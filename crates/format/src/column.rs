@@ -10,17 +10,17 @@ use stratum_model::Signal;
 pub enum Column {
     Fixed(Fixed),
     /// One key's values as text.
-    Attribute(Bag, Arc<str>),
+    Attribute(AttributeMap, Arc<str>),
     /// Every key and value, as a map.
-    Whole(Bag),
+    Whole(AttributeMap),
 }
 
 impl Column {
-    pub fn attribute(bag: Bag, key: &str) -> Self {
-        if bag == Bag::Resource && key == HOST_KEY {
+    pub fn attribute(attribute_map: AttributeMap, key: &str) -> Self {
+        if attribute_map == AttributeMap::Resource && key == HOST_KEY {
             Self::Fixed(Fixed::Host)
         } else {
-            Self::Attribute(bag, key.into())
+            Self::Attribute(attribute_map, key.into())
         }
     }
 }
@@ -31,18 +31,18 @@ pub(crate) const SERVICE_KEY: &str = "service.name";
 
 /// One of a row's two sets of attributes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Bag {
+pub enum AttributeMap {
     Resource,
     Attributes,
 }
 
-impl Bag {
-    pub const ALL: [Bag; 2] = [Bag::Resource, Bag::Attributes];
+impl AttributeMap {
+    pub const ALL: [AttributeMap; 2] = [AttributeMap::Resource, AttributeMap::Attributes];
 
     pub fn name(self) -> &'static str {
         match self {
-            Bag::Resource => "resource",
-            Bag::Attributes => "attributes",
+            AttributeMap::Resource => "resource",
+            AttributeMap::Attributes => "attributes",
         }
     }
 }
@@ -165,7 +165,7 @@ impl Fixed {
     }
 
     /// The column that tells errors from the rest.
-    pub fn outcome(signal: Signal) -> Fixed {
+    pub fn severity(signal: Signal) -> Fixed {
         match signal {
             Signal::Logs => Fixed::Level,
             Signal::Spans => Fixed::Status,

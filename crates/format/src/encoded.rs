@@ -15,7 +15,7 @@ pub struct EncodedFile {
     pub(crate) times: TimeRanges,
     pub(crate) services: ServiceRange,
     pub(crate) part: Part,
-    pub(crate) directory: Extent,
+    pub(crate) footer: Extent,
 }
 
 impl EncodedFile {
@@ -31,12 +31,12 @@ impl EncodedFile {
             part: self.part,
             merges: 0,
             covered: false,
-            directory: self.directory,
+            footer: self.footer,
         }
     }
 }
 
-/// An index or a rollup being written: blocks, then a directory of them.
+/// An index or a rollup being written: blocks, then a footer of them.
 #[derive(Default)]
 pub(crate) struct Blocks(Vec<u8>);
 
@@ -57,19 +57,10 @@ impl Blocks {
         extent
     }
 
-    pub fn finish(mut self, directory: &impl Serialize, description: Description) -> EncodedFile {
+    pub fn finish(mut self, footer: &impl Serialize, description: Description) -> EncodedFile {
         let Description { kind, signal, rows, times, part } = description;
-        let directory = self.push(&sealed::seal(directory));
-        EncodedFile {
-            bytes: self.0.into(),
-            kind,
-            signal,
-            rows,
-            times,
-            services: ServiceRange::default(),
-            part,
-            directory,
-        }
+        let footer = self.push(&sealed::seal(footer));
+        EncodedFile { bytes: self.0.into(), kind, signal, rows, times, services: ServiceRange::default(), part, footer }
     }
 }
 

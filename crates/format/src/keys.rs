@@ -9,7 +9,7 @@ use stratum_model::{TraceId, token::is_token_byte};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Bag,
+    AttributeMap,
     tokens::{Token, for_each_token},
 };
 
@@ -36,7 +36,7 @@ const ID_WITHOUT_DIGIT_BYTES_MIN: usize = 14;
 const SUFFIX_BYTES_MIN: usize = 3;
 
 impl Key {
-    /// A day of Kestrel has about 2^36 keys, so one look-up in a hundred meets a stranger there.
+    /// A day of Kestrel has about 2^36 keys, so 1% of look-ups hit a hash collision there.
     pub const BITS: u32 = 45;
 
     fn new(class: KeyClass, bytes: &[u8], seed: u64) -> Self {
@@ -64,8 +64,8 @@ impl Key {
         Self::new(KeyClass::Trace, &id.0, 0)
     }
 
-    pub fn of_name(bag: Bag, name: &str) -> Self {
-        Self::new(KeyClass::Trait, name.as_bytes(), 1 + bag as u64)
+    pub fn of_name(attribute_map: AttributeMap, name: &str) -> Self {
+        Self::new(KeyClass::Trait, name.as_bytes(), 1 + attribute_map as u64)
     }
 
     pub fn of_resource_value(value: &str) -> Self {

@@ -3,7 +3,7 @@
 use ahash::AHashMap;
 use serde::{Deserialize, Serialize};
 
-/// Held in one string, since a directory has thousands and is opened often.
+/// Held in one string, since a footer has thousands and is opened often.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(try_from = "Stored", into = "Stored")]
 pub(crate) struct Names {

@@ -1,4 +1,4 @@
-//! How our own structures become bytes: directories, and the columns of numbers in blocks.
+//! How our own structures become bytes: footers, and the columns of numbers in blocks.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -6,16 +6,16 @@ use stratum_model::Entry;
 
 use crate::{FormatError, compression, error::Damage};
 
-/// The first byte of every directory. Raised when old nodes could no longer read what new ones write.
+/// The first byte of every footer. Raised when old nodes could no longer read what new ones write.
 const VERSION: u8 = 2;
 
 /// Above what we ever write, so that damaged bytes cannot ask for all the memory.
 const OPENED_BYTES_MAX: u64 = 64 << 20;
-/// A directory names the services, and every row may have its own.
+/// A footer names the services, and every row may have its own.
 const OPENED_BYTES_PER_ROW_MAX: u64 = 300;
 
-pub(crate) fn seal(directory: &impl Serialize) -> Vec<u8> {
-    [&[VERSION][..], &compress(directory)].concat()
+pub(crate) fn seal(footer: &impl Serialize) -> Vec<u8> {
+    [&[VERSION][..], &compress(footer)].concat()
 }
 
 pub(crate) fn open<T: DeserializeOwned>(entry: &Entry, sealed: &[u8]) -> Result<T, FormatError> {

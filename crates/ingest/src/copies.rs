@@ -25,16 +25,16 @@ pub(crate) struct Copies(Mutex<Known>);
 
 #[derive(Default)]
 struct Known {
-    replies: HashMap<RequestId, Reply>,
+    replies: HashMap<RequestId, PendingAnswer>,
     /// Oldest first.
     stored: VecDeque<RequestId>,
 }
 
 impl Copies {
     /// Only the first of its id gets a promise, and has to be stored.
-    pub fn enter(self: &Arc<Self>, id: Option<RequestId>) -> (Reply, Option<Promise>) {
+    pub fn enter(self: &Arc<Self>, id: Option<RequestId>) -> (PendingAnswer, Option<Promise>) {
         let (sender, receiver) = oneshot::channel();
-        let reply = Reply(receiver.shared());
+        let reply = PendingAnswer(receiver.shared());
         if let Some(id) = id {
             let mut known = self.0.lock();
             if let Some(first) = known.replies.get(&id) {
@@ -60,9 +60,9 @@ impl Copies {
 }
 
 #[derive(Clone)]
-pub(crate) struct Reply(Shared<oneshot::Receiver<Answer>>);
+pub(crate) struct PendingAnswer(Shared<oneshot::Receiver<Answer>>);
 
-impl Reply {
+impl PendingAnswer {
     pub async fn wait(self) -> Answer {
         self.0.await.unwrap_or_else(|_| Err(WriteError::unavailable("the flush was interrupted")))
     }

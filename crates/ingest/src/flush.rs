@@ -6,15 +6,15 @@
 use std::time::Duration;
 
 use stratum_catalog::{Catalog, CommitOutcome};
-use stratum_format::{EncodedFile, encode_file, encode_file_in_haste};
+use stratum_format::{EncodedFile, encode_degraded_file, encode_file};
 use stratum_model::{Kind, Receipt, Tenant};
 use stratum_store::Store;
 use tokio::time::Instant;
 
-use crate::{Ack, WriteError, copies::Promise, intake::Request, lane::Lane, pressure::Pressure};
+use crate::{Ack, WriteError, copies::Promise, cpu_pool::CpuPool, intake::Request, pressure::Pressure};
 
 /// No round begins later than this: by then clients have given up, and will send their requests again.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
 
 /// A request in a batch.
@@ -26,7 +26,7 @@ pub(crate) struct Member {
 pub(crate) struct Flusher {
     pub catalog: Catalog,
     pub store: Store,
-    pub encoding: Lane,
+    pub encoding: CpuPool,
     pub pressure: Pressure,
 }
 
@@ -47,7 +47,7 @@ impl Flusher {
         let started = Instant::now();
         let mut groups = vec![batch];
         while let Some(mut members) = groups.pop() {
-            if started.elapsed() > PATIENCE {
+            if started.elapsed() > TIMEOUT {
                 refuse(members, WriteError::unavailable("the commit took too long"));
                 continue;
             }
@@ -71,9 +71,9 @@ impl Flusher {
 
     async fn encode(&self, members: &[Member]) -> Result<EncodedFile, WriteError> {
         let rows: Vec<_> = members.iter().flat_map(|member| member.request.parts.iter().cloned()).collect();
-        let is_hasty = self.pressure.calls_for_haste(Instant::now());
-        metrics::counter!("stratum_ingest_hasty_files_total").increment(is_hasty.into());
-        let encode = if is_hasty { encode_file_in_haste } else { encode_file };
+        let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
+        metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
+        let encode = if is_degraded { encode_degraded_file } else { encode_file };
         self.encoding.run(move || encode(&rows)).await?.map_err(WriteError::unavailable)
     }
 

@@ -11,11 +11,11 @@ use tokio::time::Instant;
 use crate::{
     Ack, Intake, Reservation, WriteError,
     batch::Batcher,
-    copies::{Copies, Reply},
+    copies::{Copies, PendingAnswer},
+    cpu_pool::CpuPool,
     flush::{Flusher, Member},
     identity::Identity,
     intake::Request,
-    lane::Lane,
     memory::Budget,
     pressure::Pressure,
 };
@@ -43,7 +43,7 @@ pub struct Envelope {
 #[derive(Clone)]
 pub struct Ingester {
     cores: usize,
-    decoding: Arc<Lane>,
+    decoding: Arc<CpuPool>,
     copies: Arc<Copies>,
     batcher: Arc<Batcher>,
 }
@@ -54,7 +54,7 @@ impl Ingester {
             flusher: Flusher {
                 catalog,
                 store,
-                encoding: Lane::new(config.cores),
+                encoding: CpuPool::new(config.cores),
                 pressure: Pressure::new(Instant::now()),
             },
             budget: Budget::new(config.memory_bytes, config.peak_memory_bytes),
@@ -66,14 +66,14 @@ impl Ingester {
             open: Default::default(),
         };
         // Two at least, since one may be waiting for the memory of those behind it.
-        let decoding = Arc::new(Lane::new(config.cores.max(2)));
+        let decoding = Arc::new(CpuPool::new(config.cores.max(2)));
         Self { cores: config.cores, decoding, copies: Arc::default(), batcher: Arc::new(batcher) }
     }
 
     /// Comes before the first byte of a body is read. The caller charges the body to the reservation as it arrives.
     pub fn admit(&self) -> Result<Reservation, WriteError> {
         let (admission, flusher) = (self.find_room(), &self.batcher.flusher);
-        // Haste would not help a node that waits for the bucket or for compaction.
+        // Degraded flushing would not help a node that waits for the bucket or for compaction.
         let is_computing = self.decoding.jobs() + flusher.encoding.jobs() >= self.cores;
         flusher.pressure.count_request(Instant::now(), admission.is_err() && is_computing);
         admission
@@ -144,7 +144,7 @@ impl Ingester {
         Ok(request)
     }
 
-    fn submit(&self, tenant: Tenant, request: Request) -> Reply {
+    fn submit(&self, tenant: Tenant, request: Request) -> PendingAnswer {
         let (reply, promise) = self.copies.enter(request.id);
         match promise {
             Some(promise) => self.batcher.add(tenant, Member { request, promise }),

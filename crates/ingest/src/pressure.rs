@@ -1,4 +1,4 @@
-//! Decides when files are written in haste.
+//! Decides when flushes are degraded: written without bloom filters.
 //!
 //! Refusing costs the processor something too, so a swamped node would store less than a merely busy one. It makes up for
 //! that by leaving work to compaction: a record that is slow to find for a while is worth more than one turned away.
@@ -34,7 +34,7 @@ impl Pressure {
     }
 
     /// Whether most requests of the last period were crowded out.
-    pub fn calls_for_haste(&self, now: Instant) -> bool {
+    pub fn calls_for_degraded_flush(&self, now: Instant) -> bool {
         let mut period = self.0.lock();
         period.advance(now);
         period.follows_a_swamped_one
@@ -66,11 +66,11 @@ mod tests {
             (0..10).for_each(|request| pressure.count_request(now, request < crowded_out));
             now += PERIOD;
         }
-        assert_eq!(pressure.calls_for_haste(now + silence), expected, "{seconds:?}");
+        assert_eq!(pressure.calls_for_degraded_flush(now + silence), expected, "{seconds:?}");
     }
 
     #[test]
-    fn haste_lasts_only_while_most_requests_are_crowded_out() {
+    fn degraded_flushes_last_only_while_most_requests_are_crowded_out() {
         check(&[], Duration::ZERO, false);
         check(&[5, 5, 5], Duration::ZERO, false);
         check(&[0, 0, 6], Duration::ZERO, true);

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all};
 use stratum_catalog::{Catalog, Settings};
-use stratum_format::{Directory, KeyClass, RowsBuilder};
+use stratum_format::{Footer, KeyClass, RowsBuilder};
 use stratum_model::{
     DAY, Entry, Kind, Log, Nanos, Origin, Part, Rejection, Signal, Span, SpanId, Tenant, TimeRange, TraceId,
 };
@@ -20,10 +20,10 @@ use tokio::time::Instant;
 
 use crate::{
     batch::Batcher,
-    copies::{Copies, Reply},
+    copies::{Copies, PendingAnswer},
+    cpu_pool::CpuPool,
     flush::{Flusher, Member},
     identity::Identity,
-    lane::Lane,
     memory::Budget,
     pressure::Pressure,
     *,
@@ -60,13 +60,13 @@ impl Cluster {
         Flusher {
             catalog: self.catalog.clone(),
             store,
-            encoding: Lane::new(1),
+            encoding: CpuPool::new(1),
             pressure: Pressure::new(Instant::now()),
         }
     }
 
     /// A decoded request of one log, and where its answer will come.
-    fn member(&self) -> (Member, Reply) {
+    fn member(&self) -> (Member, PendingAnswer) {
         let identity = Identity::new(&Tenant::default(), Signal::Logs, None);
         let memory = Budget::new(16 << 20, 0).admit().unwrap();
         let mut intake = Intake::new(Signal::Logs, self.catalog.clock().unwrap(), identity, memory);
@@ -226,7 +226,7 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         part: Part::WHOLE,
         merges: 0,
         covered: false,
-        directory: Default::default(),
+        footer: Default::default(),
     };
     cluster.catalog.swap(Vec::new(), (0..FILES).map(file).collect()).await.unwrap();
 
@@ -270,12 +270,12 @@ async fn has_filters_after_refusals(busy_cores: usize) -> bool {
     let snapshot = cluster.catalog.snapshot(None).await.unwrap();
     let file = snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL).next().unwrap();
     let bytes = cluster.flusher().store.get(&file.object, file.bytes).await.unwrap();
-    let Range { start, end } = file.directory.range();
-    Directory::decode(&file, &bytes[start as usize..end as usize]).unwrap().filters(KeyClass::Id)
+    let Range { start, end } = file.footer.range();
+    Footer::decode(&file, &bytes[start as usize..end as usize]).unwrap().filters(KeyClass::Id)
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_refusals_for_want_of_processor_bring_haste() {
+async fn only_refusals_for_want_of_processor_degrade_flushes() {
     assert!(has_filters_after_refusals(1).await);
     assert!(!has_filters_after_refusals(2).await);
 }
@@ -290,7 +290,7 @@ async fn a_request_that_breaks_the_encoder_fails_alone() {
     members[3].request.parts.push(spans.finish());
 
     cluster.flusher().flush(&Tenant::default(), members).await;
-    let answers = join_all(replies.into_iter().map(Reply::wait)).await;
+    let answers = join_all(replies.into_iter().map(PendingAnswer::wait)).await;
     assert!(matches!(answers[..], [Ok(_), Ok(_), Ok(_), Err(WriteError::Unavailable(_)), Ok(_)]), "{answers:?}");
     assert_eq!(cluster.stored().await, (3, 4));
 }

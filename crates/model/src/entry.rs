@@ -23,7 +23,7 @@ pub struct Entry {
     /// For data: whether its rows are in the indexes and rollups of the same snapshot. Those hold no other rows.
     pub covered: bool,
     /// Where the object's table of contents is.
-    pub directory: Extent,
+    pub footer: Extent,
 }
 
 impl Entry {

@@ -19,18 +19,18 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 /// Smaller pieces hold no more than the connection's own buffers do.
 const WATCHED_BYTES_MIN: usize = 64 << 10;
-/// On top of the patience. The largest reply then has about six minutes.
+/// On top of the timeout. The largest reply then has about six minutes.
 const BYTES_PER_SECOND_MIN: f64 = (1 << 20) as f64;
 
 pub struct Exchanges {
     under_way: watch::Sender<usize>,
     overdue: CancellationToken,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Exchanges {
-    pub fn new(patience: Duration) -> Arc<Self> {
-        Arc::new(Self { under_way: watch::Sender::new(0), overdue: CancellationToken::new(), patience })
+    pub fn new(timeout: Duration) -> Arc<Self> {
+        Arc::new(Self { under_way: watch::Sender::new(0), overdue: CancellationToken::new(), timeout })
     }
 
     pub fn watch<F>(self: &Arc<Self>, answer: F) -> impl Future<Output = Result<Response<Reply>, Infallible>> + use<F>
@@ -74,7 +74,7 @@ impl Exchange {
         if bytes.len() < WATCHED_BYTES_MIN {
             return bytes;
         }
-        let allowed = self.0.patience + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND_MIN);
+        let allowed = self.0.timeout + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND_MIN);
         let exchange = Self::begin(&self.0);
         let alarm = tokio::spawn(async move {
             sleep(allowed).await;

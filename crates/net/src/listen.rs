@@ -124,14 +124,14 @@ impl Port {
         let protocols = self.protocols();
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
 
-        let patience =
+        let timeout =
             |is_new| self.outstayed(if is_new { self.opening_time_max() } else { self.listening.idle_timeout });
         let mut is_evicted = false;
         select! {
             biased;
             _ = connection.as_mut() => return,
             () = exchanges.overdue() => return count_closed("slow_reader"),
-            reason = exchanges.while_idle(patience) => {
+            reason = exchanges.while_idle(timeout) => {
                 count_closed(reason);
                 is_evicted = reason == CROWDED;
             }
@@ -164,9 +164,9 @@ impl Port {
     }
 
     /// Ends, with the reason, when a connection that is idle from now on has to go.
-    async fn outstayed(&self, patience: Duration) -> &'static str {
+    async fn outstayed(&self, timeout: Duration) -> &'static str {
         select! {
-            () = sleep(patience) => "idle",
+            () = sleep(timeout) => "idle",
             () = self.crowded.notified() => CROWDED,
         }
     }

@@ -17,18 +17,18 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    directories::Directories,
+    aggregate_cache::AggregateCache,
+    cpu_scheduler::CpuScheduler,
     error::{QueryError, Result},
     execution::{Execution, Resources, Stats},
-    fan_out::Team,
-    guests::Guests,
+    fan_out::QueryPeers,
+    footer_cache::FooterCache,
     prefetch,
-    remembered::Remembered,
+    remote_tasks::RemoteTasks,
     repairs::Repairs,
     slow_log::Stopwatch,
     sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
-    turns::Turns,
 };
 
 /// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
@@ -50,8 +50,8 @@ pub struct Config {
     pub spill_dir: PathBuf,
     /// A scan shares with its peers only what it has to read beyond this.
     pub fan_out_above_bytes: usize,
-    /// The least that a peer is waited for, before its parcels are read elsewhere.
-    pub peer_patience: Duration,
+    /// The least that a peer is waited for, before its tasks are read elsewhere.
+    pub peer_timeout: Duration,
     /// Queries that take this long are logged.
     pub slow_query: Duration,
 }
@@ -85,7 +85,7 @@ struct Inner {
     _prefetch: AbortOnDropHandle<()>,
     slow_query: Duration,
     /// For the traces of other nodes' joins.
-    sieve_bytes: usize,
+    runtime_filter_bytes: usize,
 }
 
 struct Terms {
@@ -117,7 +117,7 @@ impl Engine {
     /// It opens new files ahead of queries, in a task on the current runtime.
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         // The rest is slack for what the pool cannot see: batches in passing, and answers being written.
-        let [pool_bytes, read_ahead_bytes, directory_bytes] =
+        let [pool_bytes, read_ahead_bytes, footer_bytes] =
             [7, 3, 3].map(|sixteenths| config.memory_bytes / 16 * sixteenths);
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(GreedyMemoryPool::new(pool_bytes)))
@@ -130,15 +130,15 @@ impl Engine {
             .expect("the system's temporary folder is not touched before the first spill");
 
         let resources = Resources {
-            directories: Directories::new(store.clone(), directory_bytes),
+            footers: FooterCache::new(store.clone(), footer_bytes),
             store,
             memory: runtime.memory_pool.clone(),
             read_ahead: Arc::new(GreedyMemoryPool::new(read_ahead_bytes)),
-            remembered: Remembered::new(config.cache_bytes),
+            aggregate_cache: AggregateCache::new(config.cache_bytes),
             interest: Default::default(),
             repairs: Repairs::new(catalog.clone()),
-            team: Team::new(&catalog.peers(), config.fan_out_above_bytes, config.peer_patience),
-            turns: Turns::new(config.cores, config.large_queries),
+            peers: QueryPeers::new(&catalog.peers(), config.fan_out_above_bytes, config.peer_timeout),
+            scheduler: CpuScheduler::new(config.cores, config.large_queries),
             working_memory: crate::sql::working_memory(pool_bytes),
             cores: config.cores,
         };
@@ -149,7 +149,7 @@ impl Engine {
             resources,
             planner: Arc::new(Planner::new(runtime)),
             slow_query: config.slow_query,
-            sieve_bytes: config.memory_bytes / 32,
+            runtime_filter_bytes: config.memory_bytes / 32,
             admitted: Semaphore::new(QUERIES_MAX),
             running: Semaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
         }))
@@ -157,12 +157,12 @@ impl Engine {
 
     /// Takes the advertised addresses of this node and of the other query nodes. A wrong list costs only time.
     pub fn set_peers(&self, own: &str, others: &[String]) {
-        self.0.resources.team.set(own, others);
+        self.0.resources.peers.set(own, others);
     }
 
     /// By which peers have this node read parts of their scans, on `runtime`. They check nobody themselves.
     pub fn peer_routes(&self, runtime: Handle) -> axum::Router {
-        Guests::new(self.0.resources.clone(), self.0.planner.clone(), self.0.sieve_bytes).routes(runtime)
+        RemoteTasks::new(self.0.resources.clone(), self.0.planner.clone(), self.0.runtime_filter_bytes).routes(runtime)
     }
 
     /// Dropping the future stops the work.
@@ -291,6 +291,6 @@ impl Engine {
 
     #[cfg(test)]
     pub(crate) fn has_opened(&self, file: &stratum_model::Entry) -> bool {
-        self.0.resources.directories.held::<stratum_format::Directory>(file).is_some()
+        self.0.resources.footers.held::<stratum_format::Footer>(file).is_some()
     }
 }

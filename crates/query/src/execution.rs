@@ -19,28 +19,28 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    directories::Directories,
+    aggregate_cache::AggregateCache,
+    cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},
-    fan_out::{Statement, Team},
+    fan_out::{QueryPeers, Statement},
+    footer_cache::FooterCache,
     interest::Interest,
-    remembered::Remembered,
     repairs::Repairs,
-    turns::{Account, Turn, Turns},
 };
 
 /// What all of a node's queries share.
 pub(crate) struct Resources {
     pub store: Store,
-    pub directories: Directories,
+    pub footers: FooterCache,
     pub memory: Arc<dyn MemoryPool>,
     /// For bytes fetched and not yet decoded. Scans take all that they can of it, so it is apart from what others need.
     pub read_ahead: Arc<dyn MemoryPool>,
     /// `None` if caching is off.
-    pub remembered: Option<Remembered>,
+    pub aggregate_cache: Option<AggregateCache>,
     pub interest: Interest,
     pub repairs: Repairs,
-    pub team: Team,
-    pub turns: Arc<Turns>,
+    pub peers: QueryPeers,
+    pub scheduler: Arc<CpuScheduler>,
     /// For the results of functions and windows, which live briefly.
     pub working_memory: Arc<dyn MemoryPool>,
     pub cores: usize,
@@ -93,7 +93,7 @@ impl Execution {
         partial_at: Option<Instant>,
     ) -> Self {
         let (reads, statement, rows_searched, rows_left, whole, files_read) = Default::default();
-        let account = Arc::new(resources.turns.open_account());
+        let account = Arc::new(resources.scheduler.open_account());
         Self {
             resources,
             tenant,
@@ -132,8 +132,8 @@ impl Execution {
     }
 
     /// Waits for a core.
-    pub async fn turn(&self) -> Turn {
-        self.account.turn().await
+    pub async fn cpu_permit(&self) -> CpuPermit {
+        self.account.cpu_permit().await
     }
 
     /// An empty share of the node's memory for queries.

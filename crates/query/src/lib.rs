@@ -6,16 +6,17 @@
 //! much to read is shared with the other query nodes: see `fan_out`.
 
 mod aggregate;
-mod directories;
+mod aggregate_cache;
+mod cpu_scheduler;
 mod engine;
 mod error;
 mod execution;
 mod fan_out;
-mod guests;
+mod footer_cache;
 mod interest;
 mod prefetch;
 mod producer;
-mod remembered;
+mod remote_tasks;
 mod repairs;
 mod scan;
 mod slow_log;
@@ -24,7 +25,6 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod traces;
-mod turns;
 
 pub use engine::{Answer, Config, Engine, SqlRequest, TIMEOUT_DEFAULT};
 pub use error::QueryError;

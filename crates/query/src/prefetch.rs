@@ -1,4 +1,4 @@
-//! Opens new objects as the change feed brings them, so that queries do not wait for their directories and filters.
+//! Opens new objects as the change feed brings them, so that queries do not wait for their footers and filters.
 //!
 //! Every query in an incident reads the newest minutes, whose objects change every second. This is done only for tenants
 //! that have just been asked about, so an idle node reads nothing.
@@ -60,17 +60,16 @@ impl Seen {
 }
 
 async fn open(resources: Arc<Resources>, entry: Arc<Entry>) -> Result<()> {
-    let (directories, reads) = (&resources.directories, &Reads::default());
+    let (footers, reads) = (&resources.footers, &Reads::default());
     match entry.object.kind {
-        Kind::Index => drop(directories.index(&entry, reads).await?),
-        Kind::Rollup => drop(directories.rollup(&entry, reads).await?),
+        Kind::Index => drop(footers.index(&entry, reads).await?),
+        Kind::Rollup => drop(footers.rollup(&entry, reads).await?),
         Kind::Data => {
-            let directory = directories.data(&entry, reads).await?;
+            let footer = footers.data(&entry, reads).await?;
             // Every look-up reads the filters of files that no index covers. Only the cache can keep large ones.
-            let is_kept = directories.id_filter(&entry, &directory, reads).await?.is_some();
+            let is_kept = footers.id_filter(&entry, &footer, reads).await?.is_some();
             if !is_kept && !entry.covered && resources.store.has_cache() {
-                let filters: Vec<_> =
-                    (0..directory.groups().len()).filter_map(|group| directory.filter(group)).collect();
+                let filters: Vec<_> = (0..footer.groups().len()).filter_map(|group| footer.filter(group)).collect();
                 resources.store.read(&entry.object, &filters, reads).await?;
             }
         }

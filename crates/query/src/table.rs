@@ -9,19 +9,19 @@ use arrow::{
     error::ArrowError,
 };
 use datafusion::logical_expr::Expr;
-use stratum_format::{Bag, Column, Fixed, Storage};
+use stratum_format::{AttributeMap, Column, Fixed, Storage};
 use stratum_model::Signal;
 
 pub fn schema(signal: Signal) -> Schema {
     Schema::new(columns(signal).map(|column| field(&column)).collect::<Fields>())
 }
 
-/// The bags come straight after the columns that people look at, ahead of OTLP's minor fields.
+/// The attribute maps come straight after the columns that people look at, ahead of OTLP's minor fields.
 fn columns(signal: Signal) -> impl Iterator<Item = Column> {
     let visible = || Fixed::of(signal).iter().copied().filter(|column| !column.is_internal());
     let major = visible().filter(|&column| column < Fixed::Events).map(Column::Fixed);
     let minor = visible().filter(|&column| column >= Fixed::Events).map(Column::Fixed);
-    major.chain([Bag::Attributes, Bag::Resource].map(Column::Whole)).chain(minor)
+    major.chain([AttributeMap::Attributes, AttributeMap::Resource].map(Column::Whole)).chain(minor)
 }
 
 pub(crate) fn field(column: &Column) -> Field {
@@ -34,26 +34,30 @@ pub(crate) fn field(column: &Column) -> Field {
             };
             Field::new(fixed.name(), data_type, fixed.is_nullable())
         }
-        Column::Attribute(bag, key) => Field::new(format!("{}['{key}']", bag.name()), DataType::Utf8View, true),
-        Column::Whole(bag) => {
+        Column::Attribute(attribute_map, key) => {
+            Field::new(format!("{}['{key}']", attribute_map.name()), DataType::Utf8View, true)
+        }
+        Column::Whole(attribute_map) => {
             let (key, value) =
                 (Field::new("key", DataType::Utf8, false), Field::new("value", DataType::Utf8View, true));
-            Field::new_map(bag.name(), "entries", key, value, false, true)
+            Field::new_map(attribute_map.name(), "entries", key, value, false, true)
         }
     }
 }
 
-/// The stored column that `expr` is, if it is a table's column or one key of a bag.
+/// The stored column that `expr` is, if it is a table's column or one key of an attribute map.
 pub(crate) fn column_of(signal: Signal, expr: &Expr) -> Option<Column> {
     match expr {
         Expr::Column(name) => {
             let fixed = Fixed::of(signal).iter().find(|fixed| fixed.name() == name.name).copied().map(Column::Fixed);
-            fixed.or_else(|| Bag::ALL.into_iter().find(|bag| bag.name() == name.name).map(Column::Whole))
+            fixed.or_else(|| {
+                AttributeMap::ALL.into_iter().find(|attribute_map| attribute_map.name() == name.name).map(Column::Whole)
+            })
         }
         Expr::ScalarFunction(call) if call.name() == "get_field" => {
             let [map, key] = &call.args[..] else { return None };
-            let Column::Whole(bag) = column_of(signal, map)? else { return None };
-            Some(Column::attribute(bag, text_of(key)?))
+            let Column::Whole(attribute_map) = column_of(signal, map)? else { return None };
+            Some(Column::attribute(attribute_map, text_of(key)?))
         }
         _ => None,
     }

@@ -12,14 +12,14 @@ use datafusion::{
     logical_expr::{Expr, LogicalPlanBuilder, col, lit},
 };
 use futures::TryStreamExt;
-use stratum_format::{Column, Directory};
+use stratum_format::{Column, Footer};
 use stratum_model::{Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId};
 use tokio::sync::mpsc;
 
 use crate::{
     error::{QueryError, Result},
     execution::Execution,
-    scan::{Filter, Output, Run, Scan},
+    scan::{Filter, Morsel, Output, Scan},
     sql::{Planner, Table},
 };
 
@@ -54,8 +54,8 @@ impl Output for WholeSpans {
         &self.0
     }
 
-    async fn deliver(&self, run: Run, results: &mpsc::Sender<Self::Item>) -> Result<()> {
-        run.send_each(&self.0, results, |rows| Ok(rows.reader().spans()?)).await
+    async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
+        morsel.send_each(&self.0, results, |rows| Ok(rows.reader().spans()?)).await
     }
 }
 
@@ -71,7 +71,7 @@ pub(crate) async fn fetch(query: &Arc<Execution>, ids: &[TraceId]) -> Result<Vec
     let mut count = 0;
     let memory = query.reserve("traces");
     let mut found =
-        Scan::new(query.clone(), filter, None).run(Arc::new(WholeSpans(Directory::all_columns(Signal::Spans))));
+        Scan::new(query.clone(), filter, None).run(Arc::new(WholeSpans(Footer::all_columns(Signal::Spans))));
     while let Some(spans) = found.try_next().await? {
         count += spans.len();
         if count > SPANS_MAX {
@@ -141,7 +141,7 @@ fn has_tag((key, value): &(String, String)) -> Expr {
         ("otel.scope.name", name) => col("scope_name").eq(text(name)),
         ("otel.scope.version", version) => col("scope_version").eq(text(version)),
         (key, value) => {
-            let is_in = |bag| get_field(col(bag), key).eq(text(value));
+            let is_in = |attribute_map| get_field(col(attribute_map), key).eq(text(value));
             is_in("attributes").or(is_in("resource"))
         }
     }

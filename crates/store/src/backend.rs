@@ -20,7 +20,7 @@ pub(crate) struct Backend {
     pub control: Arc<dyn ObjectStore>,
     pub folder: Option<PathBuf>,
     /// How long a first attempt may stay silent before it is given up.
-    pub patience: Duration,
+    pub timeout: Duration,
     pub gets_in_flight_max: usize,
 }
 
@@ -47,7 +47,7 @@ impl Backend {
             control: objects,
             folder: None,
             // Five times S3's p99 for a first byte: by then a new attempt is likelier to answer than the old one.
-            patience: Duration::from_millis(750),
+            timeout: Duration::from_millis(750),
             // At 40 ms each that is 25,000 GETs a second, which takes three cores. Each holds a socket.
             gets_in_flight_max: 1024,
         }
@@ -61,7 +61,7 @@ impl Backend {
             name: folder.display().to_string(),
             folder: Some(folder),
             // A slow disk is not helped by being asked again.
-            patience: Duration::from_secs(20),
+            timeout: Duration::from_secs(20),
             // Each holds a thread.
             gets_in_flight_max: 64,
             ..Self::of(Arc::new(files))

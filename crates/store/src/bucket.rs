@@ -50,10 +50,10 @@ impl Bucket {
     pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
         let path = path(object);
         // A PUT takes about twice as long as a GET.
-        let patience = self.backend.patience * 3 / 2 + transfer_time(bytes.len() as u64);
-        retry("PUT", patience, |patience| {
+        let timeout = self.backend.timeout * 3 / 2 + transfer_time(bytes.len() as u64);
+        retry("PUT", timeout, |timeout| {
             let put = self.backend.data.put(&path, bytes.clone().into());
-            async move { Ok(within(patience, put).await??) }
+            async move { Ok(within(timeout, put).await??) }
         })
         .await?;
         metrics::counter!("stratum_store_written_bytes_total").increment(bytes.len() as u64);
@@ -62,15 +62,15 @@ impl Bucket {
 
     /// The bytes of a range, in a buffer of their own; fewer if the object ends early.
     pub async fn get_range(&self, object: &ObjectName, range: Range<u64>, reads: &Reads) -> Result<Bytes> {
-        let attempt = |patience: Duration| {
+        let attempt = |timeout: Duration| {
             let range = range.clone();
             async move {
                 let _permit = self.gets_in_flight.acquire().await;
-                let deadline = (patience + transfer_time(range.end - range.start)) * SLOW_BODY_FACTOR;
-                within(deadline, self.get_once(object, range, patience, reads)).await?
+                let deadline = (timeout + transfer_time(range.end - range.start)) * SLOW_BODY_FACTOR;
+                within(deadline, self.get_once(object, range, timeout, reads)).await?
             }
         };
-        match retry("GET", self.backend.patience, attempt).await {
+        match retry("GET", self.backend.timeout, attempt).await {
             // The client reports a range that starts past the end like any passing fault.
             Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => Ok(Bytes::new()),
             result => result,
@@ -81,7 +81,7 @@ impl Bucket {
         &self,
         object: &ObjectName,
         range: Range<u64>,
-        patience: Duration,
+        timeout: Duration,
         reads: &Reads,
     ) -> Result<Bytes, Failure> {
         let path = path(object);
@@ -91,15 +91,15 @@ impl Bucket {
         };
         // Only the wait for the first byte is raced. A disk has no tail that a second read would miss.
         let reply = match self.backend.folder {
-            None => within(patience, self.hedger.race(request)).await?,
-            Some(_) => within(patience, request()).await?,
+            None => within(timeout, self.hedger.race(request)).await?,
+            Some(_) => within(timeout, request()).await?,
         };
         let reply = reply.map_err(|error| StoreError::reading(object, error))?;
         let first_byte = Instant::now();
         let length = (reply.range.end - reply.range.start) as usize;
         let body = if let GetResultPayload::Stream(mut chunks) = reply.payload {
             let mut body = Vec::with_capacity(length);
-            while let Some(chunk) = within(patience, chunks.try_next()).await?? {
+            while let Some(chunk) = within(timeout, chunks.try_next()).await?? {
                 reads.count_bytes(chunk.len());
                 body.extend_from_slice(&chunk);
             }
@@ -117,7 +117,7 @@ impl Bucket {
 
     async fn ends_before(&self, object: &ObjectName, end: u64, reads: &Reads) -> bool {
         reads.count_request();
-        let head = within(self.backend.patience, self.backend.data.head(&path(object))).await;
+        let head = within(self.backend.timeout, self.backend.data.head(&path(object))).await;
         matches!(head, Ok(Ok(meta)) if meta.size < end)
     }
 
@@ -139,10 +139,10 @@ impl Bucket {
 
     pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         for objects in objects.chunks(DELETES_PER_REQUEST_MAX) {
-            retry("DELETE", self.backend.patience * 4, |patience| async move {
+            retry("DELETE", self.backend.timeout * 4, |timeout| async move {
                 let paths: Vec<_> = objects.iter().map(|object| Ok(path(object))).collect();
                 let mut outcomes = self.backend.data.delete_stream(stream::iter(paths).boxed());
-                while let Some(outcome) = within(patience, outcomes.next()).await? {
+                while let Some(outcome) = within(timeout, outcomes.next()).await? {
                     if !matches!(outcome, Err(object_store::Error::NotFound { .. })) {
                         outcome?;
                     }

@@ -31,7 +31,7 @@ const WRITE_BUFFERS_BYTES: u64 = 3 * BLOCK_BYTES;
 /// With fewer blocks, most of the disk would be waiting to be reclaimed.
 const DISK_BYTES_MIN: u64 = 4 * BLOCK_BYTES;
 /// By then the bucket would have been quicker.
-const DISK_PATIENCE: Duration = Duration::from_millis(250);
+const DISK_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct CacheConfig {
@@ -140,7 +140,7 @@ impl Cache {
     /// Brings an extent from the disk back into memory.
     pub async fn load(&self, key: Key) -> Option<Bytes> {
         // Not `HybridCache::get`, which would put the bytes into memory before they are verified.
-        let bytes = match tokio::time::timeout(DISK_PATIENCE, self.entries.storage().load(&key)).await.ok()?.ok()? {
+        let bytes = match tokio::time::timeout(DISK_TIMEOUT, self.entries.storage().load(&key)).await.ok()?.ok()? {
             foyer::Load::Entry { value, .. } => value.0,
             foyer::Load::Piece { piece, .. } => piece.value().0.clone(),
             foyer::Load::Throttled | foyer::Load::Miss => return None,

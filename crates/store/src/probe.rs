@@ -15,17 +15,17 @@ const RACERS: usize = 4;
 pub(crate) async fn now(backend: &Backend) -> Result<Nanos> {
     // All nodes share the object. If another one overwrites it meanwhile, its time is only the more recent.
     let path = &Path::from("probe/clock");
-    let put = |patience| async move { Ok(within(patience, backend.data.put(path, "now".into())).await??) };
-    retry("PUT", backend.patience * 2, put).await?;
-    let head = |patience| async move { Ok(within(patience, backend.data.head(path)).await??) };
-    let written = retry("HEAD", backend.patience, head).await?.last_modified;
+    let put = |timeout| async move { Ok(within(timeout, backend.data.put(path, "now".into())).await??) };
+    retry("PUT", backend.timeout * 2, put).await?;
+    let head = |timeout| async move { Ok(within(timeout, backend.data.head(path)).await??) };
+    let written = retry("HEAD", backend.timeout, head).await?.last_modified;
     let nonsense = || StoreError::Config(format!("the object store's clock says {written}: set it right"));
     written.timestamp_nanos_opt().ok_or_else(nonsense)
 }
 
 pub(crate) async fn check(backend: &Backend) -> Result<()> {
-    let attempt = |patience| async move { Ok(within(patience, check_once(backend)).await??) };
-    retry("check", backend.patience * 4, attempt).await.map_err(|error| match error {
+    let attempt = |timeout| async move { Ok(within(timeout, check_once(backend)).await??) };
+    retry("check", backend.timeout * 4, attempt).await.map_err(|error| match error {
         StoreError::Unavailable(cause) => StoreError::Unavailable(format!(
             "cannot write to {}: check that it is up, and for S3 check AWS_ENDPOINT_URL, AWS_REGION and the \
              credentials ({cause})",
@@ -42,7 +42,7 @@ async fn check_once(backend: &Backend) -> Result<()> {
         outcome = race(backend, &path, PutMode::Update(created.clone().into())).await;
     }
     // A probe that is left behind does no harm.
-    let _ = within(backend.patience, backend.data.delete(&path)).await;
+    let _ = within(backend.timeout, backend.data.delete(&path)).await;
     outcome.map(drop)
 }
 

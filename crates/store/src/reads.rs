@@ -43,7 +43,7 @@ impl Reads {
         self.0.bytes.fetch_add(bytes, Relaxed);
     }
 
-    /// From now on it gives way as one that has read this much.
+    /// From now on it has the priority of one that has read this much.
     pub fn expect(&self, bytes: u64) {
         self.0.appetite_bytes.fetch_max(bytes, Relaxed);
     }

@@ -6,10 +6,10 @@ use crate::error::{Result, StoreError};
 
 /// With the pauses below, an outage that answers at once is reported after about two seconds.
 pub(crate) const ATTEMPTS_MAX: u32 = 10;
-/// Patience doubles with each, so a silent outage is reported after fifteen times the first patience.
+/// The timeout doubles with each, so a silent outage is reported after fifteen times the first timeout.
 const TIMEOUTS_MAX: u32 = 4;
-/// More than the turns at a core that it takes to connect, send a request and read its reply.
-const PATIENCE_STEPS: u32 = 15;
+/// More than the time slices that it takes to connect, send a request and read its reply.
+const TIMEOUT_STEPS: u32 = 15;
 const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
@@ -25,35 +25,35 @@ impl<E: Into<StoreError>> From<E> for Failure {
     }
 }
 
-/// Counts `patience` in steps, and a step that ends late as one. So the time in which this node got no processor is
+/// Counts `timeout` in steps, and a step that ends late as one. So the time in which this node got no processor is
 /// not held against the bucket.
-pub(crate) async fn within<T>(patience: Duration, future: impl Future<Output = T>) -> Result<T, Failure> {
+pub(crate) async fn within<T>(timeout: Duration, future: impl Future<Output = T>) -> Result<T, Failure> {
     let mut future = pin!(future);
-    for _ in 0..PATIENCE_STEPS {
-        if let Ok(value) = tokio::time::timeout(patience / PATIENCE_STEPS, &mut future).await {
+    for _ in 0..TIMEOUT_STEPS {
+        if let Ok(value) = tokio::time::timeout(timeout / TIMEOUT_STEPS, &mut future).await {
             return Ok(value);
         }
     }
     Err(Failure::TimedOut)
 }
 
-/// Repeats `attempt`, which must be harmless to repeat and must end by itself, using the patience that it is given.
+/// Repeats `attempt`, which must be harmless to repeat and must end by itself, using the timeout that it is given.
 pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
     operation: &'static str,
-    mut patience: Duration,
+    mut timeout: Duration,
     attempt: impl Fn(Duration) -> F,
 ) -> Result<T> {
     let (mut attempts, mut timeouts, mut pause) = (0, 0, PAUSE_FIRST);
     loop {
         attempts += 1;
         metrics::counter!("stratum_store_requests_total", "operation" => operation).increment(1);
-        let error = match attempt(patience).await {
+        let error = match attempt(timeout).await {
             Ok(value) => return Ok(value),
             Err(Failure::Error(error)) => error,
             Err(Failure::TimedOut) => {
-                let error = StoreError::Unavailable(format!("no answer to a {operation} within {patience:.1?}"));
+                let error = StoreError::Unavailable(format!("no answer to a {operation} within {timeout:.1?}"));
                 timeouts += 1;
-                patience *= 2;
+                timeout *= 2;
                 error
             }
         };
@@ -87,8 +87,8 @@ mod tests {
                 sleep(Duration::from_millis(1)).await;
             }
         };
-        let patience = Duration::from_millis(750);
-        assert_eq!(retry("GET", patience, |patience| within(patience, needs_five_turns())).await, Ok(()));
-        assert!(retry("GET", patience, |patience| within(patience, std::future::pending::<()>())).await.is_err());
+        let timeout = Duration::from_millis(750);
+        assert_eq!(retry("GET", timeout, |timeout| within(timeout, needs_five_turns())).await, Ok(()));
+        assert!(retry("GET", timeout, |timeout| within(timeout, std::future::pending::<()>())).await.is_err());
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A scan could have thousands of GETs under way, and a look-up's few would queue behind them: in the client, on the link,
 //! and at the bucket. No link's speed is known, so the window follows how fast large replies arrive. It shrinks when they
-//! are slow, and grows while it is full and they are not. Like turns at a core, room goes to the query that has read least.
+//! are slow, and grows while it is full and they are not. Like CPU permits, room goes to the query that has read least.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -55,7 +55,7 @@ pub fn open_files_max() -> u64 {
 
 /// Sets the niceness of this thread, and of those that it starts. Only Linux keeps one for each thread.
 #[expect(unsafe_code, reason = "nix has no wrapper for setpriority")]
-pub fn give_way(niceness: i32) {
+pub fn lower_priority(niceness: i32) {
     if cfg!(target_os = "linux") && niceness > 0 {
         // SAFETY: it takes integers and touches no memory.
         unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, niceness) };

@@ -2,6 +2,7 @@
 
 mod access;
 mod allocator;
+mod direct;
 mod flags;
 mod key;
 mod machine;
@@ -12,7 +13,6 @@ mod scratch;
 mod serve;
 mod shares;
 mod verify;
-mod visit;
 mod vitals;
 
 use std::{io::IsTerminal, process::ExitCode};

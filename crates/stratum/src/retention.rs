@@ -12,7 +12,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::{flags::STORE_DEFAULT, visit};
+use crate::{flags::STORE_DEFAULT, direct};
 
 /// Nodes hear of the change with their next heartbeat. Whoever goes on to load old records should find them accepted.
 const SPREAD_TIME: Duration = Duration::from_millis(1500);
@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if !args.yes && io::stdin().is_terminal() {
         confirm(&way, *args.duration).await?;
     }
-    timeout(visit::PATIENCE, way.set(*args.duration))
+    timeout(direct::TIMEOUT, way.set(*args.duration))
         .await
         .context("no answer; the retention may or may not have changed")??;
     tokio::time::sleep(SPREAD_TIME).await;
@@ -62,7 +62,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 /// It visits the store twice, since a visitor may be leading the catalog and must not wait for a person meanwhile.
 async fn confirm(way: &Way, wanted: Duration) -> anyhow::Result<()> {
-    let current = timeout(visit::PATIENCE, way.get()).await.context("no answer; the retention is unchanged")??;
+    let current = timeout(direct::TIMEOUT, way.get()).await.context("no answer; the retention is unchanged")??;
     let (Way::Node { url, .. } | Way::Store { url }) = way;
     let Some(question) = question(url, current, wanted, Utc::now()) else { return Ok(()) };
     eprint!("{question}");
@@ -105,8 +105,8 @@ impl Way {
                 Ok(humantime::parse_duration(answer["retention"].as_str().context("the node named no retention")?)?)
             }
             Self::Store { url } => {
-                let store = visit::open_existing(url).await?;
-                visit::with_catalog(&store, async |catalog| Ok(catalog.settings().retention)).await
+                let store = direct::open_existing(url).await?;
+                direct::with_catalog(&store, async |catalog| Ok(catalog.settings().retention)).await
             }
         }
     }
@@ -118,8 +118,8 @@ impl Way {
                 send(url, request(Method::PUT, url, key.as_deref()).json(&body)).await.map(drop)
             }
             Self::Store { url } => {
-                let store = visit::open_existing(url).await?;
-                visit::with_catalog(&store, async |catalog| catalog.set_retention(retention).await).await
+                let store = direct::open_existing(url).await?;
+                direct::with_catalog(&store, async |catalog| catalog.set_retention(retention).await).await
             }
         }
     }

@@ -25,13 +25,13 @@ pub struct Runtimes {
     transfers: Runtime,
 }
 
-/// Where the work runs that gives way to writes.
+/// Where the work runs that has a lower priority than writes.
 pub struct Background {
     pub queries: Handle,
     /// `None` if `--memory` has no room for a second set of threads.
     pub large_queries: Option<Handle>,
     /// The requests of queries and merges to the bucket. Thousands may be queued at once, and among the queries' own
-    /// long turns they would time out.
+    /// long work they would time out.
     pub transfers: Handle,
 }
 
@@ -41,7 +41,7 @@ impl Runtimes {
         let builder = |name, threads, niceness| {
             let mut builder = Builder::new_multi_thread();
             builder.enable_all().thread_name(name).worker_threads(threads);
-            builder.on_thread_start(move || machine::give_way(niceness));
+            builder.on_thread_start(move || machine::lower_priority(niceness));
             builder
         };
         let query_threads = if flags.has(Role::Query) { cores } else { 1 };

@@ -32,7 +32,7 @@ const FLUSH_TIME_MAX: Duration = Duration::from_secs(15);
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 /// A slow read from the bucket stays under it, and a query that meets a paused node is late by no more.
-const PEER_PATIENCE: Duration = Duration::from_millis(750);
+const PEER_TIMEOUT: Duration = Duration::from_millis(750);
 /// For a machine that does not tell its size.
 const MEMORY_BYTES_FALLBACK: u64 = 4 << 30;
 
@@ -86,7 +86,7 @@ impl Server {
 
         let node = Node::new(gate, render_metrics);
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
-        let routes = stratum_api::http_routes(node.clone()).merge(stratum_page::routes());
+        let routes = stratum_api::http_routes(node.clone()).merge(stratum_ui::routes());
         listeners.spawn(listening.clone().serve(http, routes, closing.clone()));
         listeners.spawn(listening.serve(grpc, stratum_api::grpc_routes(node.clone()), closing.clone()));
         listeners.close();
@@ -131,8 +131,8 @@ impl Server {
         let mut queries = None;
         if flags.has(Role::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
-            let for_guests = self.background.large_queries.as_ref().unwrap_or(&self.background.queries);
-            peer_routes = peer_routes.merge(engine.peer_routes(for_guests.clone()));
+            let for_remote_tasks = self.background.large_queries.as_ref().unwrap_or(&self.background.queries);
+            peer_routes = peer_routes.merge(engine.peer_routes(for_remote_tasks.clone()));
             tokio::spawn(follow_query_nodes(catalog.clone(), advertise, engine.clone()));
             queries = Some(Queries::new(engine, self.background.queries.clone(), shares.replies as usize));
         }
@@ -211,7 +211,7 @@ impl Server {
             cache_bytes: results as usize,
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
-            peer_patience: PEER_PATIENCE,
+            peer_timeout: PEER_TIMEOUT,
             slow_query: self.flags.slow_query,
         };
         let _runtime = self.background.queries.enter();

@@ -11,7 +11,7 @@ use stratum_model::{Entry, Kind, Signal, TimeRange};
 use stratum_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 
-use crate::{flags::STORE_DEFAULT, visit};
+use crate::{flags::STORE_DEFAULT, direct};
 
 const FILES_AT_ONCE_MAX: usize = 32;
 const BYTES_AT_ONCE_MAX: u32 = 512 << 20;
@@ -33,8 +33,8 @@ struct Damage {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let store = visit::open_existing(&args.store).await?;
-    let current = async || visit::with_catalog(&store, async |catalog| catalog.snapshot(None).await).await;
+    let store = direct::open_existing(&args.store).await?;
+    let current = async || direct::with_catalog(&store, async |catalog| catalog.snapshot(None).await).await;
     let snapshot = current().await?;
     let files = live_files(&snapshot);
     let mut damages = find_damage(&store, &files).await?;
@@ -59,7 +59,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             println!("  It holds {} rows of {:?}, from {from} to {to}.", file.rows, file.signal);
             left += 1;
         } else if args.repair {
-            visit::with_catalog(&store, async |catalog| catalog.uncover(file).await).await?;
+            direct::with_catalog(&store, async |catalog| catalog.uncover(file).await).await?;
             println!("  Dropped. A compactor will build it again.");
         } else {
             println!("  No rows are lost: run this with --repair to have it built again.");
@@ -73,8 +73,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 fn live_files(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
     let streams = snapshot.tenants().flat_map(|tenant| Signal::ALL.map(|signal| (tenant, signal)));
-    let shelves = streams.flat_map(|(tenant, signal)| Kind::ALL.map(|kind| (tenant, signal, kind)));
-    shelves.flat_map(|(tenant, signal, kind)| snapshot.entries(tenant, signal, kind, TimeRange::ALL)).collect()
+    let file_index = streams.flat_map(|(tenant, signal)| Kind::ALL.map(|kind| (tenant, signal, kind)));
+    file_index.flat_map(|(tenant, signal, kind)| snapshot.entries(tenant, signal, kind, TimeRange::ALL)).collect()
 }
 
 /// An outage, or a file of a newer release, says nothing about damage and ends the search.

@@ -8,7 +8,7 @@ import { useRoute } from "../url/navigation";
 import { KeyDialog } from "./KeyDialog";
 import { TopBar, VIEW_NAMES } from "./TopBar";
 
-// The editor is half of the page's code, and most visits do not need it.
+// The editor is half of the web UI's code, and most visits do not need it.
 const SqlView = lazy(() => import("../sql/SqlView"));
 
 export function App() {

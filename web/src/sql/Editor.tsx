@@ -56,7 +56,7 @@ export function Editor({ text, onChange, onRun }: Props) {
   useShortcuts({ "/": () => view.current?.focus() });
 
   useEffect(() => {
-    // In a shadow root CodeMirror needs no <style> element, which the page's policy would refuse.
+    // In a shadow root CodeMirror needs no <style> element, which the web UI's policy would refuse.
     const root = host.current!.shadowRoot ?? host.current!.attachShadow({ mode: "open" });
     const keys = [
       { key: "Mod-Enter", run: () => (run(), true) },

@@ -1,4 +1,4 @@
-// uPlot with a time axis, in the page's colours and time zone, and a tip that follows the pointer.
+// uPlot with a time axis, in the web UI's colours and time zone, and a tip that follows the pointer.
 
 import { useEffect, useEffectEvent, useRef, useState, type ReactNode } from "react";
 import uPlot from "uplot";

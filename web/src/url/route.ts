@@ -1,8 +1,8 @@
-// The address is the page's state: the path names the view, and the query string holds the rest.
+// The address is the web UI's state: the path names the view, and the query string holds the rest.
 
 import { createStore } from "../store";
 
-/** `crates/page` serves the page at each of these paths. */
+/** `crates/ui` serves the web UI at each of these paths. */
 export const VIEWS = ["logs", "spans", "services", "trace", "sql"] as const;
 export type View = (typeof VIEWS)[number];
 

@@ -22,7 +22,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::{metadata, statement};
 use crate::Node;
 
-type Reply<T> = Result<Response<T>, Status>;
+type FlightResult<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 pub struct Session {
@@ -85,7 +85,7 @@ impl FlightService for Session {
     type DoActionStream = Replies<arrow_flight::Result>;
     type ListActionsStream = Replies<ActionType>;
 
-    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> FlightResult<FlightInfo> {
         let descriptor = request.into_inner();
         let schema = self.schema(Wanted::decode(&descriptor.cmd)?).await?;
         let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
@@ -93,11 +93,11 @@ impl FlightService for Session {
         Ok(info.with_endpoint(endpoint).with_descriptor(descriptor).into())
     }
 
-    async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+    async fn get_schema(&self, request: Request<FlightDescriptor>) -> FlightResult<SchemaResult> {
         Ok(self.encoded_schema(Wanted::decode(&request.get_ref().cmd)?).await?.into())
     }
 
-    async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+    async fn do_get(&self, request: Request<Ticket>) -> FlightResult<Self::DoGetStream> {
         Ok(Response::new(match Wanted::decode(&request.get_ref().ticket)? {
             Wanted::Rows { sql } => statement::run(self.node.clone(), self.tenant.clone(), sql).err_into().boxed(),
             Wanted::Metadata(batch) => {
@@ -106,7 +106,7 @@ impl FlightService for Session {
         }))
     }
 
-    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+    async fn do_action(&self, request: Request<Action>) -> FlightResult<Self::DoActionStream> {
         let Action { r#type, body } = request.into_inner();
         let result = match r#type.as_str() {
             "CreatePreparedStatement" => Some(self.prepare(&body).await?),
@@ -116,27 +116,27 @@ impl FlightService for Session {
         Ok(stream::iter(result.map(Ok)).boxed().into())
     }
 
-    async fn handshake(&self, _: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
+    async fn handshake(&self, _: Request<Streaming<HandshakeRequest>>) -> FlightResult<Self::HandshakeStream> {
         Err(unsupported("logging in: send `authorization: Bearer KEY` with each call"))
     }
 
-    async fn do_put(&self, _: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+    async fn do_put(&self, _: Request<Streaming<FlightData>>) -> FlightResult<Self::DoPutStream> {
         Err(unsupported("writes or bound parameters"))
     }
 
-    async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> Reply<Self::DoExchangeStream> {
+    async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> FlightResult<Self::DoExchangeStream> {
         Err(unsupported("DoExchange"))
     }
 
-    async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<PollInfo> {
+    async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> FlightResult<PollInfo> {
         Err(unsupported("PollFlightInfo"))
     }
 
-    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
+    async fn list_flights(&self, _: Request<Criteria>) -> FlightResult<Self::ListFlightsStream> {
         Err(unsupported("ListFlights"))
     }
 
-    async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
+    async fn list_actions(&self, _: Request<Empty>) -> FlightResult<Self::ListActionsStream> {
         Err(unsupported("ListActions"))
     }
 }

@@ -7,12 +7,12 @@ use axum::extract::{Path, RawQuery, State};
 use super::{
     operation::operations_of,
     parameters::{Parameters, parse_trace_id},
-    reply::{Envelope, Reply, not_found, respond},
+    reply::{Envelope, JaegerResult, not_found, respond},
     trace_json,
 };
 use crate::{Node, Queries, access::Caller, lazy::Seq};
 
-pub async fn services(State(node): State<Node>, Caller(tenant): Caller) -> Reply {
+pub async fn services(State(node): State<Node>, Caller(tenant): Caller) -> JaegerResult {
     let query = async move |queries: Queries| {
         let answer = queries.engine.services(&tenant).await?;
         respond(&queries, &answer, &Envelope::new(&answer.value, answer.value.len()))
@@ -20,7 +20,11 @@ pub async fn services(State(node): State<Node>, Caller(tenant): Caller) -> Reply
     Ok(node.query(query).await?)
 }
 
-pub async fn operation_names(State(node): State<Node>, Caller(tenant): Caller, Path(service): Path<String>) -> Reply {
+pub async fn operation_names(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    Path(service): Path<String>,
+) -> JaegerResult {
     let query = async move |queries: Queries| {
         let answer = queries.engine.operations(&tenant, &service).await?;
         let names: BTreeSet<_> = answer.value.iter().map(|(name, _)| name).collect();
@@ -29,7 +33,7 @@ pub async fn operation_names(State(node): State<Node>, Caller(tenant): Caller, P
     Ok(node.query(query).await?)
 }
 
-pub async fn operations(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> Reply {
+pub async fn operations(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> JaegerResult {
     let parameters = Parameters::parse(text.as_deref());
     let query = async move |queries: Queries| {
         let answer = queries.engine.operations(&tenant, parameters.required("service")?).await?;
@@ -39,7 +43,7 @@ pub async fn operations(State(node): State<Node>, Caller(tenant): Caller, RawQue
     Ok(node.query(query).await?)
 }
 
-pub async fn search(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> Reply {
+pub async fn search(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> JaegerResult {
     let parameters = Parameters::parse(text.as_deref());
     let catalog = node.catalog()?.clone();
     let query = async move |queries: Queries| {
@@ -55,7 +59,7 @@ pub async fn search(State(node): State<Node>, Caller(tenant): Caller, RawQuery(t
     Ok(node.query(query).await?)
 }
 
-pub async fn trace(State(node): State<Node>, Caller(tenant): Caller, Path(id): Path<String>) -> Reply {
+pub async fn trace(State(node): State<Node>, Caller(tenant): Caller, Path(id): Path<String>) -> JaegerResult {
     let id = parse_trace_id(&id)?;
     let query = async move |queries: Queries| {
         let answer = queries.engine.traces(&tenant, &[id]).await?;

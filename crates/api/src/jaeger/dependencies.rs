@@ -9,7 +9,7 @@ use stratum_query::{SqlRequest, TIMEOUT_DEFAULT, Table};
 
 use super::{
     parameters::Parameters,
-    reply::{Envelope, Reply, respond},
+    reply::{Envelope, JaegerResult, respond},
 };
 use crate::{Node, Queries, access::Caller};
 
@@ -21,7 +21,7 @@ pub struct Dependency<'t> {
     call_count: i64,
 }
 
-pub async fn dependencies(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> Reply {
+pub async fn dependencies(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> JaegerResult {
     let parameters = Parameters::parse(text.as_deref());
     let catalog = node.catalog()?.clone();
     let query = async move |queries: Queries| {

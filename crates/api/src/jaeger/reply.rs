@@ -18,7 +18,7 @@ use crate::{
 
 const NOT_FOUND: &str = "trace not found";
 
-pub type Reply = Result<Response, JaegerFailure>;
+pub type JaegerResult = Result<Response, JaegerFailure>;
 
 #[derive(Serialize, JsonSchema)]
 #[schemars(inline)]

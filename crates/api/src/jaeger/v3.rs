@@ -8,7 +8,7 @@ use stratum_query::Trace;
 use super::{
     operation::{Operation, operations_of},
     parameters::{Parameters, parse_trace_id},
-    reply::{Reply, not_found, respond},
+    reply::{JaegerResult, not_found, respond},
 };
 use crate::{Node, Queries, access::Caller, lazy::Field, otlp::trace_json::traces_data};
 
@@ -33,7 +33,7 @@ struct SparseOperation<'t> {
     span_kind: String,
 }
 
-pub async fn services(State(node): State<Node>, Caller(tenant): Caller) -> Reply {
+pub async fn services(State(node): State<Node>, Caller(tenant): Caller) -> JaegerResult {
     let query = async move |queries: Queries| {
         let answer = queries.engine.services(&tenant).await?;
         respond(&queries, &answer, &Services { services: &answer.value })
@@ -41,7 +41,7 @@ pub async fn services(State(node): State<Node>, Caller(tenant): Caller) -> Reply
     Ok(node.query(query).await?)
 }
 
-pub async fn operations(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> Reply {
+pub async fn operations(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> JaegerResult {
     let parameters = Parameters::parse(text.as_deref());
     let query = async move |queries: Queries| {
         let answer = queries.engine.operations(&tenant, parameters.required("service")?).await?;
@@ -52,7 +52,7 @@ pub async fn operations(State(node): State<Node>, Caller(tenant): Caller, RawQue
     Ok(node.query(query).await?)
 }
 
-pub async fn trace(State(node): State<Node>, Caller(tenant): Caller, Path(id): Path<String>) -> Reply {
+pub async fn trace(State(node): State<Node>, Caller(tenant): Caller, Path(id): Path<String>) -> JaegerResult {
     let id = parse_trace_id(&id)?;
     let query = async move |queries: Queries| {
         let answer = queries.engine.traces(&tenant, &[id]).await?;
@@ -62,7 +62,7 @@ pub async fn trace(State(node): State<Node>, Caller(tenant): Caller, Path(id): P
     Ok(node.query(query).await?)
 }
 
-pub async fn search(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> Reply {
+pub async fn search(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> JaegerResult {
     let search = Parameters::parse(text.as_deref()).search_v3()?;
     let query = async move |queries: Queries| {
         let mut answer = queries.engine.search_traces(&tenant, search).await?;

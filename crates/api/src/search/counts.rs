@@ -13,7 +13,7 @@ use serde_json::json;
 use stratum_model::{Nanos, TimeRange};
 use stratum_search::{Steps, ValueCount, format_time};
 
-use super::inquiry::{Inquiry, Particulars, about, cast_to, handle};
+use super::context::{Particulars, SearchContext, about, cast_to, handle};
 use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
 
 const BUCKETS_MAX: usize = 1000;
@@ -72,25 +72,25 @@ pub fn about_values(it: &mut Operation) {
 }
 
 pub async fn histogram(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut inquiry: Inquiry, request: HistogramRequest| {
-        inquiry.end_now_unless_told();
-        let times = inquiry.times;
+    handle(node, tenant, body, async |mut context: SearchContext, request: HistogramRequest| {
+        context.end_now_unless_told();
+        let times = context.times;
         let steps = Steps::covering(times, request.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
-        let buckets = count_by_step(&mut inquiry, times, steps).await?;
+        let buckets = count_by_step(&mut context, times, steps).await?;
         let total: u64 = buckets.values().flat_map(BTreeMap::values).sum();
         let buckets = buckets.into_iter().map(|(start, counts)| Bucket { time: format_time(start), counts }).collect();
-        inquiry.respond(HistogramReply { step_ms: steps.milliseconds(), total, buckets })
+        context.respond(HistogramReply { step_ms: steps.milliseconds(), total, buckets })
     })
     .await
 }
 
 /// For the start of every step, the count of each level or status.
 pub(super) async fn count_by_step(
-    inquiry: &mut Inquiry,
+    context: &mut SearchContext,
     times: TimeRange,
     steps: Steps,
 ) -> Result<BTreeMap<Nanos, BTreeMap<String, u64>>, Failure> {
-    let table = inquiry.ask(inquiry.search.histogram_sql(times, steps)).await?;
+    let table = context.ask(context.search.histogram_sql(times, steps)).await?;
     let starts = cast_to(table.column(0), DataType::Int64)?;
     let (series, counts) = (cast_to(table.column(1), DataType::Utf8View)?, cast_to(table.column(2), DataType::UInt64)?);
     let mut buckets: BTreeMap<_, _> = steps.starts().map(|start| (start, BTreeMap::new())).collect();
@@ -102,14 +102,14 @@ pub(super) async fn count_by_step(
 }
 
 pub async fn values(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut inquiry: Inquiry, request: ValuesRequest| {
+    handle(node, tenant, body, async |mut context: SearchContext, request: ValuesRequest| {
         let (prefix, limit) = (request.prefix.unwrap_or_default(), request.limit.unwrap_or(10).min(VALUES_MAX));
-        let table = inquiry.ask(inquiry.search.values_sql(inquiry.times, &request.field, &prefix, limit + 1)).await?;
+        let table = context.ask(context.search.values_sql(context.times, &request.field, &prefix, limit + 1)).await?;
         let (texts, counts) =
             (cast_to(table.column(0), DataType::Utf8View)?, cast_to(table.column(1), DataType::UInt64)?);
         let values = texts.as_string_view().iter().flatten().zip(counts.as_primitive::<UInt64Type>().values());
         let values: Vec<_> = values.take(limit).map(|(value, &count)| ValueCount { value, count }).collect();
-        inquiry.respond(ValuesReply { values, more: table.num_rows() > limit })
+        context.respond(ValuesReply { values, more: table.num_rows() > limit })
     })
     .await
 }

@@ -15,7 +15,7 @@ use stratum_query::QueryError;
 use stratum_search::{Cursor, Order, TailCursor};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::inquiry::{Inquiry, Particulars, about, handle};
+use super::context::{Particulars, SearchContext, about, handle};
 use crate::{Node, access::Caller, failure::Failure, openapi::Operation, sql::Cells};
 
 const ROWS_MAX: usize = 10_000;
@@ -55,7 +55,7 @@ impl Particulars for TailRequest {
 }
 
 #[derive(Serialize, JsonSchema)]
-struct Reply<'t> {
+struct RowsReply<'t> {
     /// Each has the main columns of its table, with `attributes` and `resource` as objects.
     #[schemars(with = "Vec<Map<String, Value>>")]
     rows: Cells<'t>,
@@ -67,21 +67,21 @@ struct Reply<'t> {
 }
 
 pub fn about_page(it: &mut Operation) {
-    about::<PageRequest, Reply>(it, "A page of the matching rows", json!({ "query": "timeout", "limit": 20 }));
+    about::<PageRequest, RowsReply>(it, "A page of the matching rows", json!({ "query": "timeout", "limit": 20 }));
 }
 
 pub fn about_tail(it: &mut Operation) {
     let summary = "Waits for matching rows to be stored, and gives each once, whatever its time";
-    about::<TailRequest, Reply>(it, summary, json!({ "query": "timeout", "wait_ms": 100 }));
+    about::<TailRequest, RowsReply>(it, summary, json!({ "query": "timeout", "wait_ms": 100 }));
 }
 
 pub async fn page(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut inquiry: Inquiry, request: PageRequest| {
+    handle(node, tenant, body, async |mut context: SearchContext, request: PageRequest| {
         let cursor = request.cursor.map(|cursor| cursor.parse()).transpose().map_err(Failure::invalid)?;
         let (limit, order) = (request.limit.unwrap_or(100), request.order.unwrap_or_default());
-        let (rows, next) = read_page(&mut inquiry, cursor, order, limit).await?;
+        let (rows, next) = read_page(&mut context, cursor, order, limit).await?;
         let next = next.map(|next| next.to_string());
-        inquiry.respond(Reply { rows: Cells(&StructArray::from(rows)), next, behind: None })
+        context.respond(RowsReply { rows: Cells(&StructArray::from(rows)), next, behind: None })
     })
     .await
 }
@@ -89,24 +89,24 @@ pub async fn page(State(node): State<Node>, Caller(tenant): Caller, body: Body) 
 /// A long poll, not a stream: the node keeps nothing, so a tail goes on through any other node, and a slow reader
 /// holds no memory.
 pub async fn tail(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut inquiry: Inquiry, request: TailRequest| {
+    handle(node, tenant, body, async |mut context: SearchContext, request: TailRequest| {
         let wait_until = Instant::now() + request.wait();
-        let (mut changes, limit) = (inquiry.catalog.changes(), request.limit.unwrap_or(1000));
+        let (mut changes, limit) = (context.catalog.changes(), request.limit.unwrap_or(1000));
         let mut cursor = match (request.cursor, request.after) {
             (Some(cursor), _) => cursor.parse().map_err(Failure::invalid)?,
             (None, Some(after)) => TailCursor { after, within: None },
             (None, None) => {
-                let current = inquiry.catalog.snapshot(None).await.map_err(QueryError::from)?;
+                let current = context.catalog.snapshot(None).await.map_err(QueryError::from)?;
                 TailCursor { after: current.version(), within: None }
             }
         };
         // The cursor would pass the rows that a partial answer left out.
-        inquiry.allow_partial = false;
+        context.allow_partial = false;
         loop {
-            (inquiry.times, inquiry.snapshot, inquiry.arrived_after) = (TimeRange::ALL, None, Some(cursor.after));
+            (context.times, context.snapshot, context.arrived_after) = (TimeRange::ALL, None, Some(cursor.after));
             changes.mark_unchanged();
-            let (rows, within) = read_page(&mut inquiry, cursor.within, Order::Oldest, limit).await?;
-            let finished = inquiry.snapshot.filter(|_| within.is_none());
+            let (rows, within) = read_page(&mut context, cursor.within, Order::Oldest, limit).await?;
+            let finished = context.snapshot.filter(|_| within.is_none());
             cursor = TailCursor { after: finished.unwrap_or(cursor.after), within };
             let news = async {
                 sleep(PAUSE).await;
@@ -114,8 +114,8 @@ pub async fn tail(State(node): State<Node>, Caller(tenant): Caller, body: Body) 
             };
             if rows.num_rows() > 0 || !matches!(timeout_at(wait_until, news).await, Ok(Ok(()))) {
                 let (next, behind) = (Some(cursor.to_string()), Some(within.is_some()));
-                inquiry.times = TimeRange::ALL;
-                return inquiry.respond(Reply { rows: Cells(&StructArray::from(rows)), next, behind });
+                context.times = TimeRange::ALL;
+                return context.respond(RowsReply { rows: Cells(&StructArray::from(rows)), next, behind });
             }
         }
     })
@@ -124,7 +124,7 @@ pub async fn tail(State(node): State<Node>, Caller(tenant): Caller, body: Body) 
 
 /// Also returns the place after the page, if any row is there.
 async fn read_page(
-    inquiry: &mut Inquiry,
+    context: &mut SearchContext,
     cursor: Option<Cursor>,
     order: Order,
     limit: usize,
@@ -133,12 +133,12 @@ async fn read_page(
         return Err(Failure::invalid(format!("`limit` is from 1 to {ROWS_MAX}; follow `next` for more")));
     }
     if let Some(cursor) = cursor {
-        (inquiry.snapshot, inquiry.times) = (Some(cursor.snapshot), cursor.times);
+        (context.snapshot, context.times) = (Some(cursor.snapshot), cursor.times);
     }
-    let (times, skip) = (inquiry.times, cursor.map_or(0, |cursor| cursor.skip));
-    let found = inquiry.ask(inquiry.search.page_sql(times, order, skip, limit + 1)).await?;
+    let (times, skip) = (context.times, cursor.map_or(0, |cursor| cursor.skip));
+    let found = context.ask(context.search.page_sql(times, order, skip, limit + 1)).await?;
     let rows = found.slice(0, found.num_rows().min(limit));
-    let next = inquiry.snapshot.filter(|_| found.num_rows() > limit).map(|snapshot| {
+    let next = context.snapshot.filter(|_| found.num_rows() > limit).map(|snapshot| {
         Cursor { snapshot, times, skip }.after(rows.column(0).as_primitive::<TimestampNanosecondType>().values(), order)
     });
     Ok((rows, next))

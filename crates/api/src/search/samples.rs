@@ -13,8 +13,8 @@ use stratum_model::{Signal, TimeRange};
 use stratum_search::{Difference, FieldSummary, Source, Steps, Tally};
 
 use super::{
+    context::{Particulars, SearchContext, about, cast_to, handle},
     counts::count_by_step,
-    inquiry::{Inquiry, Particulars, about, cast_to, handle},
 };
 use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
 
@@ -79,27 +79,27 @@ pub fn about_difference(it: &mut Operation) {
 }
 
 pub async fn fields(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut inquiry: Inquiry, FieldsRequest {}| {
-        let found = inquiry.ask(inquiry.search.sample_sql(inquiry.times, 1.0, FIELDS_ROWS + 1)).await?;
+    handle(node, tenant, body, async |mut context: SearchContext, FieldsRequest {}| {
+        let found = context.ask(context.search.sample_sql(context.times, 1.0, FIELDS_ROWS + 1)).await?;
         let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
-        let (fields, sampled) = (sample.tally(inquiry.search.signal()).summaries(), found.num_rows() > FIELDS_ROWS);
-        inquiry.respond(FieldsReply { fields, rows: sample.rows, sampled })
+        let (fields, sampled) = (sample.tally(context.search.signal()).summaries(), found.num_rows() > FIELDS_ROWS);
+        context.respond(FieldsReply { fields, rows: sample.rows, sampled })
     })
     .await
 }
 
 pub async fn difference(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut inquiry: Inquiry, request: DifferenceRequest| {
-        inquiry.end_now_unless_told();
-        let (selected, signal) = (inquiry.times, inquiry.search.signal());
+    handle(node, tenant, body, async |mut context: SearchContext, request: DifferenceRequest| {
+        context.end_now_unless_told();
+        let (selected, signal) = (context.times, context.search.signal());
         let reach = (selected.max - selected.min + 1).saturating_mul(REACH_DEFAULT);
         let around = TimeRange { min: (selected.min - reach).max(0), max: selected.max.saturating_add(reach) };
-        let around = inquiry.other_range(&request.around_from, &request.around_to, around)?;
+        let around = context.other_range(&request.around_from, &request.around_to, around)?;
         let sides = [TimeRange::until(selected.min - 1), TimeRange::since(selected.max + 1)];
 
-        let (selection, selection_total) = draw(&mut inquiry, &[selected]).await?;
-        let (baseline, baseline_total) = draw(&mut inquiry, &sides.map(|side| side.intersection(around))).await?;
-        inquiry.respond(DifferenceReply {
+        let (selection, selection_total) = draw(&mut context, &[selected]).await?;
+        let (baseline, baseline_total) = draw(&mut context, &sides.map(|side| side.intersection(around))).await?;
+        context.respond(DifferenceReply {
             differences: selection.tally(signal).differences(&baseline.tally(signal)),
             selection: Coverage { total: selection_total, rows: selection.rows },
             baseline: Coverage { total: baseline_total, rows: baseline.rows },
@@ -111,20 +111,20 @@ pub async fn difference(State(node): State<Node>, Caller(tenant): Caller, body: 
 
 /// Rows from each slice of time, in proportion to how many it has, and the number of all rows. Only the end of a large
 /// slice is drawn from, which bounds the rows that are read.
-async fn draw(inquiry: &mut Inquiry, ranges: &[TimeRange]) -> Result<(Sample, u64), Failure> {
+async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<(Sample, u64), Failure> {
     let mut slices = Vec::new();
     for &times in ranges.iter().filter(|times| !times.is_empty()) {
         let steps = Steps::covering(times, SLICES_MAX);
-        for (start, counts) in count_by_step(inquiry, times, steps).await? {
+        for (start, counts) in count_by_step(context, times, steps).await? {
             slices.push((TimeRange::window(start, steps.length).intersection(times), counts.values().sum::<u64>()));
         }
     }
     let total = slices.iter().map(|(_, count)| count).sum();
     let share = (DIFFERENCE_ROWS as f64 / total as f64).max(SHARE_MIN);
     let statements = slices.into_iter().filter(|&(_, count)| count > 0).map(|(times, count)| {
-        inquiry.search.sample_sql(times, share, (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize)
+        context.search.sample_sql(times, share, (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize)
     });
-    Ok((Sample::of(&inquiry.ask_all(statements.collect()).await?)?, total))
+    Ok((Sample::of(&context.ask_all(statements.collect()).await?)?, total))
 }
 
 /// Rows, as the texts that a [`Tally`] borrows.

@@ -27,7 +27,7 @@ struct Request {
 }
 
 #[derive(Serialize, JsonSchema)]
-struct Reply<'t> {
+struct SqlReply<'t> {
     columns: Vec<&'t str>,
     /// Such as `text`, `integer`, `float` or `timestamp`.
     types: Vec<&'static str>,
@@ -68,7 +68,7 @@ struct Coverage {
 
 pub fn about(it: &mut Operation) {
     let example = json!({ "sql": "SELECT service, count(*) FROM logs WHERE has_token(body, 'timeout') GROUP BY 1" });
-    it.summary("Runs SQL on the tables `logs` and `spans`").takes::<Request>(example).gives::<Reply>();
+    it.summary("Runs SQL on the tables `logs` and `spans`").takes::<Request>(example).gives::<SqlReply>();
 }
 
 pub async fn run(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
@@ -86,9 +86,9 @@ pub async fn run(State(node): State<Node>, Caller(tenant): Caller, body: Body) -
     .await
 }
 
-fn reply(answer: &Answer<Table>) -> Reply<'_> {
+fn reply(answer: &Answer<Table>) -> SqlReply<'_> {
     let fields = answer.value.schema.fields();
-    Reply {
+    SqlReply {
         columns: fields.iter().map(|field| field.name().as_str()).collect(),
         types: fields.iter().map(|field| cells::type_name(field.data_type())).collect(),
         rows: cells::Rows(&answer.value.batches),

@@ -9,7 +9,7 @@ use tokio_util::sync::DropGuard;
 use super::handle::Catalog;
 use crate::protocol::{CLAIM_LIFETIME, Reply, Request};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Renewed while it is held, with the next leader too, and released soon after it is dropped.
 #[derive(Debug)]
@@ -24,21 +24,21 @@ impl Catalog {
         let (link, released) = (self.link.clone(), self.stop.child_token());
         let id = link.around.host.random();
         let request = Request::Claim { id, entries };
-        let Ok(Reply::Done(true)) = link.call(&request, PATIENCE).await else { return None };
+        let Ok(Reply::Done(true)) = link.call(&request, TIMEOUT).await else { return None };
 
         let claim = Claim { _release_on_drop: released.clone().drop_guard() };
         self.link.around.host.spawn(Box::pin(async move {
             while released.run_until_cancelled(sleep(CLAIM_LIFETIME / 4)).await.is_some() {
-                link.call(&request, PATIENCE).await.ok();
+                link.call(&request, TIMEOUT).await.ok();
             }
-            link.call(&Request::Release { id }, PATIENCE).await.ok();
+            link.call(&Request::Release { id }, TIMEOUT).await.ok();
         }));
         Some(claim)
     }
 
     /// Empty if the leader cannot be asked.
     pub async fn claimed(&self) -> HashSet<ObjectName> {
-        match self.link.call(&Request::Claimed, PATIENCE).await {
+        match self.link.call(&Request::Claimed, TIMEOUT).await {
             Ok(Reply::Claimed(objects)) => objects.into_iter().collect(),
             _ => HashSet::new(),
         }

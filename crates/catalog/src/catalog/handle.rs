@@ -15,7 +15,7 @@ use crate::{
     node::{self, Contact, Heard, Link, Wanted},
     settings::Settings,
     state::Snapshot,
-    system::{self, Charter, Process, StoreBucket},
+    system::{self, ClusterManifest, Process, StoreBucket},
 };
 
 /// One node's catalog. It hides whether the leader is this process or a peer.
@@ -40,7 +40,7 @@ impl Catalog {
     /// [`Catalog::shutdown`] does, so writers must have drained by then.
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
         let bucket = Arc::new(StoreBucket { store, id_filter_bytes: config.id_filter_bytes });
-        let Charter { secret, settings, .. } = Charter::load(&*bucket, config.new_store).await?;
+        let ClusterManifest { secret, settings, .. } = ClusterManifest::load(&*bucket, config.new_store).await?;
         // The catalog keeps its connections to itself, so that no commit waits on one that a query opened.
         let (peers, own_peers) = (Peers::new(&secret), Peers::new(&secret));
         let host = Arc::new(Process::new(own_peers));
@@ -101,13 +101,13 @@ impl Catalog {
     /// The store's own, whatever this node was started with.
     pub fn settings(&self) -> Settings {
         let created = self.link.around.settings;
-        Settings { retention: self.latest().map_or(created.retention, |heard| heard.pulse.retention), ..created }
+        Settings { retention: self.latest().map_or(created.retention, |heard| heard.heartbeat.retention), ..created }
     }
 
     pub fn clock(&self) -> Result<Clock> {
-        let Heard { pulse, answered, .. } = self.latest()?;
-        let now = pulse.now.saturating_add(nanos(self.link.around.host.since(answered)));
-        Ok(Clock { now, oldest_accepted: now.saturating_sub(nanos(pulse.retention)).max(pulse.expired_before) })
+        let Heard { heartbeat, answered, .. } = self.latest()?;
+        let now = heartbeat.now.saturating_add(nanos(self.link.around.host.since(answered)));
+        Ok(Clock { now, oldest_accepted: now.saturating_sub(nanos(heartbeat.retention)).max(heartbeat.expired_before) })
     }
 
     /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current one is the last

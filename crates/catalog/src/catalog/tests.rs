@@ -32,7 +32,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         part: Part::WHOLE,
         merges: 0,
         covered: false,
-        directory: Default::default(),
+        footer: Default::default(),
     }
 }
 

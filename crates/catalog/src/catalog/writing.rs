@@ -17,7 +17,7 @@ use crate::{
 /// Outlasts a takeover several times over.
 const DEADLINE: Duration = Duration::from_secs(20);
 /// In case a request or its reply is lost without a sign. A change of leader ends an attempt sooner.
-const ATTEMPT_PATIENCE: Duration = Duration::from_secs(4);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Proof that a file is durably in the catalog. Only [`Catalog::commit`] makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +59,7 @@ impl Catalog {
 
     /// Whether commits were being refused a moment ago, so that an upload would be wasted.
     pub fn is_backlogged(&self) -> bool {
-        self.latest().is_ok_and(|heard| heard.pulse.is_backlogged)
+        self.latest().is_ok_and(|heard| heard.heartbeat.is_backlogged)
     }
 
     /// Adds an uploaded file, unless any of the requests in it is stored already.
@@ -98,12 +98,12 @@ impl Catalog {
             return Err(CatalogError::unavailable("this node has been out of touch with the leader"));
         };
         // So that this node's settings show it at once; the others follow within a heartbeat.
-        self.link.pulse(ATTEMPT_PATIENCE).await.ok();
+        self.link.heartbeat(ATTEMPT_TIMEOUT).await.ok();
         Ok(())
     }
 
     fn new_id(&self) -> Result<OperationId> {
-        Ok(OperationId { began: self.latest()?.pulse.version, unique: self.link.around.host.random() })
+        Ok(OperationId { began: self.latest()?.heartbeat.version, unique: self.link.around.host.random() })
     }
 
     async fn apply(&self, id: OperationId, change: Change) -> Result<Outcome> {
@@ -111,7 +111,7 @@ impl Catalog {
         let (request, began) = (Request::Apply(Arc::new(Operation { id, change })), host.now());
         let mut is_first_attempt = true;
         loop {
-            match self.link.call(&request, ATTEMPT_PATIENCE).await {
+            match self.link.call(&request, ATTEMPT_TIMEOUT).await {
                 Ok(Reply::Outcome(Outcome::Forgotten)) if is_first_attempt => return Ok(Outcome::BelowFloor),
                 Ok(Reply::Outcome(Outcome::Forgotten)) => {
                     return Err(CatalogError::unavailable("the outcome of an earlier attempt is no longer known"));

@@ -1,4 +1,4 @@
-//! Unseats a leader that reaches the bucket, and so keeps its lease, but that no other node reaches.
+//! Deposes a leader that reaches the bucket, and so keeps its lease, but that no other node reaches.
 //!
 //! Nodes that would lead keep rewriting one object while they are out of touch. A leader that hears from nobody, and
 //! sees that object change, resigns. A leader with any company stays, so one node that is cut off disturbs nothing.
@@ -14,11 +14,11 @@ use crate::{
 
 const PATH: &str = "cluster/complaint";
 const CHECK_PERIOD: Duration = Duration::from_secs(4);
-const REQUEST_PATIENCE: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn complain(host: &dyn Host, bucket: &dyn Bucket) {
     let write = bucket.write(PATH, host.random().to_string().into(), Condition::Always);
-    within(REQUEST_PATIENCE, "complaining", write).await.ok();
+    within(REQUEST_TIMEOUT, "complaining", write).await.ok();
 }
 
 /// Returns when `leader` should resign.
@@ -28,7 +28,7 @@ pub async fn hear_complaint(bucket: &dyn Bucket, leader: &Leader) {
         sleep(CHECK_PERIOD).await;
         if leader.time_alone() < CHECK_PERIOD {
             before = None;
-        } else if let Ok(complaint) = within(REQUEST_PATIENCE, "reading complaints", bucket.read(PATH)).await {
+        } else if let Ok(complaint) = within(REQUEST_TIMEOUT, "reading complaints", bucket.read(PATH)).await {
             if before.is_some_and(|before| before != complaint) && leader.time_alone() >= CHECK_PERIOD {
                 return;
             }

@@ -1,7 +1,7 @@
 //! A lease: one object, replaced by conditional PUTs, that names the leader.
 //!
 //! It holds no times. The holder counts on it for `VALIDITY` from *before* each renewal was sent; a rival takes it
-//! only on seeing it unchanged for `TAKEOVER_WAIT` from *after* it first saw it so. Hence tenures never overlap while
+//! only on seeing it unchanged for `TAKEOVER_WAIT` from *after* it first saw it so. Hence leaderships never overlap while
 //! monotonic clocks run within 8% of each other. If they do overlap, a read may be stale, but the ledger's fencing
 //! still keeps every commit.
 
@@ -11,10 +11,10 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::seat::{Found, Seat};
+use super::elector::{Elector, Found};
 use crate::{
     error::{CatalogError, Result},
-    leader::Tenure,
+    leader::Leadership,
     world::{Bucket, Condition, Host, Tag, within},
 };
 
@@ -22,7 +22,7 @@ const PATH: &str = "cluster/lease.json";
 const RENEWAL_PERIOD: Duration = Duration::from_millis(600);
 const VALIDITY: Duration = Duration::from_millis(2300);
 const TAKEOVER_WAIT: Duration = Duration::from_millis(2500);
-const REQUEST_PATIENCE: Duration = Duration::from_millis(1500);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Serialize, Deserialize)]
 struct Content {
@@ -50,7 +50,7 @@ impl Lease {
     }
 
     async fn read(&mut self) -> Result<Option<Content>> {
-        let Some((bytes, tag)) = within(REQUEST_PATIENCE, "reading the lease", self.bucket.read(PATH)).await? else {
+        let Some((bytes, tag)) = within(REQUEST_TIMEOUT, "reading the lease", self.bucket.read(PATH)).await? else {
             self.seen = None;
             return Ok(None);
         };
@@ -69,7 +69,7 @@ impl Lease {
         let condition = self.seen.as_ref().map_or(Condition::Absent, |(tag, _)| Condition::Unchanged(tag.clone()));
         let sent = self.host.now();
         let tag =
-            within(REQUEST_PATIENCE, "writing the lease", self.bucket.write(PATH, bytes.into(), condition)).await?;
+            within(REQUEST_TIMEOUT, "writing the lease", self.bucket.write(PATH, bytes.into(), condition)).await?;
         Ok(tag.map(|tag| {
             self.seen = Some((tag, self.host.now()));
             sent + VALIDITY
@@ -83,7 +83,7 @@ impl Lease {
 }
 
 #[async_trait]
-impl Seat for Lease {
+impl Elector for Lease {
     async fn look(&mut self, wanted: bool) -> Result<Found> {
         let rival =
             self.read().await?.filter(|content| content.holder != self.holder).and_then(|content| content.address);
@@ -92,18 +92,18 @@ impl Seat for Lease {
             && (rival.is_none() || unchanged_for >= TAKEOVER_WAIT)
             && let Some(valid_until) = self.write(Some(self.address.clone())).await?
         {
-            return Ok(Found::Won(Tenure::new(self.host.clone(), Some(valid_until))));
+            return Ok(Found::Won(Leadership::new(self.host.clone(), Some(valid_until))));
         }
         Ok(rival.map_or(Found::Nobody, Found::Holder))
     }
 
-    async fn keep(&mut self, tenure: &Tenure) {
+    async fn keep(&mut self, leadership: &Leadership) {
         let mut pause = RENEWAL_PERIOD;
         loop {
             sleep(pause).await;
             let began = self.host.now();
             if let Ok(Some(valid_until)) = self.write(Some(self.address.clone())).await {
-                tenure.extend(valid_until);
+                leadership.extend(valid_until);
                 pause = RENEWAL_PERIOD.saturating_sub(self.host.since(began));
                 continue;
             }

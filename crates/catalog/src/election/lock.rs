@@ -1,5 +1,5 @@
 //! A file lock, for a store that is a folder. The kernel frees it the moment its holder dies, so nobody waits out a
-//! lease and an idle leader writes nothing. The price: a leader that is paused keeps the seat.
+//! lease and an idle leader writes nothing. The price: a leader that is paused keeps the lead.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -10,10 +10,10 @@ use std::{
 
 use async_trait::async_trait;
 
-use super::seat::{Found, Seat};
+use super::elector::{Elector, Found};
 use crate::{
     error::{CatalogError, Result},
-    leader::Tenure,
+    leader::Leadership,
     world::Host,
 };
 
@@ -37,7 +37,7 @@ impl Lock {
             Some(Ok(())) => {
                 fs::write(&self.path, &self.address)?;
                 self.held = Some(file);
-                Ok(Found::Won(Tenure::new(self.host.clone(), None)))
+                Ok(Found::Won(Leadership::new(self.host.clone(), None)))
             }
             Some(Err(TryLockError::Error(error))) => Err(error),
             Some(Err(TryLockError::WouldBlock)) | None => {
@@ -49,12 +49,12 @@ impl Lock {
 }
 
 #[async_trait]
-impl Seat for Lock {
+impl Elector for Lock {
     async fn look(&mut self, wanted: bool) -> Result<Found> {
         self.try_take(wanted).map_err(|error| CatalogError::Unavailable(format!("{}: {error}", self.path.display())))
     }
 
-    async fn keep(&mut self, _: &Tenure) {
+    async fn keep(&mut self, _: &Leadership) {
         std::future::pending().await
     }
 

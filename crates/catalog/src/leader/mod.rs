@@ -5,15 +5,15 @@ mod clocks;
 mod collector;
 mod intake;
 mod key_locks;
+mod leadership;
+mod membership;
 mod recovery;
-mod roster;
 pub mod rows;
 mod sequencer;
 mod service;
-mod tenure;
 mod term;
 mod transaction;
 
+pub use leadership::Leadership;
 pub use service::{Leader, Surroundings};
-pub use tenure::Tenure;
 pub use term::lead;

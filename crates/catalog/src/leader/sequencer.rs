@@ -9,7 +9,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{clocks::Clocks, intake::Prepared, tenure::Tenure, transaction::Transaction};
+use super::{clocks::Clocks, intake::Prepared, leadership::Leadership, transaction::Transaction};
 use crate::{
     error::Result,
     settings::Settings,
@@ -19,7 +19,7 @@ use crate::{
 
 const GROUP_OPERATIONS_MAX: usize = 1024;
 /// The ledger retries for a long time. Past this, another node may have better luck.
-const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const LAPSE_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Sequencer {
@@ -27,7 +27,7 @@ pub struct Sequencer {
     pub ledger: Arc<dyn Ledger>,
     pub replica: Arc<Replica>,
     pub clocks: Arc<Clocks>,
-    pub tenure: Arc<Tenure>,
+    pub leadership: Arc<Leadership>,
     pub settings: Settings,
     pub has_more_to_expire: bool,
 }
@@ -54,7 +54,7 @@ impl Sequencer {
     pub async fn step(&mut self, group: Vec<Prepared>) -> Result<()> {
         // A node that was paused on its way to leading may have opened the ledger after its successor did. Fencing does
         // not stop that node's writes; this does.
-        while !self.tenure.is_valid() {
+        while !self.leadership.is_valid() {
             sleep(LAPSE_PAUSE).await;
         }
         let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
@@ -63,11 +63,11 @@ impl Sequencer {
         self.has_more_to_expire = transaction.expire(self.has_more_to_expire);
 
         if let Some((state, batch)) = transaction.finish() {
-            within(WRITE_PATIENCE, "writing the catalog", self.ledger.write(batch)).await?;
+            within(WRITE_TIMEOUT, "writing the catalog", self.ledger.write(batch)).await?;
             self.state = state;
             metrics::counter!("stratum_catalog_writes_total").increment(1);
             metrics::counter!("stratum_catalog_operations_total").increment(group.len() as u64);
-            metrics::gauge!("stratum_catalog_uncompacted_files").set(self.state.shelves().uncompacted as f64);
+            metrics::gauge!("stratum_catalog_uncompacted_files").set(self.state.file_index().uncompacted as f64);
         }
         let head = self.state.head();
         self.ledger.forget(Horizon { expired_before: head.expired_before(), commit_floor: head.timeline.commit_floor });

@@ -1,6 +1,6 @@
 //! Answers the requests of nodes, its own among them.
 //!
-//! Invariant: a reply leaves only if the tenure is valid *after* the reply was made. Nobody else has led up to then, so
+//! Invariant: a reply leaves only if the leadership is valid *after* the reply was made. Nobody else has led up to then, so
 //! no other leader has answered a commit that this reply misses, and any later one will find what this one wrote.
 
 use std::{sync::Arc, time::Duration};
@@ -8,10 +8,12 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{claims::Claims, clocks::Clocks, intake::Intake, roster::Roster, tenure::Tenure, transaction};
+use super::{
+    claims::Claims, clocks::Clocks, intake::Intake, leadership::Leadership, membership::Membership, transaction,
+};
 use crate::{
     config::Config,
-    protocol::{FOLLOW_HOLD, Pulse, Reply, Request, least_merge_memory},
+    protocol::{FOLLOW_HOLD, Heartbeat, Reply, Request, least_merge_memory},
     settings::Settings,
     state::{Cursor, Page, Replica, State},
     world::{Bucket, Host},
@@ -33,30 +35,30 @@ pub struct Surroundings {
 
 pub struct Leader {
     around: Surroundings,
-    tenure: Arc<Tenure>,
+    leadership: Arc<Leadership>,
     clocks: Arc<Clocks>,
     intake: Intake,
     claims: Mutex<Claims>,
-    roster: Mutex<Roster>,
+    membership: Mutex<Membership>,
 }
 
 impl Leader {
-    pub(super) fn new(around: Surroundings, tenure: Arc<Tenure>, clocks: Arc<Clocks>, intake: Intake) -> Self {
-        let roster = Mutex::new(Roster::new(around.config.advertise.clone(), around.host.now()));
-        Self { around, tenure, clocks, intake, claims: Mutex::default(), roster }
+    pub(super) fn new(around: Surroundings, leadership: Arc<Leadership>, clocks: Arc<Clocks>, intake: Intake) -> Self {
+        let membership = Mutex::new(Membership::new(around.config.advertise.clone(), around.host.now()));
+        Self { around, leadership, clocks, intake, claims: Mutex::default(), membership }
     }
 
     pub async fn answer(&self, request: Request) -> Reply {
-        if !self.tenure.is_valid() {
+        if !self.leadership.is_valid() {
             return Reply::NotLeader;
         }
-        let reply = self.tenure.ended.run_until_cancelled(self.make_reply(request)).await;
-        reply.filter(|_| self.tenure.is_valid()).unwrap_or(Reply::NotLeader)
+        let reply = self.leadership.ended.run_until_cancelled(self.make_reply(request)).await;
+        reply.filter(|_| self.leadership.is_valid()).unwrap_or(Reply::NotLeader)
     }
 
     /// How long since any other node was in touch.
     pub fn time_alone(&self) -> Duration {
-        self.around.host.since(self.roster.lock().last_company)
+        self.around.host.since(self.membership.lock().last_company)
     }
 
     async fn make_reply(&self, request: Request) -> Reply {
@@ -64,30 +66,33 @@ impl Leader {
         match request {
             Request::Apply(operation) => self.intake.apply(operation).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "could not read the catalog; giving up the lead");
-                self.tenure.ended.cancel();
+                self.leadership.ended.cancel();
                 Reply::NotLeader
             }),
-            Request::Pulse => Reply::Pulse(self.pulse(&self.state()), None),
+            Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),
             Request::Follow { node, cursor, in_touch } => {
-                self.roster.lock().hear(node, in_touch, now);
+                self.membership.lock().hear(node, in_touch, now);
                 if in_touch {
                     timeout(FOLLOW_HOLD, self.news_for(cursor)).await.ok();
                 }
                 let state = self.state();
-                Reply::Pulse(self.pulse(&state), cursor.map(|cursor| Page::of(&state, cursor, PAGE_RECORDS_MAX)))
+                Reply::Heartbeat(
+                    self.heartbeat(&state),
+                    cursor.map(|cursor| Page::of(&state, cursor, PAGE_RECORDS_MAX)),
+                )
             }
             Request::Status { with_backlog } => {
                 let (state, config) = (self.state(), &self.around.config);
-                let pulse = self.pulse(&state);
+                let heartbeat = self.heartbeat(&state);
 
-                let (nodes, claimed) = (self.roster.lock().nodes(now), self.claims.lock().claimed(now).len());
-                let backlog =
-                    with_backlog.then(|| (config.backlog)(&state.snapshot(), pulse.now, least_merge_memory(&nodes)));
-                Reply::Status { pulse, leader: config.advertise.clone(), nodes, backlog, claimed }
+                let (nodes, claimed) = (self.membership.lock().nodes(now), self.claims.lock().claimed(now).len());
+                let backlog = with_backlog
+                    .then(|| (config.backlog)(&state.snapshot(), heartbeat.now, least_merge_memory(&nodes)));
+                Reply::Status { heartbeat, leader: config.advertise.clone(), nodes, backlog, claimed }
             }
             Request::Claim { id, entries } => {
                 let state = self.state();
-                let are_live = entries.iter().all(|entry| state.shelves().find(entry).is_some());
+                let are_live = entries.iter().all(|entry| state.file_index().find(entry).is_some());
                 let objects = entries.iter().map(|entry| entry.object.clone()).collect();
                 Reply::Done(are_live && self.claims.lock().take(id, objects, now))
             }
@@ -108,14 +113,14 @@ impl Leader {
         self.around.replica.get().expect("a leader publishes its state before it answers")
     }
 
-    fn pulse(&self, state: &State) -> Pulse {
-        Pulse {
+    fn heartbeat(&self, state: &State) -> Heartbeat {
+        Heartbeat {
             version: state.version(),
             uptime: self.clocks.uptime(),
             now: self.clocks.bucket_now(),
             retention: state.head().retention,
             expired_before: state.head().expired_before(),
-            totals: state.shelves().totals,
+            totals: state.file_index().totals,
             is_backlogged: transaction::is_backlogged(state),
         }
     }

@@ -1,4 +1,4 @@
-//! A leader's life: it opens the ledger, recovers, and then writes, collects and keeps time until its tenure ends.
+//! A leader's life: it opens the ledger, recovers, and then writes, collects and keeps time until its leadership ends.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,36 +8,36 @@ use super::{
     clocks::{Clocks, READING_PERIOD, Reading},
     collector,
     intake::Intake,
+    leadership::Leadership,
     recovery::recover,
     sequencer::Sequencer,
     service::{Leader, Surroundings},
-    tenure::Tenure,
 };
 use crate::{error::Result, world::within};
 
-const OPEN_PATIENCE: Duration = Duration::from_secs(30);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Enough to read ten million entries from scratch.
-const RECOVERY_PATIENCE: Duration = Duration::from_mins(3);
+const RECOVERY_TIMEOUT: Duration = Duration::from_mins(3);
 
-/// Leads until the tenure ends or the ledger fails, which ends it. Calls `announce` once it can answer.
-pub async fn lead(around: Surroundings, tenure: Arc<Tenure>, announce: impl FnOnce(Arc<Leader>)) -> Result<()> {
-    let _end_on_exit = tenure.ended.clone().drop_guard();
-    let open = within(OPEN_PATIENCE, "opening the catalog", async {
+/// Leads until the leadership ends or the ledger fails, which ends it. Calls `announce` once it can answer.
+pub async fn lead(around: Surroundings, leadership: Arc<Leadership>, announce: impl FnOnce(Arc<Leader>)) -> Result<()> {
+    let _end_on_exit = leadership.ended.clone().drop_guard();
+    let open = within(OPEN_TIMEOUT, "opening the catalog", async {
         let reading = Reading { time: around.bucket.now().await?, arrived: around.host.now() };
         Ok((around.bucket.open_ledger(reading.time).await?, reading))
     });
-    let Some((ledger, reading)) = tenure.ended.run_until_cancelled(open).await.transpose()? else { return Ok(()) };
+    let Some((ledger, reading)) = leadership.ended.run_until_cancelled(open).await.transpose()? else { return Ok(()) };
 
     let serve = async {
         let recovery = recover(&*around.bucket, &*ledger, around.replica.get(), &around.settings);
-        let state = within(RECOVERY_PATIENCE, "reading the catalog", recovery).await?;
+        let state = within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
         let clocks = Arc::new(Clocks::new(around.host.clone(), state.head().uptime, reading));
         let mut sequencer = Sequencer {
             state,
             ledger: ledger.clone(),
             replica: around.replica.clone(),
             clocks: clocks.clone(),
-            tenure: tenure.clone(),
+            leadership: leadership.clone(),
             settings: around.settings,
             has_more_to_expire: false,
         };
@@ -45,13 +45,13 @@ pub async fn lead(around: Surroundings, tenure: Arc<Tenure>, announce: impl FnOn
         sequencer.step(Vec::new()).await?;
 
         let (intake, queue) = Intake::new(ledger.clone());
-        announce(Arc::new(Leader::new(around.clone(), tenure.clone(), clocks.clone(), intake)));
-        let (ended, chores) = (tenure.ended.clone(), do_chores(around.clone(), clocks));
+        announce(Arc::new(Leader::new(around.clone(), leadership.clone(), clocks.clone(), intake)));
+        let (ended, chores) = (leadership.ended.clone(), do_chores(around.clone(), clocks));
         around.host.spawn(Box::pin(async move { ended.run_until_cancelled(chores).await.unwrap_or_default() }));
         sequencer.run(queue).await
     };
-    let result = tenure.ended.run_until_cancelled(serve).await.unwrap_or(Ok(()));
-    tenure.ended.cancel();
+    let result = leadership.ended.run_until_cancelled(serve).await.unwrap_or(Ok(()));
+    leadership.ended.cancel();
     ledger.close().await;
     result
 }

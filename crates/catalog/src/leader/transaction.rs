@@ -19,7 +19,7 @@ const UNCOMPACTED_FILES_MAX: u64 = 200_000;
 const EXPIRIES_PER_VERSION_MAX: usize = 4096;
 
 pub fn is_backlogged(state: &State) -> bool {
-    state.shelves().uncompacted >= UNCOMPACTED_FILES_MAX
+    state.file_index().uncompacted >= UNCOMPACTED_FILES_MAX
 }
 
 pub struct Transaction {
@@ -78,7 +78,7 @@ impl Transaction {
     }
 
     fn swap(&mut self, remove: &[Arc<Entry>], add: &[Arc<Entry>]) -> Result<(), Outcome> {
-        let live: Option<Vec<_>> = remove.iter().map(|entry| self.state.shelves().find(entry)).collect();
+        let live: Option<Vec<_>> = remove.iter().map(|entry| self.state.file_index().find(entry)).collect();
         let live = live.ok_or(Outcome::InputsGone)?;
         // An object that is live is safe from the collector, however old its name.
         let removed: BTreeSet<_> = remove.iter().map(|entry| &entry.object).collect();
@@ -115,7 +115,7 @@ impl Transaction {
             return false;
         }
         let expired = TimeRange::until(self.head.expired_before().saturating_sub(1));
-        let touched = self.state.shelves().all().flat_map(|shelf| shelf.overlapping(expired));
+        let touched = self.state.file_index().all().flat_map(|entry_set| entry_set.overlapping(expired));
         let gone = touched.filter(|(_, entry)| expired.covers(entry.times.hull())).take(EXPIRIES_PER_VERSION_MAX);
         let gone: Vec<_> = gone.map(|(added, entry)| (added, entry.clone())).collect();
         let is_full = gone.len() == EXPIRIES_PER_VERSION_MAX;

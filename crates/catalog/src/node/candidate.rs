@@ -1,4 +1,4 @@
-//! Finds the leader whenever this node is out of touch, and takes the seat if it is free.
+//! Finds the leader whenever this node is out of touch, and takes the lead if it is free.
 //!
 //! A node that is in touch asks the bucket nothing, so the size of the cluster does not show in the bill.
 
@@ -12,32 +12,32 @@ use tokio_util::sync::CancellationToken;
 
 use super::link::{Link, Target};
 use crate::{
-    election::{self, Found, Seat},
-    leader::{self, Tenure},
+    election::{self, Elector, Found},
+    leader::{self, Leadership},
 };
 
 const CANDIDATE_LOOK_PERIOD: Duration = Duration::from_millis(150);
 /// For nodes that cannot lead, which may be hundreds, and for all once the search has lasted.
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
 /// Longer than an ordinary takeover.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(6);
-/// How long a node that failed as leader leaves the seat to others.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a node that failed as leader leaves the lead to others.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(700);
 const REST_AFTER_COMPLAINT: Duration = Duration::from_secs(3);
-/// For leaving the seat and closing the ledger, neither of which is needed for safety.
-const HANDOVER_PATIENCE: Duration = Duration::from_millis(1200);
+/// For leaving the lead and closing the ledger, neither of which is needed for safety.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1200);
 
 /// Runs until `cancel`, and hands over first if it leads then.
 pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
     let around = &link.around;
-    let mut seat = election::seat(around.host.clone(), around.bucket.clone(), around.config.advertise.clone());
+    let mut elector = election::elector(around.host.clone(), around.bucket.clone(), around.config.advertise.clone());
     let mut rest = Duration::ZERO;
-    while let Some(tenure) = cancel.run_until_cancelled(win(&link, &mut *seat, rest)).await {
-        rest = hold(&link, &mut *seat, Arc::new(tenure), &cancel).await;
+    while let Some(leadership) = cancel.run_until_cancelled(win(&link, &mut *elector, rest)).await {
+        rest = hold(&link, &mut *elector, Arc::new(leadership), &cancel).await;
     }
 }
 
-async fn win(link: &Link, seat: &mut dyn Seat, rest: Duration) -> Tenure {
+async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadership {
     let (host, may_lead) = (&*link.around.host, link.around.config.may_lead);
     let rested = host.now() + rest;
     let mut search_began = host.now();
@@ -46,9 +46,9 @@ async fn win(link: &Link, seat: &mut dyn Seat, rest: Duration) -> Tenure {
             link.until_out_of_touch().await;
             search_began = host.now();
         }
-        let has_lasted = host.since(search_began) > SEARCH_PATIENCE;
-        match seat.look(may_lead && host.now() >= rested).await {
-            Ok(Found::Won(tenure)) => return tenure,
+        let has_lasted = host.since(search_began) > SEARCH_TIMEOUT;
+        match elector.look(may_lead && host.now() >= rested).await {
+            Ok(Found::Won(leadership)) => return leadership,
             Ok(Found::Holder(address)) => {
                 link.point_at(Target::Peer(address));
                 if may_lead && has_lasted && link.around.bucket.folder().is_none() {
@@ -64,11 +64,16 @@ async fn win(link: &Link, seat: &mut dyn Seat, rest: Duration) -> Tenure {
 }
 
 /// Leads for as long as it can. Returns how long to rest before standing again.
-async fn hold(link: &Arc<Link>, seat: &mut dyn Seat, tenure: Arc<Tenure>, cancel: &CancellationToken) -> Duration {
+async fn hold(
+    link: &Arc<Link>,
+    elector: &mut dyn Elector,
+    leadership: Arc<Leadership>,
+    cancel: &CancellationToken,
+) -> Duration {
     link.point_at(Target::Opening);
     // In a task of its own, so that a long recovery cannot delay the renewals.
     let (closing, closed) = oneshot::channel::<()>();
-    let term = run_term(link.clone(), tenure.clone());
+    let term = run_term(link.clone(), leadership.clone());
     link.around.host.spawn(Box::pin(async move {
         term.await;
         drop(closing);
@@ -82,19 +87,19 @@ async fn hold(link: &Arc<Link>, seat: &mut dyn Seat, tenure: Arc<Tenure>, cancel
     let (reason, rest) = tokio::select! {
         biased;
         () = cancel.cancelled() => ("this node is stopping", Duration::ZERO),
-        () = tenure.ended.cancelled() => ("the catalog could not be read or written", REST_AFTER_FAILURE),
-        () = seat.keep(&tenure) => ("another node has the lease", Duration::ZERO),
+        () = leadership.ended.cancelled() => ("the catalog could not be read or written", REST_AFTER_FAILURE),
+        () = elector.keep(&leadership) => ("another node has the lease", Duration::ZERO),
         () = unreachable => ("other nodes cannot reach this one: check --advertise", REST_AFTER_COMPLAINT),
     };
-    tenure.ended.cancel();
+    leadership.ended.cancel();
     tracing::info!(reason, "no longer leading the catalog");
     metrics::gauge!("stratum_catalog_leader").set(0);
-    timeout(HANDOVER_PATIENCE, futures::future::join(seat.leave(), closed)).await.ok();
+    timeout(HANDOVER_TIMEOUT, futures::future::join(elector.leave(), closed)).await.ok();
     link.point_at(Target::Unknown);
     rest
 }
 
-async fn run_term(link: Arc<Link>, tenure: Arc<Tenure>) {
+async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) {
     let began = link.around.host.now();
     let announce = |leader| {
         link.point_at(Target::Local(leader));
@@ -102,7 +107,7 @@ async fn run_term(link: Arc<Link>, tenure: Arc<Tenure>) {
         metrics::gauge!("stratum_catalog_leader").set(1);
         metrics::counter!("stratum_catalog_terms_total").increment(1);
     };
-    match leader::lead(link.around.clone(), tenure, announce).await {
+    match leader::lead(link.around.clone(), leadership, announce).await {
         Ok(()) => {}
         Err(error) if error.is_retryable() => tracing::warn!(%error, "cannot go on leading"),
         Err(error) => tracing::error!(%error, "cannot lead"),

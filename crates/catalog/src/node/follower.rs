@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Long enough for a full page on a slow network. A silent leader is noticed sooner, by the link.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn follow(link: &Link) {
     let replica = &link.around.replica;
@@ -25,9 +25,9 @@ pub async fn follow(link: &Link) {
 
         let request = Request::Follow { node: link.node(), cursor: catch_up.as_ref().map(CatchUp::cursor), in_touch };
         let asked = link.around.host.now();
-        let reply = link.call(&request, PATIENCE).await;
+        let reply = link.call(&request, TIMEOUT).await;
         in_touch = reply.is_ok();
-        let Ok(Reply::Pulse(pulse, page)) = reply else {
+        let Ok(Reply::Heartbeat(heartbeat, page)) = reply else {
             under_way = catch_up.filter(|_| was_under_way);
             link.pause().await;
             continue;
@@ -36,6 +36,6 @@ pub async fn follow(link: &Link) {
             Some(state) => replica.advance(state),
             None => under_way = catch_up,
         }
-        link.hear(pulse, asked);
+        link.hear(heartbeat, asked);
     }
 }

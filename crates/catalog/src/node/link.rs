@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     error::{CatalogError, Result},
     leader::{Leader, Surroundings},
-    protocol::{FOLLOW_HOLD, Node, Pulse, Reply, Request},
+    protocol::{FOLLOW_HOLD, Heartbeat, Node, Reply, Request},
     watched::Watched,
 };
 
@@ -22,14 +22,14 @@ pub enum Target {
     #[default]
     Unknown,
     Peer(String),
-    /// This node has the seat, and is not yet ready to answer.
+    /// This node has the lead, and is not yet ready to answer.
     Opening,
     Local(Arc<Leader>),
 }
 
 #[derive(Clone, Copy)]
 pub struct Heard {
-    pub pulse: Pulse,
+    pub heartbeat: Heartbeat,
     pub asked: Instant,
     pub answered: Instant,
 }
@@ -37,9 +37,9 @@ pub struct Heard {
 #[derive(Clone, Copy, Default)]
 pub struct Contact {
     pub latest: Option<Heard>,
-    /// The latest pulse whose version the replica had reached.
+    /// The latest heartbeat whose version the replica had reached.
     pub confirmed: Option<Heard>,
-    /// When a call first failed, if one has since the last pulse.
+    /// When a call first failed, if one has since the last heartbeat.
     pub failing_since: Option<Instant>,
 }
 
@@ -98,7 +98,7 @@ impl Link {
     }
 
     /// One attempt, given up as soon as another node is known to lead.
-    pub async fn call(&self, request: &Request, patience: Duration) -> Result<Reply> {
+    pub async fn call(&self, request: &Request, timeout: Duration) -> Result<Reply> {
         let (target, changes) = self.target.read(Clone::clone);
         let send = async {
             match target {
@@ -112,7 +112,7 @@ impl Link {
             biased;
             reply = send => reply,
             () = self.target.wait_until(|target| target.1 != changes) => Ok(Reply::NotLeader),
-            () = sleep(patience) => Err(CatalogError::unavailable("the leader does not answer")),
+            () = sleep(timeout) => Err(CatalogError::unavailable("the leader does not answer")),
         };
         let error = match result {
             Ok(Reply::Overloaded) => return Err(CatalogError::unavailable("the leader is overloaded")),
@@ -131,19 +131,19 @@ impl Link {
         timeout(pause, self.target.wait_until(|target| target.1 != changes)).await.ok();
     }
 
-    pub async fn pulse(&self, patience: Duration) -> Result<Heard> {
+    pub async fn heartbeat(&self, timeout: Duration) -> Result<Heard> {
         let asked = self.around.host.now();
-        match self.call(&Request::Pulse, patience).await? {
-            Reply::Pulse(pulse, _) => Ok(self.hear(pulse, asked)),
+        match self.call(&Request::Heartbeat, timeout).await? {
+            Reply::Heartbeat(heartbeat, _) => Ok(self.hear(heartbeat, asked)),
             _ => Err(Self::misunderstood()),
         }
     }
 
-    pub fn hear(&self, pulse: Pulse, asked: Instant) -> Heard {
-        let heard = Heard { pulse, asked, answered: self.around.host.now() };
+    pub fn hear(&self, heartbeat: Heartbeat, asked: Instant) -> Heard {
+        let heard = Heard { heartbeat, asked, answered: self.around.host.now() };
         self.contact.update(|contact| {
             contact.failing_since = None;
-            if contact.latest.is_none_or(|latest| latest.pulse.version <= pulse.version) {
+            if contact.latest.is_none_or(|latest| latest.heartbeat.version <= heartbeat.version) {
                 contact.latest = Some(heard);
             }
         });
@@ -153,7 +153,7 @@ impl Link {
 
     /// Notes that the replica was current when `heard` was asked for, if it has caught up with that.
     pub(super) fn confirm(&self, heard: Heard) {
-        if self.around.replica.version() >= Some(heard.pulse.version) {
+        if self.around.replica.version() >= Some(heard.heartbeat.version) {
             self.contact.update(|contact| {
                 contact.confirmed = contact.confirmed.filter(|known| known.asked > heard.asked).or(Some(heard));
             });

@@ -20,10 +20,10 @@ use crate::{
 };
 
 /// A leader that is merely busy should not make answers stale, nor a paused one hold them up for long.
-const PATIENCE: Duration = Duration::from_millis(800);
+const TIMEOUT: Duration = Duration::from_millis(800);
 /// Once a call has failed. A leader that is back answers well within it.
-const PATIENCE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-const STARTUP_PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(100);
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls that have failed for this long are an outage, which is refused at once. A takeover needs about a third of it.
 const OUTAGE_AFTER: Duration = Duration::from_secs(15);
 
@@ -36,7 +36,7 @@ pub struct Wanted {
     pub never_stale: bool,
 }
 
-/// The replica, with the pulse that vouches for it.
+/// The replica, with the heartbeat that vouches for it.
 struct View {
     state: State,
     heard: Heard,
@@ -50,18 +50,18 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
     }
     let (host, Wanted { at, after, .. }) = (&link.around.host, wanted);
     let began = host.now();
-    timeout(STARTUP_PATIENCE, link.contact.wait_until(|contact| contact.confirmed.is_some())).await.ok();
+    timeout(STARTUP_TIMEOUT, link.contact.wait_until(|contact| contact.confirmed.is_some())).await.ok();
 
     let View { state, heard, is_fresh } = match current(link).await {
         Ok(current) => current,
         Err(error) => {
             let failing_for = link.contact.read(|contact| contact.failing_since.map(|since| host.since(since)));
-            let patience = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
+            let timeout = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
             tokio::select! {
                 biased;
                 view = link.contact.wait(|contact| good_enough(link, contact, wanted, began)) => view,
                 () = stop.cancelled() => return Err(error),
-                () = sleep(patience) => return Err(error),
+                () = sleep(timeout) => return Err(error),
             }
         }
     };
@@ -77,10 +77,10 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
 }
 
 async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<()> {
-    // The pulse was taken at some moment between the two, so this node knows the leader's uptime only that well.
+    // The heartbeat was taken at some moment between the two, so this node knows the leader's uptime only that well.
     let [may_have_expired, has_expired] = [heard.asked, heard.answered].map(|taken| {
-        let uptime = heard.pulse.uptime.saturating_add(link.around.host.since(taken));
-        version < state.head().timeline.oldest_readable(uptime, heard.pulse.version, &link.around.settings)
+        let uptime = heard.heartbeat.uptime.saturating_add(link.around.host.since(taken));
+        version < state.head().timeline.oldest_readable(uptime, heard.heartbeat.version, &link.around.settings)
     });
     if !may_have_expired {
         return Ok(());
@@ -94,14 +94,14 @@ async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Vers
 
 async fn current(link: &Link) -> Result<View> {
     let has_failed = link.contact.read(|contact| contact.failing_since.is_some());
-    let heard = link.pulse(if has_failed { PATIENCE_AFTER_FAILURE } else { PATIENCE }).await?;
-    let caught_up = async { Ok(link.around.replica.reached(heard.pulse.version).await) };
-    let state = within(PATIENCE, "catching up with the leader", caught_up).await?;
+    let heard = link.heartbeat(if has_failed { TIMEOUT_AFTER_FAILURE } else { TIMEOUT }).await?;
+    let caught_up = async { Ok(link.around.replica.reached(heard.heartbeat.version).await) };
+    let state = within(TIMEOUT, "catching up with the leader", caught_up).await?;
     link.confirm(heard);
     Ok(View { state, heard, is_fresh: true })
 }
 
-/// The replica, if it was confirmed within the stale limit and will do for a query that `began` then. A pulse that
+/// The replica, if it was confirmed within the stale limit and will do for a query that `began` then. A heartbeat that
 /// anyone on this node asked for since is as good as the query's own.
 fn good_enough(link: &Link, contact: &Contact, wanted: Wanted, began: Instant) -> Option<View> {
     let (heard, state) = (contact.confirmed?, link.around.replica.get()?);

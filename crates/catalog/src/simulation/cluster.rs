@@ -101,15 +101,15 @@ impl Cluster {
         }
     }
 
-    /// Panics unless `node` gets a file committed, and a fresh snapshot if it holds files, within `patience`.
-    pub async fn expect_service(&self, node: usize, patience: Duration) {
+    /// Panics unless `node` gets a file committed, and a fresh snapshot if it holds files, within `limit`.
+    pub async fn expect_service(&self, node: usize, limit: Duration) {
         let Member { role, worker, .. } = self.member(node);
         let serve = async {
             while worker.ingest().await != Ok(true) || (role != Role::Ingest && worker.query().await != Ok(false)) {
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        timeout(patience, serve).await.unwrap_or_else(|_| panic!("node {node} gave no service in {patience:?}"));
+        timeout(limit, serve).await.unwrap_or_else(|_| panic!("node {node} gave no service in {limit:?}"));
     }
 }
 

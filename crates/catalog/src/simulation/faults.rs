@@ -78,8 +78,8 @@ async fn watch_the_lease(cluster: &Cluster) {
         let Some(lease) = lease.filter(|_| !cluster.universe.oracle.lock().clocks_may_stop) else { continue };
         let holder = serde_json::from_slice::<serde_json::Value>(&lease).unwrap()["address"].take();
         for node in cluster.leaders().into_iter().filter(|node| holder.as_str() != Some(&node.to_string())) {
-            let reply = cluster.member(node).worker.catalog.link.answer(Request::Pulse).now_or_never();
-            assert!(!matches!(reply, Some(Reply::Pulse(..))), "node {node} answers, but {holder} has the lease");
+            let reply = cluster.member(node).worker.catalog.link.answer(Request::Heartbeat).now_or_never();
+            assert!(!matches!(reply, Some(Reply::Heartbeat(..))), "node {node} answers, but {holder} has the lease");
         }
     }
 }
@@ -89,9 +89,9 @@ async fn strike(cluster: &Cluster, quiet: &CancellationToken) {
     let universe = &cluster.universe;
     sleep(universe.millis(0..FAULTS_BEGIN_WITHIN_MILLIS)).await;
     // Some lie in wait for a takeover, and strike in the middle of it.
-    let (before, patience) = (cluster.leaders(), if universe.chance(0.3) { 200 } else { 0 });
+    let (before, timeout) = (cluster.leaders(), if universe.chance(0.3) { 200 } else { 0 });
     let mut newcomer = None;
-    for _ in 0..patience {
+    for _ in 0..timeout {
         sleep(Duration::from_millis(40)).await;
         newcomer = cluster.leaders().into_iter().find(|node| !before.contains(node));
         if newcomer.is_some() {

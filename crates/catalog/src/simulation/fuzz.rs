@@ -1,4 +1,4 @@
-//! A cluster in which any charter, lease, row of the ledger or message between nodes may arrive garbled, as if its
+//! A cluster in which any cluster manifest, lease, row of the ledger or message between nodes may arrive garbled, as if its
 //! checksum had passed. No promise is checked. But no task may panic, since nothing would start it again.
 
 use std::{sync::Arc, time::Duration};
@@ -14,7 +14,7 @@ use super::{
     universe::Universe,
     workload::Worker,
 };
-use crate::{Result, Settings, system::Charter, world::Host};
+use crate::{Result, Settings, system::ClusterManifest, world::Host};
 
 const BYTES_MAX: usize = 32 << 20;
 
@@ -40,9 +40,9 @@ async fn work(worker: &Worker) -> Result<()> {
 async fn story(universe: Arc<Universe>) {
     let (bucket, short) = (SimulatedBucket::new(universe.clone(), 0), Duration::from_secs(2));
     let settings = Settings { snapshot_lifetime: short, query_timeout_max: short, ..Settings::default() };
-    Charter::load(&bucket, settings).await.ok();
-    let Ok(charter) = Charter::load(&bucket, settings).await else { return };
-    let cluster = Cluster::new(universe.clone(), charter.settings);
+    ClusterManifest::load(&bucket, settings).await.ok();
+    let Ok(manifest) = ClusterManifest::load(&bucket, settings).await else { return };
+    let cluster = Cluster::new(universe.clone(), manifest.settings);
     // Started twice, so that a leader reads what the one before it wrote.
     for node in [0, 1, 2, 0, 1] {
         let member = cluster.start(node, if node < 2 { Role::All } else { Role::Query });

@@ -58,10 +58,10 @@ fn queries_do_not_wait_for_a_paused_leader() {
     check(50, |cluster| async move {
         cluster.member(LEADER).process.pause();
         let worker = cluster.member(QUERY).worker;
-        for patience in [850, 150, 150] {
+        for timeout in [850, 150, 150] {
             let asked = Instant::now();
             assert_eq!(worker.query().await, Ok(true));
-            assert!(asked.elapsed() < Duration::from_millis(patience));
+            assert!(asked.elapsed() < Duration::from_millis(timeout));
         }
         cluster.expect_service(QUERY, seconds(6)).await;
     });
@@ -75,10 +75,10 @@ fn a_read_that_cannot_be_stale_waits_out_a_takeover_but_not_an_outage() {
         assert_eq!(worker.query_afresh().await, Ok(()));
 
         cluster.member(STANDBY).process.kill();
-        for patience in [16, 1] {
+        for timeout in [16, 1] {
             let asked = Instant::now();
             assert!(worker.query_afresh().await.is_err_and(|error| error.is_retryable()));
-            assert!(asked.elapsed() < seconds(patience));
+            assert!(asked.elapsed() < seconds(timeout));
         }
     });
 }

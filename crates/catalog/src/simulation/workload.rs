@@ -167,7 +167,7 @@ impl Worker {
             part: Part::WHOLE,
             merges,
             covered: merges > 0,
-            directory: Default::default(),
+            footer: Default::default(),
         };
         self.dawdle().await;
         self.bucket.upload(entry.object.clone(), rows).await?;

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use stratum_model::{Kind, Nanos, Version};
 
 use super::{
+    file_index::FileIndex,
     record::{Position, Record},
-    shelves::Shelves,
     snapshot::Snapshot,
     timeline::Timeline,
 };
@@ -20,7 +20,7 @@ use super::{
 #[derive(Clone, Default)]
 pub struct State {
     head: Arc<Head>,
-    shelves: Shelves,
+    file_index: FileIndex,
     records: OrdMap<Position, Record>,
 }
 
@@ -50,8 +50,8 @@ impl State {
         self.head.version
     }
 
-    pub fn shelves(&self) -> &Shelves {
-        &self.shelves
+    pub fn file_index(&self) -> &FileIndex {
+        &self.file_index
     }
 
     pub fn records_from(&self, first: Position) -> impl Iterator<Item = &Record> {
@@ -61,9 +61,9 @@ impl State {
     /// Adds a record, or replaces a live one with its removal.
     pub fn apply(&mut self, record: Record) {
         if record.removed.is_none() {
-            self.shelves.insert(record.position_while_live(), &record.entry);
+            self.file_index.insert(record.position_while_live(), &record.entry);
         } else if self.records.remove(&record.position_while_live()).is_some() {
-            self.shelves.remove(record.position_while_live(), &record.entry);
+            self.file_index.remove(record.position_while_live(), &record.entry);
         }
         self.records.insert(record.position(), record);
     }
@@ -87,27 +87,27 @@ impl State {
 
     /// `version` must lie between the read floor and this state's own.
     pub fn snapshot_at(&self, version: Version) -> Snapshot {
-        let mut shelves = self.shelves.clone();
+        let mut file_index = self.file_index.clone();
         for record in self.records_from(Position::after(version)) {
             match record.removed {
-                None => shelves.remove(record.position_while_live(), &record.entry),
-                Some(_) if record.added <= version => shelves.insert(record.position_while_live(), &record.entry),
+                None => file_index.remove(record.position_while_live(), &record.entry),
+                Some(_) if record.added <= version => file_index.insert(record.position_while_live(), &record.entry),
                 Some(_) => {}
             }
         }
-        Snapshot { version, expired_before: self.head.timeline.expired_before(version), shelves, is_stale: false }
+        Snapshot { version, expired_before: self.head.timeline.expired_before(version), file_index, is_stale: false }
     }
 
     /// The files that ingesters committed after `after`, up to `version`, whether or not they have been merged since.
     /// Both must lie between the read floor and this state's own version.
     pub fn arrivals(&self, after: Version, version: Version) -> Snapshot {
-        let mut shelves = Shelves::default();
+        let mut file_index = FileIndex::default();
         for record in self.records_from(Position::after(after)) {
             let is_flushed = record.entry.object.kind == Kind::Data && record.entry.merges == 0;
             if is_flushed && after < record.added && record.added <= version {
-                shelves.insert(record.position_while_live(), &record.entry);
+                file_index.insert(record.position_while_live(), &record.entry);
             }
         }
-        Snapshot { version, expired_before: self.head.timeline.expired_before(version), shelves, is_stale: false }
+        Snapshot { version, expired_before: self.head.timeline.expired_before(version), file_index, is_stale: false }
     }
 }

@@ -7,7 +7,7 @@ use stratum_model::{Entry, Part};
 
 use super::record::Position;
 
-/// As on a shelf, parts of about one width lie together in order of their start.
+/// As in an entry set, parts of about one width lie together in order of their start.
 #[derive(Clone, Default)]
 pub struct Parts {
     /// By width class, start and age. A part of class `n` is less than `2 << n` wide.

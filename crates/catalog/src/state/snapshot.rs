@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt, ops::Add, sync::Arc};
 use stratum_model::{Entry, Kind, Nanos, Signal, Tenant, TimeRange, Version};
 
 use super::{
+    file_index::{FileIndex, Fingerprint, Totals, day_of},
     record::Position,
-    shelves::{Fingerprint, Shelves, Totals, day_of},
 };
 
 /// Never changes, and is cheap to clone. Its objects exist for at least `query_timeout_max` after it was asked for.
@@ -14,14 +14,19 @@ use super::{
 pub struct Snapshot {
     pub(super) version: Version,
     pub(super) expired_before: Nanos,
-    pub(super) shelves: Shelves,
+    pub(super) file_index: FileIndex,
     pub(super) is_stale: bool,
 }
 
 impl Snapshot {
     /// Of no files, for planning a query whose files another node chooses.
     pub fn empty() -> Self {
-        Self { version: Version::default(), expired_before: Nanos::MIN, shelves: Shelves::default(), is_stale: false }
+        Self {
+            version: Version::default(),
+            expired_before: Nanos::MIN,
+            file_index: FileIndex::default(),
+            is_stale: false,
+        }
     }
 
     pub fn version(&self) -> Version {
@@ -40,19 +45,19 @@ impl Snapshot {
 
     /// Those that have any file.
     pub fn tenants(&self) -> impl Iterator<Item = &Tenant> {
-        self.shelves.tenants()
+        self.file_index.tenants()
     }
 
     pub fn totals_of_all(&self) -> Totals {
-        self.shelves.totals
+        self.file_index.totals
     }
 
     pub fn totals(&self, tenant: &Tenant) -> Totals {
-        self.shelves.of_tenant(tenant).map(|shelf| shelf.totals).fold(Totals::default(), Add::add)
+        self.file_index.of_tenant(tenant).map(|entry_set| entry_set.totals).fold(Totals::default(), Add::add)
     }
 
     pub fn totals_of(&self, tenant: &Tenant, signal: Signal, kind: Kind) -> Totals {
-        self.shelves.get(tenant, signal, kind).map(|shelf| shelf.totals).unwrap_or_default()
+        self.file_index.get(tenant, signal, kind).map(|entry_set| entry_set.totals).unwrap_or_default()
     }
 
     /// The entries whose times overlap `times`, in no particular order.
@@ -63,8 +68,8 @@ impl Snapshot {
         kind: Kind,
         times: TimeRange,
     ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
-        let shelf = self.shelves.get(tenant, signal, kind);
-        shelf.into_iter().flat_map(move |shelf| shelf.overlapping(times)).map(|(_, entry)| entry.clone())
+        let entry_set = self.file_index.get(tenant, signal, kind);
+        entry_set.into_iter().flat_map(move |entry_set| entry_set.overlapping(times)).map(|(_, entry)| entry.clone())
     }
 
     /// As [`Self::entries`], without the data files that are not covered.
@@ -75,8 +80,11 @@ impl Snapshot {
         kind: Kind,
         times: TimeRange,
     ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
-        let shelf = self.shelves.get(tenant, signal, kind);
-        shelf.into_iter().flat_map(move |shelf| shelf.overlapping_among(false, times)).map(|(_, entry)| entry.clone())
+        let entry_set = self.file_index.get(tenant, signal, kind);
+        entry_set
+            .into_iter()
+            .flat_map(move |entry_set| entry_set.overlapping_among(false, times))
+            .map(|(_, entry)| entry.clone())
     }
 
     /// Those of the data files in `times` that are not covered, in the order in which they were added.
@@ -86,7 +94,11 @@ impl Snapshot {
         signal: Signal,
         times: TimeRange,
     ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
-        let files = self.shelves.get(tenant, signal, Kind::Data).into_iter().flat_map(|shelf| shelf.uncovered.values());
+        let files = self
+            .file_index
+            .get(tenant, signal, Kind::Data)
+            .into_iter()
+            .flat_map(|entry_set| entry_set.uncovered.values());
         files.filter(move |file| file.times.overlaps(times)).cloned()
     }
 
@@ -97,22 +109,24 @@ impl Snapshot {
         signal: Signal,
         version: Version,
     ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
-        let shelf = self.shelves.get(tenant, signal, Kind::Data);
-        let files = shelf.into_iter().flat_map(move |shelf| shelf.uncovered.range(Position::after(version)..).rev());
+        let entry_set = self.file_index.get(tenant, signal, Kind::Data);
+        let files = entry_set
+            .into_iter()
+            .flat_map(move |entry_set| entry_set.uncovered.range(Position::after(version)..).rev());
         files.map(|(_, file)| file.clone())
     }
 
     /// The indexes, of all times, whose parts contain any of `positions`. Those must be in order.
     pub fn indexes_at(&self, tenant: &Tenant, signal: Signal, positions: &[u32]) -> Vec<Arc<Entry>> {
-        let shelf = self.shelves.get(tenant, signal, Kind::Index);
-        shelf.map(|shelf| shelf.parts.containing(positions)).unwrap_or_default()
+        let entry_set = self.file_index.get(tenant, signal, Kind::Index);
+        entry_set.map(|entry_set| entry_set.parts.containing(positions)).unwrap_or_default()
     }
 
     /// Every UTC day for which [`Self::of_day`] finds something, with the fingerprint of what it finds.
     pub fn days(&self, tenant: &Tenant, signal: Signal) -> BTreeMap<TimeRange, Fingerprint> {
         let mut days = BTreeMap::new();
-        for shelf in Kind::ALL.into_iter().filter_map(|kind| self.shelves.get(tenant, signal, kind)) {
-            for (&day, &fingerprint) in &shelf.days {
+        for entry_set in Kind::ALL.into_iter().filter_map(|kind| self.file_index.get(tenant, signal, kind)) {
+            for (&day, &fingerprint) in &entry_set.days {
                 days.entry(day).and_modify(|sum| *sum = *sum + fingerprint).or_insert(fingerprint);
             }
         }
@@ -132,6 +146,6 @@ impl Snapshot {
 
 impl fmt::Debug for Snapshot {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "Snapshot({}, {:?})", self.version, self.shelves.totals)
+        write!(formatter, "Snapshot({}, {:?})", self.version, self.file_index.totals)
     }
 }

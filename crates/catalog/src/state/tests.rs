@@ -7,7 +7,7 @@ use stratum_model::{
     DAY, Entry, Kind, Nanos, ObjectName, Part, SECOND, Signal, Tenant, TimeRange, TimeRanges, Version,
 };
 
-use super::{Position, Snapshot, shelves::Shelves};
+use super::{Position, Snapshot, file_index::FileIndex};
 
 fn any_range() -> impl Strategy<Value = TimeRange> {
     let start = prop_oneof![8 => 0..10 * DAY, 8 => 0..100 * SECOND, 1 => any::<Nanos>(), 1 => Just(Nanos::MIN)];
@@ -28,7 +28,7 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
         part: Part::WHOLE,
         merges: 0,
         covered: false,
-        directory: Default::default(),
+        footer: Default::default(),
     })
 }
 
@@ -50,17 +50,17 @@ proptest! {
         mut positions in prop::collection::vec(any::<u32>(), 0..5),
     ) {
         let (tenant, signal, position) = (&Tenant::default(), Signal::Logs, |id| Position { version: Version(1), id });
-        let mut all = Snapshot { version: Version(1), expired_before: 0, shelves: Shelves::default(), is_stale: false };
+        let mut all = Snapshot { version: Version(1), expired_before: 0, file_index: FileIndex::default(), is_stale: false };
         let (mut kept, mut removed) = (Vec::new(), Vec::new());
         for (id, (times, part, kind, [covered, is_kept])) in (0..).zip(objects) {
             let mut made = Entry { part, covered, ..Entry::clone(&entry(id, vec![times])) };
             made.object.kind = Kind::ALL[kind];
             let made = Arc::new(made);
-            all.shelves.insert(position(id), &made);
+            all.file_index.insert(position(id), &made);
             if is_kept { &mut kept } else { &mut removed }.push(made);
         }
         let mut left = all.clone();
-        removed.iter().for_each(|entry| left.shelves.remove(position(entry.object.unique), entry));
+        removed.iter().for_each(|entry| left.file_index.remove(position(entry.object.unique), entry));
         let kept_if = |test: &dyn Fn(&Entry) -> bool| uniques(kept.iter().filter(|entry| test(entry)).cloned());
 
         positions.extend(kept.iter().take(6).flat_map(|entry| [entry.part.min, entry.part.max]));
@@ -86,16 +86,16 @@ proptest! {
     ) {
         let position = |id| Position { version: Version(1), id };
         let entries: Vec<_> = (0..).zip(&files).map(|(id, (times, _))| entry(id, times.clone())).collect();
-        let mut shelves = Shelves::default();
-        entries.iter().for_each(|entry| shelves.insert(position(entry.object.unique), entry));
+        let mut file_index = FileIndex::default();
+        entries.iter().for_each(|entry| file_index.insert(position(entry.object.unique), entry));
         let (kept, removed): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| files[entry.object.unique as usize].1);
-        removed.iter().for_each(|entry| shelves.remove(position(entry.object.unique), entry));
+        removed.iter().for_each(|entry| file_index.remove(position(entry.object.unique), entry));
 
-        prop_assert_eq!(shelves.totals.files, kept.len() as u64);
-        prop_assert!(entries.iter().all(|entry| shelves.find(entry).is_some() == kept.contains(&entry)));
+        prop_assert_eq!(file_index.totals.files, kept.len() as u64);
+        prop_assert!(entries.iter().all(|entry| file_index.find(entry).is_some() == kept.contains(&entry)));
         let edges = kept.iter().take(10).flat_map(|entry| [entry.times.hull().min, entry.times.hull().max]);
         for query in edges.map(TimeRange::at).chain(queries).chain([TimeRange::ALL, TimeRange::EMPTY]) {
-            let mut found: Vec<_> = shelves.all().flat_map(|shelf| shelf.overlapping(query)).map(|it| it.0.id).collect();
+            let mut found: Vec<_> = file_index.all().flat_map(|entry_set| entry_set.overlapping(query)).map(|it| it.0.id).collect();
             found.sort_unstable();
             let expected = kept.iter().filter(|entry| entry.times.overlaps(query)).map(|entry| entry.object.unique);
             prop_assert_eq!(found, expected.collect::<Vec<_>>());

@@ -2,14 +2,14 @@
 #![expect(clippy::disallowed_methods, reason = "this is where real time, randomness and tasks come from")]
 
 mod bucket;
-mod charter;
 mod host;
+mod manifest;
 mod peers;
 mod slate;
 mod table_cache;
 mod table_scan;
 
 pub use bucket::StoreBucket;
-pub use charter::Charter;
 pub use host::Process;
+pub use manifest::ClusterManifest;
 pub use peers::routes;

@@ -35,7 +35,7 @@ use crate::{
 /// Each waits up to a flush interval for its ack.
 const REQUESTS_IN_FLIGHT_MAX: usize = 8;
 /// Several times what a change of leader takes.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// Raising the retention of this store would not help: what it already counts as expired stays so.
 const OLD_LINES_ADVICE: &str = ". Old logs need a new store: stratum serve --store ./archive --retention 10y";
 
@@ -150,7 +150,7 @@ async fn send(client: Client, export: Export) -> Result<Totals> {
     let started = Instant::now();
     let reply = loop {
         match client.export_logs(export.compressed.clone(), &export.idempotency_key).await {
-            Err(Failure::Unavailable(_)) if started.elapsed() < PATIENCE => tokio::time::sleep(RETRY_PAUSE).await,
+            Err(Failure::Unavailable(_)) if started.elapsed() < TIMEOUT => tokio::time::sleep(RETRY_PAUSE).await,
             outcome => break outcome?,
         }
     };

@@ -31,13 +31,14 @@ pub(super) fn plan(
     is_writing: bool,
     observer: &mut impl Observer,
 ) -> Vec<Job> {
-    let shelf =
+    let entry_set =
         |object: &&Arc<Entry>| (object.object.kind, object.times.hull().min.div_euclid(DAY), object.part.peers());
     let wait = if is_writing { QUIET_WAIT.writing } else { QUIET_WAIT.idle };
     let mut jobs = Vec::new();
-    for ((kind, day, peers), shelf) in objects.into_iter().into_group_map_by(shelf).into_iter().sorted_by_key(|it| it.0)
+    for ((kind, day, peers), entry_set) in
+        objects.into_iter().into_group_map_by(entry_set).into_iter().sorted_by_key(|it| it.0)
     {
-        let (taken, free): (Files, Files) = shelf.into_iter().partition(|object| observer.is_taken(object));
+        let (taken, free): (Files, Files) = entry_set.into_iter().partition(|object| observer.is_taken(object));
         let are_index_parts = kind == Kind::Index && peers > 1;
         // Nothing comes to a part between two cuts of the one above it, however much is still to come today.
         let quiet_wait = (!are_index_parts || day < now.div_euclid(DAY)).then_some(wait);

@@ -115,6 +115,6 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         part: Part::WHOLE,
         merges: 0,
         covered: false,
-        directory: Default::default(),
+        footer: Default::default(),
     }
 }

@@ -1,6 +1,6 @@
 //! The policy against made-up workloads, with merges that take time and compete for slots.
 //!
-//! A file is a bag of equal *grains*, each standing for many rows of one time and service.
+//! A file is a set of equal *grains*, each standing for many rows of one time and service.
 //! `cargo test --release -p stratum-compact simulation -- --nocapture` prints the figures.
 
 use std::{
@@ -72,7 +72,7 @@ const LIVE: Workload = Workload {
 };
 
 #[derive(Debug, Default)]
-struct Outcome {
+struct Report {
     rewrites: f64,
     /// The most files that may hold a service in the last 15 minutes, and in the last hour, in 9 cases of 10.
     newest_files: [usize; 2],
@@ -222,7 +222,7 @@ impl Workload {
         (0..grains).map(grain).collect()
     }
 
-    fn run(self, seed: u64) -> Outcome {
+    fn run(self, seed: u64) -> Report {
         let random = &mut SmallRng::seed_from_u64(seed);
         let config = Config { memory_bytes: self.memory_bytes, cores: 4 };
         let mut world = World { now: START, running: vec![Vec::new(); self.compactors], ..World::default() };
@@ -257,7 +257,7 @@ impl Workload {
         world.check_settled();
         let grains: Vec<_> = world.files.iter().flat_map(|file| &world.contents[&file.object.unique].1).collect();
         let grains = (0..1_000).map(|_| grains[random.random_range(0..grains.len())]);
-        Outcome {
+        Report {
             rewrites: (world.rows_rewritten as f64 / world.rows_written as f64 * 100.0).round() / 100.0,
             newest_files: newest.map(ninth_decile),
             settle_seconds: (world.now - last_write) / SECOND,
@@ -274,7 +274,7 @@ fn ninth_decile(mut values: Vec<usize>) -> usize {
     values[values.len() * 9 / 10]
 }
 
-/// The bounds are in the order of [`Outcome`]'s fields.
+/// The bounds are in the order of [`Report`]'s fields.
 #[track_caller]
 fn check(workload: Workload, rewrites: f64, newest_files: [usize; 2], seconds: i64, files: usize, per_query: usize) {
     let outcome = workload.run(1);

@@ -1,4 +1,4 @@
-//! Writes the pages of one column chunk, and what the footer says of them.
+//! Writes the pages of one column chunk, and what Parquet's footer says of them.
 //!
 //! Parquet's column writer would hash and copy every value again, and make two zstd contexts for each chunk. Its page
 //! headers, page indexes and footer are used as they are.

@@ -8,7 +8,7 @@ use crate::{
     EncodedFile,
     index::IndexBuilder,
     rollup::Tally,
-    rows::{Place, Source},
+    rows::{RowRef, Source},
 };
 
 /// By UTC day.
@@ -17,10 +17,10 @@ pub(super) struct Cover(BTreeMap<Nanos, (IndexBuilder, Tally)>);
 
 impl Cover {
     /// The places are of one day, and in the order of a file.
-    pub fn add(&mut self, sources: &[&Source], mut places: &[Place]) {
+    pub fn add(&mut self, sources: &[&Source], mut places: &[RowRef]) {
         let (index, tally) = self.0.entry(places[0].time.div_euclid(DAY)).or_default();
-        let row_of = |place: &Place| (sources[place.source as usize], place.row as usize);
-        let service_of = |place: &Place| sources[place.source as usize].table().service_at(place.row as usize);
+        let row_of = |place: &RowRef| (sources[place.source as usize], place.row as usize);
+        let service_of = |place: &RowRef| sources[place.source as usize].table().service_at(place.row as usize);
         while let Some(service) = places.first().map(service_of) {
             let (rows, rest) = places.split_at(places.partition_point(|place| service_of(place) == service));
             index.add(service, rows.iter().map(row_of));

@@ -3,7 +3,7 @@
 use ahash::AHashSet;
 use stratum_model::TraceId;
 
-use super::{directory::Filters, gather::GroupBuilder};
+use super::{footer::Filters, gather::GroupBuilder};
 use crate::{Bloom, Key};
 
 /// A look-up asks every flushed file, and the smaller they are the more there are. So small ones get filters that err

@@ -67,23 +67,23 @@ fn damage(bytes: &[u8], random: &mut SmallRng) -> Vec<u8> {
 }
 
 fn blocks((entry, bytes): &Stored) -> Vec<Extent> {
-    let directory = verified(&entry.object, bytes, entry.directory).unwrap();
+    let footer = verified(&entry.object, bytes, entry.footer).unwrap();
     match entry.object.kind {
         Kind::Data => {
-            let directory = Directory::decode(entry, &directory).unwrap();
-            [directory.extents(0, &Directory::all_columns(entry.signal)), Vec::from_iter(directory.filter(0))].concat()
+            let footer = Footer::decode(entry, &footer).unwrap();
+            [footer.extents(0, &Footer::all_columns(entry.signal)), Vec::from_iter(footer.filter(0))].concat()
         }
         Kind::Index => {
-            let directory = IndexDirectory::decode(entry, &directory).unwrap();
-            [directory.extent(0)].into_iter().chain(directory.trace_filter()).collect()
+            let footer = IndexFooter::decode(entry, &footer).unwrap();
+            [footer.extent(0)].into_iter().chain(footer.trace_filter()).collect()
         }
         Kind::Rollup => {
-            RollupDirectory::decode(entry, &directory).unwrap().blocks().iter().map(|block| block.extent).collect()
+            RollupFooter::decode(entry, &footer).unwrap().blocks().iter().map(|block| block.extent).collect()
         }
     }
 }
 
-/// The changed part goes at the end of the object, followed by a new directory.
+/// The changed part goes at the end of the object, followed by a new footer.
 fn damaged(sample: &Stored, random: &mut SmallRng) -> Stored {
     let (mut entry, mut bytes) = (Entry::clone(&sample.0), sample.1.to_vec());
     let part = |extent| verified(&sample.0.object, &sample.1, extent).unwrap();
@@ -91,8 +91,8 @@ fn damaged(sample: &Stored, random: &mut SmallRng) -> Stored {
         bytes.extend(part);
         Extent::of((bytes.len() - part.len()) as u64, part)
     };
-    let sealed = part(entry.directory);
-    let directory = match random.random_range(0..10) {
+    let sealed = part(entry.footer);
+    let footer = match random.random_range(0..10) {
         0 => {
             let mut described = encoded(&entry);
             mutate(&mut described, random);
@@ -105,7 +105,7 @@ fn damaged(sample: &Stored, random: &mut SmallRng) -> Stored {
             [&sealed[..1], &zstd::bulk::compress(&plain, 1).unwrap()].concat()
         }
     };
-    entry.directory = append(&directory);
+    entry.footer = append(&footer);
     entry.bytes = bytes.len() as u64;
     (Arc::new(entry), bytes.into())
 }
@@ -113,19 +113,19 @@ fn damaged(sample: &Stored, random: &mut SmallRng) -> Stored {
 type Fetch<'a> = &'a dyn Fn(Extent) -> Result<Bytes, FormatError>;
 
 fn read_data(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), FormatError> {
-    let directory = Arc::new(Directory::decode(entry, &fetch(entry.directory)?)?);
-    let any = crate::Outcomes(u16::MAX);
-    let stretches: Vec<_> = directory.stretches(any).chain(directory.stretches_of("service-3", any)).collect();
-    let Some((group, stretch)) = stretches.choose(random) else { return Ok(()) };
-    if let Some(filter) = directory.filter(*group) {
+    let footer = Arc::new(Footer::decode(entry, &fetch(entry.footer)?)?);
+    let any = crate::Severities(u16::MAX);
+    let segments: Vec<_> = footer.segments(any).chain(footer.segments_of("service-3", any)).collect();
+    let Some((group, segment)) = segments.choose(random) else { return Ok(()) };
+    if let Some(filter) = footer.filter(*group) {
         Bloom::decode(&fetch(filter)?).may_contain(Key::of_resource_value("7"));
     }
     let mut reader = match random.random() {
-        true => GroupReader::of_rows(directory.clone(), *group, std::slice::from_ref(&stretch.rows)),
-        false => GroupReader::new(directory.clone(), *group),
+        true => GroupReader::of_rows(footer.clone(), *group, std::slice::from_ref(&segment.rows)),
+        false => GroupReader::new(footer.clone(), *group),
     };
-    let mut columns = Directory::all_columns(entry.signal);
-    columns.extend(["common", "rare-7"].map(|key| Column::attribute(Bag::Attributes, key)));
+    let mut columns = Footer::all_columns(entry.signal);
+    columns.extend(["common", "rare-7"].map(|key| Column::attribute(AttributeMap::Attributes, key)));
     for extent in reader.missing(&columns) {
         reader.supply([(extent, fetch(extent)?)]);
     }
@@ -140,16 +140,16 @@ fn read_data(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), F
 }
 
 fn read_index(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), FormatError> {
-    let directory = IndexDirectory::decode(entry, &fetch(entry.directory)?)?;
+    let footer = IndexFooter::decode(entry, &fetch(entry.footer)?)?;
     let key = Key::of_resource_value(&random.random_range(0..50).to_string());
-    let Some(block) = directory.block_of(key) else { return Ok(()) };
-    directory.find(block, &fetch(directory.extent(block))?, &[key]).map(drop)
+    let Some(block) = footer.block_of(key) else { return Ok(()) };
+    footer.find(block, &fetch(footer.extent(block))?, &[key]).map(drop)
 }
 
 fn read_rollup(entry: &Entry, fetch: Fetch, _: &mut SmallRng) -> Result<(), FormatError> {
-    let directory = RollupDirectory::decode(entry, &fetch(entry.directory)?)?;
-    for block in directory.blocks() {
-        let counts = directory.counts(block, &fetch(block.extent)?, &[TimeRange::ALL], |_| true)?;
+    let footer = RollupFooter::decode(entry, &fetch(entry.footer)?)?;
+    for block in footer.blocks() {
+        let counts = footer.counts(block, &fetch(block.extent)?, &[TimeRange::ALL], |_| true)?;
         assert!(Counts::DIMENSIONS.iter().all(|&column| counts.column(column).len() == counts.len()));
     }
     Ok(())

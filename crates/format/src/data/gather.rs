@@ -6,14 +6,14 @@ use parquet::{basic::Encoding, bloom_filter::Sbbf, errors::Result, schema::types
 use super::{
     Group,
     chunk_writer::{ChunkWriter, EncodedChunk, Levels, Paging},
-    directory::Filters,
     encoding,
+    footer::Filters,
     layout::{KeyCounts, Layout},
     texts::Texts,
 };
 use crate::{
-    Bag, Fixed, Storage,
-    rows::{Cell, Place, Source, Table},
+    AttributeMap, Fixed, Storage,
+    rows::{Cell, RowRef, Source, Table},
 };
 
 /// Rows are copied column by column, so many at a time that their texts stay in the processor's cache.
@@ -21,20 +21,20 @@ const BLOCK_ROWS: usize = 1024;
 const TRACE_FILTER_ERROR_RATE: f64 = 0.05;
 
 pub(super) fn count_keys(table: &Table, counts: &mut KeyCounts) {
-    for bag in Bag::ALL {
-        let pairs = table.bag(bag);
+    for attribute_map in AttributeMap::ALL {
+        let pairs = table.attribute_map(attribute_map);
         let mut rows = vec![0; pairs.keys.len()];
         for (count, pairs) in pairs.runs() {
             pairs.iter().for_each(|pair| rows[pair.key as usize] += count as u64);
         }
-        pairs.keys.iter().zip(rows).for_each(|(&key, rows)| counts.add(bag, table.str(key), rows));
+        pairs.keys.iter().zip(rows).for_each(|(&key, rows)| counts.add(attribute_map, table.str(key), rows));
     }
 }
 
 pub(super) struct GroupBuilder {
     rows: usize,
     fixed: Vec<FixedBuilder>,
-    bags: [BagBuilder; 2],
+    attribute_maps: [AttributeMapBuilder; 2],
 }
 
 /// A flat column is padded with NULLs only when it gets its next value, so a key that few rows have costs the others
@@ -55,7 +55,7 @@ enum FixedValues {
     Ids(Vec<u8>, usize),
 }
 
-struct BagBuilder {
+struct AttributeMapBuilder {
     promoted: Vec<(Presence, Texts)>,
     /// Of the keys without a column, and their values. For each row, how many it has.
     other_counts: Vec<u32>,
@@ -64,13 +64,13 @@ struct BagBuilder {
 
 impl GroupBuilder {
     pub fn new(layout: &Layout) -> Self {
-        let bag_builder = |bag| BagBuilder {
-            promoted: layout.promoted(bag).iter().map(|_| (Presence::default(), Texts::labels())).collect(),
+        let attribute_map_builder = |attribute_map| AttributeMapBuilder {
+            promoted: layout.promoted(attribute_map).iter().map(|_| (Presence::default(), Texts::labels())).collect(),
             other_counts: Vec::new(),
             others: [Texts::labels(), Texts::labels()],
         };
         let fixed = layout.fixed().iter().copied().map(FixedBuilder::new).collect();
-        Self { rows: 0, fixed, bags: Bag::ALL.map(bag_builder) }
+        Self { rows: 0, fixed, attribute_maps: AttributeMap::ALL.map(attribute_map_builder) }
     }
 
     pub fn rows(&self) -> usize {
@@ -81,10 +81,10 @@ impl GroupBuilder {
     pub fn clear(&mut self) {
         self.rows = 0;
         self.fixed.iter_mut().for_each(FixedBuilder::clear);
-        self.bags.iter_mut().for_each(BagBuilder::clear);
+        self.attribute_maps.iter_mut().for_each(AttributeMapBuilder::clear);
     }
 
-    pub fn append(&mut self, sources: &[&Source], places: &[Place]) {
+    pub fn append(&mut self, sources: &[&Source], places: &[RowRef]) {
         let is_used = |column| sources.iter().any(|source| source.table().fixed[column as usize].len() > 0);
         let mut used: Vec<_> = self.fixed.iter_mut().filter(|builder| is_used(builder.column)).collect();
         used.iter_mut().for_each(|builder| builder.presence.0.resize(self.rows, 0));
@@ -92,8 +92,8 @@ impl GroupBuilder {
             let rows = || block.iter().map(|place| (sources[place.source as usize], place.row as usize));
             rows().for_each(|(source, row)| source.table().warm(row));
             used.iter_mut().for_each(|builder| builder.append(rows()));
-            for (bag, builder) in Bag::ALL.into_iter().zip(&mut self.bags) {
-                rows().for_each(|(source, row)| builder.append(bag, source, row));
+            for (attribute_map, builder) in AttributeMap::ALL.into_iter().zip(&mut self.attribute_maps) {
+                rows().for_each(|(source, row)| builder.append(attribute_map, source, row));
             }
         }
         self.rows += places.len();
@@ -121,7 +121,8 @@ impl GroupBuilder {
 
     /// Each at least once.
     pub fn attribute_values(&self) -> impl Iterator<Item = &[u8]> {
-        let BagBuilder { promoted, others: [_, others], .. } = &self.bags[Bag::Attributes as usize];
+        let AttributeMapBuilder { promoted, others: [_, others], .. } =
+            &self.attribute_maps[AttributeMap::Attributes as usize];
         promoted.iter().map(|(_, values)| values).chain([others]).flat_map(Texts::distinct)
     }
 
@@ -130,11 +131,11 @@ impl GroupBuilder {
     }
 
     pub fn count_keys(&self, layout: &Layout, counts: &mut KeyCounts) {
-        for (bag, builder) in Bag::ALL.into_iter().zip(&self.bags) {
-            for (key, (_, values)) in layout.promoted(bag).iter().zip(&builder.promoted) {
-                counts.add(bag, key, values.len() as u64);
+        for (attribute_map, builder) in AttributeMap::ALL.into_iter().zip(&self.attribute_maps) {
+            for (key, (_, values)) in layout.promoted(attribute_map).iter().zip(&builder.promoted) {
+                counts.add(attribute_map, key, values.len() as u64);
             }
-            builder.others[0].iter().flat_map(str::from_utf8).for_each(|key| counts.add(bag, key, 1));
+            builder.others[0].iter().flat_map(str::from_utf8).for_each(|key| counts.add(attribute_map, key, 1));
         }
     }
 
@@ -151,15 +152,15 @@ impl GroupBuilder {
             chunks.push(chunk.finish()?);
             Ok(())
         };
-        for bag in &mut self.bags {
-            for (presence, values) in &mut bag.promoted {
+        for attribute_map in &mut self.attribute_maps {
+            for (presence, values) in &mut attribute_map.promoted {
                 encode(values, presence.levels(self.rows))?;
             }
             // A value could be NULL, so it lies one level deeper than its key.
-            let (mut definitions, repetitions) = map_levels(&bag.other_counts);
-            encode(&mut bag.others[0], Levels { definitions: &definitions, repetitions: &repetitions })?;
+            let (mut definitions, repetitions) = map_levels(&attribute_map.other_counts);
+            encode(&mut attribute_map.others[0], Levels { definitions: &definitions, repetitions: &repetitions })?;
             definitions.iter_mut().for_each(|level| *level *= 2);
-            encode(&mut bag.others[1], Levels { definitions: &definitions, repetitions: &repetitions })?;
+            encode(&mut attribute_map.others[1], Levels { definitions: &definitions, repetitions: &repetitions })?;
         }
         Ok(chunks)
     }
@@ -296,7 +297,7 @@ fn write_coded(integers: &[i64], chunk: &mut ChunkWriter) -> Result<()> {
     chunk.write_coded(&dictionary, known.len(), &codes)
 }
 
-impl BagBuilder {
+impl AttributeMapBuilder {
     fn clear(&mut self) {
         self.other_counts.clear();
         self.promoted.iter_mut().for_each(|(presence, _)| presence.0.clear());
@@ -305,8 +306,8 @@ impl BagBuilder {
         }
     }
 
-    fn append(&mut self, bag: Bag, source: &Source, row: usize) {
-        let (pairs, slots) = (source.table().bag(bag), &source.slots[bag as usize]);
+    fn append(&mut self, attribute_map: AttributeMap, source: &Source, row: usize) {
+        let (pairs, slots) = (source.table().attribute_map(attribute_map), &source.slots[attribute_map as usize]);
         let (position, mut others) = (self.other_counts.len(), 0);
         for pair in pairs.of_row(row) {
             if let Some(slot) = slots[pair.key as usize] {

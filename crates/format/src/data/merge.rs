@@ -10,16 +10,16 @@ use bytes::Bytes;
 use stratum_model::{Entry, Nanos, TimeRange};
 
 use super::{
-    Directory, GroupReader,
+    Footer, GroupReader,
     cover::Cover,
     layout::{KeyCounts, Layout},
     writer::{FileWriter, Purpose},
 };
 use crate::{
-    Bag, Column, EncodedFile, Fixed, FormatError, Rows,
+    AttributeMap, Column, EncodedFile, Fixed, FormatError, Rows,
     encoded::verified,
     names::first_where,
-    rows::{Place, SortKey, Source, sorted},
+    rows::{RowRef, SortKey, Source, sorted},
 };
 
 pub struct MergeOptions<'a> {
@@ -39,8 +39,8 @@ pub fn merge_files(inputs: &[(Arc<Entry>, Bytes)], options: &MergeOptions) -> Re
     let files = inputs.iter().map(|(entry, bytes)| WholeFile::open(entry, bytes)).collect::<Result<Vec<_>, _>>()?;
     let mut counts = KeyCounts::default();
     for file in &files {
-        for (bag, keys) in Bag::ALL.into_iter().zip(&file.directory.contents.key_counts) {
-            keys.iter().for_each(|(key, rows)| counts.add(bag, key, *rows));
+        for (attribute_map, keys) in AttributeMap::ALL.into_iter().zip(&file.footer.contents.key_counts) {
+            keys.iter().for_each(|(key, rows)| counts.add(attribute_map, key, *rows));
         }
     }
     let layout = Layout::choose(first.signal, &counts);
@@ -70,7 +70,7 @@ pub fn sample_times(inputs: &[(Arc<Entry>, Bytes)], count: u64) -> Result<Vec<Na
     let (time, mut sample) = (Column::Fixed(Fixed::Time), Vec::new());
     for (entry, bytes) in inputs {
         let file = WholeFile::open(entry, bytes)?;
-        for group in 0..file.directory.groups().len() {
+        for group in 0..file.footer.groups().len() {
             let times = file.reader(group, std::slice::from_ref(&time))?.read(&time)?;
             // From the middle of the stride: a group tends to start with a late row.
             let times = times.as_primitive::<TimestampNanosecondType>().values();
@@ -82,25 +82,24 @@ pub fn sample_times(inputs: &[(Arc<Entry>, Bytes)], count: u64) -> Result<Vec<Na
 
 /// A data file that is wholly in memory.
 struct WholeFile<'a> {
-    directory: Arc<Directory>,
+    footer: Arc<Footer>,
     bytes: &'a Bytes,
 }
 
 impl<'a> WholeFile<'a> {
     fn open(entry: &Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
-        let directory = verified(&entry.object, bytes, entry.directory)?;
-        Ok(Self { directory: Directory::decode_for_merging(entry, &directory)?.into(), bytes })
+        let footer = verified(&entry.object, bytes, entry.footer)?;
+        Ok(Self { footer: Footer::decode_for_merging(entry, &footer)?.into(), bytes })
     }
 
     fn rows(&self, group: usize) -> Result<Rows, FormatError> {
-        self.reader(group, &Directory::all_columns(self.directory.signal()))?.read_rows()
+        self.reader(group, &Footer::all_columns(self.footer.signal()))?.read_rows()
     }
 
     fn reader(&self, group: usize, columns: &[Column]) -> Result<GroupReader, FormatError> {
-        let fetch = |extent| Ok((extent, verified(self.directory.object(), self.bytes, extent)?));
-        let fetched: Result<Vec<_>, FormatError> =
-            self.directory.extents(group, columns).into_iter().map(fetch).collect();
-        let mut reader = GroupReader::new(self.directory.clone(), group);
+        let fetch = |extent| Ok((extent, verified(self.footer.object(), self.bytes, extent)?));
+        let fetched: Result<Vec<_>, FormatError> = self.footer.extents(group, columns).into_iter().map(fetch).collect();
+        let mut reader = GroupReader::new(self.footer.clone(), group);
         reader.supply(fetched?);
         Ok(reader)
     }
@@ -116,10 +115,15 @@ struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     fn at(file: &'a WholeFile, group: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
-        if group == file.directory.groups().len() {
+        if group == file.footer.groups().len() {
             return Ok(None);
         }
-        Ok(Some(Self { file, group, source: Source::new(file.rows(group)?, |bag, key| layout.slot(bag, key)), row: 0 }))
+        Ok(Some(Self {
+            file,
+            group,
+            source: Source::new(file.rows(group)?, |attribute_map, key| layout.slot(attribute_map, key)),
+            row: 0,
+        }))
     }
 
     fn last_key(&self) -> SortKey<'_> {
@@ -153,9 +157,9 @@ struct Outputs<'a> {
 }
 
 impl Outputs<'_> {
-    fn append(&mut self, sources: &[&Source], mut places: Vec<Place>) -> Result<(), FormatError> {
+    fn append(&mut self, sources: &[&Source], mut places: Vec<RowRef>) -> Result<(), FormatError> {
         places.retain(|place| place.time >= self.options.keep_since);
-        let mut by_window: BTreeMap<TimeRange, Vec<Place>> = BTreeMap::new();
+        let mut by_window: BTreeMap<TimeRange, Vec<RowRef>> = BTreeMap::new();
         let mut rest = &places[..];
         while let Some(first) = rest.first() {
             let window = (self.options.window_of)(first.time);
@@ -166,7 +170,7 @@ impl Outputs<'_> {
         by_window.into_iter().try_for_each(|(window, places)| self.append_to(window, sources, &places))
     }
 
-    fn append_to(&mut self, window: TimeRange, sources: &[&Source], mut places: &[Place]) -> Result<(), FormatError> {
+    fn append_to(&mut self, window: TimeRange, sources: &[&Source], mut places: &[RowRef]) -> Result<(), FormatError> {
         self.cover.iter_mut().for_each(|cover| cover.add(sources, places));
         let purpose = if self.cover.is_some() { Purpose::FirstMerge } else { Purpose::LaterMerge };
         while !places.is_empty() {

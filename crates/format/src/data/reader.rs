@@ -16,17 +16,17 @@ use stratum_model::{Extent, StoredSpan};
 
 use super::{
     chunk::Decoder,
-    directory::{Chunk, Directory, Group},
+    footer::{Chunk, Footer, Group},
     layout::Layout,
 };
 use crate::{
-    Bag, Column, Fixed, FormatError, Rows, Storage,
+    AttributeMap, Column, Fixed, FormatError, Rows, Storage,
     error::Damage,
     rows::{Cell, Pair, Pairs, Table, Values, id_to_number},
 };
 
 pub struct GroupReader {
-    directory: Arc<Directory>,
+    footer: Arc<Footer>,
     group: usize,
     /// In the order of the file.
     fetched: Vec<(Extent, Bytes)>,
@@ -35,25 +35,25 @@ pub struct GroupReader {
 }
 
 impl GroupReader {
-    pub fn new(directory: Arc<Directory>, group: usize) -> Self {
-        Self { directory, group, fetched: Vec::new(), selection: None }
+    pub fn new(footer: Arc<Footer>, group: usize) -> Self {
+        Self { footer, group, fetched: Vec::new(), selection: None }
     }
 
     /// A reader of only these rows, which are in order and not none.
-    pub fn of_rows(directory: Arc<Directory>, group: usize, rows: &[Range<u32>]) -> Self {
-        let all = directory.groups()[group].rows as usize;
+    pub fn of_rows(footer: Arc<Footer>, group: usize, rows: &[Range<u32>]) -> Self {
+        let all = footer.groups()[group].rows as usize;
         let ranges = rows.iter().map(|rows| rows.start as usize..rows.end as usize);
         let selection = Some(RowSelection::from_consecutive_ranges(ranges, all)).filter(|rows| rows.row_count() < all);
-        Self { selection, ..Self::new(directory, group) }
+        Self { selection, ..Self::new(footer, group) }
     }
 
     pub fn group(&self) -> &Group {
-        &self.directory.groups()[self.group]
+        &self.footer.groups()[self.group]
     }
 
     /// What is still to be supplied before `columns` can be read.
     pub fn missing<'a>(&self, columns: impl IntoIterator<Item = &'a Column>) -> Vec<Extent> {
-        let mut extents = self.directory.extents(self.group, columns);
+        let mut extents = self.footer.extents(self.group, columns);
         extents.retain(|&extent| self.bytes(extent).is_none());
         extents
     }
@@ -83,32 +83,32 @@ impl GroupReader {
         });
     }
 
-    /// Text comes as a dictionary array or a view array, ids as bytes, and a whole bag as a map.
+    /// Text comes as a dictionary array or a view array, ids as bytes, and a whole attribute map as a map.
     pub fn read(&self, column: &Column) -> Result<ArrayRef, FormatError> {
         let array = match column {
             Column::Fixed(fixed) => self.fixed(*fixed),
-            Column::Attribute(bag, key) => match self.layout().slot(*bag, key) {
-                Some(slot) => self.promoted(*bag, slot),
-                None => self.unpromoted(*bag, key),
+            Column::Attribute(attribute_map, key) => match self.layout().slot(*attribute_map, key) {
+                Some(slot) => self.promoted(*attribute_map, slot),
+                None => self.unpromoted(*attribute_map, key),
             },
-            Column::Whole(bag) => self.whole(*bag),
+            Column::Whole(attribute_map) => self.whole(*attribute_map),
         };
-        array.map_err(|damage| damage.of(self.directory.object()))
+        array.map_err(|damage| damage.of(self.footer.object()))
     }
 
-    /// Needs [`Directory::all_columns`].
+    /// Needs [`Footer::all_columns`].
     pub fn spans(&self) -> Result<Vec<StoredSpan>, FormatError> {
         let spans = self.read_rows()?.table().spans();
-        spans.ok_or_else(|| Damage::new("a span's columns disagree").of(self.directory.object()))
+        spans.ok_or_else(|| Damage::new("a span's columns disagree").of(self.footer.object()))
     }
 
     pub(crate) fn read_rows(&self) -> Result<Rows, FormatError> {
-        let table = self.table(self.layout().fixed(), &Bag::ALL);
-        table.map(Rows::from).map_err(|damage| damage.of(self.directory.object()))
+        let table = self.table(self.layout().fixed(), &AttributeMap::ALL);
+        table.map(Rows::from).map_err(|damage| damage.of(self.footer.object()))
     }
 
     fn layout(&self) -> &Layout {
-        &self.directory.contents.layout
+        &self.footer.contents.layout
     }
 
     fn fixed(&self, column: Fixed) -> Result<ArrayRef, Damage> {
@@ -118,10 +118,10 @@ impl GroupReader {
         self.leaf(self.layout().fixed_leaf(column), column.storage(), column.is_nullable())
     }
 
-    /// From the directory, with only the selected rows' services in the dictionary.
+    /// From the footer, with only the selected rows' services in the dictionary.
     fn services(&self) -> ArrayRef {
         let (mut names, mut keys) = (Vec::new(), Vec::with_capacity(self.rows()));
-        let mut stretches = self.group().stretches.iter().peekable();
+        let mut segments = self.group().segments.iter().peekable();
         let everything = [RowSelector::select(self.group().rows as usize)];
         let selectors: Vec<_> =
             self.selection.as_ref().map_or(everything.to_vec(), |rows| rows.iter().copied().collect());
@@ -129,24 +129,24 @@ impl GroupReader {
         for selector in selectors {
             let end = row + selector.row_count as u32;
             while !selector.skip && row < end {
-                while stretches.next_if(|stretch| stretch.end <= row).is_some() {}
-                let stretch = stretches.peek().expect("the stretches were checked to reach the last row");
-                if names.last() != Some(&stretch.service) {
-                    names.push(stretch.service);
+                while segments.next_if(|segment| segment.end <= row).is_some() {}
+                let segment = segments.peek().expect("the segments were checked to reach the last row");
+                if names.last() != Some(&segment.service) {
+                    names.push(segment.service);
                 }
-                let count = stretch.end.min(end) - row;
+                let count = segment.end.min(end) - row;
                 keys.extend(std::iter::repeat_n(names.len() as i32 - 1, count as usize));
                 row += count;
             }
             row = end;
         }
         let names =
-            StringArray::from_iter_values(names.into_iter().map(|name| self.directory.contents.services.get(name)));
+            StringArray::from_iter_values(names.into_iter().map(|name| self.footer.contents.services.get(name)));
         Arc::new(DictionaryArray::<Int32Type>::new(keys.into(), Arc::new(names)))
     }
 
-    fn promoted(&self, bag: Bag, slot: usize) -> Result<ArrayRef, Damage> {
-        self.leaf(self.layout().bag_leaves(bag).start + slot, Storage::Label, true)
+    fn promoted(&self, attribute_map: AttributeMap, slot: usize) -> Result<ArrayRef, Damage> {
+        self.leaf(self.layout().attribute_map_leaves(attribute_map).start + slot, Storage::Label, true)
     }
 
     fn leaf(&self, leaf: usize, storage: Storage, nullable: bool) -> Result<ArrayRef, Damage> {
@@ -158,8 +158,8 @@ impl GroupReader {
     }
 
     /// The keys that have no column, unless no row has any.
-    fn others(&self, bag: Bag) -> Result<Option<MapArray>, Damage> {
-        let [Some(keys), Some(values)] = self.group().chunks[self.layout().map_leaves(bag)] else {
+    fn others(&self, attribute_map: AttributeMap) -> Result<Option<MapArray>, Damage> {
+        let [Some(keys), Some(values)] = self.group().chunks[self.layout().map_leaves(attribute_map)] else {
             return Ok(None);
         };
         Ok(Some(self.decode(Decoder::for_map(), &[keys, values])?.as_map().clone()))
@@ -171,9 +171,9 @@ impl GroupReader {
         decoder.decode(&chunks, self.group().rows as usize, self.selection.as_ref())
     }
 
-    fn unpromoted(&self, bag: Bag, key: &str) -> Result<ArrayRef, Damage> {
+    fn unpromoted(&self, attribute_map: AttributeMap, key: &str) -> Result<ArrayRef, Damage> {
         let absent = || Ok(new_null_array(&DataType::Utf8View, self.rows()));
-        let Some(map) = self.others(bag)? else { return absent() };
+        let Some(map) = self.others(attribute_map)? else { return absent() };
         let keys = map.keys().as_dictionary::<Int32Type>();
         let is_wanted: Vec<bool> = keys.values().as_string::<i32>().iter().map(|other| other == Some(key)).collect();
         if !is_wanted.contains(&true) {
@@ -187,12 +187,13 @@ impl GroupReader {
         Ok(Arc::new(map.value_offsets().windows(2).map(value_of).collect::<StringViewArray>()))
     }
 
-    fn whole(&self, bag: Bag) -> Result<ArrayRef, Damage> {
-        let table = self.table(if bag == Bag::Resource { &[Fixed::Host] } else { &[] }, &[bag])?;
+    fn whole(&self, attribute_map: AttributeMap) -> Result<ArrayRef, Damage> {
+        let table =
+            self.table(if attribute_map == AttributeMap::Resource { &[Fixed::Host] } else { &[] }, &[attribute_map])?;
         let names = MapFieldNames { entry: "key_value".into(), key: "key".into(), value: "value".into() };
         let mut map = MapBuilder::new(Some(names), StringBuilder::new(), StringBuilder::new());
         for row in 0..self.rows() {
-            for (key, value) in table.sorted_pairs(bag, row) {
+            for (key, value) in table.sorted_pairs(attribute_map, row) {
                 map.keys().append_value(key);
                 map.values().append_value(value);
             }
@@ -201,8 +202,8 @@ impl GroupReader {
         Ok(Arc::new(map.finish()))
     }
 
-    fn table(&self, columns: &[Fixed], bags: &[Bag]) -> Result<Table, Damage> {
-        let mut table = Table::new(self.directory.signal());
+    fn table(&self, columns: &[Fixed], attribute_maps: &[AttributeMap]) -> Result<Table, Damage> {
+        let mut table = Table::new(self.footer.signal());
         let has_values = |column: Fixed| self.group().chunks[self.layout().fixed_leaf(column)].is_some();
         for &column in columns.iter().filter(|&&column| has_values(column) || !column.is_nullable()) {
             let array = self.fixed(column)?;
@@ -214,22 +215,22 @@ impl GroupReader {
                 Storage::Id(_) => Values::Ids(ids::<16>(&array)),
             };
         }
-        for &bag in bags {
-            table.bags[bag as usize] = self.pairs(bag, &mut table)?;
+        for &attribute_map in attribute_maps {
+            table.attribute_maps[attribute_map as usize] = self.pairs(attribute_map, &mut table)?;
         }
         Ok(table)
     }
 
-    fn pairs(&self, bag: Bag, table: &mut Table) -> Result<Pairs, Damage> {
+    fn pairs(&self, attribute_map: AttributeMap, table: &mut Table) -> Result<Pairs, Damage> {
         let mut keys = Vec::new();
         let mut columns = Vec::new();
-        for (slot, key) in self.layout().promoted(bag).iter().enumerate() {
-            if self.group().chunks[self.layout().bag_leaves(bag).start + slot].is_some() {
+        for (slot, key) in self.layout().promoted(attribute_map).iter().enumerate() {
+            if self.group().chunks[self.layout().attribute_map_leaves(attribute_map).start + slot].is_some() {
                 keys.push(table.store(key));
-                columns.push(self.promoted(bag, slot)?);
+                columns.push(self.promoted(attribute_map, slot)?);
             }
         }
-        let others = self.others(bag)?.map(|map| {
+        let others = self.others(attribute_map)?.map(|map| {
             let other_keys = map.keys().as_dictionary::<Int32Type>();
             let first = keys.len() as u32;
             keys.extend(store_all(table, other_keys.values().as_string()));

@@ -1,4 +1,4 @@
-//! The pages are our own work, so Parquet's stock reader checks them, and all that the footer says of them.
+//! The pages are our own work, so Parquet's stock reader checks them, and all that Parquet's footer says of them.
 
 use arrow::{
     array::{Array, AsArray, RecordBatch},
@@ -103,5 +103,5 @@ fn the_footer_bounds_times_and_services_and_filters_traces() {
 
     let traces = file.get_row_group_column_bloom_filter(0, 5).unwrap().unwrap();
     assert!(sent.iter().flat_map(|log| log.trace_id).all(|id| traces.check(&id.0[..])));
-    assert!((0..1000u128).filter(|stranger| traces.check(&stranger.to_le_bytes()[..])).count() < 100);
+    assert!((0..1000u128).filter(|absent| traces.check(&absent.to_le_bytes()[..])).count() < 100);
 }

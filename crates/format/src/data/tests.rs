@@ -75,12 +75,12 @@ fn data_of(outputs: Vec<EncodedFile>) -> Vec<Stored> {
 
 fn each_group((entry, bytes): &Stored, mut visit: impl FnMut(GroupReader)) {
     let slice = |extent: Extent| bytes.slice(extent.range().start as usize..extent.range().end as usize);
-    let directory = Arc::new(Directory::decode(entry, &slice(entry.directory)).unwrap());
-    for group in 0..directory.groups().len() {
-        let extents = directory.extents(group, &Directory::all_columns(entry.signal));
+    let footer = Arc::new(Footer::decode(entry, &slice(entry.footer)).unwrap());
+    for group in 0..footer.groups().len() {
+        let extents = footer.extents(group, &Footer::all_columns(entry.signal));
         let fetched: Vec<_> = extents.into_iter().map(|extent| (extent, slice(extent))).collect();
         assert!(fetched.iter().all(|(extent, bytes)| extent.matches(bytes)));
-        let mut reader = GroupReader::new(directory.clone(), group);
+        let mut reader = GroupReader::new(footer.clone(), group);
         reader.supply(fetched);
         visit(reader);
     }
@@ -116,13 +116,13 @@ fn spans_come_back_as_they_were_sent() {
 }
 
 #[test]
-fn a_merge_leaves_no_trace_of_haste() {
+fn a_merge_leaves_no_trace_of_a_degraded_flush() {
     let (sent, batches) = random_batches(4, 20_000);
-    let [usual, hasty] = [encode_file, encode_file_in_haste].map(|encode| stored(&encode(&batches).unwrap()));
-    assert_ne!(usual.1, hasty.1);
-    assert_same(read_spans(&hasty), sent);
+    let [usual, degraded] = [encode_file, encode_degraded_file].map(|encode| stored(&encode(&batches).unwrap()));
+    assert_ne!(usual.1, degraded.1);
+    assert_same(read_spans(&degraded), sent);
     let merged = |file| merge_files(&[file], &hourly(0, u64::MAX)).unwrap().into_iter().map(|output| output.bytes);
-    assert!(merged(usual).eq(merged(hasty)));
+    assert!(merged(usual).eq(merged(degraded)));
 }
 
 #[test]
@@ -146,13 +146,13 @@ fn an_attribute_reads_alike_from_its_column_and_from_the_map() {
             reader.keep(&(0..reader.rows()).map(|row| row % 1000 < 30).collect::<BooleanBuffer>());
             let spans = reader.spans().unwrap();
             for key in ["common", "unique", "absent", &spans[0].1.attributes[1].0] {
-                let values = reader.read(&Column::attribute(Bag::Attributes, key)).unwrap();
+                let values = reader.read(&Column::attribute(AttributeMap::Attributes, key)).unwrap();
                 let values = cast(&values, &DataType::Utf8).unwrap();
                 let found: Vec<_> = values.as_string::<i32>().iter().map(|text| text.map(str::to_owned)).collect();
                 let expected = spans.iter().map(|(_, span)| attribute(&span.attributes, key).map(Value::to_text));
                 assert_eq!(found, expected.collect::<Vec<_>>());
             }
-            let whole = reader.read(&Column::Whole(Bag::Resource)).unwrap();
+            let whole = reader.read(&Column::Whole(AttributeMap::Resource)).unwrap();
             assert_eq!(whole.data_type(), &super::layout::string_map_type());
             assert_eq!(
                 whole.as_map().keys().len(),
@@ -206,11 +206,11 @@ fn a_merged_index_places_every_trace_to_the_second() {
         for (origin, span) in sent.iter().step_by(53) {
             let key = Key::of_trace(span.trace_id);
             let (entry, bytes) = parts.iter().find(|(entry, _)| entry.part.contains(key.position())).unwrap();
-            let index = IndexDirectory::decode(entry, slice(bytes, entry.directory)).unwrap();
+            let index = IndexFooter::decode(entry, slice(bytes, entry.footer)).unwrap();
             assert!(Bloom::decode(slice(bytes, index.trace_filter().unwrap())).may_contain(key));
             let block = index.block_of(key).unwrap();
             let service = &attribute(&origin.resource, "service.name").unwrap().to_text();
-            let expected = Sighting { key, service, times: TimeRange::window(span.start, SECOND) };
+            let expected = IndexHit { key, service, times: TimeRange::window(span.start, SECOND) };
             assert_eq!(index.find(block, slice(bytes, index.extent(block)), &[key]).unwrap(), [expected]);
         }
     }
@@ -224,7 +224,7 @@ fn a_merged_rollup_counts_every_row_once_at_each_grain() {
     for parts in merged {
         let mut totals = [0; 4];
         for (entry, bytes) in &parts {
-            let rollup = RollupDirectory::decode(entry, slice(bytes, entry.directory)).unwrap();
+            let rollup = RollupFooter::decode(entry, slice(bytes, entry.footer)).unwrap();
             for block in rollup.blocks() {
                 let counts = rollup.counts(block, slice(bytes, block.extent), &[TimeRange::ALL], |_| true).unwrap();
                 totals[block.grain as usize] += counts.weights().sum::<i64>() as usize;

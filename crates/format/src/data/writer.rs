@@ -1,4 +1,4 @@
-//! Writes rows that are already in order as one Parquet file, and its directory.
+//! Writes rows that are already in order as one Parquet file, and our footer.
 
 use std::sync::Arc;
 
@@ -12,15 +12,15 @@ use stratum_model::{Extent, Kind, Part, ServiceRange, Signal, TimeRanges};
 
 use super::{
     chunk_writer::Paging,
-    directory::{Chunk, Contents, Filters, Group, StoredStretch, slice_length},
     filter,
+    footer::{Chunk, Contents, Filters, Group, StoredSegment, slice_length},
     gather::{GroupBuilder, bounds},
     layout::{KeyCounts, Layout},
 };
 use crate::{
-    Bag, EncodedFile, Fixed, FormatError, Outcomes,
+    AttributeMap, EncodedFile, Fixed, FormatError, Severities,
     names::Names,
-    rows::{Place, Source},
+    rows::{RowRef, Source},
     sealed,
 };
 
@@ -40,7 +40,7 @@ pub(super) enum Purpose {
     /// The file lives for seconds, so the time to write it matters more than its size.
     Flush,
     /// Writes are being refused for want of that time.
-    HastyFlush,
+    DegradedFlush,
     /// The file is likely to be merged again.
     FirstMerge,
     LaterMerge,
@@ -54,7 +54,7 @@ pub(super) struct FileWriter {
     /// Bytes of text, before compression.
     open_weight: usize,
     /// Their times are known only when the group closes.
-    open_stretches: Vec<StoredStretch>,
+    open_segments: Vec<StoredSegment>,
     filters: Filters,
     groups: Vec<Group>,
     /// By group. They are written together at the end, to be read together.
@@ -67,7 +67,7 @@ impl FileWriter {
     pub fn new(layout: Layout, purpose: Purpose) -> Result<Self, FormatError> {
         let (zstd_level, filters) = match purpose {
             Purpose::Flush => (1, Filters::Ids),
-            Purpose::HastyFlush => (1, Filters::Nothing),
+            Purpose::DegradedFlush => (1, Filters::Nothing),
             Purpose::FirstMerge => (1, Filters::Words),
             Purpose::LaterMerge => (3, Filters::Words),
         };
@@ -83,7 +83,7 @@ impl FileWriter {
         Ok(Self {
             paging: Paging { zstd_level, rows_max },
             open_weight: 0,
-            open_stretches: Vec::new(),
+            open_segments: Vec::new(),
             open_group: GroupBuilder::new(&layout),
             filters,
             groups: Vec::new(),
@@ -100,9 +100,9 @@ impl FileWriter {
     }
 
     /// Takes rows up to the end of the open row group, and returns the rest.
-    pub fn append<'p>(&mut self, sources: &[&Source], places: &'p [Place]) -> Result<&'p [Place], FormatError> {
+    pub fn append<'p>(&mut self, sources: &[&Source], places: &'p [RowRef]) -> Result<&'p [RowRef], FormatError> {
         let mut rest = places;
-        while let count @ 1.. = self.admit_stretch(sources, rest) {
+        while let count @ 1.. = self.admit_segment(sources, rest) {
             rest = &rest[count..];
         }
         self.open_group.append(sources, &places[..places.len() - rest.len()]);
@@ -113,14 +113,14 @@ impl FileWriter {
     }
 
     /// Counts the first stretch of `places` into the open group, as far as it fits, and says how many rows did.
-    fn admit_stretch(&mut self, sources: &[&Source], places: &[Place]) -> usize {
+    fn admit_segment(&mut self, sources: &[&Source], places: &[RowRef]) -> usize {
         let Some(first) = places.first() else { return 0 };
-        let outcome = |place: &Place| sources[place.source as usize].table().outcome_at(place.row as usize);
-        let kind = |place: &Place| {
-            (sources[place.source as usize].table().service_at(place.row as usize), outcome(place).is_error())
+        let severity = |place: &RowRef| sources[place.source as usize].table().severity_at(place.row as usize);
+        let kind = |place: &RowRef| {
+            (sources[place.source as usize].table().service_at(place.row as usize), severity(place).is_error())
         };
         let (service, is_error) = kind(first);
-        let last = self.open_stretches.last().copied();
+        let last = self.open_segments.last().copied();
         let rows = last.map_or(0, |last| last.end as usize);
         if rows >= GROUP_ROWS_MIN && last.is_some_and(|last| self.services.get(last.service) != service) {
             return 0;
@@ -128,18 +128,19 @@ impl FileWriter {
 
         let rows_max = if self.layout.signal == Signal::Spans { SPAN_GROUP_ROWS_MAX } else { Group::ROWS_MAX };
         let length = places.partition_point(|place| kind(place) == (service, is_error)).min(rows_max - rows);
-        let (mut count, mut outcomes) = (0, Outcomes::default());
+        let (mut count, mut severities) = (0, Severities::default());
         while count < length && self.open_weight < GROUP_WEIGHT_MAX {
             let place = &places[count];
             self.open_weight += sources[place.source as usize].weight(place.row);
-            (count, outcomes) = (count + 1, outcomes.with(outcome(place)));
+            (count, severities) = (count + 1, severities.with(severity(place)));
         }
         if count > 0 {
             let (service, end) = (self.services.push(service), (rows + count) as u32);
-            let goes_on =
-                |last: &mut StoredStretch| last.service == service && last.outcomes.meets(Outcomes::ERRORS) == is_error;
-            outcomes.0 |= self.open_stretches.pop_if(goes_on).map_or(0, |last| last.outcomes.0);
-            self.open_stretches.push(StoredStretch { service, end, outcomes, times: [0; 2] });
+            let goes_on = |last: &mut StoredSegment| {
+                last.service == service && last.severities.meets(Severities::ERRORS) == is_error
+            };
+            severities.0 |= self.open_segments.pop_if(goes_on).map_or(0, |last| last.severities.0);
+            self.open_segments.push(StoredSegment { service, end, severities, times: [0; 2] });
         }
         count
     }
@@ -159,7 +160,7 @@ impl FileWriter {
             let has_values = column.compression() != Compression::UNCOMPRESSED;
             has_values.then_some(Chunk { extent, has_dictionary: column.dictionary_page_offset().is_some() })
         });
-        self.groups.push(describe(&self.open_group, std::mem::take(&mut self.open_stretches), chunks.collect()));
+        self.groups.push(describe(&self.open_group, std::mem::take(&mut self.open_segments), chunks.collect()));
         self.open_group.count_keys(&self.layout, &mut self.key_counts);
         self.blooms.push(filter::of_group(&self.open_group, self.filters));
         self.open_group.clear();
@@ -169,7 +170,7 @@ impl FileWriter {
 
     /// There must be at least one row.
     pub fn finish(mut self) -> Result<EncodedFile, FormatError> {
-        if !self.open_stretches.is_empty() {
+        if !self.open_segments.is_empty() {
             self.close_group()?;
         }
         let mut write = |bytes: &[u8]| {
@@ -179,10 +180,10 @@ impl FileWriter {
         for (group, bloom) in self.groups.iter_mut().zip(&self.blooms) {
             group.filter = bloom.as_deref().map(&mut write).transpose()?;
         }
-        let key_counts = Bag::ALL.map(|bag| self.key_counts.most_frequent(bag));
+        let key_counts = AttributeMap::ALL.map(|attribute_map| self.key_counts.most_frequent(attribute_map));
         let Self { layout, services, filters, groups, .. } = self;
         let contents = Contents { layout, key_counts, services, filters, groups };
-        let directory = write(&sealed::seal(&contents))?;
+        let footer = write(&sealed::seal(&contents))?;
 
         let Contents { groups, services, .. } = &contents;
         let mut bytes = self.parquet.into_inner()?;
@@ -195,22 +196,22 @@ impl FileWriter {
             rows: groups.iter().map(|group| u64::from(group.rows)).sum(),
             times: TimeRanges::covering(groups.iter().flat_map(|group| group.times.ranges()).copied()),
             services: ServiceRange::new(services.get(0), services.get(services.len() as u32 - 1)),
-            directory,
+            footer,
         })
     }
 }
 
-fn describe(group: &GroupBuilder, mut stretches: Vec<StoredStretch>, chunks: Vec<Option<Chunk>>) -> Group {
+fn describe(group: &GroupBuilder, mut segments: Vec<StoredSegment>, chunks: Vec<Option<Chunk>>) -> Group {
     let row_times = group.integers(Fixed::Time);
     let times = TimeRanges::of_times(row_times.iter().copied());
     let hull = times.hull();
     let slice = |row: u32| (row_times[row as usize].abs_diff(hull.min) / slice_length(hull)) as u8;
     let mut rows = 0;
-    for stretch in &mut stretches {
-        stretch.times = [slice(rows), slice(stretch.end - 1)];
-        rows = stretch.end;
+    for segment in &mut segments {
+        segment.times = [slice(rows), slice(segment.end - 1)];
+        rows = segment.end;
     }
     let (shortest, longest) = bounds(group.integers(Fixed::Duration));
     let durations = (shortest <= longest).then_some(shortest..=longest);
-    Group { rows, times, durations, stretches, filter: None, chunks }
+    Group { rows, times, durations, segments, filter: None, chunks }
 }

@@ -10,7 +10,7 @@ use super::{
     writer::IndexWriter,
 };
 use crate::{
-    Bag, EncodedFile, Fixed, Key,
+    AttributeMap, EncodedFile, Fixed, Key,
     names::Numbering,
     rows::{Cell, Pair, Source},
 };
@@ -50,8 +50,8 @@ struct Sight {
 /// Empty texts can share a cell whatever they are for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
-    Name(Bag),
-    Value(Bag),
+    Name(AttributeMap),
+    Value(AttributeMap),
 }
 
 impl Seen {
@@ -107,19 +107,19 @@ impl IndexBuilder {
             Key::for_each_id(table.bytes(table.cell(Fixed::Body, row)), &mut add);
         }
         let host = table.cell(Fixed::Host, row);
-        if host != Cell::NULL && is_new(host, Role::Value(Bag::Resource)) {
+        if host != Cell::NULL && is_new(host, Role::Value(AttributeMap::Resource)) {
             add(Key::of_resource_value(table.str(host)));
         }
-        for bag in Bag::ALL {
-            let pairs = table.bag(bag);
+        for attribute_map in AttributeMap::ALL {
+            let pairs = table.attribute_map(attribute_map);
             for &Pair { key, value } in pairs.of_row(row) {
-                if is_new(pairs.keys[key as usize], Role::Name(bag)) {
-                    add(Key::of_name(bag, table.str(pairs.keys[key as usize])));
+                if is_new(pairs.keys[key as usize], Role::Name(attribute_map)) {
+                    add(Key::of_name(attribute_map, table.str(pairs.keys[key as usize])));
                 }
-                match bag {
-                    _ if !is_new(value, Role::Value(bag)) => {}
-                    Bag::Resource => add(Key::of_resource_value(table.str(value))),
-                    Bag::Attributes => Key::for_each_id(table.bytes(value), &mut add),
+                match attribute_map {
+                    _ if !is_new(value, Role::Value(attribute_map)) => {}
+                    AttributeMap::Resource => add(Key::of_resource_value(table.str(value))),
+                    AttributeMap::Attributes => Key::for_each_id(table.bytes(value), &mut add),
                 }
             }
         }

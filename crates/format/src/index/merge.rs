@@ -6,7 +6,7 @@ use bytes::Bytes;
 use stratum_model::{Entry, Part, TimeRanges};
 
 use super::{
-    IndexDirectory,
+    IndexFooter,
     posting::{Posting, normalise},
     writer::IndexWriter,
 };
@@ -21,9 +21,9 @@ pub fn merge_indexes(inputs: &[(Arc<Entry>, Bytes)], cut: bool) -> Result<Vec<En
     let mut services = Numbering::default();
     let mut cursors = Vec::new();
     for (entry, bytes) in inputs {
-        let directory = IndexDirectory::decode(entry, &verified(&entry.object, bytes, entry.directory)?)?;
-        let services = directory.contents.services.iter().map(|name| services.number(name)).collect();
-        cursors.push(Cursor { entry, bytes, directory, services, next_block: 0, unmerged: Vec::new() });
+        let footer = IndexFooter::decode(entry, &verified(&entry.object, bytes, entry.footer)?)?;
+        let services = footer.contents.services.iter().map(|name| services.number(name)).collect();
+        cursors.push(Cursor { entry, bytes, footer, services, next_block: 0, unmerged: Vec::new() });
     }
     let parts: Vec<Part> = first.part.divide(if cut { PARTS_PER_CUT } else { 1 }).collect();
     let mut writers: Vec<_> = parts.into_iter().map(|part| IndexWriter::new(first.signal, part)).collect();
@@ -49,7 +49,7 @@ pub fn merge_indexes(inputs: &[(Arc<Entry>, Bytes)], cut: bool) -> Result<Vec<En
 struct Cursor<'a> {
     entry: &'a Entry,
     bytes: &'a Bytes,
-    directory: IndexDirectory,
+    footer: IndexFooter,
     /// The output's number for each of this input's.
     services: Vec<u32>,
     next_block: usize,
@@ -58,9 +58,9 @@ struct Cursor<'a> {
 
 impl Cursor<'_> {
     fn fill(&mut self) -> Result<(), FormatError> {
-        while self.unmerged.is_empty() && self.next_block < self.directory.contents.blocks.len() {
-            let bytes = verified(&self.entry.object, self.bytes, self.directory.extent(self.next_block))?;
-            self.unmerged = self.directory.postings(self.next_block, &bytes, |_| true)?;
+        while self.unmerged.is_empty() && self.next_block < self.footer.contents.blocks.len() {
+            let bytes = verified(&self.entry.object, self.bytes, self.footer.extent(self.next_block))?;
+            self.unmerged = self.footer.postings(self.next_block, &bytes, |_| true)?;
             self.next_block += 1;
         }
         Ok(())

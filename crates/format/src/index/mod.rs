@@ -8,12 +8,12 @@
 
 mod block;
 mod builder;
-mod directory;
+mod footer;
 mod merge;
 mod posting;
 
 mod writer;
 
 pub(crate) use builder::IndexBuilder;
-pub use directory::{IndexDirectory, Sighting};
+pub use footer::{IndexFooter, IndexHit};
 pub use merge::merge_indexes;

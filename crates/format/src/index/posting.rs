@@ -92,7 +92,7 @@ mod tests {
     }
 
     #[test]
-    fn the_denser_the_day_the_more_sightings_stay_exact() {
+    fn the_denser_the_day_the_more_hits_stay_exact() {
         check(1, 24, 24);
         check(1, 1_000, 10);
         check(16, 1_000, 10);

@@ -2,14 +2,14 @@
 
 use stratum_model::{Kind, Part, Signal, TimeRanges};
 
-use super::{block, directory::Contents, posting::Posting};
+use super::{block, footer::Contents, posting::Posting};
 use crate::{
     Bloom, EncodedFile, Key, KeyClass,
     encoded::{Blocks, Description},
     names::Names,
 };
 
-/// About 16 kB: read and searched in far less time than a request takes, and 2,500 of them make a 40 kB directory.
+/// About 16 kB: read and searched in far less time than a request takes, and 2,500 of them make a 40 kB footer.
 const BLOCK_POSTINGS: usize = 4096;
 /// A trace search looks up twenty traces in every object. Where a filter of about a megabyte can answer for a whole
 /// object, it saves nearly all of those reads.

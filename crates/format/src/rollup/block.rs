@@ -11,7 +11,7 @@ use stratum_model::{Nanos, SpanKind, TimeRange};
 
 use super::Grain;
 use crate::{
-    Fixed, Outcome,
+    Fixed, Severity,
     error::Damage,
     names::Names,
     sealed::{self, Packed},
@@ -24,7 +24,7 @@ pub(super) struct Series {
     /// Empty and zero for logs.
     pub name: u32,
     pub kind: u8,
-    pub outcome: Outcome,
+    pub severity: Severity,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +53,7 @@ struct Heads {
     is_next_service: Vec<bool>,
     is_next_name: Vec<bool>,
     kinds: Vec<u8>,
-    outcomes: Vec<Outcome>,
+    severities: Vec<Severity>,
     cells: Vec<u32>,
 }
 
@@ -67,7 +67,7 @@ pub(super) fn encode(cells: &[Cell], series: &[Series], names: &Names, grain: Gr
         heads.is_next_service.push(heads.services.push(names.get(series.service)) as usize == services);
         heads.is_next_name.push(heads.names.push(names.get(series.name)) as usize == span_names);
         heads.kinds.push(series.kind);
-        heads.outcomes.push(series.outcome);
+        heads.severities.push(series.severity);
         heads.cells.push(of_series.len() as u32);
         let mut before = start;
         steps.extend(
@@ -108,7 +108,8 @@ impl Counts {
         let heads: Heads = sealed::decompress(&block.heads, 0)?;
         let (steps, counts) = (block.steps.unpack()?, block.counts.unpack()?);
         let total: u64 = heads.cells.iter().map(|&cells| u64::from(cells)).sum();
-        let lengths = [heads.is_next_service.len(), heads.is_next_name.len(), heads.kinds.len(), heads.outcomes.len()];
+        let lengths =
+            [heads.is_next_service.len(), heads.is_next_name.len(), heads.kinds.len(), heads.severities.len()];
         let is_sound = lengths == [heads.cells.len(); 4] && [steps.len(), counts.len()] == [total as usize; 2];
         Damage::check(is_sound, "a rollup block's fields differ in length")?;
 
@@ -132,7 +133,12 @@ impl Counts {
                 }
             }
             if cells.len() > before {
-                series.push(Series { service, name, kind: heads.kinds[position], outcome: heads.outcomes[position] });
+                series.push(Series {
+                    service,
+                    name,
+                    kind: heads.kinds[position],
+                    severity: heads.severities[position],
+                });
             }
         }
         Ok(Self { services: heads.services, names: heads.names, series, cells })
@@ -170,7 +176,7 @@ impl Counts {
             Fixed::Service => Some(self.services.get(series.service)),
             Fixed::Name => Some(self.names.get(series.name)),
             Fixed::Kind => Some(SpanKind::from_number(series.kind.into()).name()),
-            _ => series.outcome.name(),
+            _ => series.severity.name(),
         };
         let values: StringArray = self.series.iter().map(value).collect();
         // NULL must be in the keys: Arrow's cast to views takes a NULL among the values for empty text.

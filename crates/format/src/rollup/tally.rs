@@ -7,19 +7,19 @@ use bytes::Bytes;
 use stratum_model::{Entry, Kind, Nanos, Part, ServiceRange, Signal, SpanKind, TimeRange, TimeRanges};
 
 use super::{
-    Grain, RollupBlock, RollupDirectory,
+    Grain, RollupBlock, RollupFooter,
     block::{self, Cell, Series},
 };
 use crate::{
-    EncodedFile, Fixed, FormatError, Outcome,
+    EncodedFile, Fixed, FormatError, Severity,
     encoded::{Blocks, Description, verified},
     names::Numbering,
     rows::Source,
 };
 
-/// Cells are cut by time into stretches, and each stretch by service into blocks. So one moment of every service is
-/// one stretch, and one service over a long time is one block of each.
-const STRETCH_CELLS: usize = 65_536;
+/// Cells are cut by time into segments, and each segment by service into blocks. So one moment of every service is
+/// one segment, and one service over a long time is one block of each.
+const SEGMENT_CELLS: usize = 65_536;
 const BLOCK_CELLS: usize = 2_048;
 
 #[derive(Default)]
@@ -49,15 +49,15 @@ impl Tally {
                     (self.names.number(text(Fixed::Name)), kind as u8)
                 }
             };
-            let series = Series { service, name, kind, outcome: table.outcome_at(row) };
+            let series = Series { service, name, kind, severity: table.severity_at(row) };
             let number = last.filter(|last| last.0 == series).map_or_else(|| self.number(series), |last| last.1);
             last = Some((series, number));
-            self.count(number, series.outcome, table.time_at(row));
+            self.count(number, series.severity, table.time_at(row));
         }
     }
 
-    fn count(&mut self, series: u32, outcome: Outcome, time: Nanos) {
-        if outcome.is_error() {
+    fn count(&mut self, series: u32, severity: Severity, time: Nanos) {
+        if severity.is_error() {
             self.cells.entry((Grain::Exact, true)).or_default().push(Cell { series, time, count: 1 });
         }
         let second = start_of(Grain::Second, time);
@@ -84,7 +84,7 @@ impl Tally {
         for grain in [Grain::Second, Grain::Minute, Grain::Hour] {
             cells.iter_mut().for_each(|cell| cell.time = start_of(grain, cell.time));
             add_up(&mut cells);
-            let (errors, others) = cells.iter().partition(|cell| self.series[cell.series as usize].outcome.is_error());
+            let (errors, others) = cells.iter().partition(|cell| self.series[cell.series as usize].severity.is_error());
             self.cells.extend([((grain, true), errors), ((grain, false), others)]);
         }
         self.sort_series();
@@ -104,7 +104,7 @@ impl Tally {
 
     /// The grains in `part`, if they have any cells.
     fn write(&mut self, signal: Signal, times: &TimeRanges, part: Part) -> Option<EncodedFile> {
-        let (mut blocks, mut directory, mut rows) = (Blocks::default(), Vec::new(), 0);
+        let (mut blocks, mut footer, mut rows) = (Blocks::default(), Vec::new(), 0);
         // Errors together, since a count of errors reads a little of each grain.
         let mut sections: Vec<_> =
             self.cells.iter_mut().filter(|((grain, _), _)| part.contains(*grain as u32)).collect();
@@ -112,21 +112,21 @@ impl Tally {
         for (&(grain, is_of_errors), cells) in sections {
             cells.sort_by_key(|cell| cell.time);
             let mut rest = &cells[..];
-            while let Some(last) = rest.get(STRETCH_CELLS).or(rest.last()) {
-                let mut stretch = rest.split_off(..rest.partition_point(|cell| cell.time <= last.time))?.to_vec();
-                add_up(&mut stretch);
-                rows += stretch.len() as u64;
-                for cells in stretch.chunks(BLOCK_CELLS) {
+            while let Some(last) = rest.get(SEGMENT_CELLS).or(rest.last()) {
+                let mut segment = rest.split_off(..rest.partition_point(|cell| cell.time <= last.time))?.to_vec();
+                add_up(&mut segment);
+                rows += segment.len() as u64;
+                for cells in segment.chunks(BLOCK_CELLS) {
                     let times = cells.iter().fold(TimeRange::EMPTY, |times, cell| times.hull(TimeRange::at(cell.time)));
                     let service = |cell: &Cell| self.names.names.get(self.series[cell.series as usize].service);
                     let services = ServiceRange::new(service(&cells[0]), service(&cells[cells.len() - 1]));
                     let extent = blocks.push(&block::encode(cells, &self.series, &self.names.names, grain, times.min));
-                    directory.push(RollupBlock { grain, is_of_errors, times, services, extent });
+                    footer.push(RollupBlock { grain, is_of_errors, times, services, extent });
                 }
             }
         }
         let description = Description { kind: Kind::Rollup, signal, rows, times: times.clone(), part };
-        (rows > 0).then(|| blocks.finish(&directory, description))
+        (rows > 0).then(|| blocks.finish(&footer, description))
     }
 }
 
@@ -149,10 +149,10 @@ pub fn merge_rollups(inputs: &[(Arc<Entry>, Bytes)], cut: bool) -> Result<Vec<En
     let Some((first, _)) = inputs.first() else { return Ok(Vec::new()) };
     let mut tally = Tally::default();
     for (entry, bytes) in inputs {
-        let directory = RollupDirectory::decode(entry, &verified(&entry.object, bytes, entry.directory)?)?;
-        for block in directory.blocks() {
+        let footer = RollupFooter::decode(entry, &verified(&entry.object, bytes, entry.footer)?)?;
+        for block in footer.blocks() {
             let counts =
-                directory.counts(block, &verified(&entry.object, bytes, block.extent)?, &[block.times], |_| true)?;
+                footer.counts(block, &verified(&entry.object, bytes, block.extent)?, &[block.times], |_| true)?;
             let mut renumber = |series: &Series| {
                 let service = tally.names.number(counts.services.get(series.service));
                 let name = tally.names.number(counts.names.get(series.name));

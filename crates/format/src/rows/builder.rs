@@ -7,11 +7,11 @@ use stratum_model::{Attributes, Level, Log, Origin, Signal, Span, UNKNOWN_SERVIC
 
 use super::{Cell, Pair, Rows, Table, Values, details, id_to_number};
 use crate::{
-    Bag, Fixed,
+    AttributeMap, Fixed,
     column::{HOST_KEY, SERVICE_KEY},
 };
 
-/// Directories and indexes list the services. A longer name is whole only in `resource['service.name']`.
+/// Footers and indexes list the services. A longer name is whole only in `resource['service.name']`.
 const SERVICE_BYTES_MAX: usize = 255;
 
 pub struct RowsBuilder {
@@ -19,7 +19,7 @@ pub struct RowsBuilder {
     /// Those that are complete.
     rows: usize,
     shared: SharedCells,
-    /// The number of each key seen so far, by bag.
+    /// The number of each key seen so far, by attribute map.
     key_numbers: [AHashMap<Box<str>, u32>; 2],
     /// What the current origin gives to each of its rows.
     origin_cells: [(Fixed, Cell); 5],
@@ -67,10 +67,10 @@ impl RowsBuilder {
     /// Applies to the records pushed from now on.
     pub fn set_origin(&mut self, origin: &Origin) {
         self.signature.clear();
-        let start = self.store_attributes(Bag::Resource, &origin.resource).start;
+        let start = self.store_attributes(AttributeMap::Resource, &origin.resource).start;
 
-        let host_number = self.key_numbers[Bag::Resource as usize].get(HOST_KEY).copied();
-        let pairs = &mut self.table.bags[Bag::Resource as usize].pairs;
+        let host_number = self.key_numbers[AttributeMap::Resource as usize].get(HOST_KEY).copied();
+        let pairs = &mut self.table.attribute_maps[AttributeMap::Resource as usize].pairs;
         let host = (start as usize..pairs.len()).find(|&at| Some(pairs[at].key) == host_number);
         let host = host.map(|at| pairs.remove(at).value);
         self.origin_pairs = start..pairs.len() as u32;
@@ -129,11 +129,11 @@ impl RowsBuilder {
         for (column, cell) in self.origin_cells {
             self.push_cell(column, cell);
         }
-        self.table.bags[Bag::Resource as usize].rows.push(self.origin_pairs.clone());
+        self.table.attribute_maps[AttributeMap::Resource as usize].rows.push(self.origin_pairs.clone());
 
         self.signature.clear();
-        let pairs = self.store_attributes(Bag::Attributes, attributes);
-        self.table.bags[Bag::Attributes as usize].rows.push(pairs);
+        let pairs = self.store_attributes(AttributeMap::Attributes, attributes);
+        self.table.attribute_maps[AttributeMap::Attributes as usize].rows.push(pairs);
     }
 
     fn end_row(&mut self) {
@@ -143,8 +143,8 @@ impl RowsBuilder {
     }
 
     /// Adds the types to the signature in the order of the keys, which is the one order that a reader can know.
-    fn store_attributes(&mut self, bag: Bag, attributes: &Attributes) -> Range<u32> {
-        let start = self.table.bag(bag).pairs.len() as u32;
+    fn store_attributes(&mut self, attribute_map: AttributeMap, attributes: &Attributes) -> Range<u32> {
+        let start = self.table.attribute_map(attribute_map).pairs.len() as u32;
         let mut positions = std::mem::take(&mut self.positions);
         positions.clear();
         // Backwards and with a stable sort, so that of equal keys the last is kept.
@@ -154,23 +154,23 @@ impl RowsBuilder {
         for &position in &positions {
             let (key, value) = &attributes[position];
             value.write_signature(&mut self.signature);
-            let key = self.key_number(bag, key);
+            let key = self.key_number(attribute_map, key);
             let value = self.shared.store(&mut self.table, value.text(&mut self.scratch));
-            self.table.bags[bag as usize].pairs.push(Pair { key, value });
+            self.table.attribute_maps[attribute_map as usize].pairs.push(Pair { key, value });
         }
         self.positions = positions;
-        start..self.table.bag(bag).pairs.len() as u32
+        start..self.table.attribute_map(attribute_map).pairs.len() as u32
     }
 
-    fn key_number(&mut self, bag: Bag, key: &str) -> u32 {
-        let numbers = &mut self.key_numbers[bag as usize];
+    fn key_number(&mut self, attribute_map: AttributeMap, key: &str) -> u32 {
+        let numbers = &mut self.key_numbers[attribute_map as usize];
         if let Some(&number) = numbers.get(key) {
             return number;
         }
         let number = numbers.len() as u32;
         numbers.insert(key.into(), number);
         let cell = self.table.store(key);
-        self.table.bags[bag as usize].keys.push(cell);
+        self.table.attribute_maps[attribute_map as usize].keys.push(cell);
         number
     }
 

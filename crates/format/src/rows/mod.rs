@@ -8,7 +8,7 @@ mod source;
 mod table;
 
 pub use builder::RowsBuilder;
-pub(crate) use order::{Place, SortKey, sorted};
+pub(crate) use order::{RowRef, SortKey, sorted};
 pub(crate) use source::Source;
 pub use table::Rows;
 pub(crate) use table::{Cell, Pair, Pairs, Table, Values, id_to_number};

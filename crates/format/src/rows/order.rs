@@ -17,30 +17,30 @@ pub(crate) struct SortKey<'a> {
 
 impl<'a> SortKey<'a> {
     pub fn of(table: &'a Table, row: usize) -> Self {
-        Self { service: table.service_at(row), is_error: table.outcome_at(row).is_error(), time: table.time_at(row) }
+        Self { service: table.service_at(row), is_error: table.severity_at(row).is_error(), time: table.time_at(row) }
     }
 }
 
 /// A row of one of several tables.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Place {
+pub(crate) struct RowRef {
     pub time: Nanos,
     pub source: u32,
     pub row: u32,
 }
 
 /// The given rows of each source, in file order. Rows that tie keep the order in which they are given.
-pub(crate) fn sorted(sources: &[(&Table, Range<usize>)]) -> Vec<Place> {
+pub(crate) fn sorted(sources: &[(&Table, Range<usize>)]) -> Vec<RowRef> {
     // Dealing rows out by service first leaves only integers to compare.
-    let mut piles: AHashMap<&str, [Vec<Place>; 2]> = AHashMap::new();
+    let mut piles: AHashMap<&str, [Vec<RowRef>; 2]> = AHashMap::new();
     for (source, (table, rows)) in sources.iter().enumerate() {
         let mut rows = rows.clone().peekable();
         while let Some(&first) = rows.peek() {
             let (pile, service) =
                 (piles.entry(table.service_at(first)).or_default(), table.cell(Fixed::Service, first));
             while let Some(row) = rows.next_if(|&row| table.cell(Fixed::Service, row) == service) {
-                let place = Place { time: table.time_at(row), source: source as u32, row: row as u32 };
-                pile[usize::from(table.outcome_at(row).is_error())].push(place);
+                let place = RowRef { time: table.time_at(row), source: source as u32, row: row as u32 };
+                pile[usize::from(table.severity_at(row).is_error())].push(place);
             }
         }
     }

@@ -5,7 +5,7 @@ use std::{borrow::Cow, sync::Arc};
 use stratum_model::{Attributes, Origin, Span, SpanId, SpanKind, SpanStatus, StoredSpan, TraceId, Value};
 
 use super::{Table, details};
-use crate::{Bag, Fixed, column::HOST_KEY};
+use crate::{AttributeMap, Fixed, column::HOST_KEY};
 
 impl Table {
     /// `None` if the columns contradict each other.
@@ -21,7 +21,7 @@ impl Table {
 
     fn origin(&self, row: usize) -> Option<Origin<'static>> {
         let mut written = self.text_at(Fixed::Origin, row)?;
-        let resource = self.attributes(Bag::Resource, row, &mut written)?;
+        let resource = self.attributes(AttributeMap::Resource, row, &mut written)?;
         Some(Origin {
             resource,
             scope_name: self.owned(Fixed::ScopeName, row),
@@ -32,7 +32,7 @@ impl Table {
 
     fn span(&self, row: usize) -> Option<Span<'static>> {
         let mut signature = self.text_at(Fixed::Types, row)?;
-        let attributes = self.attributes(Bag::Attributes, row, &mut signature)?;
+        let attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
         let mut value = |column| Value::restore(self.text_at(column, row).unwrap_or_default(), &mut signature);
         let (events, links) = (value(Fixed::Events)?, value(Fixed::Links)?);
         let id = |column| self.id(column, row).to_le_bytes();
@@ -58,17 +58,17 @@ impl Table {
         })
     }
 
-    fn attributes(&self, bag: Bag, row: usize, signature: &mut &str) -> Option<Attributes<'static>> {
+    fn attributes(&self, attribute_map: AttributeMap, row: usize, signature: &mut &str) -> Option<Attributes<'static>> {
         let restore = |(key, text): (&str, &str)| Some((key.to_owned().into(), Value::restore(text, signature)?));
-        self.sorted_pairs(bag, row).into_iter().map(restore).collect()
+        self.sorted_pairs(attribute_map, row).into_iter().map(restore).collect()
     }
 
-    /// A row's whole bag, in the order of its keys.
-    pub fn sorted_pairs(&self, bag: Bag, row: usize) -> Vec<(&str, &str)> {
-        let stored = self.bag(bag);
+    /// A row's whole attribute map, in the order of its keys.
+    pub fn sorted_pairs(&self, attribute_map: AttributeMap, row: usize) -> Vec<(&str, &str)> {
+        let stored = self.attribute_map(attribute_map);
         let text_of = |pair: &super::Pair| (self.str(stored.keys[pair.key as usize]), self.str(pair.value));
         let mut pairs: Vec<_> = stored.of_row(row).iter().map(text_of).collect();
-        if bag == Bag::Resource {
+        if attribute_map == AttributeMap::Resource {
             pairs.extend(self.text_at(Fixed::Host, row).map(|host| (HOST_KEY, host)));
         }
         pairs.sort_unstable();

@@ -7,7 +7,7 @@ use std::{hint::black_box, ops::Range, sync::Arc};
 
 use stratum_model::{Nanos, Signal};
 
-use crate::{Bag, Fixed, Outcome, Storage};
+use crate::{AttributeMap, Fixed, Severity, Storage};
 
 #[derive(Clone, Debug)]
 pub struct Rows(Arc<Table>);
@@ -76,7 +76,7 @@ impl Values {
     }
 }
 
-/// One bag of every row.
+/// One attribute map of every row.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Pairs {
     pub keys: Vec<Cell>,
@@ -115,8 +115,8 @@ pub(crate) struct Table {
     pub text: String,
     /// Indexed by `Fixed`. Those of the other signal stay empty.
     pub fixed: Vec<Values>,
-    /// Indexed by `Bag`.
-    pub bags: [Pairs; 2],
+    /// Indexed by `AttributeMap`.
+    pub attribute_maps: [Pairs; 2],
 }
 
 impl Table {
@@ -129,7 +129,7 @@ impl Table {
                 Storage::Id(_) => Values::Ids(Vec::new()),
             };
         }
-        Self { signal, text: String::new(), fixed, bags: Default::default() }
+        Self { signal, text: String::new(), fixed, attribute_maps: Default::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -142,20 +142,20 @@ impl Table {
             Values::Integers(integers) => integers.capacity() * size_of::<Option<i64>>(),
             Values::Ids(ids) => ids.capacity() * size_of::<u128>(),
         };
-        let bag_bytes = |bag: &Pairs| {
-            bag.keys.capacity() * size_of::<Cell>()
-                + bag.rows.capacity() * size_of::<Range<u32>>()
-                + bag.pairs.capacity() * size_of::<Pair>()
+        let attribute_map_bytes = |attribute_map: &Pairs| {
+            attribute_map.keys.capacity() * size_of::<Cell>()
+                + attribute_map.rows.capacity() * size_of::<Range<u32>>()
+                + attribute_map.pairs.capacity() * size_of::<Pair>()
         };
         self.text.capacity()
             + size_of_val(&self.fixed[..])
             + self.fixed.iter().map(column_bytes).sum::<usize>()
-            + self.bags.iter().map(bag_bytes).sum::<usize>()
+            + self.attribute_maps.iter().map(attribute_map_bytes).sum::<usize>()
     }
 
     pub fn shrink_to_fit(&mut self) {
         self.text.shrink_to_fit();
-        self.bags.iter_mut().for_each(|bag| bag.pairs.shrink_to_fit());
+        self.attribute_maps.iter_mut().for_each(|attribute_map| attribute_map.pairs.shrink_to_fit());
     }
 
     #[inline]
@@ -198,8 +198,8 @@ impl Table {
     }
 
     #[inline]
-    pub fn outcome_at(&self, row: usize) -> Outcome {
-        Outcome::of(self.bytes(self.cell(Fixed::outcome(self.signal), row)))
+    pub fn severity_at(&self, row: usize) -> Severity {
+        Severity::of(self.bytes(self.cell(Fixed::severity(self.signal), row)))
     }
 
     #[inline]
@@ -221,15 +221,15 @@ impl Table {
     }
 
     #[inline]
-    pub fn bag(&self, bag: Bag) -> &Pairs {
-        &self.bags[bag as usize]
+    pub fn attribute_map(&self, attribute_map: AttributeMap) -> &Pairs {
+        &self.attribute_maps[attribute_map as usize]
     }
 
     /// Asks for the row's attributes and body. In a loop that does nothing else, the processor waits for many rows at once.
     #[inline]
     pub fn warm(&self, row: usize) {
-        for bag in &self.bags {
-            let pairs = bag.of_row(row);
+        for attribute_map in &self.attribute_maps {
+            let pairs = attribute_map.of_row(row);
             black_box((pairs.first().map(|pair| pair.key), pairs.last().map(|pair| pair.key)));
         }
         if self.signal == Signal::Logs {
@@ -246,10 +246,10 @@ impl Table {
                 weights.iter_mut().zip(cells).for_each(|(weight, cell)| *weight = weight.saturating_add(cell.length));
             }
         }
-        for bag in &self.bags {
+        for attribute_map in &self.attribute_maps {
             let mut weights = weights.iter_mut();
-            for (rows, pairs) in bag.runs() {
-                let lengths = pairs.iter().map(|pair| pair.value.length + bag.keys[pair.key as usize].length);
+            for (rows, pairs) in attribute_map.runs() {
+                let lengths = pairs.iter().map(|pair| pair.value.length + attribute_map.keys[pair.key as usize].length);
                 let length = lengths.fold(0, u32::saturating_add);
                 weights.by_ref().take(rows).for_each(|weight| *weight = weight.saturating_add(length));
             }

@@ -55,7 +55,7 @@ impl Label {
 
 /// An answer, and what the store says that it cost.
 #[derive(Clone, Debug)]
-pub struct Reply {
+pub struct QueryReply {
     pub answer: Answer,
     /// The store warned that it answered from an old snapshot.
     pub stale: bool,

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
-use super::answer::Reply;
+use super::answer::QueryReply;
 use super::args::CrowdArgs;
 use super::kind::{Focus, Kind, Sources, compose};
 use super::question::Question;
@@ -37,7 +37,7 @@ pub struct Call {
     pub question: Question,
     pub asked: Instant,
     pub answered: Instant,
-    pub reply: Result<Reply, String>,
+    pub reply: Result<QueryReply, String>,
 }
 
 pub struct Crowd {

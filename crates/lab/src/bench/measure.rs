@@ -106,7 +106,7 @@ pub fn minutes(period: &Range<Instant>) -> impl Iterator<Item = Range<Instant>> 
 
 /// Shows the store's state each minute, so that a long run that has gone wrong can be ended early.
 async fn watch(fleet: Fleet, crowd: Arc<Crowd>, period: Range<Instant>) -> Vec<Option<Status>> {
-    let (fleet, mut statuses) = (fleet.with_patience(MINUTE / 6), Vec::new());
+    let (fleet, mut statuses) = (fleet.with_retry_timeout(MINUTE / 6), Vec::new());
     for minute in minutes(&period).collect_vec() {
         sleep_until(minute.end.into()).await;
         let status = fleet.retry(Client::status).await.ok();

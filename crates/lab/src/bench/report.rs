@@ -12,7 +12,7 @@ use super::system::System;
 use crate::s3::{Counters, Family, Operation, Tally};
 
 /// One query, judged.
-pub struct Outcome {
+pub struct Measurements {
     pub kind: Kind,
     /// Infinite if it failed or was wrong.
     pub wait_ms: f64,
@@ -154,14 +154,15 @@ pub fn p50_and_p99(waits_ms: impl Iterator<Item = f64>) -> (Wait, Wait) {
     (at(50), at(99))
 }
 
-pub fn by_kind<'a>(outcomes: impl Iterator<Item = &'a Outcome>) -> Vec<KindReport> {
-    let mut kinds: BTreeMap<Kind, Vec<&Outcome>> = BTreeMap::new();
+pub fn by_kind<'a>(outcomes: impl Iterator<Item = &'a Measurements>) -> Vec<KindReport> {
+    let mut kinds: BTreeMap<Kind, Vec<&Measurements>> = BTreeMap::new();
     outcomes.for_each(|outcome| kinds.entry(outcome.kind).or_default().push(outcome));
-    let summarise = |(kind, all): (Kind, Vec<&Outcome>)| {
+    let summarise = |(kind, all): (Kind, Vec<&Measurements>)| {
         let (p50_ms, p99_ms) = p50_and_p99(all.iter().map(|outcome| outcome.wait_ms));
         let right: Vec<_> = all.iter().filter(|outcome| outcome.wait_ms.is_finite()).collect();
-        let mean =
-            |of: fn(&Outcome) -> u64| right.iter().map(|it| of(it)).sum::<u64>() as f64 / right.len().max(1) as f64;
+        let mean = |of: fn(&Measurements) -> u64| {
+            right.iter().map(|it| of(it)).sum::<u64>() as f64 / right.len().max(1) as f64
+        };
         let wrong = all.iter().filter(|outcome| outcome.is_wrong).count();
         KindReport {
             kind,
@@ -283,13 +284,8 @@ mod tests {
 
     #[test]
     fn the_headline_ignores_heavy_kinds() {
-        let outcomes = [(Kind::Join, 900.0), (Kind::Word, 70.0), (Kind::Id, 20.0)].map(|(kind, wait_ms)| Outcome {
-            kind,
-            wait_ms,
-            is_wrong: false,
-            requests: 0,
-            bytes_read: 0,
-        });
+        let outcomes = [(Kind::Join, 900.0), (Kind::Word, 70.0), (Kind::Id, 20.0)]
+            .map(|(kind, wait_ms)| Measurements { kind, wait_ms, is_wrong: false, requests: 0, bytes_read: 0 });
         assert_eq!(worst_everyday(&by_kind(outcomes.iter())).map(|worst| worst.kind), Some(Kind::Word));
     }
 }

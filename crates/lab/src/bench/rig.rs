@@ -70,7 +70,7 @@ impl Rig {
                 (!args.outside_faults).then(|| fleet_of(args.urls.iter().chain(&args.ingest_urls).unique()).checked());
             let fleet = connect(&args.urls);
             let ingesters = if args.ingest_urls.is_empty() { fleet.clone() } else { connect(&args.ingest_urls) };
-            let ingesters = args.retry_for.map_or(ingesters.clone(), |patience| ingesters.with_patience(patience));
+            let ingesters = args.retry_for.map_or(ingesters.clone(), |timeout| ingesters.with_retry_timeout(timeout));
             let shards = args.s3_urls.iter().map(|url| Control::new(url)).collect();
             return Ok(Self { system, fleet, ingesters, unstruck, senders, ack_timeout, shards, own: None });
         }
@@ -151,13 +151,13 @@ impl Rig {
         Ok(self.fleet.retry(Client::status).await?)
     }
 
-    /// Waits until compaction has nothing left to do, or for `patience`.
-    pub async fn settle(&self, patience: Duration) -> Result<Status> {
+    /// Waits until compaction has nothing left to do, or for `timeout`.
+    pub async fn settle(&self, timeout: Duration) -> Result<Status> {
         let (started, mut calm_polls) = (Instant::now(), 0);
         loop {
             let status = self.status().await?;
             calm_polls = if status.compaction_backlog == 0 { calm_polls + 1 } else { 0 };
-            if calm_polls == SETTLED_POLLS || started.elapsed() >= patience {
+            if calm_polls == SETTLED_POLLS || started.elapsed() >= timeout {
                 let Status { files, compaction_backlog: backlog, .. } = status;
                 eprintln!("after {:.0?} of compaction: {files} files, a backlog of {backlog}", started.elapsed());
                 return Ok(status);

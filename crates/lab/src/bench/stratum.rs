@@ -10,12 +10,12 @@ use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::answer::{Answer, Reply, Row, Trace};
+use super::answer::{Answer, QueryReply, Row, Trace};
 use super::question::{Condition, Filter, Group, Measure, Order, Place, QUANTILES, Question, Symptom, Window};
 use crate::client::{Client, Query};
 use crate::kestrel::{Attribute, Signal};
 
-pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Result<Reply> {
+pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Result<QueryReply> {
     let words = phrase(question);
     if matches!(question, Question::Trace { .. } | Question::TraceSearch { .. }) {
         return ask_jaeger(node, &words).await;
@@ -23,11 +23,11 @@ pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Resul
     let table = node.query(&Query { timeout_ms: Some(timeout.as_millis() as u64), ..Query::new(words) }).await?;
     ensure!(!table.partial, "the answer is partial");
     let answer = super::table::read(question, &table.rows)?;
-    Ok(Reply { answer, stale: table.stale, requests: table.stats.requests, bytes_read: table.stats.bytes_read })
+    Ok(QueryReply { answer, stale: table.stale, requests: table.stats.requests, bytes_read: table.stats.bytes_read })
 }
 
 /// An unknown trace is an answer too, and its cost counts.
-async fn ask_jaeger(node: &Client, path: &str) -> Result<Reply> {
+async fn ask_jaeger(node: &Client, path: &str) -> Result<QueryReply> {
     let response = node.get(path).send().await?;
     let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
     let number = |name| header(name).and_then(|text| text.parse().ok()).with_context(|| format!("no {name} header"));
@@ -39,7 +39,7 @@ async fn ask_jaeger(node: &Client, path: &str) -> Result<Reply> {
         status => bail!("{status}: {}", response.text().await?),
     };
     let answer = Answer::Traces(traces.iter().map(JaegerTrace::read).try_collect()?);
-    Ok(Reply { answer, stale, requests: requests?, bytes_read: bytes_read? })
+    Ok(QueryReply { answer, stale, requests: requests?, bytes_read: bytes_read? })
 }
 
 /// The question as SQL, or as the path of a call to Jaeger's API.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::answer::Reply;
+use super::answer::QueryReply;
 use super::question::Question;
 use super::{clickhouse, stratum};
 use crate::client::{Client, Fleet};
@@ -30,7 +30,7 @@ impl System {
         }
     }
 
-    pub async fn ask(self, node: &Client, question: &Question, timeout: Duration) -> Result<Reply> {
+    pub async fn ask(self, node: &Client, question: &Question, timeout: Duration) -> Result<QueryReply> {
         match self {
             Self::Stratum => stratum::ask(node, question, timeout).await,
             Self::ClickHouse => clickhouse::ask(node, question, timeout).await,

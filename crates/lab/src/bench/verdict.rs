@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::crowd::{Call, Sample};
 use super::oracle::{self, Exchange, Sent};
 use super::question::Question;
-use super::report::Outcome;
+use super::report::Measurements;
 use super::system::System;
 
 /// An answer that says it is stale may miss what was acked in this time before it.
@@ -14,7 +14,7 @@ const SHOWN_MAX: usize = 8;
 
 pub struct Verdict {
     /// One for each sample.
-    pub outcomes: Vec<Outcome>,
+    pub outcomes: Vec<Measurements>,
     pub wrong: usize,
     pub failed: usize,
     pub stale: usize,
@@ -61,11 +61,11 @@ fn exchange(call: &Call) -> Option<Exchange<'_>> {
     Some(Exchange { question: &call.question, answer: &reply.answer, asked, answered: call.answered })
 }
 
-pub fn outcome(Sample { kind, due, calls }: &Sample, wrong_calls: usize) -> Outcome {
+pub fn outcome(Sample { kind, due, calls }: &Sample, wrong_calls: usize) -> Measurements {
     let replies = calls.iter().filter_map(|call| call.reply.as_ref().ok());
     let is_right = wrong_calls == 0 && replies.clone().count() == calls.len();
     let wait = calls.iter().map(|call| call.answered - *due).max().unwrap_or_default();
-    Outcome {
+    Measurements {
         kind: *kind,
         wait_ms: if is_right { wait.as_secs_f64() * 1e3 } else { f64::INFINITY },
         is_wrong: wrong_calls > 0,

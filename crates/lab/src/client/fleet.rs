@@ -17,7 +17,7 @@ pub struct Fleet {
     /// For each client, or none if the nodes are not checked.
     health: Arc<[Health]>,
     turn: Arc<AtomicUsize>,
-    patience: Duration,
+    retry_timeout: Duration,
 }
 
 impl Fleet {
@@ -26,12 +26,12 @@ impl Fleet {
         let clients: Arc<[Client]> = clients.into_iter().collect();
         assert!(!clients.is_empty(), "a fleet needs a node");
         // The OpenTelemetry Collector also gives up after five minutes.
-        Self { clients, health: Arc::default(), turn: Arc::default(), patience: Duration::from_secs(300) }
+        Self { clients, health: Arc::default(), turn: Arc::default(), retry_timeout: Duration::from_secs(300) }
     }
 
     /// How long after a call's first attempt another may still start.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self }
     }
 
     /// How long each attempt may take.
@@ -93,7 +93,7 @@ impl Fleet {
         self.query(&Query::new(sql)).await
     }
 
-    /// Makes `call` on one node after another, until it succeeds, fails for good, or patience ends.
+    /// Makes `call` on one node after another, until it succeeds, fails for good, or the time for retries ends.
     pub async fn retry<'a, T, F>(&'a self, call: impl Fn(&'a Client) -> F) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>>,
@@ -109,7 +109,7 @@ impl Fleet {
                 continue;
             };
             let wait = match outcome {
-                Err(failure) if failure.is_retryable() && started.elapsed() < self.patience => match failure {
+                Err(failure) if failure.is_retryable() && started.elapsed() < self.retry_timeout => match failure {
                     Failure::Refused { retry_after: Some(asked), .. } => asked.max(backoff),
                     _ => backoff,
                 },

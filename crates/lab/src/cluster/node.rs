@@ -15,7 +15,7 @@ use crate::client::Client;
 use crate::process::{Process, Usage};
 
 /// Far beyond any healthy start or drain, even on a crowded machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Default)]
@@ -169,7 +169,7 @@ impl Node {
             if let Some(status) = self.exit_status() {
                 bail!("a node ended before it was ready ({status})\n{}", self.log_tail());
             }
-            ensure!(started.elapsed() < PATIENCE, "a node was not ready in {PATIENCE:?}\n{}", self.log_tail());
+            ensure!(started.elapsed() < TIMEOUT, "a node was not ready in {TIMEOUT:?}\n{}", self.log_tail());
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())
@@ -191,7 +191,7 @@ impl Node {
                 self.kill();
                 return Ok(status);
             }
-            ensure!(started.elapsed() < PATIENCE, "a node ignored SIGTERM for {PATIENCE:?}\n{}", self.log_tail());
+            ensure!(started.elapsed() < TIMEOUT, "a node ignored SIGTERM for {TIMEOUT:?}\n{}", self.log_tail());
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

@@ -50,7 +50,7 @@ struct Upload {
     parts: BTreeMap<i32, (String, Bytes)>,
 }
 
-type Reply<T> = S3Result<S3Response<T>>;
+type S3Reply<T> = S3Result<S3Response<T>>;
 
 #[derive(Default)]
 struct Preconditions {
@@ -121,15 +121,15 @@ async fn collect(body: Option<StreamingBlob>) -> S3Result<Vec<Bytes>> {
 
 #[async_trait::async_trait]
 impl S3 for Protocol {
-    async fn create_bucket(&self, _: S3Request<dto::CreateBucketInput>) -> Reply<dto::CreateBucketOutput> {
+    async fn create_bucket(&self, _: S3Request<dto::CreateBucketInput>) -> S3Reply<dto::CreateBucketOutput> {
         Ok(S3Response::new(Default::default()))
     }
 
-    async fn head_bucket(&self, _: S3Request<dto::HeadBucketInput>) -> Reply<dto::HeadBucketOutput> {
+    async fn head_bucket(&self, _: S3Request<dto::HeadBucketInput>) -> S3Reply<dto::HeadBucketOutput> {
         Ok(S3Response::new(Default::default()))
     }
 
-    async fn get_object(&self, request: S3Request<dto::GetObjectInput>) -> Reply<dto::GetObjectOutput> {
+    async fn get_object(&self, request: S3Request<dto::GetObjectInput>) -> S3Reply<dto::GetObjectOutput> {
         let dto::GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = request.input;
         let object = self.find(&bucket, &key, &Preconditions { if_match, if_none_match })?;
         let Description { size, etag, modified, metadata, .. } = &object.description;
@@ -146,7 +146,7 @@ impl S3 for Protocol {
         }))
     }
 
-    async fn head_object(&self, request: S3Request<dto::HeadObjectInput>) -> Reply<dto::HeadObjectOutput> {
+    async fn head_object(&self, request: S3Request<dto::HeadObjectInput>) -> S3Reply<dto::HeadObjectOutput> {
         let dto::HeadObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
         let found = self.find(&bucket, &key, &Preconditions { if_match, if_none_match })?.description.clone();
         Ok(S3Response::new(dto::HeadObjectOutput {
@@ -159,14 +159,14 @@ impl S3 for Protocol {
         }))
     }
 
-    async fn put_object(&self, request: S3Request<dto::PutObjectInput>) -> Reply<dto::PutObjectOutput> {
+    async fn put_object(&self, request: S3Request<dto::PutObjectInput>) -> S3Reply<dto::PutObjectOutput> {
         let dto::PutObjectInput { bucket, key, body, metadata, if_match, if_none_match, .. } = request.input;
         let conditions = Preconditions { if_match, if_none_match };
         let etag = self.store(path(&bucket, &key), collect(body).await?, metadata.unwrap_or_default(), &conditions)?;
         Ok(S3Response::new(dto::PutObjectOutput { e_tag: Some(etag), ..Default::default() }))
     }
 
-    async fn copy_object(&self, request: S3Request<dto::CopyObjectInput>) -> Reply<dto::CopyObjectOutput> {
+    async fn copy_object(&self, request: S3Request<dto::CopyObjectInput>) -> S3Reply<dto::CopyObjectOutput> {
         let input = request.input;
         let (chunks, mut metadata) = self.copy_source(&input.copy_source)?;
         if input.metadata_directive.is_some_and(|directive| directive.as_str() == dto::MetadataDirective::REPLACE) {
@@ -180,12 +180,12 @@ impl S3 for Protocol {
         Ok(S3Response::new(dto::CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
     }
 
-    async fn delete_object(&self, request: S3Request<dto::DeleteObjectInput>) -> Reply<dto::DeleteObjectOutput> {
+    async fn delete_object(&self, request: S3Request<dto::DeleteObjectInput>) -> S3Reply<dto::DeleteObjectOutput> {
         self.objects.delete(&path(&request.input.bucket, &request.input.key));
         Ok(S3Response::new(Default::default()))
     }
 
-    async fn delete_objects(&self, request: S3Request<dto::DeleteObjectsInput>) -> Reply<dto::DeleteObjectsOutput> {
+    async fn delete_objects(&self, request: S3Request<dto::DeleteObjectsInput>) -> S3Reply<dto::DeleteObjectsOutput> {
         let dto::DeleteObjectsInput { bucket, delete, .. } = request.input;
         if delete.objects.len() > DELETE_KEYS_MAX {
             return Err(s3_error!(MalformedXML, "more than {DELETE_KEYS_MAX} keys"));
@@ -199,7 +199,7 @@ impl S3 for Protocol {
         Ok(S3Response::new(dto::DeleteObjectsOutput { deleted, ..Default::default() }))
     }
 
-    async fn list_objects_v2(&self, request: S3Request<dto::ListObjectsV2Input>) -> Reply<dto::ListObjectsV2Output> {
+    async fn list_objects_v2(&self, request: S3Request<dto::ListObjectsV2Input>) -> S3Reply<dto::ListObjectsV2Output> {
         let input = request.input;
         let limit = input.max_keys.unwrap_or(LIST_KEYS_MAX).clamp(0, LIST_KEYS_MAX);
         let after = input.continuation_token.as_ref().or(input.start_after.as_ref());
@@ -246,7 +246,7 @@ impl S3 for Protocol {
     async fn create_multipart_upload(
         &self,
         request: S3Request<dto::CreateMultipartUploadInput>,
-    ) -> Reply<dto::CreateMultipartUploadOutput> {
+    ) -> S3Reply<dto::CreateMultipartUploadOutput> {
         let dto::CreateMultipartUploadInput { bucket, key, metadata, .. } = request.input;
         let id = format!("{:032x}", rand::random::<u128>());
         self.uploads
@@ -256,13 +256,16 @@ impl S3 for Protocol {
         Ok(S3Response::new(dto::CreateMultipartUploadOutput { bucket, key, upload_id, ..Default::default() }))
     }
 
-    async fn upload_part(&self, request: S3Request<dto::UploadPartInput>) -> Reply<dto::UploadPartOutput> {
+    async fn upload_part(&self, request: S3Request<dto::UploadPartInput>) -> S3Reply<dto::UploadPartOutput> {
         let dto::UploadPartInput { upload_id, part_number, body, .. } = request.input;
         let etag = self.add_part(&upload_id, part_number, collect(body).await?)?;
         Ok(S3Response::new(dto::UploadPartOutput { e_tag: Some(etag), ..Default::default() }))
     }
 
-    async fn upload_part_copy(&self, request: S3Request<dto::UploadPartCopyInput>) -> Reply<dto::UploadPartCopyOutput> {
+    async fn upload_part_copy(
+        &self,
+        request: S3Request<dto::UploadPartCopyInput>,
+    ) -> S3Reply<dto::UploadPartCopyOutput> {
         let input = request.input;
         if input.copy_source_range.is_some() {
             return Err(s3_error!(NotImplemented, "only whole objects can be copied into a part"));
@@ -275,7 +278,7 @@ impl S3 for Protocol {
     async fn complete_multipart_upload(
         &self,
         request: S3Request<dto::CompleteMultipartUploadInput>,
-    ) -> Reply<dto::CompleteMultipartUploadOutput> {
+    ) -> S3Reply<dto::CompleteMultipartUploadOutput> {
         let input = request.input;
         let upload = self.uploads.lock().get(&input.upload_id).cloned().ok_or(S3ErrorCode::NoSuchUpload)?;
         let uploaded = |part: &dto::CompletedPart| {
@@ -297,7 +300,7 @@ impl S3 for Protocol {
     async fn abort_multipart_upload(
         &self,
         request: S3Request<dto::AbortMultipartUploadInput>,
-    ) -> Reply<dto::AbortMultipartUploadOutput> {
+    ) -> S3Reply<dto::AbortMultipartUploadOutput> {
         self.uploads.lock().remove(&request.input.upload_id).ok_or(S3ErrorCode::NoSuchUpload)?;
         Ok(S3Response::new(Default::default()))
     }

@@ -3,8 +3,8 @@
 //! It yields partial states, which DataFusion's second half adds up. They come from three places:
 //!
 //! - `rollups`, for covered files and whole periods, if the query needs only what they count by;
-//! - `crate::remembered`, for a run of row groups that some query with the same plan has aggregated before;
-//! - `partial`, which aggregates a run's rows, by their dictionary codes where it can (`weighted`).
+//! - `crate::aggregate_cache`, for a morsel of row groups that some query with the same plan has aggregated before;
+//! - `partial`, which aggregates a morsel's rows, by their dictionary codes where it can (`weighted`).
 //!
 //! Invariant: each row goes into exactly one state.
 

@@ -1,4 +1,4 @@
-//! Aggregates the rows of one run: by counting, or else by DataFusion's own first half of the aggregation.
+//! Aggregates the rows of one morsel: by counting, or else by DataFusion's own first half of the aggregation.
 
 use std::sync::Arc;
 
@@ -21,17 +21,17 @@ use super::{
     weighted::Weighted,
 };
 use crate::{
+    aggregate_cache::AggregateCache,
     error::Result,
     execution::Execution,
-    remembered::Remembered,
-    scan::{Output, Projection, Run, Selected},
+    scan::{Morsel, Output, Projection, Selected},
     table::compacted,
 };
 
 pub(crate) struct Partial {
     pub(super) shape: Arc<Shape>,
     input: Arc<Projection>,
-    /// Run again for each run, over another input.
+    /// Run again for each morsel, over another input.
     operator: Arc<AggregateExec>,
     context: Arc<TaskContext>,
 }
@@ -61,17 +61,17 @@ impl Partial {
         (is_exact && states.len() == countable.measures.len()).then_some(countable)
     }
 
-    /// Where the states of a run are remembered, if they can be.
-    fn place<'a>(&self, query: &'a Execution, run: &Run) -> Option<(&'a Remembered, u128)> {
-        let memory = query.resources.remembered.as_ref()?;
-        Some((memory, memory.key(self.shape.fingerprint, run.identity()?)))
+    /// Where the states of a morsel are cached, if they can be.
+    fn place<'a>(&self, query: &'a Execution, morsel: &Morsel) -> Option<(&'a AggregateCache, u128)> {
+        let memory = query.resources.aggregate_cache.as_ref()?;
+        Some((memory, memory.key(self.shape.fingerprint, morsel.identity()?)))
     }
 
-    async fn aggregate(&self, run: Run) -> Result<RecordBatch> {
-        let query = run.scan().query.clone();
-        let mut fetched = run.fetch(self.input.columns()).await?;
-        // One turn for it all, or every run in flight could be left waiting with its rows decoded.
-        let _turn = query.turn().await;
+    async fn aggregate(&self, morsel: Morsel) -> Result<RecordBatch> {
+        let query = morsel.scan().query.clone();
+        let mut fetched = morsel.fetch(self.input.columns()).await?;
+        // One CPU permit for it all, or every morsel in flight could be left waiting with its rows decoded.
+        let _permit = query.cpu_permit().await;
         let (mut states, mut uncounted) = (Vec::new(), Vec::new());
         while let Some(mut rows) = fetched.next()? {
             match self.count(&mut rows) {
@@ -114,13 +114,13 @@ impl Output for Partial {
         self.input.columns()
     }
 
-    async fn deliver(&self, run: Run, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
-        let (scan, groups) = (run.scan().clone(), run.group_count());
-        let states = match self.place(&scan.query, &run) {
-            None => self.aggregate(run).await?,
+    async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+        let (scan, groups) = (morsel.scan().clone(), morsel.group_count());
+        let states = match self.place(&scan.query, &morsel) {
+            None => self.aggregate(morsel).await?,
             Some((memory, key)) => {
-                let (states, was_remembered) = memory.recall_or(key, self.aggregate(run)).await?;
-                scan.steps.row_groups_remembered.add(if was_remembered { groups } else { 0 });
+                let (states, was_cached) = memory.get_or_compute(key, self.aggregate(morsel)).await?;
+                scan.steps.row_groups_from_cache.add(if was_cached { groups } else { 0 });
                 // Another query may have named its columns otherwise.
                 RecordBatch::try_new(self.schema(), states.columns().to_vec())?
             }
@@ -131,18 +131,18 @@ impl Output for Partial {
         Ok(())
     }
 
-    fn remembers(&self, run: &Run) -> bool {
-        self.place(&run.scan().query, run).is_some_and(|(memory, key)| memory.has(key))
+    fn has_cached(&self, morsel: &Morsel) -> bool {
+        self.place(&morsel.scan().query, morsel).is_some_and(|(memory, key)| memory.has(key))
     }
 
-    fn is_worth_sending(&self, _: &Run) -> bool {
+    fn is_worth_sending(&self, _: &Morsel) -> bool {
         true
     }
 
-    /// They are remembered here as well, so that a refresh asks nobody.
-    fn adopt(&self, run: &Run, states: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
-        if let Some((memory, key)) = self.place(&run.scan().query, run) {
-            memory.remember(key, concat_batches(&self.schema(), &states)?)?;
+    /// They are cached here as well, so that a refresh asks nobody.
+    fn adopt(&self, morsel: &Morsel, states: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
+        if let Some((memory, key)) = self.place(&morsel.scan().query, morsel) {
+            memory.insert(key, concat_batches(&self.schema(), &states)?)?;
         }
         Ok(states)
     }

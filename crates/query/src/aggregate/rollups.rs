@@ -9,7 +9,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use stratum_format::{Column, Counts, Fixed, Grain, Outcomes, RollupBlock, RollupDirectory};
+use stratum_format::{Column, Counts, Fixed, Grain, RollupBlock, RollupFooter, Severities};
 use stratum_model::{Entry, Kind, TimeRange};
 use tokio::sync::mpsc;
 
@@ -23,7 +23,7 @@ use crate::{
 const OBJECTS_AT_ONCE_MAX: usize = 256;
 /// This many cells are less to read than one more request. Errors are seldom a twentieth of all cells.
 const THIN_CELLS_MAX: f64 = 50_000.0;
-/// About as many, at each of two edges, in whole stretches of blocks.
+/// About as many, at each of two edges, in whole segments of blocks.
 const THIN_BLOCKS_MAX: usize = 128;
 
 pub(super) struct Plan {
@@ -40,16 +40,16 @@ pub(super) struct Plan {
 }
 
 type Tiles = Vec<(Grain, TimeRange)>;
-type Opened = (Arc<Entry>, Arc<RollupDirectory>);
+type Opened = (Arc<Entry>, Arc<RollupFooter>);
 
-/// The wanted blocks of one object, by their place in its directory.
-type Fetched = (Arc<RollupDirectory>, Vec<(usize, Bytes)>);
+/// The wanted blocks of one object, by their place in its footer.
+type Fetched = (Arc<RollupFooter>, Vec<(usize, Bytes)>);
 
 impl Plan {
     /// `None` if rollups can answer no part of the aggregation.
     pub fn new(scan: &Scan, partial: &Arc<Partial>) -> Option<Self> {
         let coarsest = partial.countable()?.grain?;
-        let finest = if scan.filter.outcomes.is_within(Outcomes::ERRORS) { Grain::Exact } else { Grain::Second };
+        let finest = if scan.filter.severities.is_within(Severities::ERRORS) { Grain::Exact } else { Grain::Second };
         let cells_max = if finest == Grain::Exact { THIN_CELLS_MAX * 20.0 } else { THIN_CELLS_MAX };
         let tiles = coarsest.tile(finest, scan.filter.window, |times| cells_in(scan, times) <= cells_max);
         let counted = tiles.iter().map(|tile| tile.1).reduce(TimeRange::hull)?;
@@ -94,7 +94,7 @@ impl Plan {
     async fn fetch_all(&mut self, memory: &MemoryReservation) -> Result<Vec<Fetched>> {
         let mut opened = self.open_all().await?;
         // An entry does not tell where in its times its cells are, so an edge that seemed thin may hold most of them.
-        let blocks = opened.iter().flat_map(|(_, directory)| directory.blocks());
+        let blocks = opened.iter().flat_map(|(_, footer)| footer.blocks());
         if blocks.filter(|block| block.grain == self.finest && self.may_need(block)).count() > THIN_BLOCKS_MAX {
             self.tiles = self.dense_tiles.clone();
             opened = self.open_all().await?;
@@ -108,8 +108,8 @@ impl Plan {
             self.tiles.iter().any(|&(grain, times)| entry.part.contains(grain as u32) && entry.times.overlaps(times))
         };
         let open = |entry: Arc<Entry>| async move {
-            let directory = self.scan.query.resources.directories.rollup(&entry, &self.scan.query.reads).await;
-            Ok((entry.clone(), directory.inspect_err(|error| self.report(&entry, error))?))
+            let footer = self.scan.query.resources.footers.rollup(&entry, &self.scan.query.reads).await;
+            Ok((entry.clone(), footer.inspect_err(|error| self.report(&entry, error))?))
         };
         let entries: Vec<_> = self.scan.entries(Kind::Rollup).filter(is_needed).collect();
         stream::iter(entries).map(open).buffer_unordered(OBJECTS_AT_ONCE_MAX).boxed().try_collect().await
@@ -117,13 +117,16 @@ impl Plan {
 
     /// For some service.
     fn may_need(&self, block: &RollupBlock) -> bool {
-        let outcomes = self.scan.filter.outcomes;
-        (if block.is_of_errors { outcomes.meets(Outcomes::ERRORS) } else { !outcomes.is_within(Outcomes::ERRORS) })
-            && self.tiles.iter().any(|&(grain, times)| grain == block.grain && times.overlaps(block.times))
+        let severities = self.scan.filter.severities;
+        (if block.is_of_errors {
+            severities.meets(Severities::ERRORS)
+        } else {
+            !severities.is_within(Severities::ERRORS)
+        }) && self.tiles.iter().any(|&(grain, times)| grain == block.grain && times.overlaps(block.times))
     }
 
-    async fn fetch(&self, (entry, directory): Opened, memory: &MemoryReservation) -> Result<Fetched> {
-        let wanted = directory.blocks().iter().enumerate().filter(|(_, block)| {
+    async fn fetch(&self, (entry, footer): Opened, memory: &MemoryReservation) -> Result<Fetched> {
+        let wanted = footer.blocks().iter().enumerate().filter(|(_, block)| {
             self.may_need(block)
                 && (self.services.as_ref())
                     .is_none_or(|names| names.iter().any(|name| block.services.may_contain(name)))
@@ -134,7 +137,7 @@ impl Plan {
         let bytes = query.resources.store.read(&entry.object, &extents, &query.reads).await.map_err(QueryError::from);
         let bytes = bytes.inspect_err(|error| self.report(&entry, error))?;
         self.scan.steps.rollup_blocks_read.add(places.len());
-        Ok((directory, places.into_iter().zip(bytes).collect()))
+        Ok((footer, places.into_iter().zip(bytes).collect()))
     }
 
     fn report(&self, entry: &Arc<Entry>, error: &QueryError) {
@@ -153,12 +156,12 @@ impl Plan {
                 || self.scan.filter.reads(&column)
         };
         let columns: Vec<_> = Counts::DIMENSIONS.into_iter().chain([Fixed::Time]).filter(is_read).collect();
-        for (directory, blocks) in fetched {
+        for (footer, blocks) in fetched {
             for (place, bytes) in blocks {
                 let Ok(slot) = results.reserve().await else { return Ok(()) };
-                let _turn = self.scan.query.turn().await;
-                let block = &directory.blocks()[place];
-                let mut counts = directory.counts(block, &bytes, &self.times(block.grain), is_wanted)?;
+                let _permit = self.scan.query.cpu_permit().await;
+                let block = &footer.blocks()[place];
+                let mut counts = footer.counts(block, &bytes, &self.times(block.grain), is_wanted)?;
                 if !columns.contains(&Fixed::Time) {
                     counts.add_up_over_time();
                 }

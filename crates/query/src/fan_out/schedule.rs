@@ -1,7 +1,7 @@
-//! Which node gets which runs, and when. It does no I/O.
+//! Which node gets which morsels, and when. It does no I/O.
 //!
-//! Each run has a home, by rendezvous hashing, so whichever node is asked, the same one reads it and has it cached.
-//! A node is given only a few parcels at a time. One that has finished its own takes from the longest queue, so a slow
+//! Each morsel has a home, by rendezvous hashing, so whichever node is asked, the same one reads it and has it cached.
+//! A node is given only a few tasks at a time. One that has finished its own takes from the longest queue, so a slow
 //! or absent node holds up no more than it was given.
 
 use std::{collections::VecDeque, hash::Hash, sync::Arc};
@@ -10,9 +10,9 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 /// The place of the asking node among the nodes.
 pub(crate) const HERE: usize = 0;
-/// Tens of milliseconds of work, beside which a call costs little. A parcel ends with the run that reaches this.
-const PARCEL_WEIGHT: usize = 2 << 20;
-const PARCEL_RUNS_MAX: usize = 64;
+/// Tens of milliseconds of work, beside which a call costs little. A task ends with the morsel that reaches this.
+const TASK_WEIGHT: usize = 2 << 20;
+const TASK_MORSELS_MAX: usize = 64;
 
 pub(crate) struct Schedule<T> {
     nodes: Vec<Node<T>>,
@@ -24,7 +24,7 @@ struct Node<T> {
     /// With their weights.
     queue: VecDeque<(T, usize)>,
     in_flight: usize,
-    /// How many parcels it may have. 0 once it is dismissed.
+    /// How many tasks it may have. 0 once it is dismissed.
     window: usize,
 }
 
@@ -39,12 +39,12 @@ impl<T> Schedule<T> {
         Self { nodes: addresses.iter().map(node).collect(), window_max: window }
     }
 
-    pub fn push(&mut self, key: impl Hash, run: T, weight: usize) {
+    pub fn push(&mut self, key: impl Hash, morsel: T, weight: usize) {
         let mut hasher = Xxh3::new();
         key.hash(&mut hasher);
         let key = hasher.digest().to_le_bytes();
         let home = self.nodes.iter_mut().max_by_key(|node| xxh3_64_with_seed(&key, node.seed));
-        home.expect("the asking node is one").queue.push_back((run, weight));
+        home.expect("the asking node is one").queue.push_back((morsel, weight));
     }
 
     pub fn queued(&self) -> usize {
@@ -55,26 +55,26 @@ impl<T> Schedule<T> {
         self.nodes[node].in_flight
     }
 
-    /// The next parcel to send, and to whom. While more runs may come, only full ones go, and only home.
+    /// The next task to send, and to whom. While more morsels may come, only full ones go, and only home.
     pub fn next(&mut self, may_grow: bool, is_open: impl Fn(usize) -> bool) -> Option<(usize, Vec<(T, usize)>)> {
         let nodes = &self.nodes;
         let with_room = || (0..nodes.len()).filter(|&node| nodes[node].in_flight < nodes[node].window && is_open(node));
-        let has_parcel = |node: &usize| match parcel_length(nodes[*node].queue.iter()) {
+        let has_task = |node: &usize| match task_length(nodes[*node].queue.iter()) {
             Some(_) => true,
             None => !may_grow && !nodes[*node].queue.is_empty(),
         };
-        let (node, parcel) = if let Some(node) = with_room().find(has_parcel) {
+        let (node, task) = if let Some(node) = with_room().find(has_task) {
             let queue = &mut self.nodes[node].queue;
-            (node, queue.drain(..parcel_length(queue.iter()).unwrap_or(queue.len())).collect())
+            (node, queue.drain(..task_length(queue.iter()).unwrap_or(queue.len())).collect())
         } else {
             let node = with_room().min_by_key(|&node| nodes[node].in_flight).filter(|_| !may_grow)?;
             let longest = self.nodes.iter_mut().map(|node| &mut node.queue).max_by_key(|queue| queue.len());
             let queue = longest.filter(|queue| !queue.is_empty())?;
-            let length = parcel_length(queue.iter().rev()).unwrap_or(queue.len());
+            let length = task_length(queue.iter().rev()).unwrap_or(queue.len());
             (node, queue.drain(queue.len() - length..).collect())
         };
         self.nodes[node].in_flight += 1;
-        Some((node, parcel))
+        Some((node, task))
     }
 
     pub fn done(&mut self, node: usize) {
@@ -84,11 +84,11 @@ impl<T> Schedule<T> {
     }
 
     /// The node gets no more at a time than it still has, or than one, until it has finished some.
-    pub fn give_back(&mut self, node: usize, parcel: Vec<(T, usize)>) {
+    pub fn give_back(&mut self, node: usize, task: Vec<(T, usize)>) {
         let node = &mut self.nodes[node];
         node.in_flight -= 1;
         node.window = node.window.min(node.in_flight.max(1));
-        node.queue.extend(parcel);
+        node.queue.extend(task);
     }
 
     /// The others take over its queue.
@@ -98,12 +98,12 @@ impl<T> Schedule<T> {
     }
 }
 
-/// How many of these runs fill a parcel. `None` if all of them do not.
-fn parcel_length<'a, T: 'a>(runs: impl Iterator<Item = &'a (T, usize)>) -> Option<usize> {
+/// How many of these morsels fill a task. `None` if all of them do not.
+fn task_length<'a, T: 'a>(morsels: impl Iterator<Item = &'a (T, usize)>) -> Option<usize> {
     let mut total = 0;
-    runs.zip(1..).find_map(|((_, weight), count)| {
+    morsels.zip(1..).find_map(|((_, weight), count)| {
         total += weight;
-        (total >= PARCEL_WEIGHT || count == PARCEL_RUNS_MAX).then_some(count)
+        (total >= TASK_WEIGHT || count == TASK_MORSELS_MAX).then_some(count)
     })
 }
 
@@ -113,46 +113,49 @@ mod tests {
 
     use super::*;
 
-    fn schedule(addresses: &[&str], window: usize, runs: u32, weight: usize) -> Schedule<u32> {
+    fn schedule(addresses: &[&str], window: usize, morsels: u32, weight: usize) -> Schedule<u32> {
         let mut schedule = Schedule::new(&addresses.iter().copied().map(Arc::from).collect::<Vec<_>>(), window);
-        (0..runs).for_each(|run| schedule.push(run, run, weight));
+        (0..morsels).for_each(|morsel| schedule.push(morsel, morsel, weight));
         schedule
     }
 
     fn homes<'a>(addresses: &[&'a str]) -> BTreeMap<u32, &'a str> {
-        let mut schedule = schedule(addresses, 1000, 1000, PARCEL_WEIGHT);
-        std::iter::from_fn(|| schedule.next(true, |_| true)).map(|(node, runs)| (runs[0].0, addresses[node])).collect()
+        let mut schedule = schedule(addresses, 1000, 1000, TASK_WEIGHT);
+        std::iter::from_fn(|| schedule.next(true, |_| true))
+            .map(|(node, morsels)| (morsels[0].0, addresses[node]))
+            .collect()
     }
 
     #[test]
-    fn a_run_has_one_home_whoever_is_asked_and_moves_only_to_a_newcomer() {
+    fn a_morsel_has_one_home_whoever_is_asked_and_moves_only_to_a_newcomer() {
         let before = homes(&["a", "b", "c"]);
         assert_eq!(before, homes(&["c", "a", "b"]));
         let after = homes(&["a", "b", "c", "d"]);
-        let moved: Vec<_> = after.iter().filter(|(run, home)| before[run] != **home).map(|(_, home)| *home).collect();
+        let moved: Vec<_> =
+            after.iter().filter(|(morsel, home)| before[morsel] != **home).map(|(_, home)| *home).collect();
         assert!((200..300).contains(&moved.len()) && moved.iter().all(|home| *home == "d"));
     }
 
     #[test]
-    fn small_runs_wait_to_share_a_parcel() {
-        let mut schedule = schedule(&["a"], 8, 6, PARCEL_WEIGHT / 4);
-        let mut next = |may_grow| schedule.next(may_grow, |_| true).map(|(_, runs)| runs.len());
+    fn small_morsels_wait_to_share_a_task() {
+        let mut schedule = schedule(&["a"], 8, 6, TASK_WEIGHT / 4);
+        let mut next = |may_grow| schedule.next(may_grow, |_| true).map(|(_, morsels)| morsels.len());
         assert_eq!([next(true), next(true), next(false), next(false)], [Some(4), None, Some(2), None]);
     }
 
     #[test]
     fn the_others_take_over_from_one_that_hangs_one_that_fails_and_one_that_rests() {
-        let mut schedule = schedule(&["here", "hangs", "fails", "rests"], 2, 100, PARCEL_WEIGHT);
+        let mut schedule = schedule(&["here", "hangs", "fails", "rests"], 2, 100, TASK_WEIGHT);
         let mut read = [const { Vec::new() }; 4];
         while schedule.queued() > 0 {
             let sent: Vec<_> = std::iter::from_fn(|| schedule.next(false, |node| node != 3)).collect();
-            for (node, parcel) in sent {
+            for (node, task) in sent {
                 if node == 2 {
-                    schedule.give_back(node, parcel);
+                    schedule.give_back(node, task);
                     schedule.dismiss(node);
                     continue;
                 }
-                read[node].extend(parcel.iter().map(|(run, _)| *run));
+                read[node].extend(task.iter().map(|(morsel, _)| *morsel));
                 if node == HERE {
                     schedule.done(node);
                 }

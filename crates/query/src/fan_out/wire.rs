@@ -14,9 +14,9 @@ use stratum_model::{Entry, Nanos, ObjectName, Tenant, TimeRange};
 
 use crate::error::Result;
 
-/// Releases may differ in what a run yields, so only nodes of one release help each other.
+/// Releases may differ in what a morsel yields, so only nodes of one release help each other.
 pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"));
-/// A parcel that yields more than this is read sooner than its yield is sent.
+/// A task that yields more than this is read sooner than its yield is sent.
 pub(crate) const REPLY_BYTES_MAX: usize = 8 << 20;
 
 /// All that a plan depends on.
@@ -27,28 +27,28 @@ pub(crate) struct Statement {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Parcel {
+pub(crate) struct Task {
     pub tenant: Tenant,
     pub statement: Statement,
     /// Which of the plan's scans. A peer that planned otherwise has none by this name.
     pub scan: u128,
-    /// Of the whole scan, as far as it is known. The more there is, the more it gives way.
+    /// Of the whole scan, as far as it is known. The more there is, the lower its priority.
     pub scan_weight: usize,
-    pub sieve: Option<Sieve>,
+    pub runtime_filter: Option<RuntimeFilter>,
     pub time_left: Duration,
-    pub pieces: Vec<Piece>,
+    pub splits: Vec<Split>,
 }
 
-/// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a parcel with no pieces.
+/// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a task with no splits.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Sieve {
+pub(crate) enum RuntimeFilter {
     Whole(Bytes),
     Named(u128),
 }
 
-/// A run, with all that pruning found out about it.
+/// A morsel, with all that pruning found out about it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Piece {
+pub(crate) struct Split {
     pub file: Arc<Entry>,
     pub groups: Vec<GroupRows>,
     pub filters_first: bool,
@@ -61,12 +61,12 @@ pub(crate) struct GroupRows {
     pub rows: Vec<Range<u32>>,
     pub times: TimeRange,
     pub windows: Vec<TimeRange>,
-    pub has_other_outcomes: bool,
+    pub has_other_severities: bool,
 }
 
 /// It tells what was spent even if that was in vain.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Reply {
+pub(crate) struct TaskReply {
     pub outcome: Result<Done, Refusal>,
     pub requests: u64,
     pub bytes_read: u64,
@@ -74,10 +74,10 @@ pub(crate) struct Reply {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Done {
-    /// One for each piece.
+    /// One for each split.
     pub yields: Vec<Yield>,
-    /// If only the first rows by time are wanted, the times of the parcel's own.
-    pub leaders: Vec<Nanos>,
+    /// If only the first rows by time are wanted, the times of the task's own.
+    pub top_k: Vec<Nanos>,
     pub files_read: Vec<ObjectName>,
     pub steps: Vec<(String, usize)>,
 }
@@ -113,7 +113,7 @@ impl Yield {
     }
 }
 
-impl Reply {
+impl TaskReply {
     pub fn refusing(refusal: Refusal) -> Self {
         Self { outcome: Err(refusal), requests: 0, bytes_read: 0 }
     }

@@ -9,10 +9,10 @@ use datafusion::{
     common::ScalarValue,
     logical_expr::{BinaryExpr, Expr, Operator},
 };
-use stratum_format::{Bag, Column, Fixed, Key};
+use stratum_format::{AttributeMap, Column, Fixed, Key};
 use stratum_model::{Nanos, SECOND, Signal, TimeRange, TraceId, token::is_token_byte};
 
-use super::places::Places;
+use super::postings::Postings;
 
 use crate::table::{column_of, text_of};
 
@@ -78,8 +78,8 @@ impl Condition {
         match &column {
             Column::Whole(_) => Self::UNKNOWN,
             Column::Fixed(_) => Self::Is(Fact::NotNull(column)),
-            Column::Attribute(bag, name) => {
-                Self::All(vec![Self::key(Key::of_name(*bag, name)), Self::Is(Fact::NotNull(column))])
+            Column::Attribute(attribute_map, name) => {
+                Self::All(vec![Self::key(Key::of_name(*attribute_map, name)), Self::Is(Fact::NotNull(column))])
             }
         }
     }
@@ -90,7 +90,7 @@ impl Condition {
         if column == Column::Fixed(Fixed::Body) {
             Key::for_each_word(needle, |word| parts.push(Self::key(word)));
         }
-        if matches!(column, Column::Fixed(Fixed::Body) | Column::Attribute(Bag::Attributes, _)) {
+        if matches!(column, Column::Fixed(Fixed::Body) | Column::Attribute(AttributeMap::Attributes, _)) {
             parts.extend(Key::of_needle(needle).map(Self::key));
         }
         parts.push(Self::not_null(column));
@@ -103,7 +103,7 @@ impl Condition {
             Column::Fixed(Fixed::TraceId) => {
                 Self::Any(TraceId::from_hex(value).map(Key::of_trace).map(Self::key).into_iter().collect())
             }
-            Column::Fixed(Fixed::Host) | Column::Attribute(Bag::Resource, _) => {
+            Column::Fixed(Fixed::Host) | Column::Attribute(AttributeMap::Resource, _) => {
                 Self::All(vec![Self::key(Key::of_resource_value(value)), Self::Is(Fact::NotNull(column))])
             }
             _ => Self::holds(column, value),
@@ -124,15 +124,15 @@ impl Condition {
     }
 
     /// Where it can be met, given where some keys are.
-    pub fn places(&self, of_keys: &HashMap<Key, Places>) -> Places {
+    pub fn postings(&self, of_keys: &HashMap<Key, Postings>) -> Postings {
         match self {
             Self::All(parts) => {
-                parts.iter().map(|part| part.places(of_keys)).fold(Places::Anywhere, Places::intersection)
+                parts.iter().map(|part| part.postings(of_keys)).fold(Postings::Anywhere, Postings::intersection)
             }
-            Self::Any(parts) => Places::union(parts.iter().map(|part| part.places(of_keys))),
-            Self::Is(Fact::Service(service)) => Places::of([(service.clone(), TimeRange::ALL)]),
-            Self::Is(Fact::Key(key)) => of_keys.get(key).cloned().unwrap_or(Places::Anywhere),
-            Self::Is(_) => Places::Anywhere,
+            Self::Any(parts) => Postings::union(parts.iter().map(|part| part.postings(of_keys))),
+            Self::Is(Fact::Service(service)) => Postings::of([(service.clone(), TimeRange::ALL)]),
+            Self::Is(Fact::Key(key)) => of_keys.get(key).cloned().unwrap_or(Postings::Anywhere),
+            Self::Is(_) => Postings::Anywhere,
         }
     }
 

@@ -1,4 +1,4 @@
-//! Keeps a scan's reads in flight: opens files, cuts their row groups into runs, and starts as many as memory allows.
+//! Keeps a scan's reads in flight: opens files, cuts their row groups into morsels, and starts as many as memory allows.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -16,12 +16,12 @@ use tokio::{
 };
 
 use super::{
-    Output, Run, Scan,
-    run::{RUN_GROUPS_MAX, extents},
-    sheaves::Sheaf,
-    spread::Spread,
-    survey::{Candidate, Survey},
-    top::Leaders,
+    Morsel, Output, Scan,
+    morsel::{MORSEL_GROUPS_MAX, extents},
+    pruner::{Candidate, Pruner},
+    scatter::ScatterGather,
+    small_files::FileBatch,
+    top_k::TopK,
 };
 use crate::{error::Result, producer::produce};
 
@@ -29,10 +29,10 @@ use crate::{error::Result, producer::produce};
 const OPENS_MAX: usize = 256;
 /// What one scan may have fetched and not yet decoded. At 90 MB/s a request, this feeds more cores than a node has.
 const FETCHED_BYTES_MAX: usize = 128 << 20;
-const RUNS_MAX: usize = 2048;
+const MORSELS_MAX: usize = 2048;
 /// Their bytes are mostly here already, so more would only take memory from scans that wait for the bucket.
-const SHEAVES_MAX: usize = 24;
-const RUN_BYTES_MAX: usize = 4 << 20;
+const FILE_BATCHES_MAX: usize = 24;
+const MORSEL_BYTES_MAX: usize = 4 << 20;
 /// Below this, a second round trip costs more than the bytes that it could save.
 const FILTER_FIRST_BYTES_MIN: usize = 2 << 20;
 /// How many times larger each wave of a newest-first scan is than the last.
@@ -43,52 +43,52 @@ impl Scan {
     pub fn run<O: Output>(&self, output: Arc<O>) -> BoxStream<'static, Result<O::Item>> {
         let scan = self.clone();
         produce(&self.query, |results| async move {
-            let scan = scan.sieved().await?;
-            let leaders = scan.top.and_then(Leaders::new).map(Arc::new);
+            let scan = scan.runtime_filtered().await?;
+            let top_k = scan.top.and_then(TopK::new).map(Arc::new);
             let memory = MemoryConsumer::new("scan").register(&scan.query.resources.read_ahead);
-            let spread = Spread::new(scan.clone(), output.clone(), results.clone());
-            let mut runs = Runs {
+            let scatter = ScatterGather::new(scan.clone(), output.clone(), results.clone());
+            let mut morsels = Morsels {
                 scan: scan.clone(),
-                leaders: leaders.clone(),
+                top_k: top_k.clone(),
                 output,
                 results,
                 memory,
                 tasks: JoinSet::new(),
-                spread,
+                scatter,
             };
-            let survey = Survey::new(scan).await;
-            match leaders {
-                Some(leaders) => in_waves(&survey, &leaders, &mut runs).await,
-                None => all_at_once(&Arc::new(survey), &mut runs).await,
+            let pruner = Pruner::new(scan).await;
+            match top_k {
+                Some(top_k) => in_waves(&pruner, &top_k, &mut morsels).await,
+                None => all_at_once(&Arc::new(pruner), &mut morsels).await,
             }
         })
     }
 }
 
-async fn all_at_once<O: Output>(survey: &Arc<Survey>, runs: &mut Runs<O>) -> Result<()> {
-    let mut files = survey.files().await;
-    // Sheaves stay on this node, which may have been told to keep nothing to itself.
-    let team = &survey.scan.query.resources.team;
-    let shares_everything = team.above_bytes == 0 && team.addresses().is_some();
-    let sheaves = if shares_everything { Vec::new() } else { Sheaf::gather(&mut files) };
-    let sheaves = stream::iter(sheaves).map(Either::Right);
-    let mut work = stream::select(open_all(survey, files).map(Either::Left), sheaves);
-    let places = Arc::new(Semaphore::new(SHEAVES_MAX));
+async fn all_at_once<O: Output>(pruner: &Arc<Pruner>, morsels: &mut Morsels<O>) -> Result<()> {
+    let mut files = pruner.files().await;
+    // Batches of small files stay on this node, which may have been told to keep nothing to itself.
+    let peers = &pruner.scan.query.resources.peers;
+    let shares_everything = peers.above_bytes == 0 && peers.addresses().is_some();
+    let file_batches = if shares_everything { Vec::new() } else { FileBatch::gather(&mut files) };
+    let file_batches = stream::iter(file_batches).map(Either::Right);
+    let mut work = stream::select(open_all(pruner, files).map(Either::Left), file_batches);
+    let postings = Arc::new(Semaphore::new(FILE_BATCHES_MAX));
     while let Some(next) = work.next().await {
         match next {
-            Either::Left(candidates) => runs.start(candidates?).await?,
-            Either::Right(sheaf) => runs.start_sheaf(sheaf, survey, &places).await?,
+            Either::Left(candidates) => morsels.start(candidates?).await?,
+            Either::Right(file_batch) => morsels.start_file_batch(file_batch, pruner, &postings).await?,
         }
     }
-    runs.finish().await
+    morsels.finish().await
 }
 
 /// Reads the most promising row groups first, then whatever can still beat the rows found, in ever larger waves.
-async fn in_waves<O: Output>(survey: &Survey, leaders: &Leaders, runs: &mut Runs<O>) -> Result<()> {
-    let (filter, top) = (&survey.scan.filter, leaders.top());
+async fn in_waves<O: Output>(pruner: &Pruner, top_k: &TopK, morsels: &mut Morsels<O>) -> Result<()> {
+    let (filter, top) = (&pruner.scan.filter, top_k.top());
     let bounds = filter.bounds();
     let promise = |times: TimeRange| Reverse(top.promise(times.intersection(bounds)));
-    let mut files = survey.files().await;
+    let mut files = pruner.files().await;
     files.sort_by_cached_key(|entry| promise(entry.times.hull()));
     // An id's row groups are few and each has a hit or two. Otherwise it is a guess how many rows will pass.
     let (mut groups_min, mut rows_min) = match (filter.names_ids(), filter.tests_more()) {
@@ -99,7 +99,7 @@ async fn in_waves<O: Output>(survey: &Survey, leaders: &Leaders, runs: &mut Runs
     let mut files_max = if filter.names_ids() { OPENS_MAX } else { 32 };
     let mut candidates: Vec<Candidate> = Vec::new();
     while !(files.is_empty() && candidates.is_empty()) {
-        let opened = open_all(survey, files.drain(..files.len().min(files_max)).collect());
+        let opened = open_all(pruner, files.drain(..files.len().min(files_max)).collect());
         candidates.extend(opened.try_concat().await?);
         candidates.sort_by_key(|candidate| promise(candidate.wanted_times()));
 
@@ -111,15 +111,15 @@ async fn in_waves<O: Output>(survey: &Survey, leaders: &Leaders, runs: &mut Runs
         };
         let count = candidates.iter().take_while(is_needed).count();
         let mut wave: Vec<_> = candidates.drain(..count).collect();
-        wave.sort_by_key(|candidate| (Arc::as_ptr(&candidate.directory) as usize, candidate.group));
-        runs.start(wave).await?;
-        runs.finish().await?;
+        wave.sort_by_key(|candidate| (Arc::as_ptr(&candidate.footer) as usize, candidate.group));
+        morsels.start(wave).await?;
+        morsels.finish().await?;
 
-        let window = leaders.window();
+        let window = top_k.window();
         let files_out = files.extract_if(.., |entry| !entry.times.overlaps(window.intersection(filter.window)));
         let groups_out = candidates.extract_if(.., |candidate| !candidate.wanted_times().overlaps(window));
         let rows_out = files_out.map(|file| file.rows).chain(groups_out.map(|group| group.row_count().into()));
-        survey.scan.query.count_as_ruled_out(rows_out.sum());
+        pruner.scan.query.count_as_ruled_out(rows_out.sum());
         for size in [&mut groups_min, &mut rows_min] {
             *size = size.saturating_mul(WAVE_GROWTH);
         }
@@ -128,24 +128,24 @@ async fn in_waves<O: Output>(survey: &Survey, leaders: &Leaders, runs: &mut Runs
     Ok(())
 }
 
-fn open_all(survey: &Survey, files: Vec<Arc<Entry>>) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
-    let open = move |file: Arc<Entry>| async move { survey.readable_candidates(&file).await };
+fn open_all(pruner: &Pruner, files: Vec<Arc<Entry>>) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
+    let open = move |file: Arc<Entry>| async move { pruner.readable_candidates(&file).await };
     stream::iter(files).map(open).buffer_unordered(OPENS_MAX).boxed()
 }
 
-/// The runs in flight. Dropping it stops them.
-struct Runs<O: Output> {
+/// The morsels in flight. Dropping it stops them.
+struct Morsels<O: Output> {
     scan: Scan,
-    leaders: Option<Arc<Leaders>>,
+    top_k: Option<Arc<TopK>>,
     output: Arc<O>,
     results: mpsc::Sender<O::Item>,
     memory: MemoryReservation,
     /// Each gives back the bytes that it reserved.
     tasks: JoinSet<Result<usize>>,
-    spread: Spread<O>,
+    scatter: ScatterGather<O>,
 }
 
-impl<O: Output> Runs<O> {
+impl<O: Output> Morsels<O> {
     /// Candidates of one file must come together, in its order.
     async fn start(&mut self, candidates: Vec<Candidate>) -> Result<()> {
         let size = |candidate: &Candidate, output: &[Column]| -> usize {
@@ -154,7 +154,7 @@ impl<O: Output> Runs<O> {
         let sizes: Vec<_> = candidates.iter().map(|candidate| size(candidate, self.output.columns())).collect();
         let all: usize = sizes.iter().sum();
         // Where the index sent us, the filter will leave rows nearly everywhere.
-        let has_cutoff = self.leaders.as_ref().is_some_and(|leaders| leaders.window() != TimeRange::ALL);
+        let has_cutoff = self.top_k.as_ref().is_some_and(|top_k| top_k.window() != TimeRange::ALL);
         let filters_first = (self.scan.filter.tests_more() || has_cutoff)
             && !self.scan.filter.names_ids()
             && all > FILTER_FIRST_BYTES_MIN
@@ -162,47 +162,52 @@ impl<O: Output> Runs<O> {
 
         let mut candidates = candidates.into_iter().zip(sizes).peekable();
         while let Some((first, mut bytes)) = candidates.next() {
-            let mut run = vec![first];
+            let mut morsel = vec![first];
             while let Some((next, size)) = candidates.next_if(|(next, size)| {
-                Arc::ptr_eq(&next.directory, &run[0].directory)
-                    && next.group / RUN_GROUPS_MAX == run[0].group / RUN_GROUPS_MAX
-                    && (self.scan.top.is_some() || next.is_cut() == run[0].is_cut())
-                    && bytes + size <= RUN_BYTES_MAX
+                Arc::ptr_eq(&next.footer, &morsel[0].footer)
+                    && next.group / MORSEL_GROUPS_MAX == morsel[0].group / MORSEL_GROUPS_MAX
+                    && (self.scan.top.is_some() || next.is_cut() == morsel[0].is_cut())
+                    && bytes + size <= MORSEL_BYTES_MAX
             }) {
-                run.push(next);
+                morsel.push(next);
                 bytes += size;
             }
-            let run =
-                Run { scan: self.scan.clone(), leaders: self.leaders.clone(), candidates: run, filters_first, bytes };
-            let run = if run.announce(&*self.output) { self.spread.offer(run).await? } else { Some(run) };
-            let Some(run) = run else { continue };
+            let morsel =
+                Morsel { scan: self.scan.clone(), top_k: self.top_k.clone(), candidates: morsel, filters_first, bytes };
+            let morsel = if morsel.announce(&*self.output) { self.scatter.offer(morsel).await? } else { Some(morsel) };
+            let Some(morsel) = morsel else { continue };
             let reserved = self.make_room(bytes).await?;
             let (output, results) = (self.output.clone(), self.results.clone());
-            let task = async move { run.deliver(&*output, &results).await.map(|()| reserved) };
+            let task = async move { morsel.deliver(&*output, &results).await.map(|()| reserved) };
             self.tasks.spawn_on(task, &self.scan.query.account.runtime());
         }
         Ok(())
     }
 
-    async fn start_sheaf(&mut self, sheaf: Sheaf, survey: &Arc<Survey>, places: &Arc<Semaphore>) -> Result<()> {
-        let place = places.clone().acquire_owned().await;
+    async fn start_file_batch(
+        &mut self,
+        file_batch: FileBatch,
+        pruner: &Arc<Pruner>,
+        postings: &Arc<Semaphore>,
+    ) -> Result<()> {
+        let place = postings.clone().acquire_owned().await;
         while let Some(outcome) = self.tasks.try_join_next() {
             self.memory.shrink(outcome??);
         }
-        let reserved = self.make_room(sheaf.bytes()).await?;
-        let (survey, output, results) = (survey.clone(), self.output.clone(), self.results.clone());
+        let reserved = self.make_room(file_batch.bytes()).await?;
+        let (pruner, output, results) = (pruner.clone(), self.output.clone(), self.results.clone());
         let task = async move {
             let _place = place;
-            sheaf.deliver(&survey, &*output, &results).await.map(|()| reserved)
+            file_batch.deliver(&pruner, &*output, &results).await.map(|()| reserved)
         };
         self.tasks.spawn_on(task, &self.scan.query.account.runtime());
         Ok(())
     }
 
-    /// Waits only for this scan's own runs, and lets one go ahead regardless, so that scans cannot deadlock each other.
+    /// Waits only for this scan's own morsels, and lets one go ahead regardless, so that scans cannot deadlock each other.
     async fn make_room(&mut self, bytes: usize) -> Result<usize> {
         loop {
-            let has_room = self.tasks.len() < RUNS_MAX && self.memory.size() + bytes <= FETCHED_BYTES_MAX;
+            let has_room = self.tasks.len() < MORSELS_MAX && self.memory.size() + bytes <= FETCHED_BYTES_MAX;
             if has_room && self.memory.try_grow(bytes).is_ok() {
                 return Ok(bytes);
             }
@@ -225,6 +230,6 @@ impl<O: Output> Runs<O> {
             }
             Ok(())
         };
-        tokio::try_join!(here, self.spread.finish()).map(drop)
+        tokio::try_join!(here, self.scatter.finish()).map(drop)
     }
 }

@@ -7,13 +7,13 @@ use arrow::{
     compute::and,
 };
 use datafusion::logical_expr::{Expr, execution_props::ExecutionProps};
-use stratum_format::{Column, Directory, Fixed, Key, KeyClass, Outcome, Outcomes, Storage};
+use stratum_format::{Column, Fixed, Footer, Key, KeyClass, Severities, Severity, Storage};
 use stratum_model::{Nanos, Signal, TimeRange, TimeRanges, TraceId};
 
 use super::{
-    Columns, Formula, RoughTraces, Selected,
+    Columns, Formula, Selected, TraceBloom,
     condition::{Condition, Fact, exact_times, exact_traces},
-    places::Places,
+    postings::Postings,
 };
 use crate::error::Result;
 
@@ -27,19 +27,19 @@ pub(crate) struct Filter {
     pub signal: Signal,
     /// The plain bounds on `time`, which are applied without DataFusion, and only to row groups that they cut through.
     pub window: TimeRange,
-    /// The outcomes that can pass.
-    pub outcomes: Outcomes,
+    /// The severities that can pass.
+    pub severities: Severities,
     /// All else that must hold, as it was written.
     pub exprs: Vec<Expr>,
     pub(super) condition: Condition,
-    /// Of the service alone. A directory settles these.
+    /// Of the service alone. A footer settles these.
     service_tests: Vec<Formula>,
-    /// Of the outcome alone. A directory mostly settles these.
-    outcome_tests: Vec<Formula>,
+    /// Of the severity alone. A footer mostly settles these.
+    severity_tests: Vec<Formula>,
     /// Lists of trace ids, one of which a row must have from each. They are compared as bytes, not as hex.
     trace_tests: Vec<Traces>,
     /// What a join has use for.
-    pub(super) rough_traces: Option<Arc<RoughTraces>>,
+    pub(super) trace_bloom: Option<Arc<TraceBloom>>,
     /// Cheapest first.
     other_tests: Vec<Formula>,
     names_ids: bool,
@@ -49,7 +49,7 @@ impl Filter {
     pub fn new(signal: Signal, conjuncts: &[Expr], props: &ExecutionProps) -> Result<Self> {
         let mut window = TimeRange::ALL;
         let (mut exprs, mut trace_tests) = (Vec::new(), Vec::new());
-        let (mut service_tests, mut outcome_tests, mut other_tests) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut service_tests, mut severity_tests, mut other_tests) = (Vec::new(), Vec::new(), Vec::new());
         for expr in conjuncts {
             if let Some(times) = exact_times(signal, expr) {
                 window = window.intersection(times);
@@ -63,29 +63,29 @@ impl Filter {
             let test = Formula::new(signal, expr, props)?;
             match test.columns[..] {
                 [Column::Fixed(Fixed::Service)] => service_tests.push(test),
-                [Column::Fixed(column)] if column == Fixed::outcome(signal) => outcome_tests.push(test),
+                [Column::Fixed(column)] if column == Fixed::severity(signal) => severity_tests.push(test),
                 _ => other_tests.push(test),
             }
         }
         other_tests.sort_by_key(|test| test.columns.iter().map(cost).max());
 
-        let verdicts = judge(&outcome_tests, Outcome::NAMES.into_iter())?;
+        let verdicts = judge(&severity_tests, Severity::NAMES.into_iter())?;
         let passing = verdicts.map_or(u16::MAX, |verdicts| {
             verdicts.iter().enumerate().map(|(bit, verdict)| u16::from(verdict == Some(true)) << bit).sum()
         });
-        let outcomes = Outcomes(passing & Outcomes::of(signal).0);
+        let severities = Severities(passing & Severities::of(signal).0);
         let condition = Condition::All(exprs.iter().map(|expr| Condition::of(signal, expr)).collect());
         let names_ids = condition.needs_key(|key| matches!(key.class(), KeyClass::Trace | KeyClass::Id));
         Ok(Self {
             signal,
             window,
-            outcomes,
+            severities,
             exprs,
             condition,
             service_tests,
-            outcome_tests,
+            severity_tests,
             trace_tests,
-            rough_traces: None,
+            trace_bloom: None,
             other_tests,
             names_ids,
         })
@@ -107,8 +107,8 @@ impl Filter {
     }
 
     /// Passes the rows of these traces, and hardly any others.
-    pub(super) fn among(self, traces: Arc<RoughTraces>) -> Self {
-        Self { rough_traces: Some(traces), ..self }
+    pub(super) fn among(self, traces: Arc<TraceBloom>) -> Self {
+        Self { trace_bloom: Some(traces), ..self }
     }
 
     /// Holds the time of every row that passes.
@@ -118,15 +118,15 @@ impl Filter {
 
     /// The only services whose rows can pass, if it names them.
     pub fn services(&self) -> Option<Vec<String>> {
-        match self.condition.places(&Default::default()) {
-            Places::Anywhere => None,
-            Places::Only(services) => Some(services.into_keys().collect()),
+        match self.condition.postings(&Default::default()) {
+            Postings::Anywhere => None,
+            Postings::Only(services) => Some(services.into_keys().collect()),
         }
     }
 
     /// A guess at the share of rows that pass.
     pub(super) fn selectivity(&self) -> f64 {
-        let of_errors = if self.outcomes.is_within(Outcomes::ERRORS) { 0.02 } else { 1.0 };
+        let of_errors = if self.severities.is_within(Severities::ERRORS) { 0.02 } else { 1.0 };
         of_errors * 0.05f64.powi(self.service_tests.len() as i32) * 0.2f64.powi(self.other_tests.len() as i32)
     }
 
@@ -162,13 +162,13 @@ impl Filter {
         self.condition.may_hold(&|fact| !matches!(fact, Fact::Time(range) if !times.overlaps(*range)))
     }
 
-    pub(super) fn may_match_group(&self, directory: &Directory, index: usize) -> bool {
-        let group = &directory.groups()[index];
+    pub(super) fn may_match_group(&self, footer: &Footer, index: usize) -> bool {
+        let group = &footer.groups()[index];
         self.condition.may_hold(&|fact| match fact {
             Fact::Time(range) => group.times.overlaps(*range),
             Fact::Duration(range) => (group.durations.as_ref())
                 .is_some_and(|durations| durations.start() <= range.end() && range.start() <= durations.end()),
-            Fact::NotNull(column) => directory.may_have(index, column),
+            Fact::NotNull(column) => footer.may_have(index, column),
             Fact::Service(_) | Fact::Key(_) => true,
         })
     }
@@ -182,13 +182,13 @@ impl Filter {
         judge(&self.service_tests, services.map(Some))
     }
 
-    /// Whether rows can still fail once their service, outcome and time are known to pass.
+    /// Whether rows can still fail once their service, severity and time are known to pass.
     pub(super) fn tests_more(&self) -> bool {
         self.tests_traces() || !self.other_tests.is_empty()
     }
 
     fn tests_traces(&self) -> bool {
-        !self.trace_tests.is_empty() || self.rough_traces.is_some()
+        !self.trace_tests.is_empty() || self.trace_bloom.is_some()
     }
 
     /// Those that `test_more` reads.
@@ -197,8 +197,8 @@ impl Filter {
         traces.into_iter().chain(self.other_tests.iter().flat_map(|test| &test.columns))
     }
 
-    pub(super) fn test_outcomes(&self, rows: &mut Selected) -> Result<()> {
-        apply(&self.outcome_tests, rows)
+    pub(super) fn test_severities(&self, rows: &mut Selected) -> Result<()> {
+        apply(&self.severity_tests, rows)
     }
 
     pub(super) fn test_more(&self, rows: &mut Selected) -> Result<()> {
@@ -206,7 +206,7 @@ impl Filter {
             let ids = rows.column(&Column::Fixed(Fixed::TraceId))?;
             let passes = |id| {
                 self.trace_tests.iter().all(|wanted| wanted.contains(&id))
-                    && self.rough_traces.as_ref().is_none_or(|wanted| wanted.may_contain(id))
+                    && self.trace_bloom.as_ref().is_none_or(|wanted| wanted.may_contain(id))
             };
             let is_wanted = |id: &[u8]| TraceId::from_bytes(id).is_some_and(passes);
             rows.keep(&BooleanArray::from_unary(ids.as_fixed_size_binary(), is_wanted))?;
@@ -216,13 +216,13 @@ impl Filter {
 
     /// Whether `test_all` reads this column.
     pub fn reads(&self, column: &Column) -> bool {
-        let tests = self.service_tests.iter().chain(&self.outcome_tests).chain(&self.other_tests);
+        let tests = self.service_tests.iter().chain(&self.severity_tests).chain(&self.other_tests);
         tests.flat_map(|test| &test.columns).any(|read| read == column)
     }
 
-    /// All but the window, for rows that no directory has judged. It must name no traces.
+    /// All but the window, for rows that no footer has judged. It must name no traces.
     pub fn test_all(&self, rows: &mut impl Columns) -> Result<()> {
-        [&self.service_tests, &self.outcome_tests, &self.other_tests]
+        [&self.service_tests, &self.severity_tests, &self.other_tests]
             .into_iter()
             .try_for_each(|tests| apply(tests, rows))
     }

@@ -45,7 +45,7 @@ pub(crate) struct Formula {
 }
 
 impl Formula {
-    /// `attributes['key']` becomes a column of its own, so the rest of the bag is not read.
+    /// `attributes['key']` becomes a column of its own, so the rest of the attribute map is not read.
     pub fn new(signal: Signal, expr: &Expr, props: &ExecutionProps) -> Result<Self> {
         let mut columns = Vec::new();
         let flat = expr.clone().transform_down(|node| {

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use stratum_format::{Bloom, Key, KeyClass};
 use stratum_model::{Entry, TimeRange, TimeRanges};
 
-use super::{Scan, places::Places};
+use super::{Scan, postings::Postings};
 use crate::error::{QueryError, Result};
 
 const OBJECTS_AT_ONCE_MAX: usize = 512;
@@ -16,7 +16,7 @@ const FILTERED_TRACES_MIN: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Found {
-    pub places: HashMap<Key, Places>,
+    pub postings: HashMap<Key, Postings>,
     /// The times of index objects that could not be read. Nothing is known of files that overlap them.
     pub blind: Vec<TimeRanges>,
 }
@@ -33,15 +33,13 @@ pub(super) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
     entries.retain(|entry| entry.times.overlaps(bounds));
     let mut outcomes = stream::iter(entries).map(search).buffer_unordered(OBJECTS_AT_ONCE_MAX).boxed();
 
-    let mut sightings: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();
+    let mut hits: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();
     let mut blind = Vec::new();
     while let Some((outcome, entry)) = outcomes.next().await {
         match outcome {
             Ok(found) => {
-                scan.steps.index_sightings.add(found.len());
-                found
-                    .into_iter()
-                    .for_each(|(key, service, times)| sightings.entry(key).or_default().push((service, times)));
+                scan.steps.index_hits.add(found.len());
+                found.into_iter().for_each(|(key, service, times)| hits.entry(key).or_default().push((service, times)));
             }
             Err(QueryError::Damaged(_)) => {
                 blind.push(entry.times.clone());
@@ -51,18 +49,18 @@ pub(super) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
             Err(_) => blind.push(entry.times.clone()),
         }
     }
-    Found { places: sightings.into_iter().map(|(key, places)| (key, Places::of(places))).collect(), blind }
+    Found { postings: hits.into_iter().map(|(key, postings)| (key, Postings::of(postings))).collect(), blind }
 }
 
 async fn in_object(scan: &Scan, entry: &Entry, keys: &[Key]) -> Result<Vec<(Key, String, TimeRange)>> {
-    let (query, directories) = (&scan.query, &scan.query.resources.directories);
+    let (query, footers) = (&scan.query, &scan.query.resources.footers);
     let mut keys: Vec<_> = keys.iter().copied().filter(|key| entry.part.contains(key.position())).collect();
-    let index = directories.index(entry, &query.reads).await?;
+    let index = footers.index(entry, &query.reads).await?;
     let is_trace = |key: &Key| key.class() == KeyClass::Trace;
     if let Some(extent) = index.trace_filter() {
         let filter = match keys.iter().copied().filter(is_trace).count() {
-            ..FILTERED_TRACES_MIN => directories.held::<Bloom>(entry),
-            _ => Some(directories.bloom(entry, extent, &query.reads).await?),
+            ..FILTERED_TRACES_MIN => footers.held::<Bloom>(entry),
+            _ => Some(footers.bloom(entry, extent, &query.reads).await?),
         };
         keys.retain(|key| !is_trace(key) || filter.as_ref().is_none_or(|filter| filter.may_contain(*key)));
     }
@@ -73,9 +71,9 @@ async fn in_object(scan: &Scan, entry: &Entry, keys: &[Key]) -> Result<Vec<(Key,
     let fetched = query.resources.store.read(&entry.object, &extents, &query.reads).await?;
     let mut found = Vec::new();
     for (block, bytes) in blocks.into_iter().zip(fetched) {
-        let _turn = query.turn().await;
-        let sightings = index.find(block, &bytes, &keys)?.into_iter();
-        found.extend(sightings.map(|sighting| (sighting.key, sighting.service.to_owned(), sighting.times)));
+        let _permit = query.cpu_permit().await;
+        let hits = index.find(block, &bytes, &keys)?.into_iter();
+        found.extend(hits.map(|hit| (hit.key, hit.service.to_owned(), hit.times)));
     }
     Ok(found)
 }

@@ -10,7 +10,7 @@ use stratum_model::Signal;
 
 use tokio::sync::mpsc;
 
-use super::{Columns, Formula, Output, Run, Selected};
+use super::{Columns, Formula, Morsel, Output, Selected};
 use crate::{error::Result, table::compacted};
 
 pub(crate) struct Projection {
@@ -45,16 +45,16 @@ impl Output for Projection {
         &self.columns
     }
 
-    async fn deliver(&self, run: Run, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
-        run.send_each(&self.columns, results, |rows| self.project(rows)).await
+    async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+        morsel.send_each(&self.columns, results, |rows| self.project(rows)).await
     }
 
     /// Rows that all pass cost as much to receive as to decode.
-    fn is_worth_sending(&self, run: &Run) -> bool {
-        run.scan.filter.tests_more()
+    fn is_worth_sending(&self, morsel: &Morsel) -> bool {
+        morsel.scan.filter.tests_more()
     }
 
-    fn adopt(&self, _: &Run, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
+    fn adopt(&self, _: &Morsel, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
         Ok(batches)
     }
 }

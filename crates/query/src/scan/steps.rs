@@ -29,19 +29,19 @@ steps! {
     rollup_cells_used,
     traces_from_join,
     index_blocks_read,
-    index_sightings,
+    index_hits,
     files_in_range,
     files_skipped,
     files_opened,
-    row_groups_skipped_by_directory,
+    row_groups_skipped_by_footer,
     row_groups_skipped_by_bloom,
-    row_groups_remembered,
+    row_groups_from_cache,
     row_groups_read,
     data_bytes_fetched,
     rows_selected,
     nodes_used,
     row_groups_on_peers,
-    parcels_taken_back,
+    tasks_taken_back,
 }
 
 impl Steps {

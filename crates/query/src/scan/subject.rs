@@ -18,7 +18,7 @@ pub(crate) struct Scan {
     pub name: Option<u128>,
     pub top: Option<Top>,
     pub(super) share: Share,
-    pub(super) sieve: Option<Arc<Scan>>,
+    pub(super) runtime_filter: Option<Arc<Scan>>,
 }
 
 /// Which rows a scan is responsible for, when rollups answer for others.
@@ -34,7 +34,7 @@ pub(crate) enum Share {
 impl Scan {
     pub fn new(query: Arc<Execution>, filter: Filter, top: Option<Top>) -> Self {
         let filter = Arc::new(filter.since(query.snapshot.expired_before()));
-        Self { query, filter, steps: Arc::default(), name: None, top, share: Share::All, sieve: None }
+        Self { query, filter, steps: Arc::default(), name: None, top, share: Share::All, runtime_filter: None }
     }
 
     /// Adds to what its name stands for.

@@ -30,8 +30,8 @@ use crate::{
     aggregate::{self, Partial, Shape},
     error::QueryError,
     execution::Execution,
-    fan_out::{Done, Piece},
-    scan::{Projection, RoughTraces, Scan},
+    fan_out::{Done, Split},
+    scan::{Projection, Scan, TraceBloom},
 };
 
 /// One partition, since the scan spreads its own work over the cores.
@@ -62,16 +62,16 @@ impl Leaf {
     }
 
     /// For another node, at the cost of `query`.
-    pub async fn read_pieces(
+    pub async fn read_splits(
         &self,
         query: &Arc<Execution>,
-        traces: Option<Arc<RoughTraces>>,
-        pieces: Vec<Piece>,
+        traces: Option<Arc<TraceBloom>>,
+        splits: Vec<Split>,
     ) -> Result<Done, QueryError> {
         let scan = traces.into_iter().fold(self.scan.charged_to(query.clone()), Scan::among);
         match &self.yields {
-            Yields::Rows(projection, _) => scan.read_pieces(&**projection, pieces).await,
-            Yields::States(partial) => scan.read_pieces(&**partial, pieces).await,
+            Yields::Rows(projection, _) => scan.read_splits(&**projection, splits).await,
+            Yields::States(partial) => scan.read_splits(&**partial, splits).await,
         }
     }
 

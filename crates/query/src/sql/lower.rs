@@ -29,7 +29,7 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Expected {
     pub rows: u64,
-    /// At most: rollups and remembered runs yield far fewer.
+    /// At most: rollups and cached morsels yield far fewer.
     pub states: u64,
 }
 
@@ -97,7 +97,7 @@ impl Lowering<'_> {
         Ok(Some(lowered))
     }
 
-    /// If two tables are joined on `trace_id`, and one side is much the smaller, it sieves the other.
+    /// If two tables are joined on `trace_id`, and one side is much the smaller, it filters the other.
     fn join_on_traces(&mut self, join: &Join) -> Result<Option<LogicalPlan>> {
         let (Some(left), Some(right)) = (Pipeline::of(&join.left), Pipeline::of(&join.right)) else { return Ok(None) };
         let is_trace = |side: &Pipeline, key, plan: &LogicalPlan| {
@@ -113,12 +113,13 @@ impl Lowering<'_> {
             _ => (false, false),
         };
         let (left_rows, right_rows) = (self.rows(&left, None)?, self.rows(&right, None)?);
-        let sieved = |rows: &Scan, other: &Scan, may: bool| {
+        let runtime_filtered = |rows: &Scan, other: &Scan, may: bool| {
             let is_worth_it = may && other.rows_expected().saturating_mul(4) < rows.rows_expected();
-            if is_worth_it { rows.clone().sieved_by(other.clone()) } else { rows.clone() }
+            if is_worth_it { rows.clone().runtime_filtered_by(other.clone()) } else { rows.clone() }
         };
-        let left = self.leaf(&join.left, &left, sieved(&left_rows, &right_rows, left_needs_partner), None)?;
-        let right = self.leaf(&join.right, &right, sieved(&right_rows, &left_rows, right_needs_partner), None)?;
+        let left = self.leaf(&join.left, &left, runtime_filtered(&left_rows, &right_rows, left_needs_partner), None)?;
+        let right =
+            self.leaf(&join.right, &right, runtime_filtered(&right_rows, &left_rows, right_needs_partner), None)?;
         Ok(Some(LogicalPlan::Join(Join { left: Arc::new(left), right: Arc::new(right), ..join.clone() })))
     }
 

@@ -125,7 +125,7 @@ impl Planner {
 async fn execute(mut state: SessionState, query: &Arc<Execution>, plan: &LogicalPlan) -> Result<Batches> {
     let (physical, expected) = prepare(&mut state, query, plan).await?;
     let (schema, context) = (physical.schema(), state.task_ctx());
-    let stream = match query.resources.turns.runtime_for(expected.rows) {
+    let stream = match query.resources.scheduler.runtime_for(expected.rows) {
         Some(runtime) => execute_on(runtime, physical, context),
         None => execute_stream(physical, context)?,
     };

@@ -23,7 +23,7 @@ async fn files_outside_the_time_range_are_not_read() {
     let stats =
         fixture.sql(&format!("SELECT max(body) FROM logs WHERE time >= {from} AND time < {to}")).await.unwrap().stats;
     assert_eq!((stats.files_total, stats.files_read), (60, 3));
-    assert_eq!(stats.requests, 6, "a directory and a run of chunks for each file");
+    assert_eq!(stats.requests, 6, "a footer and a run of chunks for each file");
 }
 
 #[tokio::test]
@@ -113,7 +113,7 @@ async fn a_storm_of_errors_at_the_edge_of_a_count_is_read_by_the_minute() {
 }
 
 #[tokio::test]
-async fn an_aggregate_is_remembered_but_for_its_edges() {
+async fn an_aggregate_is_cached_but_for_its_edges() {
     let fixture = covered_logs().await;
     let files_read = async |minute| {
         let since = fixture.time(minute * MINUTE);
@@ -166,7 +166,7 @@ async fn a_new_file_is_opened_before_a_query_needs_it() {
 async fn explain_analyze_shows_what_each_step_skipped_and_read() {
     let sql = format!("EXPLAIN ANALYZE SELECT body FROM logs WHERE trace_id = '{}'", trace_id(50_000));
     let plan = covered_logs().await.lines(&sql).await.concat();
-    for step in ["index_blocks_read=1", "index_sightings=0", "files_opened=0", "row_groups_read=0"] {
+    for step in ["index_blocks_read=1", "index_hits=0", "files_opened=0", "row_groups_read=0"] {
         assert!(plan.contains(step), "no {step} in {plan}");
     }
 }

@@ -25,7 +25,7 @@ const COUNTS: &str = "SELECT host, count(*) FROM logs WHERE body LIKE '%card%' G
 /// Only its large side is worth sharing.
 const JOIN: &str = "SELECT b.span_id FROM logs a JOIN logs b ON a.trace_id = b.trace_id AND a.span_id != b.span_id
     WHERE a.level = 'ERROR' AND b.body LIKE '%card%' ORDER BY 1";
-/// States, rows, the newest rows, and rows that only a file's directory tells from their neighbours.
+/// States, rows, the newest rows, and rows that only a file's footer tells from their neighbours.
 pub const QUERIES: [&str; 5] = [
     COUNTS,
     JOIN,
@@ -49,8 +49,8 @@ async fn check(conducts: &'static [Conduct], engine_refuses: bool) {
         fixture.fan_out_to([]);
         let alone = fixture.lines(sql).await;
         let peers = [fixture.peer(conducts).await, fixture.peer(&[Sound]).await];
-        let peer_patience = if conducts == [IsPaused] { Duration::from_millis(750) } else { config().peer_patience };
-        fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 0, peer_patience, ..config() });
+        let peer_timeout = if conducts == [IsPaused] { Duration::from_millis(750) } else { config().peer_timeout };
+        fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 0, peer_timeout, ..config() });
         assert_eq!(fixture.lines(sql).await, alone, "{sql}");
         assert!(peers.iter().all(|peer| peer.asked.load(Relaxed) > 0), "{sql}");
         assert_eq!(peers.each_ref().map(|peer| peer.failed.load(Relaxed) > 0), [engine_refuses, false], "{sql}");
@@ -95,17 +95,17 @@ async fn costs_count_every_node_and_explain_shows_the_peers() {
     fixture.fan_out_to(&peers);
     let plan = fixture.lines(&format!("EXPLAIN ANALYZE {COUNTS}")).await.concat();
     let step = |name| step(&plan, name);
-    assert_eq!((step("nodes_used"), step("row_groups_read"), step("parcels_taken_back")), (2, FILES as u64, 0));
+    assert_eq!((step("nodes_used"), step("row_groups_read"), step("tasks_taken_back")), (2, FILES as u64, 0));
     assert!((1..FILES as u64).contains(&step("row_groups_on_peers")), "{plan}");
 
     assert_eq!(shared.files_read, FILES as u64);
-    // The peer reads the directories of its files again, and nothing else twice.
+    // The peer reads the footers of its files again, and nothing else twice.
     assert!((1..FILES as u64).contains(&(shared.requests - alone.requests)), "{shared:?} {alone:?}");
     assert!(shared.bytes_read > alone.bytes_read);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn peers_sieve_the_large_side_of_a_join_or_leave_it_alone() {
+async fn peers_filter_the_large_side_of_a_join_or_leave_it_alone() {
     let mut fixture = logs().await;
     let explain = format!("EXPLAIN ANALYZE {JOIN}");
     let (alone, plan_alone) = (fixture.lines(JOIN).await, fixture.lines(&explain).await.concat());
@@ -123,20 +123,20 @@ async fn peers_sieve_the_large_side_of_a_join_or_leave_it_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn what_is_small_or_remembered_asks_nobody() {
+async fn what_is_small_or_cached_asks_nobody() {
     let mut fixture = logs().await;
     let peers = [fixture.peer(&[Sound]).await];
     fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 400_000, ..config() });
-    let parcels = async |sql: &str| {
+    let tasks = async |sql: &str| {
         fixture.lines(sql).await;
         peers[0].asked.swap(0, Relaxed)
     };
     let recent = format!("time >= {} AND body", fixture.time(57 * MINUTE));
-    assert_eq!(parcels(&COUNTS.replace("body", &recent)).await, 0);
-    assert_eq!(parcels("SELECT body FROM logs WHERE body LIKE '%card%' ORDER BY time DESC LIMIT 10").await, 0);
-    assert_eq!(parcels("SELECT time, host FROM logs").await, 0);
-    assert_ne!(parcels(COUNTS).await, 0);
-    assert_eq!(parcels(COUNTS).await, 0);
+    assert_eq!(tasks(&COUNTS.replace("body", &recent)).await, 0);
+    assert_eq!(tasks("SELECT body FROM logs WHERE body LIKE '%card%' ORDER BY time DESC LIMIT 10").await, 0);
+    assert_eq!(tasks("SELECT time, host FROM logs").await, 0);
+    assert_ne!(tasks(COUNTS).await, 0);
+    assert_eq!(tasks(COUNTS).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -147,7 +147,7 @@ async fn a_yield_too_large_to_send_is_made_here() {
     fixture.fan_out_to(&peers);
     assert_eq!(fixture.lines(sql).await, ["120000 | 96000000"]);
     let plan = fixture.lines(&format!("EXPLAIN ANALYZE {sql}")).await.concat();
-    assert!(!plan.contains("parcels_taken_back=0"), "{plan}");
+    assert!(!plan.contains("tasks_taken_back=0"), "{plan}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -155,7 +155,7 @@ async fn a_lost_file_is_an_error_or_is_counted_as_left_whoever_was_to_read_it() 
     let mut fixture = logs().await;
     let peers = [fixture.peer(&[Sound]).await];
     fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 0, cache_bytes: 0, ..config() });
-    // The asking node then has the directories, so the loss is met by whoever reads the rows.
+    // The asking node then has the footers, so the loss is met by whoever reads the rows.
     fixture.lines("SELECT count(*) FROM logs WHERE service = 'nobody here'").await;
     let files = fixture.entries(Signal::Logs, Kind::Data).await;
     fixture.store.delete(&files[..30].iter().map(|file| file.object.clone()).collect::<Vec<_>>()).await.unwrap();

@@ -16,7 +16,7 @@ use datafusion::{
 use rand::{SeedableRng, rngs::SmallRng};
 use stratum_catalog::{Catalog, CommitOutcome, SwapOutcome};
 use stratum_format::{
-    MergeOptions, RowsBuilder, encode_file, encode_file_in_haste, merge_files, merge_indexes, merge_rollups,
+    MergeOptions, RowsBuilder, encode_degraded_file, encode_file, merge_files, merge_indexes, merge_rollups,
 };
 use stratum_model::*;
 use stratum_store::{CacheConfig, Store};
@@ -33,12 +33,12 @@ pub struct Fixture {
     pub start: Nanos,
     pub records: Vec<Record>,
     /// How the next files are flushed.
-    pub is_hasty: bool,
+    pub is_degraded: bool,
 }
 
 pub fn config() -> Config {
-    // So that taking parcels back can hide no other failure, nor a busy machine bring it about.
-    let (spill_dir, peer_patience) = (std::env::temp_dir(), Duration::MAX);
+    // So that taking tasks back can hide no other failure, nor a busy machine bring it about.
+    let (spill_dir, peer_timeout) = (std::env::temp_dir(), Duration::MAX);
     Config {
         memory_bytes: 4 << 30,
         cores: 4,
@@ -46,7 +46,7 @@ pub fn config() -> Config {
         cache_bytes: 64 << 20,
         spill_dir,
         fan_out_above_bytes: 16 << 20,
-        peer_patience,
+        peer_timeout,
         slow_query: Duration::MAX,
     }
 }
@@ -60,7 +60,7 @@ impl Fixture {
             start: TimeRange::window(catalog.clock().unwrap().now, DAY).min - DAY,
             random: SmallRng::seed_from_u64(seed),
             records: Vec::new(),
-            is_hasty: false,
+            is_degraded: false,
             catalog,
             store,
         }
@@ -91,7 +91,7 @@ impl Fixture {
             }
         }
         self.records.extend(records);
-        let encode = if self.is_hasty { encode_file_in_haste } else { encode_file };
+        let encode = if self.is_degraded { encode_degraded_file } else { encode_file };
         let file = encode(&[builder.finish()]).unwrap();
         let entry = file.entry(self.catalog.new_object(&Tenant::default(), Kind::Data).unwrap());
         self.store.put(&entry.object, file.bytes).await.unwrap();
@@ -202,10 +202,10 @@ fn texts<R, T: ToString>(rows: &[R], text: impl Fn(&R) -> Option<T>) -> ArrayRef
     cast(&texts, &DataType::Utf8View).unwrap()
 }
 
-fn map<'a>(bags: impl Iterator<Item = &'a Attributes<'static>>) -> ArrayRef {
+fn map<'a>(attribute_maps: impl Iterator<Item = &'a Attributes<'static>>) -> ArrayRef {
     let mut map = MapBuilder::new(None, StringBuilder::new(), StringBuilder::new());
-    for bag in bags {
-        let mut pairs: Vec<_> = bag.iter().map(|(key, value)| (key, value.to_text())).collect();
+    for attribute_map in attribute_maps {
+        let mut pairs: Vec<_> = attribute_map.iter().map(|(key, value)| (key, value.to_text())).collect();
         pairs.sort();
         for (key, value) in pairs {
             map.keys().append_value(key);

@@ -315,8 +315,8 @@ fn fuzz_fan_out() {
         let _entered = runtime.enter();
         seed.store(random.random(), Relaxed);
         // A new engine has not learnt to shun the peer.
-        let peer_patience = Duration::from_secs(1);
-        fixture.fan_out_with([&peer], Config { fan_out_above_bytes: 0, cache_bytes: 0, peer_patience, ..config() });
+        let peer_timeout = Duration::from_secs(1);
+        fixture.fan_out_with([&peer], Config { fan_out_above_bytes: 0, cache_bytes: 0, peer_timeout, ..config() });
         let failed = peer.failed.load(Relaxed);
         runtime.block_on(fixture.sql(super::fan_out::QUERIES.choose(random).unwrap())).is_ok()
             && peer.failed.load(Relaxed) == failed

@@ -467,7 +467,7 @@ fn what_fuzzing_found_wrong_is_right() {
         assert_eq!(lines("SELECT to_char(date '2020-01-02', f) FROM (VALUES ('%Y'), ('%d')) t(f)"), ["02", "2020"]);
         // DataFusion can negate one time but not a column of them, and this call gives one for all rows.
         assert_eq!(lines("SELECT DISTINCT -to_timestamp_nanos(0, body, body) FROM logs"), ["1970-01-01T00:00:00Z"]);
-        // The second must not be given what is remembered of the first.
+        // The second must not be given what is cached of the first.
         for list in ["NULL::text[]", "NULL::int[]"] {
             assert_eq!(lines(&format!("SELECT {list} k, count(*) FROM logs GROUP BY k")), ["NULL | 1000"]);
         }

@@ -19,7 +19,7 @@ use tokio::{net::TcpListener, runtime::Handle};
 use super::fixture::{Fixture, config};
 use crate::{
     Config, Engine,
-    fan_out::{Parcel, Refusal, Reply, Sieve},
+    fan_out::{Refusal, RuntimeFilter, Task, TaskReply},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,7 +49,7 @@ pub struct Peer {
 }
 
 impl Fixture {
-    /// Its conduct goes round `conducts`, parcel by parcel.
+    /// Its conduct goes round `conducts`, task by task.
     pub async fn peer(&self, conducts: &'static [Conduct]) -> Peer {
         self.peer_on(self.store.clone(), Handle::current(), conducts).await
     }
@@ -67,14 +67,14 @@ impl Fixture {
         peer
     }
 
-    /// Each parcel, or its reply, is damaged as `seed` says at the time. `failed` counts parcels that do not parse.
+    /// Each task, or its reply, is damaged as `seed` says at the time. `failed` counts tasks that do not parse.
     pub async fn garbling_peer(&self, seed: Arc<AtomicU64>) -> Peer {
         let failed = Arc::<AtomicUsize>::default();
         let counted = failed.clone();
         let garble = from_fn(move |request: Request, next: Next| {
             let (mut random, failed) = (SmallRng::seed_from_u64(seed.fetch_add(1, Relaxed)), counted.clone());
             async move {
-                let is_parcel: bool = random.random();
+                let is_task: bool = random.random();
                 let mut pass = async |body, is_damaged| {
                     let mut bytes = to_bytes(body, usize::MAX).await.unwrap().to_vec();
                     if is_damaged {
@@ -83,9 +83,9 @@ impl Fixture {
                     Body::from(bytes)
                 };
                 let (head, body) = request.into_parts();
-                let response = next.run(Request::from_parts(head, pass(body, is_parcel).await)).await;
+                let response = next.run(Request::from_parts(head, pass(body, is_task).await)).await;
                 failed.fetch_add(usize::from(!response.status().is_success()), Relaxed);
-                pass(response.into_body(), !is_parcel).await
+                pass(response.into_body(), !is_task).await
             }
         });
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -108,18 +108,18 @@ impl Fixture {
 
 async fn behave(conduct: Conduct, failed: Arc<AtomicUsize>, request: Request, next: Next) -> Response {
     let (head, body) = request.into_parts();
-    let mut parcel: Parcel = postcard::from_bytes(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
+    let mut task: Task = postcard::from_bytes(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
     match conduct {
-        Conduct::Panics if let Some(piece) = parcel.pieces.last_mut() => piece.groups[0].group = usize::MAX,
-        Conduct::Forgets if let Some(Sieve::Named(name)) = &mut parcel.sieve => *name += 1,
-        Conduct::PlansOtherwise => parcel.statement.sql = parcel.statement.sql.replace("card", "ok").into(),
-        Conduct::IsMisled => parcel.tenant = "other".parse().unwrap(),
-        Conduct::IsBusy => return postcard::to_stdvec(&Reply::refusing(Refusal::Busy)).unwrap().into_response(),
+        Conduct::Panics if let Some(split) = task.splits.last_mut() => split.groups[0].group = usize::MAX,
+        Conduct::Forgets if let Some(RuntimeFilter::Named(name)) = &mut task.runtime_filter => *name += 1,
+        Conduct::PlansOtherwise => task.statement.sql = task.statement.sql.replace("card", "ok").into(),
+        Conduct::IsMisled => task.tenant = "other".parse().unwrap(),
+        Conduct::IsBusy => return postcard::to_stdvec(&TaskReply::refusing(Refusal::Busy)).unwrap().into_response(),
         _ => {}
     }
-    let response = next.run(Request::from_parts(head, postcard::to_stdvec(&parcel).unwrap().into())).await;
+    let response = next.run(Request::from_parts(head, postcard::to_stdvec(&task).unwrap().into())).await;
     let reply = to_bytes(response.into_body(), usize::MAX).await.unwrap();
-    let outcome = postcard::from_bytes::<Reply>(&reply).unwrap().outcome;
+    let outcome = postcard::from_bytes::<TaskReply>(&reply).unwrap().outcome;
     failed.fetch_add(usize::from(matches!(outcome, Err(Refusal::Failed(_)))), Relaxed);
     let half: Bytes = reply.slice(..reply.len() / 2);
     match conduct {

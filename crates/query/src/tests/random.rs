@@ -210,7 +210,7 @@ async fn check(mut fixture: Fixture) {
         if round % 10 == 9 {
             disturb(&mut fixture).await;
         }
-        // Some come again, to be answered from remembered states, or to show that those are not mistaken for others.
+        // Some come again, to be answered from cached states, or to show that those are not mistaken for others.
         let again = asked.choose(&mut fixture.random).cloned().filter(|_| round % 5 == 0);
         let sql = again.map_or_else(|| query(&mut fixture), |sql| sql.replace(":07:00.000000123Z", ":31:07Z"));
         asked.push(sql.clone());
@@ -226,7 +226,7 @@ async fn pruned_answers_equal_full_scans() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_from_files_without_filters_equal_full_scans() {
-    for_each_seed(|seed| async move { check(Fixture { is_hasty: true, ..Fixture::new(seed + 5_000).await }).await })
+    for_each_seed(|seed| async move { check(Fixture { is_degraded: true, ..Fixture::new(seed + 5_000).await }).await })
         .await;
 }
 
@@ -236,14 +236,14 @@ async fn answers_from_many_tiny_files_equal_full_scans() {
         let mut fixture = Fixture::new(seed + 1_000).await.with_cache().await;
         for (signal, file) in itertools::iproduct!(Signal::ALL, 0..150) {
             let rows = *[1, 10, 100].choose(&mut fixture.random).unwrap();
-            fixture.is_hasty = file % 5 == 0;
+            fixture.is_degraded = file % 5 == 0;
             let minutes_late = *[0, 0, 90].choose(&mut fixture.random).unwrap();
             fixture.flush(signal, rows, file - minutes_late..file + 1, IDS).await;
         }
         let plain = fixture.plain();
         for _ in 0..60 {
             let sql = query(&mut fixture);
-            // The second meets what the first left remembered, with the window's edge in another sheaf.
+            // The second meets what the first left cached, with the window's edge in another file batch.
             for sql in [&sql, &sql.replace(":07:00.000000123Z", ":31:07Z")] {
                 compare(&fixture, &plain, sql).await;
             }

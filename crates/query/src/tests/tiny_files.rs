@@ -40,7 +40,7 @@ async fn a_second_look_up_opens_none_that_lacks_its_id() {
 }
 
 #[tokio::test]
-async fn a_sheaf_is_remembered_until_it_grows() {
+async fn a_file_batch_is_cached_until_it_grows() {
     let (mut fixture, _) = tiny_files().await;
     let sql = "SELECT count(span_id) FROM logs";
     let files_read = async |fixture: &Fixture| fixture.sql(sql).await.unwrap().stats.files_read;
@@ -53,9 +53,9 @@ async fn a_sheaf_is_remembered_until_it_grows() {
 #[tokio::test]
 async fn a_damaged_one_is_an_error_or_all_that_a_partial_answer_lacks() {
     let (fixture, files) = tiny_files().await;
-    let Entry { object, bytes, directory, .. } = &files[100];
+    let Entry { object, bytes, footer, .. } = &files[100];
     let mut damaged = fixture.store.get(object, *bytes).await.unwrap().to_vec();
-    damaged[..directory.offset as usize].fill(0);
+    damaged[..footer.offset as usize].fill(0);
     fixture.store.put(object, damaged.into()).await.unwrap();
 
     let sql = "SELECT count(span_id) FROM logs";

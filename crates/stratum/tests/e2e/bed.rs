@@ -9,7 +9,7 @@ use stratum_lab::cluster::{Cluster, NodeSpec, Store};
 use stratum_lab::s3::{self, Family, ObjectInfo};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_stratum");
-const PATIENCE: Duration = Duration::from_secs(240);
+const TIMEOUT: Duration = Duration::from_secs(240);
 
 /// A node small and quick enough for dozens to run at once.
 pub fn node(roles: &str) -> NodeSpec {
@@ -71,7 +71,7 @@ impl Bed {
 
     /// The rows of a whole answer, as a JSON array of arrays.
     pub async fn rows(&self, sql: &str) -> Value {
-        let answer = self.cluster.fleet("query").with_patience(PATIENCE).sql(sql).await;
+        let answer = self.cluster.fleet("query").with_retry_timeout(TIMEOUT).sql(sql).await;
         let answer = answer.unwrap_or_else(|failure| panic!("{sql}: {failure}"));
         assert!(!answer.partial, "{sql}");
         answer.rows.into()
@@ -90,8 +90,8 @@ impl Bed {
 
     /// What the nodes of this store know each other by.
     pub async fn secret(&self) -> String {
-        let charter = self.bucket.read(&format!("{}cluster/charter.json", Store::S3_PREFIX)).await.unwrap();
-        serde_json::from_slice::<Value>(&charter).unwrap()["secret"].as_str().unwrap().to_owned()
+        let manifest = self.bucket.read(&format!("{}cluster/charter.json", Store::S3_PREFIX)).await.unwrap();
+        serde_json::from_slice::<Value>(&manifest).unwrap()["secret"].as_str().unwrap().to_owned()
     }
 
     pub async fn objects(&self, families: &[Family]) -> Vec<ObjectInfo> {
@@ -108,7 +108,7 @@ pub async fn eventually<T: Debug>(what: &str, mut look: impl AsyncFnMut() -> T, 
         if done(&seen) {
             return seen;
         }
-        assert!(started.elapsed() < PATIENCE, "waited in vain until {what}; last saw {seen:?}");
+        assert!(started.elapsed() < TIMEOUT, "waited in vain until {what}; last saw {seen:?}");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }

@@ -24,7 +24,7 @@ struct Shell {
 }
 
 #[derive(Debug)]
-struct Outcome {
+struct Finished {
     code: i32,
     out: String,
     err: String,
@@ -43,7 +43,7 @@ impl Shell {
         command
     }
 
-    async fn run(&self, arguments: &[&str]) -> Outcome {
+    async fn run(&self, arguments: &[&str]) -> Finished {
         finish(self.command(BINARY, arguments)).await
     }
 
@@ -65,10 +65,10 @@ impl Shell {
     }
 }
 
-async fn finish(mut command: Command) -> Outcome {
+async fn finish(mut command: Command) -> Finished {
     let output = command.output().await.unwrap();
     let [out, err] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    Outcome { code: output.status.code().unwrap(), out, err }
+    Finished { code: output.status.code().unwrap(), out, err }
 }
 
 fn lines_of(numbers: Range<u64>) -> String {

@@ -17,7 +17,7 @@ async fn a_scan_uses_the_nodes_that_there_are_and_outlasts_one_paused_and_one_ki
     }
     let client = bed.client(0).clone();
     let plan = async || client.sql(&format!("EXPLAIN ANALYZE {COUNT}")).await.unwrap().rows[0][1].to_string();
-    let is_shared = |plan: &String| plan.contains("nodes_used=3") && plan.contains("parcels_taken_back=0");
+    let is_shared = |plan: &String| plan.contains("nodes_used=3") && plan.contains("tasks_taken_back=0");
     let check = async || {
         let answer = client.sql(COUNT).await.unwrap();
         assert_eq!((&answer.rows[0][0], &answer.rows[0][1]), (&4000.into(), &4000.into()));

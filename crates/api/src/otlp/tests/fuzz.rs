@@ -5,7 +5,7 @@ use std::{io::Read, sync::Arc};
 use bytes::Bytes;
 use opentelemetry_proto::tonic::{logs::v1::LogsData, trace::v1::TracesData};
 use prost::Message;
-use stratum_format::{Directory, GroupReader, MergeOptions, Rows, RowsBuilder, encode_file, merge_files};
+use stratum_format::{Footer, GroupReader, MergeOptions, Rows, RowsBuilder, encode_file, merge_files};
 use stratum_fuzz::{IndexedRandom, Rng, SmallRng, edge, mutate};
 use stratum_ingest::WriteError;
 use stratum_model::{DAY, Extent, HOUR, Kind, ObjectName, Signal, Tenant, TimeRange, Version};
@@ -98,10 +98,9 @@ fn store_and_read(rows: Rows) {
     for file in merged.iter().filter(|file| file.kind == Kind::Data) {
         let entry = file.entry(name.clone());
         let fetch = |extent: Extent| file.bytes.slice(extent.range().start as usize..extent.range().end as usize);
-        let directory = Arc::new(Directory::decode(&entry, &fetch(entry.directory)).unwrap());
-        for group in 0..directory.groups().len() {
-            let (mut reader, columns) =
-                (GroupReader::new(directory.clone(), group), Directory::all_columns(entry.signal));
+        let footer = Arc::new(Footer::decode(&entry, &fetch(entry.footer)).unwrap());
+        for group in 0..footer.groups().len() {
+            let (mut reader, columns) = (GroupReader::new(footer.clone(), group), Footer::all_columns(entry.signal));
             reader.supply(reader.missing(&columns).into_iter().map(|extent| (extent, fetch(extent))));
             columns.iter().for_each(|column| drop(reader.read(column).unwrap()));
             if entry.signal == Signal::Spans {

@@ -15,7 +15,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 pub use export::transcode;
 pub use sql::phrase;
 
-use super::answer::{Answer, Reply, Row, Trace};
+use super::answer::{Answer, QueryReply, Row, Trace};
 use super::question::Question;
 use super::table;
 use crate::client::Client;
@@ -23,7 +23,7 @@ use crate::client::Client;
 /// A row of [`sql::spans_of`].
 type Span = (String, String, String, i64, i64, String, String, String, IgnoredAny);
 
-pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Result<Reply> {
+pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Result<QueryReply> {
     let sql = phrase(question);
     let answer = match question {
         Question::Trace { .. } => read_traces(query(node, &sql, timeout).await?)?,
@@ -33,7 +33,7 @@ pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Resul
         }
         _ => table::read(question, &query(node, &sql, timeout).await?)?,
     };
-    Ok(Reply { answer, stale: false, requests: 0, bytes_read: 0 })
+    Ok(QueryReply { answer, stale: false, requests: 0, bytes_read: 0 })
 }
 
 async fn query<T: DeserializeOwned>(node: &Client, sql: &str, timeout: Duration) -> Result<Vec<T>> {

@@ -11,7 +11,7 @@ use crate::check::question::Call;
 use crate::check::route::Route;
 
 /// How long a node waits for a leader. It gives up on a read of the bucket sooner, so no fault is to blame for longer.
-const PATIENCE_S: f64 = 15.0;
+const TIMEOUT_S: f64 = 15.0;
 /// A node may count from the start of a call that it made before its last fresh answer.
 const SLACK_S: f64 = 1.0;
 
@@ -20,7 +20,7 @@ pub fn check(facts: &Facts, findings: &mut Findings) {
     for reading in facts.readings.iter().filter(|reading| reading.node != Reading::SEVERAL_NODES) {
         let follows = |is_cause: fn(FaultKind) -> bool| {
             let mut causes = facts.faults.iter().filter(|fault| is_cause(fault.kind)).map(|fault| &fault.during);
-            causes.any(|cause| cause.start < reading.during.end && reading.during.start < cause.end + PATIENCE_S)
+            causes.any(|cause| cause.start < reading.during.end && reading.during.start < cause.end + TIMEOUT_S)
         };
         let has_cause = match &reading.reply {
             Reply::Answer(answer) if answer.partial && sees_faults => {
@@ -49,7 +49,7 @@ fn shifts_a_clock(kind: FaultKind) -> bool {
 fn was_refused_for_its_clock(facts: &Facts, partial: &Reading) -> bool {
     facts.readings.iter().any(|reading| {
         reading.node == partial.node
-            && (reading.during.end - partial.during.end).abs() < PATIENCE_S
+            && (reading.during.end - partial.during.end).abs() < TIMEOUT_S
             && matches!(&reading.reply, Reply::Failure { error, .. } if error.contains("RequestTimeTooSkewed"))
     })
 }
@@ -61,7 +61,7 @@ fn stops_a_node_or_a_spill(kind: FaultKind) -> bool {
 }
 
 fn had_a_leader_lately(facts: &Facts, refused: &Reading) -> bool {
-    let since = refused.during.end - PATIENCE_S + SLACK_S;
+    let since = refused.during.end - TIMEOUT_S + SLACK_S;
     facts.answers().any(|(reading, answer)| {
         reading.node == refused.node
             && since < reading.during.start

@@ -48,7 +48,7 @@ impl Target {
         Self { client, grpc: self.grpc.clone(), ..*self }
     }
 
-    pub async fn write(&self, export: Export, transport: Transport, patience: Option<Duration>) -> Outcome {
+    pub async fn write(&self, export: Export, transport: Transport, timeout: Option<Duration>) -> Outcome {
         let write = async {
             match (transport, &self.grpc) {
                 (Transport::Grpc, Some(channel)) => write_grpc(channel.clone(), self.client.key(), &export).await,
@@ -56,7 +56,7 @@ impl Target {
                 _ => self.write_http(&export).await,
             }
         };
-        let outcome = tokio::time::timeout(patience.unwrap_or(WRITE_TIMEOUT), write).await;
+        let outcome = tokio::time::timeout(timeout.unwrap_or(WRITE_TIMEOUT), write).await;
         outcome.unwrap_or_else(|_| Outcome::Silence("the client hung up".into()))
     }
 

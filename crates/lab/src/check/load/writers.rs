@@ -33,8 +33,8 @@ impl Load {
             12..20 => {
                 // Hangs up about when the upload or the commit is under way, and never comes back.
                 let batch = self.make(records, rng);
-                let patience = Duration::from_millis(rng.random_range(1..600));
-                self.attempt(&batch, export(&batch), self.any_node(rng), transport(&batch, rng), Some(patience)).await;
+                let timeout = Duration::from_millis(rng.random_range(1..600));
+                self.attempt(&batch, export(&batch), self.any_node(rng), transport(&batch, rng), Some(timeout)).await;
                 self.settle(&batch, LOOKOUT_S);
             }
             _ => self.deliver(&self.make(records, rng), rng).await,
@@ -76,7 +76,7 @@ impl Load {
         }
     }
 
-    /// Retries, on any node and by any transport, until acked or out of patience.
+    /// Retries, on any node and by any transport, until acked or out of time.
     pub(super) async fn deliver(&self, batch: &Batch, rng: &mut SmallRng) {
         let (export, deadline) = (export(batch), self.recorder.now() + PERSISTENCE_S);
         while !self.attempt(batch, export.clone(), self.any_node(rng), transport(batch, rng), None).await {
@@ -94,7 +94,7 @@ impl Load {
         export: Export,
         node: usize,
         transport: Transport,
-        patience: Option<Duration>,
+        timeout: Option<Duration>,
     ) -> bool {
         let export = match batch.identity {
             Identity::Bytes | Identity::TimelessUnkeyed => export,
@@ -102,7 +102,7 @@ impl Load {
             Identity::KeyPerAttempt => export.with_key(format!("attempt-{}", rand::random::<u128>())),
         };
         let start = self.recorder.now();
-        let outcome = self.targets[node].write(export, transport, patience).await;
+        let outcome = self.targets[node].write(export, transport, timeout).await;
         let (during, acked) = (start..self.recorder.now(), matches!(outcome, Outcome::Acked { .. }));
         self.recorder.record(Event::Wrote(Attempt { batch: batch.id, node, transport, during, outcome }));
         if acked {

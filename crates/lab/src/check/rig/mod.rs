@@ -37,7 +37,7 @@ const COMPACTORS: [usize; 2] = [3, 4];
 const NODES: usize = SERVERS + COMPACTORS.len();
 const FOLDERS: [&str; 3] = ["data", "index", "rollup"];
 /// Far beyond the download of any run's store.
-const VERIFY_PATIENCE: Duration = Duration::from_secs(600);
+const VERIFY_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub struct Rig {
     members: Vec<Member>,
@@ -172,7 +172,7 @@ impl Rig {
             *counts = (listed.len() as u64, restored.count() as u64);
         }
         let mut command = tokio::process::Command::from(self.members[0].command("verify"));
-        let ended = tokio::time::timeout(VERIFY_PATIENCE, command.kill_on_drop(true).output()).await;
+        let ended = tokio::time::timeout(VERIFY_TIMEOUT, command.kill_on_drop(true).output()).await;
         let ended = ended.context("`stratum verify` did not end")??;
         let output = String::from_utf8_lossy(&[ended.stdout, ended.stderr].concat()).into_owned();
         let sizes = |inventory: &Inventory| (inventory.bytes, inventory.status.bytes);

@@ -93,7 +93,7 @@ async fn restore(objects: &Objects) -> Bed {
     bed
 }
 
-fn charter(objects: &Objects) -> Value {
+fn manifest(objects: &Objects) -> Value {
     serde_json::from_slice(&hex::decode(&objects["cluster/charter.json"]).unwrap()).unwrap()
 }
 
@@ -104,7 +104,7 @@ fn samples() -> PathBuf {
 #[tokio::test]
 async fn the_current_format_has_a_sample() {
     let objects = objects_of(&fill().await).await;
-    let path = samples().join(format!("format-{}.json.zst", charter(&objects)["format"]));
+    let path = samples().join(format!("format-{}.json.zst", manifest(&objects)["format"]));
     if std::env::var_os("WRITE_SAMPLE").is_some() {
         std::fs::write(&path, zstd::encode_all(&*serde_json::to_vec(&objects).unwrap(), 19).unwrap()).unwrap();
     }
@@ -140,7 +140,7 @@ async fn every_sample_can_be_read_and_carried_on() {
 #[tokio::test]
 async fn a_store_that_is_too_new_or_too_old_is_refused_and_left_alone() {
     let mut objects = objects_of(&fill().await).await;
-    let newer = charter(&objects)["format"].as_u64().unwrap() + 1;
+    let newer = manifest(&objects)["format"].as_u64().unwrap() + 1;
     for (format, cure) in [(newer, "upgrade Stratum"), (1, "an empty --store")] {
         objects.insert("cluster/charter.json".into(), hex::encode(json!({ "format": format }).to_string()));
         let mut bed = restore(&objects).await;

@@ -1,0 +1,244 @@
+//! What every search request and answer has, and the running of its SQL.
+//!
+//! Invariant: however many statements an answer takes, they read one snapshot and share one deadline.
+
+use std::time::Duration;
+
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    compute::{cast, concat_batches},
+    datatypes::DataType,
+    error::ArrowError,
+};
+use axum::{Json, body::Body, response::Response};
+use futures::future::try_join_all;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::Value;
+use stratum_catalog::Catalog;
+use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
+use stratum_query::{Answer, QueryError, SqlRequest, Stats, Table};
+use stratum_search::{Mistake, Search, format_time, parse_time};
+use tokio::time::Instant;
+
+use crate::{Node, Queries, body::read_json, failure::Failure, openapi::Operation, sql};
+
+#[derive(Deserialize, JsonSchema)]
+struct Request<T> {
+    /// In the search language, such as `service:checkout level:error "card declined"`. Empty matches everything.
+    #[serde(default)]
+    query: String,
+    /// `logs`, the default, or `spans`.
+    signal: Option<String>,
+    /// RFC 3339, or such as `now-15m`. The default is `now-1h`.
+    from: Option<String>,
+    /// Not included. The default is no end, or `now` where the range is divided.
+    to: Option<String>,
+    /// Reads the `snapshot` of an earlier answer again.
+    #[schemars(with = "Option<u64>")]
+    snapshot: Option<Version>,
+    timeout_ms: Option<u64>,
+    allow_partial: Option<bool>,
+    #[serde(flatten)]
+    particulars: T,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct SearchReply<'t, T> {
+    #[serde(flatten)]
+    particulars: T,
+    #[schemars(with = "Option<u64>")]
+    snapshot: Option<Version>,
+    partial: bool,
+    stale: bool,
+    stats: sql::Costs,
+    from: Option<String>,
+    to: Option<String>,
+    /// The query alone, as SQL.
+    predicate: &'t str,
+    /// A statement that finds the same rows.
+    sql: String,
+    /// Set if the query is nothing but a trace id.
+    trace_id: Option<String>,
+}
+
+/// What one route's requests have besides.
+pub trait Particulars: DeserializeOwned + Send + 'static {
+    /// How long the request may wait for news, on top of its timeout.
+    fn wait(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+pub struct SearchContext {
+    pub search: Search,
+    pub times: TimeRange,
+    /// Set by the first statement, if not before.
+    pub snapshot: Option<Version>,
+    /// Leaves out the rows that were stored by this version.
+    pub arrived_after: Option<Version>,
+    pub allow_partial: bool,
+    pub deadline: Instant,
+    pub catalog: Catalog,
+    queries: Queries,
+    tenant: Tenant,
+    now: Nanos,
+    started: Instant,
+    partial: bool,
+    stale: bool,
+    stats: Stats,
+}
+
+/// Describes a route by the particulars of its request and of its reply.
+pub fn about<Asked: JsonSchema, Given: JsonSchema>(it: &mut Operation, summary: &str, example: Value) {
+    it.summary(summary).takes::<Request<Asked>>(example).gives::<SearchReply<Given>>();
+}
+
+/// Reads a request with its `particulars`, and has `answer` answer it unless its query has a mistake.
+pub async fn handle<T, F>(
+    node: Node,
+    tenant: Tenant,
+    body: Body,
+    answer: impl FnOnce(SearchContext, T) -> F + Send + 'static,
+) -> Result<Response, Failure>
+where
+    T: Particulars,
+    F: Future<Output = Result<Response, Failure>> + Send + 'static,
+{
+    let request: Request<T> = read_json(body).await?;
+    let catalog = node.catalog()?.clone();
+    let timeout = node.timeout(request.timeout_ms)? + request.particulars.wait();
+    node.query_within(timeout, async move |queries| {
+        let signal = Signal::ALL.into_iter().find(|it| it.name() == request.signal.as_deref().unwrap_or("logs"));
+        let signal = signal.ok_or_else(|| Failure::invalid("`signal` is \"logs\" or \"spans\""))?;
+        let search = match Search::compile(signal, &request.query) {
+            Ok(search) => search,
+            Err(mistake) => return Ok(point_at(mistake)),
+        };
+        let (started, now) = (Instant::now(), queries.engine.now().await?.timestamp_nanos_opt().unwrap_or_default());
+        let end = request.to.as_ref().and_then(|to| parse_time(to, now)).unwrap_or(now);
+        // Whoever has a trace's id should not need its time too.
+        let from = if search.trace_id().is_some() { catalog.clock()?.oldest_accepted } else { end - HOUR };
+        let context = SearchContext {
+            search,
+            times: read_range(&request.from, &request.to, TimeRange::since(from.max(0)), now)?,
+            snapshot: request.snapshot,
+            arrived_after: None,
+            allow_partial: request.allow_partial.unwrap_or(false),
+            deadline: started + timeout,
+            catalog,
+            queries,
+            tenant,
+            now,
+            started,
+            partial: false,
+            stale: false,
+            stats: Stats::default(),
+        };
+        answer(context, request.particulars).await
+    })
+    .await
+}
+
+fn point_at(mistake: Mistake) -> Response {
+    let failure = Failure::invalid(mistake.message);
+    let mut body = failure.body();
+    body.at = Some(mistake.at);
+    failure.respond_with(Json(body))
+}
+
+/// `to` is not included. What is not given is as in `default`.
+fn read_range(
+    from: &Option<String>,
+    to: &Option<String>,
+    default: TimeRange,
+    now: Nanos,
+) -> Result<TimeRange, Failure> {
+    let read = |text: &String| {
+        let advice = "write one such as 2027-01-01T04:00:00Z, now or now-15m";
+        parse_time(text, now).ok_or_else(|| Failure::invalid(format!("{text:?} is not a time: {advice}")))
+    };
+    let (from, to) = (from.as_ref().map(read).transpose()?, to.as_ref().map(read).transpose()?);
+    let times = TimeRange { min: from.unwrap_or(default.min), max: to.map_or(default.max, |to| to - 1) };
+    if times.is_empty() {
+        return Err(Failure::invalid(format!("the range ends before its start, {}", format_time(times.min))));
+    }
+    Ok(times)
+}
+
+impl SearchContext {
+    /// For the answers that divide the range, and so need it to have an end.
+    pub fn end_now_unless_told(&mut self) {
+        if self.times.max == Nanos::MAX {
+            self.times.max = self.now.max(self.times.min);
+        }
+    }
+
+    pub fn other_range(
+        &self,
+        from: &Option<String>,
+        to: &Option<String>,
+        default: TimeRange,
+    ) -> Result<TimeRange, Failure> {
+        read_range(from, to, default, self.now)
+    }
+
+    pub async fn ask(&mut self, sql: String) -> Result<RecordBatch, Failure> {
+        let answer = self.run(sql).await?;
+        self.account_for(answer)
+    }
+
+    /// All at once, so it must follow an [`Self::ask`], which settles the snapshot.
+    pub async fn ask_all(&mut self, statements: Vec<String>) -> Result<Vec<RecordBatch>, Failure> {
+        let answers = try_join_all(statements.into_iter().map(|sql| self.run(sql))).await?;
+        answers.into_iter().map(|answer| self.account_for(answer)).collect()
+    }
+
+    async fn run(&self, sql: String) -> Result<Answer<Table>, QueryError> {
+        let timeout = self.deadline.saturating_duration_since(Instant::now());
+        let request = SqlRequest { sql, timeout, allow_partial: self.allow_partial, snapshot: self.snapshot };
+        match self.arrived_after {
+            None => self.queries.engine.sql(&self.tenant, request).await,
+            Some(after) => self.queries.engine.sql_on_arrivals(&self.tenant, request, after).await,
+        }
+    }
+
+    fn account_for(&mut self, answer: Answer<Table>) -> Result<RecordBatch, Failure> {
+        self.snapshot = Some(answer.snapshot);
+        self.partial |= answer.partial;
+        self.stale |= answer.stale;
+        self.stats = Stats {
+            files_read: self.stats.files_read.max(answer.stats.files_read),
+            bytes_read: self.stats.bytes_read + answer.stats.bytes_read,
+            requests: self.stats.requests + answer.stats.requests,
+            coverage: answer.stats.coverage.or(self.stats.coverage),
+            ..answer.stats
+        };
+        self.stats.elapsed = self.started.elapsed();
+        concat_batches(&answer.value.schema, &answer.value.batches).map_err(unreadable)
+    }
+
+    pub fn respond(&self, particulars: impl Serialize) -> Result<Response, Failure> {
+        self.queries.replies.respond(&SearchReply {
+            particulars,
+            snapshot: self.snapshot,
+            partial: self.partial,
+            stale: self.stale,
+            stats: (&self.stats).into(),
+            from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),
+            to: self.times.max.checked_add(1).map(format_time),
+            predicate: self.search.predicate(),
+            sql: self.search.plain_sql(self.times),
+            trace_id: self.search.trace_id().map(|id| id.to_string()),
+        })
+    }
+}
+
+/// The engine may hand over text as views or dictionaries, and counts as any integer.
+pub fn cast_to(column: &ArrayRef, data_type: DataType) -> Result<ArrayRef, Failure> {
+    cast(column, &data_type).map_err(unreadable)
+}
+
+fn unreadable(error: ArrowError) -> Failure {
+    QueryError::Internal(error.to_string()).into()
+}

@@ -1,0 +1,224 @@
+//! The live entries, arranged to be found by time. Clones share their memory, so a snapshot costs nothing to take.
+
+use std::{collections::BTreeMap, ops::Add, sync::Arc};
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use stratum_model::{DAY, Entry, Kind, Nanos, Signal, Tenant, TimeRange, checksum};
+
+use super::{parts::Parts, record::Position};
+
+/// Bytes count objects of every kind; files and rows count data alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub files: u64,
+    pub bytes: u64,
+    pub rows: u64,
+}
+
+impl Totals {
+    fn count(&mut self, entry: &Entry, sign: i64) {
+        self.bytes = self.bytes.wrapping_add_signed(sign * entry.bytes as i64);
+        if entry.object.kind == Kind::Data {
+            self.files = self.files.wrapping_add_signed(sign);
+            self.rows = self.rows.wrapping_add_signed(sign * entry.rows as i64);
+        }
+    }
+}
+
+impl Add for Totals {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { files: self.files + other.files, bytes: self.bytes + other.bytes, rows: self.rows + other.rows }
+    }
+}
+
+/// Stands for a set of entries: if two are equal, so almost surely are their sets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fingerprint {
+    entries: u64,
+    hashes: u64,
+}
+
+impl Fingerprint {
+    fn count(&mut self, added: Position, sign: i64) {
+        self.entries = self.entries.wrapping_add_signed(sign);
+        self.hashes = self.hashes.wrapping_add_signed(sign * i64::from(checksum(&added.id.to_le_bytes())));
+    }
+}
+
+impl Add for Fingerprint {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { entries: self.entries + other.entries, hashes: self.hashes.wrapping_add(other.hashes) }
+    }
+}
+
+/// The UTC day in which an entry starts. A data file has none until it is covered, for until then it may span many.
+pub fn day_of(entry: &Entry) -> Option<TimeRange> {
+    (entry.covered || entry.object.kind != Kind::Data).then(|| TimeRange::window(entry.times.hull().min, DAY))
+}
+
+#[derive(Clone, Default)]
+pub struct FileIndex {
+    by_tenant: OrdMap<Tenant, BTreeMap<(Signal, Kind), EntrySet>>,
+    pub totals: Totals,
+    /// Data files that are as an ingester flushed them.
+    pub uncompacted: u64,
+}
+
+/// The entries of one tenant, signal and kind.
+#[derive(Clone, Default)]
+pub struct EntrySet {
+    slots: OrdMap<Slot, Arc<Entry>>,
+    /// A bit for each class of width that has been used.
+    width_classes: u64,
+    pub days: OrdMap<TimeRange, Fingerprint>,
+    /// The entries of no day, again. Every look-up wants them, and they are few.
+    pub uncovered: OrdMap<Position, Arc<Entry>>,
+    /// Indexes, again. A look-up wants one part in thousands.
+    pub parts: Parts,
+    pub totals: Totals,
+}
+
+/// Entries of about one width lie together in order of their start. Those that overlap a range then start within one
+/// width before it, so a search is one short scan for each class.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Slot {
+    /// While no compactor runs these pile up, and a search for the others must not wade through them.
+    is_uncovered: bool,
+    /// The entry is less than `2 << width_class` nanoseconds wide.
+    width_class: u8,
+    start: Nanos,
+    /// Part of the object's name, to find one entry among many that start together.
+    unique: u32,
+    added: Position,
+}
+
+impl Slot {
+    /// About a second. Finer classes would only be more scans.
+    const WIDTH_CLASS_MIN: u32 = 29;
+
+    fn of(entry: &Entry, added: Position) -> Self {
+        let hull = entry.times.hull();
+        let width_class = (hull.max.abs_diff(hull.min) | 1 << Self::WIDTH_CLASS_MIN).ilog2() as u8;
+        Self {
+            is_uncovered: day_of(entry).is_none(),
+            width_class,
+            start: hull.min,
+            unique: entry.object.unique as u32,
+            added,
+        }
+    }
+}
+
+impl FileIndex {
+    pub fn tenants(&self) -> impl Iterator<Item = &Tenant> {
+        self.by_tenant.keys()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &EntrySet> {
+        self.by_tenant.values().flat_map(BTreeMap::values)
+    }
+
+    pub fn of_tenant<'a>(&'a self, tenant: &Tenant) -> impl Iterator<Item = &'a EntrySet> + use<'a> {
+        self.by_tenant.get(tenant).into_iter().flat_map(BTreeMap::values)
+    }
+
+    pub fn get(&self, tenant: &Tenant, signal: Signal, kind: Kind) -> Option<&EntrySet> {
+        self.by_tenant.get(tenant)?.get(&(signal, kind))
+    }
+
+    /// Where the live entry that equals `entry` was added.
+    pub fn find(&self, entry: &Entry) -> Option<Position> {
+        let entry_set = self.get(&entry.object.tenant, entry.signal, entry.object.kind)?;
+        let mut alike = entry_set.slots.range(Slot::of(entry, Position::FIRST)..=Slot::of(entry, Position::LAST));
+        alike.find(|(_, live)| ***live == *entry).map(|(slot, _)| slot.added)
+    }
+
+    pub fn insert(&mut self, added: Position, entry: &Arc<Entry>) {
+        let file_index = self.by_tenant.entry(entry.object.tenant.clone()).or_default();
+        let entry_set = file_index.entry((entry.signal, entry.object.kind)).or_default();
+        entry_set.insert(added, entry);
+        self.count(entry, 1);
+    }
+
+    /// Does nothing if the entry is not here.
+    pub fn remove(&mut self, added: Position, entry: &Entry) {
+        let Some(file_index) = self.by_tenant.get_mut(&entry.object.tenant) else { return };
+        let Some(entry_set) = file_index.get_mut(&(entry.signal, entry.object.kind)) else { return };
+        if !entry_set.remove(added, entry) {
+            return;
+        }
+        if file_index.values().all(|entry_set| entry_set.slots.is_empty()) {
+            self.by_tenant.remove(&entry.object.tenant);
+        }
+        self.count(entry, -1);
+    }
+
+    fn count(&mut self, entry: &Entry, sign: i64) {
+        self.totals.count(entry, sign);
+        if entry.object.kind == Kind::Data && entry.merges == 0 {
+            self.uncompacted = self.uncompacted.wrapping_add_signed(sign);
+        }
+    }
+}
+
+impl EntrySet {
+    fn insert(&mut self, added: Position, entry: &Arc<Entry>) {
+        let slot = Slot::of(entry, added);
+        self.slots.insert(slot, entry.clone());
+        self.width_classes |= 1 << slot.width_class;
+        self.totals.count(entry, 1);
+        match day_of(entry) {
+            Some(day) => self.days.entry(day).or_default().count(added, 1),
+            None => drop(self.uncovered.insert(added, entry.clone())),
+        }
+        if entry.object.kind == Kind::Index {
+            self.parts.insert(added, entry);
+        }
+    }
+
+    /// Returns whether it was here.
+    fn remove(&mut self, added: Position, entry: &Entry) -> bool {
+        if self.slots.remove(&Slot::of(entry, added)).is_none() {
+            return false;
+        }
+        self.totals.count(entry, -1);
+        match day_of(entry) {
+            Some(day) => {
+                let fingerprint = self.days.entry(day).or_default();
+                fingerprint.count(added, -1);
+                if fingerprint.entries == 0 {
+                    self.days.remove(&day);
+                }
+            }
+            None => drop(self.uncovered.remove(&added)),
+        }
+        if entry.object.kind == Kind::Index {
+            self.parts.remove(added, entry);
+        }
+        true
+    }
+
+    pub fn overlapping(&self, times: TimeRange) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
+        self.overlapping_among(false, times).chain(self.overlapping_among(true, times))
+    }
+
+    pub fn overlapping_among(
+        &self,
+        is_uncovered: bool,
+        times: TimeRange,
+    ) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
+        let classes = (0..64).filter(move |class| self.width_classes >> class & 1 == 1 && !times.is_empty());
+        let candidates = classes.flat_map(move |width_class: u8| {
+            let start = times.min.saturating_sub_unsigned(u64::MAX >> (63 - width_class));
+            let first = Slot { is_uncovered, width_class, start, unique: 0, added: Position::FIRST };
+            let last = Slot { is_uncovered, width_class, start: times.max, unique: u32::MAX, added: Position::LAST };
+            self.slots.range(first..=last)
+        });
+        candidates.filter(move |(_, entry)| entry.times.overlaps(times)).map(|(slot, entry)| (slot.added, entry))
+    }
+}

@@ -1,0 +1,53 @@
+//! A rollup object's table of contents.
+
+use serde::{Deserialize, Serialize};
+use stratum_model::{Entry, Extent, ObjectName, ServiceRange, TimeRange};
+
+use super::{Counts, Grain};
+use crate::{FormatError, error::Damage, sealed};
+
+#[derive(Debug)]
+pub struct RollupFooter {
+    object: ObjectName,
+    blocks: Vec<RollupBlock>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RollupBlock {
+    pub grain: Grain,
+    /// Whether it counts errors, or everything else.
+    pub is_of_errors: bool,
+    /// From the start of its first period to the start of its last.
+    pub times: TimeRange,
+    pub services: ServiceRange,
+    pub extent: Extent,
+}
+
+impl RollupFooter {
+    /// `bytes` are those at `entry.footer`.
+    pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
+        let blocks: Vec<RollupBlock> = sealed::open(entry, bytes)?;
+        let is_sound = entry.holds(blocks.iter().map(|block| block.extent));
+        Damage::check(is_sound, "a block lies beyond its end").map_err(|damage| damage.of(&entry.object))?;
+        Ok(Self { object: entry.object.clone(), blocks })
+    }
+
+    pub fn blocks(&self) -> &[RollupBlock] {
+        &self.blocks
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        256 + self.blocks.len() * 192
+    }
+
+    /// The cells of a block whose periods start in `times`, of the services that `is_wanted`.
+    pub fn counts(
+        &self,
+        block: &RollupBlock,
+        bytes: &[u8],
+        times: &[TimeRange],
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Result<Counts, FormatError> {
+        Counts::decode(bytes, block.grain, block.times.min, times, is_wanted).map_err(|damage| damage.of(&self.object))
+    }
+}

@@ -1,83 +1,0 @@
-# Keeping large queries out of the way
-
-**The problem.** At the full rate a join or a substring search reads gigabytes. The [first run](full-rate.md) had an everyday p99 of 3.3 s, and 6.5 s
-in its last minute, though medians held and query nodes had half their cores idle. Turns at a core put small queries first. Nothing else did.
-
-## How the options were compared
-
-One cluster took 1.9M records a second, with 200 engineers and four query nodes of eight cores. Switches, never committed, changed every minute.
-From minute 17, two more users searched three minutes of all logs for a substring, without pause. A p99 here is the second slowest of about 150 queries.
-
-| network | cores | minutes | trace by id, p99 ms | errors by service, p50 / p99 | trace search, p99 |
-|---|---|---|--:|--:|--:|
-| **the crowd alone** | | | | | |
-| no limit | turns | 6, 10, 14 | 400, 386, 456 | 84 / 455, 71 / 537, 110 / 809 | 1234, 1382, 1396 |
-| no limit | and own threads | 8, 12, 16 | 343, 350, 479 | 66 / 239, 85 / 370, 92 / 523 | 1673, 1454, 1300 |
-| a window by the first byte | and own threads | 7, 11, 15 | 701, 411, 869 | 90 / 584, 78 / 295, 90 / 444 | 1655, 1779, 1702 |
-| a window of 24 MB | and own threads | 5, 9, 13 | 266, 284, 355 | 66 / 207, 80 / 235, 74 / 330 | 1036, 1182, 1516 |
-| **with the two searchers** | | | | | |
-| no limit | turns | 18, 22 | 825, 2429 | 556 / 1833, 908 / 2605 | 3620, 6617 |
-| no limit | and own threads | 20 | 1511 | 143 / 980 | 6263 |
-| a window by the first byte | and own threads | 19, 23 | 4574, 2090 | 138 / 1448, 155 / 2313 | 10227, 8252 |
-| a window of 24 MB | and own threads | 17, 21 | **448, 414** | 106 / 340, 119 / 1224 | **1569, 2878** |
-
-The bucket had only six machines, which also made the load. With the searchers they sent 2 Gbit/s each, so the queue may have been at either end.
-
-## Cores: threads of their own
-
-A turn cannot be cut short, and a join's operators take none. A count from rollups takes hundreds of turns in a row, and waited at each.
-Now a query that has 4M rows to read, or has used 400 ms, goes on in a second set of threads with a lower priority. The kernel interrupts those.
-That took the median of errors by service from 556 and 908 ms to about 140. It did nothing for queries that wait for the bucket.
-
-A node with under 512 MiB of `--memory` for each core has no second set, since every busy thread keeps pages of its own. With one, a node of 1 GiB reached 957 MiB
-under the checker, where 855 had been the most. That the threads were the cause is a guess.
-
-Keeping some cores free of large queries was not built: it idles them, and cannot be done on a node of one or two.
-
-## Network: a window
-
-A query's first 8 MB are never held back. Beyond that, queries share a window of bytes in flight, and the one that has read least goes first.
-24 MB suits these links, but would hold a node on a fast one to about 320 MB/s (computed). So the window has to find the link's speed.
-
-- **By the wait for a first byte** (commit be96ca2), which should rise when a queue forms. It was worse than no limit. The median wait hardly
-  moved while the tail went to seconds, and the estimate of the usual wait crept up with it, so the window grew to 690 MB.
-- **By how fast large replies arrive.** Chosen. S3 gives one request about 90 MB/s, and a full link cuts that many times over, so nothing has to be learnt.
-  Where replies are always slow, the window stays at 24 MB.
-
-On the same store, with the searchers and no ingest, a minute each:
-
-| | trace by id, p99 ms | trace search, p99 | heavy queries that passed 60 s |
-|---|--:|--:|--:|
-| by replies, from cold caches | 441 | 2263 | 0 |
-| 24 MB | 374 | 1350 | 13 |
-| by replies | 380 | 1686 | 1 |
-| no limit | 1282 | 4240 | 3 |
-
-**The price** is that the largest scans go last. When there is more to read than the network carries, they are the ones that run out of time.
-
-**A deadlock**, which a review found and no test had. Room was held by the reader's future. A scan stops polling its opens while it waits for its runs, and
-those waited for the room that the opens held. Six cold scans of 700 files all ran out of time on an idle node. The wait now has a task of its own (5f1c804).
-
-**On one machine,** at 100M records, side by side with the build before (7480723) on a busy machine. Runs of 40 s, before that fix:
-
-| | before | after |
-|---|---|---|
-| `--preset heavy`: a trace's p99, ms | 730, 470 | 320, 397 |
-| the same: a substring's p50 and p99 | 717 and 1483; 603 and 1576 | 506 and 1735; 559 and 1713 |
-| `--preset dashboards`: the worst p99, once | 1202 | 695 |
-
-## Three things that profiles found
-
-1. **Page faults.** A query node spent up to half its CPU in the kernel, and stalled 44,000 times in twelve minutes to make a huge page: its disk cache had filled the
-   machine's memory, and the allocator gave back and faulted in 200 MB a second. Freed pages are now kept for a minute while `--memory` is far off.
-   In the next run no node stalled in the first ten minutes. A busy node with much `--memory` looks larger for it.
-2. **A dense edge.** One count of errors took 1.4 s and read 187 kB. A day's rollup was thin but for its last minutes, so it was taken for thin, and
-   millions of errors were read one by one. The directory now has the last word.
-3. **Joins ran on one node**, which could not cache the 8 GB of trace ids that they all read (computed). The small side's traces now go to each peer once, as a
-   bloom filter of up to 8 MB, and each node sieves the spans that it has cached. Parquet's filter took a quarter of a node's CPU there; ours is one word for each trace.
-
-## Wrong guesses
-
-- That the network was the whole cause. With the three fixes above, and another in [index-at-scale.md](index-at-scale.md), the crowd alone met its targets with no window at all.
-  These machines may also have been faster than the first run's.
-- That a window should follow delay, as LEDBAT's does.

@@ -1,90 +1,0 @@
-# The page
-
-Its reader has just been woken, and has never seen Stratum. Each choice was judged by how soon they reach the cause, and by
-whether the page could mislead them. Unless a line says otherwise, numbers are from one node on a local folder with 1.5M of
-Kestrel Pay's records over three hours, in headless Chromium without a GPU, on 32 cores at a load of 30 to 60. Each is one run.
-
-## The incident could not be seen
-
-The first histogram stacked the levels, as most do (941d964, "Add the web page, served from inside the binary"). I had put
-errors at the bottom, and expected that to be enough. In the first screenshot the incident, which triples them, moved a red
-stripe from about one pixel to about two: errors are 1 to 3% of the lines.
-
-| option | verdict |
-|---|---|
-| a logarithmic axis | not built: stacked heights stop meaning shares |
-| open on `level:error` | not built: a search that nobody typed, and an empty page for a healthy system |
-| **a lane for errors above the bars, on its own scale** | costs 32 pixels, and the step is plain at a glance |
-
-"What is different?" needs a selection, and a drag already zooms. So the button chooses one: the run of bars most above the
-mean, in errors if that is beyond chance and otherwise in volume. It found the generator's 30 minutes to the bar, and with
-`level:error` all four troubled services were among its first five findings.
-
-## What "worst first" means
-
-The places, among 2,998 services, of the four that the generator breaks:
-
-| order | places |
-|---|---|
-| errors | 1, 3, 4, 5: the busiest service is second, with its everyday 1% |
-| share of errors | 2, 15, 21, 60: behind services that had a few spans and one failure |
-| **errors times their share** | 1, 2, 3, 4 |
-
-It ignores latency, so that the table does not reorder when the percentiles arrive. A click on p95 sorts by that.
-
-The first sparklines all fell at their right-hand end, so every outage looked as if it were passing. The last bucket was
-simply not over. Counts in a bucket that sticks out of the range are now scaled up, or left out if under a quarter is inside.
-The histogram is not scaled, because its bars must add up to its total.
-
-## One snapshot
-
-The rows, the histogram and the fields must agree. Asking for the status first would let all three run at once, but then the
-browser's clock would decide what "the last hour" is, and the rows would wait for one more round trip. So the rows go first, and
-the rest is asked of their snapshot and range. The histogram waits for the rows: the medians of seven were 31 ms for rows, 22 for
-the histogram and 9 for the fields. The cost is real when the rows are slow, as in a search for something rare.
-
-A live tail starts from that same snapshot. Its rows are listed as they arrive and not by time, because a record that is
-days late would otherwise be filed where nobody looks. They are added to the histogram in the browser, so a tail costs one long
-poll and no repeated counting. Its first search has no end time, or a record stamped in the future would be in neither part.
-
-The field list is the one place that is sampled without being asked, from the newest 1,000 rows. It says so, and "Count all"
-gives the exact figures. Exact counts of every field would be a scan for each, at every search.
-
-## Large results
-
-Rows are all one height, and only those in view exist. Scrolling was timed over 300 frames; 16.7 ms is the display's own pace.
-
-| | to load | heap | frames at 120 px each: p50, p95, worst | at 2,000 px each |
-|---|---|---|---|---|
-| 100,000 rows | 5.5 s, scrolling without pause | 56 MB | 16.7, 16.7, 16.8 ms | 16.7, 16.7, 33.4 ms |
-| 30,000 spans of five attributes | 1.0 s, the page's own load included | 29 MB | 16.7, 16.8, 33.4 ms | 16.7, 16.8, 33.5 ms |
-
-Filtering those spans by text took 70 to 131 ms. A tail kept up with 3,000 records a second coming in, and a selected row stayed on the same
-pixel while 11,900 arrived above it.
-
-## Log content is hostile
-
-React escapes text, but one mistake would be enough. The policy requires Trusted Types and allows none to be made, so assigning
-to `innerHTML` throws; a test does so. CodeMirror adds a `<style>` element, which usually forces `unsafe-inline`. In a shadow
-root it uses a constructed style sheet, so it lives in one. It is 379 of the page's 801 kB of script, and loads only with SQL.
-The search box is a plain input, to keep the first load small. In CSV, text that a spreadsheet would run as a formula gets a leading quote.
-
-## Do the tests bite?
-
-The incident test brings its own small shop, because the generator's incident strikes every release alike and so has no bad one to find.
-Four faults were put in on purpose, and each failed its test: a histogram without the snapshot, a tail that drops its cursor after
-an error, a tail whose first search ends at the present, and requests that are not cancelled. No test sleeps or asserts a time. With
-both nodes, the bucket and Chromium on one core beside five busy loops, all passed in 97 s; with the cores free they take 26.
-
-Partial and stale answers are put in by the test between the page and the server. That the server sets those flags is tested elsewhere.
-
-## Not done
-
-- A relative range stays relative in the address. The link button copies it with the times fixed; an open row or span is always fixed.
-- Only Chromium has been tried, and no screen narrower than 1,200 pixels.
-- The side panel has the fields that a search returns. The scope, the observed time and the like are only in SQL.
-
-## The code that lost
-
-- The histogram without a lane for errors, and the sparklines that fell: 941d964.
-- No other option above was committed.
