@@ -19,7 +19,10 @@ pub async fn ready(State(node): State<Node>) -> Result<&'static str, Failure> {
 }
 
 pub async fn metrics(State(node): State<Node>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], node.metrics())
+    (
+        [(CONTENT_TYPE, "text/plain; version=0.0.4")],
+        node.metrics(),
+    )
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -57,20 +60,38 @@ pub async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Statu
     let catalog = node.catalog()?;
     if !catalog.is_ready() {
         // Zeros would read as an empty store.
-        return Err(Failure::unavailable("this node has not found the catalog's leader yet"));
+        return Err(Failure::unavailable(
+            "this node has not found the catalog's leader yet",
+        ));
     }
     let status = catalog.status().await;
     let all = status.totals;
-    let own = if grant.has_key { catalog.totals_of(&grant.tenant).await? } else { all };
-    let [own, all] = [own, all].map(|totals| Holdings { files: totals.files, bytes: totals.bytes, rows: totals.rows });
+    let own = if grant.has_key {
+        catalog.totals_of(&grant.tenant).await?
+    } else {
+        all
+    };
+    let [own, all] = [own, all].map(|totals| Holdings {
+        files: totals.files,
+        bytes: totals.bytes,
+        rows: totals.rows,
+    });
     // One without roles is a visitor, such as `stratum verify`.
-    let members = status.nodes.into_iter().filter(|node| !node.roles.is_empty());
+    let members = status
+        .nodes
+        .into_iter()
+        .filter(|node| !node.roles.is_empty());
     Ok(Json(Status {
         snapshot: status.version.0,
         own,
         all_tenants: grant.is_admin.then_some(all),
         compaction_backlog: status.backlog,
-        nodes: members.map(|node| Member { address: node.address, roles: node.roles }).collect(),
+        nodes: members
+            .map(|node| Member {
+                address: node.address,
+                roles: node.roles,
+            })
+            .collect(),
         leader: status.leader,
         version: env!("CARGO_PKG_VERSION"),
     }))
@@ -84,10 +105,16 @@ pub struct Retention {
 
 pub async fn retention(State(node): State<Node>, _: Caller) -> Result<Json<Retention>, Failure> {
     node.check_ready()?;
-    Ok(Json(Retention { retention: humantime::format_duration(node.catalog()?.settings().retention).to_string() }))
+    Ok(Json(Retention {
+        retention: humantime::format_duration(node.catalog()?.settings().retention).to_string(),
+    }))
 }
 
-pub async fn set_retention(State(node): State<Node>, _: Caller, body: Body) -> Result<Json<Retention>, Failure> {
+pub async fn set_retention(
+    State(node): State<Node>,
+    _: Caller,
+    body: Body,
+) -> Result<Json<Retention>, Failure> {
     let request: Retention = read_json(body).await?;
     let retention = humantime::parse_duration(&request.retention).map_err(Failure::invalid)?;
     node.catalog()?.set_retention(retention).await?;
@@ -95,15 +122,18 @@ pub async fn set_retention(State(node): State<Node>, _: Caller, body: Body) -> R
 }
 
 pub fn about_ready(it: &mut Operation) {
-    it.summary("Succeeds while this node can do its roles").gives_text();
+    it.summary("Succeeds while this node can do its roles")
+        .gives_text();
 }
 
 pub fn about_metrics(it: &mut Operation) {
-    it.summary("This node's metrics, for Prometheus").gives_text();
+    it.summary("This node's metrics, for Prometheus")
+        .gives_text();
 }
 
 pub fn about_status(it: &mut Operation) {
-    it.summary("The cluster's nodes, and how much it holds").gives::<Status>();
+    it.summary("The cluster's nodes, and how much it holds")
+        .gives::<Status>();
 }
 
 pub fn about_retention(it: &mut Operation) {
@@ -111,7 +141,9 @@ pub fn about_retention(it: &mut Operation) {
 }
 
 pub fn about_set_retention(it: &mut Operation) {
-    it.summary("Changes how long records are kept, for all tenants. What has expired does not come back")
-        .takes::<Retention>(json!({ "retention": "30d" }))
-        .gives::<Retention>();
+    it.summary(
+        "Changes how long records are kept, for all tenants. What has expired does not come back",
+    )
+    .takes::<Retention>(json!({ "retention": "30d" }))
+    .gives::<Retention>();
 }

@@ -13,9 +13,15 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// Asks for no `Content-Type`, so that a bare `curl -d` works.
 pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
-    let bytes = tokio::time::timeout(REQUEST_TIME_MAX, axum::body::to_bytes(body, REQUEST_BYTES_MAX)).await;
+    let bytes = tokio::time::timeout(
+        REQUEST_TIME_MAX,
+        axum::body::to_bytes(body, REQUEST_BYTES_MAX),
+    )
+    .await;
     let bytes = bytes.map_err(|_| Failure::invalid("the body did not arrive in time"))?;
-    let bytes = bytes.map_err(|error| Failure::invalid(format!("cannot read the body, of at most 2 MiB: {error}")))?;
+    let bytes = bytes.map_err(|error| {
+        Failure::invalid(format!("cannot read the body, of at most 2 MiB: {error}"))
+    })?;
     serde_json::from_slice(&bytes)
         .map_err(|error| Failure::invalid(format!("the body is not the JSON expected: {error}")))
 }

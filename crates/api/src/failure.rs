@@ -1,6 +1,7 @@
 //! Every way in which a request can fail, as an HTTP status.
 //!
-//! Invariant: what a retry could cure is a 429, a 503 or a 504, because OTLP clients drop their data on anything else.
+//! Invariant: what a retry could cure is a 429, a 503 or a 504, because OTLP clients drop their
+//! data on anything else.
 
 use axum::{
     Json,
@@ -13,7 +14,8 @@ use stratum_catalog::CatalogError;
 use stratum_ingest::WriteError;
 use stratum_query::QueryError;
 
-/// The shortest that `Retry-After` can say. An SDK drops its batch if told to wait past its own deadline.
+/// The shortest that `Retry-After` can say. An SDK drops its batch if told to wait past its own
+/// deadline.
 pub const RETRY_AFTER_SECONDS: u16 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +39,11 @@ pub struct FailureBody {
 
 impl Failure {
     pub fn new(status: StatusCode, message: impl ToString) -> Self {
-        Self { status, message: message.to_string(), retryable: matches!(status.as_u16(), 429 | 503 | 504) }
+        Self {
+            status,
+            message: message.to_string(),
+            retryable: matches!(status.as_u16(), 429 | 503 | 504),
+        }
     }
 
     pub fn invalid(message: impl ToString) -> Self {
@@ -49,14 +55,20 @@ impl Failure {
     }
 
     pub fn body(&self) -> FailureBody {
-        FailureBody { error: self.message.clone(), retryable: self.retryable, at: None }
+        FailureBody {
+            error: self.message.clone(),
+            retryable: self.retryable,
+            at: None,
+        }
     }
 
     /// The status and headers, around a body in whichever form the client expects.
     pub fn respond_with(&self, body: impl IntoResponse) -> Response {
         let mut response = (self.status, body).into_response();
         if self.retryable {
-            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(RETRY_AFTER_SECONDS));
+            response
+                .headers_mut()
+                .insert(RETRY_AFTER, HeaderValue::from(RETRY_AFTER_SECONDS));
         }
         response
     }
@@ -105,7 +117,10 @@ impl From<QueryError> for Failure {
             QueryError::Deadline => StatusCode::GATEWAY_TIMEOUT,
             QueryError::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
         };
-        Self { retryable: error.is_retryable(), ..Self::new(status, error) }
+        Self {
+            retryable: error.is_retryable(),
+            ..Self::new(status, error)
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Stratum's outside: OTLP in; SQL, Jaeger's API and the node's status out.
 //!
-//! Wire formats end here. Each failure becomes a status in one place, `failure`, and each request gets its tenant in
-//! one place, `access`.
+//! Wire formats end here. Each failure becomes a status in one place, `failure`, and each request
+//! gets its tenant in one place, `access`.
 
 mod access;
 mod admin;

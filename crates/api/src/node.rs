@@ -1,4 +1,5 @@
-//! What the handlers share. A node listens before it can reach the bucket, so its parts arrive later.
+//! What the handlers share. A node listens before it can reach the bucket, so its parts arrive
+//! later.
 
 use std::{
     sync::{
@@ -17,8 +18,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{access::Gate, failure::Failure, reply_budget::ReplyBudget};
 
-/// A stream whose reader stalls holds a queue of decoded row groups, which no budget counts. The queue grows with the
-/// node's threads, and those with its memory, up to an eighth of it. So this bound need not.
+/// A stream whose reader stalls holds a queue of decoded row groups, which no budget counts. The
+/// queue grows with the node's threads, and those with its memory, up to an eighth of it. So this
+/// bound need not.
 const LARGE_STREAMS_MAX: usize = 3;
 /// For writing out an answer that was ready just in time.
 const DEADLINE_GRACE: Duration = Duration::from_secs(1);
@@ -49,8 +51,8 @@ pub struct Queries {
 }
 
 impl Queries {
-    /// Queries run on `runtime`, where they cannot delay an ack or a lease. Their replies, until they are sent, hold no
-    /// more than `reply_bytes` together.
+    /// Queries run on `runtime`, where they cannot delay an ack or a lease. Their replies, until
+    /// they are sent, hold no more than `reply_bytes` together.
     pub fn new(engine: Engine, runtime: Handle, reply_bytes: usize) -> Self {
         Self {
             engine,
@@ -64,7 +66,12 @@ impl Queries {
 impl Node {
     pub fn new(gate: Gate, render_metrics: impl Fn() -> String + Send + Sync + 'static) -> Self {
         let render_metrics = Box::new(render_metrics);
-        Self(Arc::new(Shared { gate, parts: OnceLock::new(), leaving: AtomicBool::new(false), render_metrics }))
+        Self(Arc::new(Shared {
+            gate,
+            parts: OnceLock::new(),
+            leaving: AtomicBool::new(false),
+            render_metrics,
+        }))
     }
 
     /// Only the first call counts.
@@ -81,7 +88,9 @@ impl Node {
         if self.0.leaving.load(Relaxed) {
             Err(Failure::unavailable("this node is shutting down"))
         } else if !self.catalog()?.is_ready() {
-            Err(Failure::unavailable("no catalog leader found yet; some node needs the catalog role"))
+            Err(Failure::unavailable(
+                "no catalog leader found yet; some node needs the catalog role",
+            ))
         } else {
             Ok(())
         }
@@ -100,12 +109,17 @@ impl Node {
     }
 
     pub(crate) fn ingester(&self) -> Result<&Ingester, Failure> {
-        self.parts()?.ingester.as_ref().ok_or_else(|| lacks_role("ingest"))
+        self.parts()?
+            .ingester
+            .as_ref()
+            .ok_or_else(|| lacks_role("ingest"))
     }
 
     /// How long a query may take whose request asked for `millis`.
     pub(crate) fn timeout(&self, millis: Option<u64>) -> Result<Duration, Failure> {
-        Ok(millis.map_or(TIMEOUT_DEFAULT, Duration::from_millis).min(self.timeout_max()?))
+        Ok(millis
+            .map_or(TIMEOUT_DEFAULT, Duration::from_millis)
+            .min(self.timeout_max()?))
     }
 
     pub(crate) fn timeout_max(&self) -> Result<Duration, Failure> {
@@ -113,17 +127,21 @@ impl Node {
     }
 
     /// As [`Self::query_within`], for an API that has no way to ask for a timeout.
-    pub(crate) async fn query<T: Send + 'static, F>(&self, query: impl FnOnce(Queries) -> F) -> Result<T, Failure>
+    pub(crate) async fn query<T: Send + 'static, F>(
+        &self,
+        query: impl FnOnce(Queries) -> F,
+    ) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
         self.query_within(self.timeout(None)?, query).await
     }
 
-    /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future stops it.
+    /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future
+    /// stops it.
     ///
-    /// It fails soon after `timeout`. The engine keeps the deadline too, but on threads of lower priority than writes, where
-    /// its timer can be seconds late.
+    /// It fails soon after `timeout`. The engine keeps the deadline too, but on threads of lower
+    /// priority than writes, where its timer can be seconds late.
     pub(crate) async fn query_within<T: Send + 'static, F>(
         &self,
         timeout: Duration,
@@ -132,18 +150,30 @@ impl Node {
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        let queries = self.parts()?.queries.as_ref().ok_or_else(|| lacks_role("query"))?;
+        let queries = self
+            .parts()?
+            .queries
+            .as_ref()
+            .ok_or_else(|| lacks_role("query"))?;
         let task = AbortOnDropHandle::new(queries.runtime.spawn(query(queries.clone())));
-        let outcome = tokio::time::timeout(timeout + DEADLINE_GRACE, task).await.map_err(|_| QueryError::Deadline)?;
+        let outcome = tokio::time::timeout(timeout + DEADLINE_GRACE, task)
+            .await
+            .map_err(|_| QueryError::Deadline)?;
         outcome.map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?
     }
 
     fn parts(&self) -> Result<&Parts, Failure> {
-        self.0.parts.get().ok_or_else(|| Failure::unavailable("this node is starting, or cannot reach its store"))
+        self.0
+            .parts
+            .get()
+            .ok_or_else(|| Failure::unavailable("this node is starting, or cannot reach its store"))
     }
 }
 
-/// Retryable: behind a load balancer the next attempt may reach the right node, and a final status would lose data.
+/// Retryable: behind a load balancer the next attempt may reach the right node, and a final status
+/// would lose data.
 fn lacks_role(role: &str) -> Failure {
-    Failure::unavailable(format!("this node does not have the {role} role; /api/v1/status lists the nodes that do"))
+    Failure::unavailable(format!(
+        "this node does not have the {role} role; /api/v1/status lists the nodes that do"
+    ))
 }

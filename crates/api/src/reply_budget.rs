@@ -25,15 +25,30 @@ pub struct ReplyBudget {
 impl ReplyBudget {
     pub fn new(bytes: usize) -> Self {
         let free_steps = Arc::new(Semaphore::new(bytes.div_ceil(CHARGE_STEP_BYTES)));
-        Self { free_steps, reply_bytes_max: bytes.min(REPLY_BYTES_MAX) }
+        Self {
+            free_steps,
+            reply_bytes_max: bytes.min(REPLY_BYTES_MAX),
+        }
     }
 
     /// The reply is whole before its status is sent, so a 200 never lacks rows.
     pub fn respond(&self, value: &impl Serialize) -> Result<Response, Failure> {
-        let mut reply = ChargedBody { budget: self.clone(), bytes: Vec::new(), steps: 0, failure: None };
+        let mut reply = ChargedBody {
+            budget: self.clone(),
+            bytes: Vec::new(),
+            steps: 0,
+            failure: None,
+        };
         match serde_json::to_writer(&mut reply, value) {
-            Ok(()) => Ok(([(CONTENT_TYPE, "application/json")], Bytes::from_owner(reply)).into_response()),
-            Err(error) => Err(reply.failure.take().unwrap_or_else(|| Failure::invalid(error))),
+            Ok(()) => Ok((
+                [(CONTENT_TYPE, "application/json")],
+                Bytes::from_owner(reply),
+            )
+                .into_response()),
+            Err(error) => Err(reply
+                .failure
+                .take()
+                .unwrap_or_else(|| Failure::invalid(error))),
         }
     }
 }
@@ -51,10 +66,21 @@ impl ChargedBody {
         if steps * CHARGE_STEP_BYTES >= self.budget.reply_bytes_max {
             let limit = self.budget.reply_bytes_max >> 20;
             let advice = "add a LIMIT, or ask for fewer columns or a shorter time";
-            return Err(Failure::invalid(format!("the result is too large, over {limit} MiB of JSON: {advice}")));
+            return Err(Failure::invalid(format!(
+                "the result is too large, over {limit} MiB of JSON: {advice}"
+            )));
         }
-        let busy = |_| Failure::new(StatusCode::TOO_MANY_REQUESTS, "too many large results are being sent; try again");
-        self.budget.free_steps.try_acquire_many((steps - self.steps) as u32).map_err(busy)?.forget();
+        let busy = |_| {
+            Failure::new(
+                StatusCode::TOO_MANY_REQUESTS,
+                "too many large results are being sent; try again",
+            )
+        };
+        self.budget
+            .free_steps
+            .try_acquire_many((steps - self.steps) as u32)
+            .map_err(busy)?
+            .forget();
         self.steps = steps;
         Ok(())
     }
@@ -97,7 +123,11 @@ mod tests {
     #[test]
     fn replies_share_the_budget_until_they_are_sent() {
         let budget = ReplyBudget::new(4 << 20);
-        let respond = |bytes: usize| budget.respond(&"x".repeat(bytes)).map_err(|failure| failure.status.as_u16());
+        let respond = |bytes: usize| {
+            budget
+                .respond(&"x".repeat(bytes))
+                .map_err(|failure| failure.status.as_u16())
+        };
         assert_eq!(respond(5 << 20).err(), Some(400));
         let unsent = respond(3 << 20).unwrap();
         assert_eq!(respond(3 << 20).err(), Some(429));

@@ -26,30 +26,93 @@ use crate::{
 
 pub fn http_routes(node: Node) -> Router {
     let export = |signal: Signal| otlp::http::handle.layer(Extension(signal));
-    let guard = Guard { gate: node.gate(), refuse: refuse_over_http };
+    let guard = Guard {
+        gate: node.gate(),
+        refuse: refuse_over_http,
+    };
     DescribedRouter::default()
         .post("/v1/logs", export(Signal::Logs), otlp::http::about_logs)
         .post("/v1/traces", export(Signal::Spans), otlp::http::about_spans)
         .post("/api/v1/sql", sql::run, sql::about)
-        .post("/api/v1/search", search::rows::page, search::rows::about_page)
-        .post("/api/v1/search/tail", search::rows::tail, search::rows::about_tail)
-        .post("/api/v1/search/histogram", search::counts::histogram, search::counts::about_histogram)
-        .post("/api/v1/search/values", search::counts::values, search::counts::about_values)
-        .post("/api/v1/search/fields", search::samples::fields, search::samples::about_fields)
-        .post("/api/v1/search/difference", search::samples::difference, search::samples::about_difference)
+        .post(
+            "/api/v1/search",
+            search::rows::page,
+            search::rows::about_page,
+        )
+        .post(
+            "/api/v1/search/tail",
+            search::rows::tail,
+            search::rows::about_tail,
+        )
+        .post(
+            "/api/v1/search/histogram",
+            search::counts::histogram,
+            search::counts::about_histogram,
+        )
+        .post(
+            "/api/v1/search/values",
+            search::counts::values,
+            search::counts::about_values,
+        )
+        .post(
+            "/api/v1/search/fields",
+            search::samples::fields,
+            search::samples::about_fields,
+        )
+        .post(
+            "/api/v1/search/difference",
+            search::samples::difference,
+            search::samples::about_difference,
+        )
         .get("/api/services", jaeger::services, jaeger::about::services)
-        .get("/api/services/{service}/operations", jaeger::operation_names, jaeger::about::operation_names)
-        .get("/api/operations", jaeger::operations, jaeger::about::operations)
+        .get(
+            "/api/services/{service}/operations",
+            jaeger::operation_names,
+            jaeger::about::operation_names,
+        )
+        .get(
+            "/api/operations",
+            jaeger::operations,
+            jaeger::about::operations,
+        )
         .get("/api/traces", jaeger::search, jaeger::about::search)
         .get("/api/traces/{id}", jaeger::trace, jaeger::about::trace)
-        .get("/api/dependencies", jaeger::dependencies, jaeger::about::dependencies)
-        .get("/api/v3/services", jaeger::v3::services, jaeger::about::services_v3)
-        .get("/api/v3/operations", jaeger::v3::operations, jaeger::about::operations_v3)
-        .get("/api/v3/traces", jaeger::v3::search, jaeger::about::search_v3)
-        .get("/api/v3/traces/{id}", jaeger::v3::trace, jaeger::about::trace_v3)
+        .get(
+            "/api/dependencies",
+            jaeger::dependencies,
+            jaeger::about::dependencies,
+        )
+        .get(
+            "/api/v3/services",
+            jaeger::v3::services,
+            jaeger::about::services_v3,
+        )
+        .get(
+            "/api/v3/operations",
+            jaeger::v3::operations,
+            jaeger::about::operations_v3,
+        )
+        .get(
+            "/api/v3/traces",
+            jaeger::v3::search,
+            jaeger::about::search_v3,
+        )
+        .get(
+            "/api/v3/traces/{id}",
+            jaeger::v3::trace,
+            jaeger::about::trace_v3,
+        )
         .get("/api/v1/status", admin::status, admin::about_status)
-        .get("/api/v1/retention", admin::retention, admin::about_retention)
-        .put("/api/v1/retention", admin::set_retention, admin::about_set_retention)
+        .get(
+            "/api/v1/retention",
+            admin::retention,
+            admin::about_retention,
+        )
+        .put(
+            "/api/v1/retention",
+            admin::set_retention,
+            admin::about_set_retention,
+        )
         .get("/ready", admin::ready, admin::about_ready)
         .get("/metrics", admin::metrics, admin::about_metrics)
         .finish()
@@ -62,20 +125,41 @@ pub fn http_routes(node: Node) -> Router {
 
 pub fn grpc_routes(node: Node) -> Router {
     let export = |signal: Signal| post(otlp::grpc::call).layer(Extension(signal));
-    let guard = Guard { gate: node.gate(), refuse: |failure, _, _| otlp::grpc::refuse(failure) };
+    let guard = Guard {
+        gate: node.gate(),
+        refuse: |failure, _, _| otlp::grpc::refuse(failure),
+    };
     Router::new()
-        .route("/opentelemetry.proto.collector.logs.v1.LogsService/Export", export(Signal::Logs))
-        .route("/opentelemetry.proto.collector.trace.v1.TraceService/Export", export(Signal::Spans))
-        .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
+        .route(
+            "/opentelemetry.proto.collector.logs.v1.LogsService/Export",
+            export(Signal::Logs),
+        )
+        .route(
+            "/opentelemetry.proto.collector.trace.v1.TraceService/Export",
+            export(Signal::Spans),
+        )
+        .route(
+            "/arrow.flight.protocol.FlightService/{method}",
+            post(flight::call),
+        )
         .route_layer(middleware::from_fn_with_state(guard, guard::check))
         .route_layer(middleware::from_fn(measure))
-        .fallback(async || otlp::grpc::refuse(Failure::new(StatusCode::NOT_FOUND, "Stratum takes logs and traces")))
+        .fallback(async || {
+            otlp::grpc::refuse(Failure::new(
+                StatusCode::NOT_FOUND,
+                "Stratum takes logs and traces",
+            ))
+        })
         .layer(CatchPanicLayer::custom(|_| otlp::grpc::refuse(panicked())))
         .with_state(node)
 }
 
 fn refuse_over_http(failure: Failure, route: &str, headers: &HeaderMap) -> Response {
-    if route.starts_with("/v1/") { otlp::http::refuse(failure, headers) } else { failure.into_response() }
+    if route.starts_with("/v1/") {
+        otlp::http::refuse(failure, headers)
+    } else {
+        failure.into_response()
+    }
 }
 
 /// Not a 500: the data may be good, and the client should keep it.
@@ -87,8 +171,15 @@ async fn measure(path: MatchedPath, request: Request, next: Next) -> Response {
     let started = Instant::now();
     let response = next.run(request).await;
     // A gRPC failure travels in a 200, so it leaves its HTTP equivalent here.
-    let status = response.extensions().get().copied().unwrap_or(response.status());
-    let labels = [("route", path.as_str().to_owned()), ("status", status.as_str().to_owned())];
+    let status = response
+        .extensions()
+        .get()
+        .copied()
+        .unwrap_or(response.status());
+    let labels = [
+        ("route", path.as_str().to_owned()),
+        ("status", status.as_str().to_owned()),
+    ];
     metrics::histogram!("stratum_request_seconds", &labels).record(started.elapsed());
     response
 }

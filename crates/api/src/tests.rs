@@ -39,10 +39,18 @@ fn node_with(catalog: Catalog, store: Store) -> Node {
     node_that_queries_on(tokio::runtime::Handle::current(), catalog, store)
 }
 
-pub fn node_that_queries_on(runtime: tokio::runtime::Handle, catalog: Catalog, store: Store) -> Node {
+pub fn node_that_queries_on(
+    runtime: tokio::runtime::Handle,
+    catalog: Catalog,
+    store: Store,
+) -> Node {
     let (node, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), 256 << 20);
-    let ingest =
-        stratum_ingest::Config { flush_interval: Duration::ZERO, memory_bytes, peak_memory_bytes: 0, cores: 2 };
+    let ingest = stratum_ingest::Config {
+        flush_interval: Duration::ZERO,
+        memory_bytes,
+        peak_memory_bytes: 0,
+        cores: 2,
+    };
     let query = stratum_query::Config {
         memory_bytes,
         cores: 4,
@@ -75,33 +83,78 @@ impl Reply {
     }
 }
 
-pub async fn send(node: &Node, line: &str, headers: &[(&str, &str)], body: impl Into<Body>) -> Reply {
-    let routes: fn(Node) -> Router =
-        if line == GRPC_SPANS || line.contains("FlightService/") { grpc_routes } else { http_routes };
+pub async fn send(
+    node: &Node,
+    line: &str,
+    headers: &[(&str, &str)],
+    body: impl Into<Body>,
+) -> Reply {
+    let routes: fn(Node) -> Router = if line == GRPC_SPANS || line.contains("FlightService/") {
+        grpc_routes
+    } else {
+        http_routes
+    };
     let (method, path) = line.split_once(' ').unwrap();
     let request = Request::builder().method(method).uri(path);
-    let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
-    let (mut head, body) = routes(node.clone()).oneshot(request.body(body.into()).unwrap()).await.unwrap().into_parts();
+    let request = headers.iter().fold(request, |request, (name, value)| {
+        request.header(*name, *value)
+    });
+    let (mut head, body) = routes(node.clone())
+        .oneshot(request.body(body.into()).unwrap())
+        .await
+        .unwrap()
+        .into_parts();
     let body = body.collect().await.unwrap();
-    head.headers.extend(body.trailers().cloned().unwrap_or_default());
-    Reply { status: head.status.as_u16(), headers: head.headers, body: body.to_bytes() }
+    head.headers
+        .extend(body.trailers().cloned().unwrap_or_default());
+    Reply {
+        status: head.status.as_u16(),
+        headers: head.headers,
+        body: body.to_bytes(),
+    }
 }
 
 async fn rows(node: &Node, sql: &str) -> Json {
-    send(node, "POST /api/v1/sql", &[], json!({ "sql": sql }).to_string()).await.json()["rows"].take()
+    send(
+        node,
+        "POST /api/v1/sql",
+        &[],
+        json!({ "sql": sql }).to_string(),
+    )
+    .await
+    .json()["rows"]
+        .take()
 }
 
 /// One valid span, of the trace `1`, and one without ids.
 pub fn two_spans(node: &Node) -> Vec<u8> {
     let start_time_unix_nano = node.catalog().unwrap().clock().unwrap().now as u64;
-    let valid =
-        Span { trace_id: 1u128.to_be_bytes().into(), span_id: vec![2; 8], start_time_unix_nano, ..Span::default() };
-    let scope_spans = vec![ScopeSpans { spans: vec![valid, Span::default()], ..ScopeSpans::default() }];
-    TracesData { resource_spans: vec![ResourceSpans { scope_spans, ..ResourceSpans::default() }] }.encode_to_vec()
+    let valid = Span {
+        trace_id: 1u128.to_be_bytes().into(),
+        span_id: vec![2; 8],
+        start_time_unix_nano,
+        ..Span::default()
+    };
+    let scope_spans = vec![ScopeSpans {
+        spans: vec![valid, Span::default()],
+        ..ScopeSpans::default()
+    }];
+    TracesData {
+        resource_spans: vec![ResourceSpans {
+            scope_spans,
+            ..ResourceSpans::default()
+        }],
+    }
+    .encode_to_vec()
 }
 
 pub fn framed(compressed: bool, message: &[u8]) -> Vec<u8> {
-    [&[compressed.into()][..], &(message.len() as u32).to_be_bytes(), message].concat()
+    [
+        &[compressed.into()][..],
+        &(message.len() as u32).to_be_bytes(),
+        message,
+    ]
+    .concat()
 }
 
 #[tokio::test]
@@ -109,17 +162,32 @@ async fn a_request_is_the_same_over_any_transport_but_not_under_another_key() {
     let node = ready_node().await;
     let request = two_spans(&node);
     let over_http = send(&node, "POST /v1/traces", &[PROTOBUF], request.clone()).await;
-    let partial = ExportTraceServiceResponse::decode(&*over_http.body).unwrap().partial_success.unwrap();
+    let partial = ExportTraceServiceResponse::decode(&*over_http.body)
+        .unwrap()
+        .partial_success
+        .unwrap();
     assert_eq!(partial.rejected_spans, 1);
 
     let compressed = framed(true, &zstd::encode_all(&*request, 1).unwrap());
     let over_grpc = send(&node, GRPC_SPANS, &[("grpc-encoding", "zstd")], compressed).await;
     assert_eq!(over_grpc.headers["grpc-status"], "0");
     assert_eq!(over_grpc.body, framed(false, &over_http.body));
-    assert_eq!(rows(&node, "SELECT count(*) FROM spans").await, json!([[1]]));
+    assert_eq!(
+        rows(&node, "SELECT count(*) FROM spans").await,
+        json!([[1]])
+    );
 
-    send(&node, "POST /v1/traces", &[PROTOBUF, ("idempotency-key", "again")], request).await;
-    assert_eq!(rows(&node, "SELECT count(*) FROM spans").await, json!([[2]]));
+    send(
+        &node,
+        "POST /v1/traces",
+        &[PROTOBUF, ("idempotency-key", "again")],
+        request,
+    )
+    .await;
+    assert_eq!(
+        rows(&node, "SELECT count(*) FROM spans").await,
+        json!([[2]])
+    );
 }
 
 #[tokio::test]
@@ -129,9 +197,18 @@ async fn json_is_answered_in_json() {
     let request = json!({ "resourceLogs": [{ "scopeLogs": [{ "logRecords": records }] }] });
     let reply = send(&node, "POST /v1/logs", &[JSON], request.to_string()).await;
     assert_eq!(reply.json()["partialSuccess"]["rejectedLogRecords"], "1");
-    assert_eq!(rows(&node, "SELECT service, body FROM logs").await, json!([["unknown_service", "hello"]]));
-    assert_eq!(send(&node, "POST /v1/logs", &[JSON], "{}").await.json(), json!({}));
-    assert_eq!(send(&node, "POST /v1/logs", &[JSON], "{").await.json()["code"], 3);
+    assert_eq!(
+        rows(&node, "SELECT service, body FROM logs").await,
+        json!([["unknown_service", "hello"]])
+    );
+    assert_eq!(
+        send(&node, "POST /v1/logs", &[JSON], "{}").await.json(),
+        json!({})
+    );
+    assert_eq!(
+        send(&node, "POST /v1/logs", &[JSON], "{").await.json()["code"],
+        3
+    );
 }
 
 #[tokio::test]
@@ -142,8 +219,18 @@ async fn every_record_of_a_large_request_keeps_its_resource() {
         let records = vec![json!({ "body": { "stringValue": "x".repeat(100_000) } }); 60];
         json!({ "scopeLogs": [{ "logRecords": records }], "resource": resource })
     };
-    send(&node, "POST /v1/logs", &[JSON], json!({ "resourceLogs": [group("a"), group("b")] }).to_string()).await;
-    let counts = rows(&node, "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1").await;
+    send(
+        &node,
+        "POST /v1/logs",
+        &[JSON],
+        json!({ "resourceLogs": [group("a"), group("b")] }).to_string(),
+    )
+    .await;
+    let counts = rows(
+        &node,
+        "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1",
+    )
+    .await;
     assert_eq!(counts, json!([["a", 60], ["b", 60]]));
 }
 
@@ -151,34 +238,90 @@ async fn every_record_of_a_large_request_keeps_its_resource() {
 async fn bad_requests_get_their_status_and_store_nothing() {
     let node = ready_node().await;
     let check = async |line, headers: &[_], body: &[u8], status| {
-        assert_eq!(send(&node, line, headers, body.to_vec()).await.status, status, "{line} {headers:?}");
+        assert_eq!(
+            send(&node, line, headers, body.to_vec()).await.status,
+            status,
+            "{line} {headers:?}"
+        );
     };
-    let (good, bomb) = (two_spans(&node), zstd::encode_all(&vec![0; 65 << 20][..], 1).unwrap());
-    check("POST /v1/traces", &[PROTOBUF], &[&good[..], b"\xff"].concat(), 400).await;
-    check("POST /v1/traces", &[PROTOBUF, ("content-encoding", "gzip")], &good, 400).await;
-    check("POST /v1/traces", &[PROTOBUF, ("content-encoding", "zstd")], &bomb, 413).await;
-    check("POST /v1/traces", &[PROTOBUF, ("content-encoding", "br")], &good, 415).await;
+    let (good, bomb) = (
+        two_spans(&node),
+        zstd::encode_all(&vec![0; 65 << 20][..], 1).unwrap(),
+    );
+    check(
+        "POST /v1/traces",
+        &[PROTOBUF],
+        &[&good[..], b"\xff"].concat(),
+        400,
+    )
+    .await;
+    check(
+        "POST /v1/traces",
+        &[PROTOBUF, ("content-encoding", "gzip")],
+        &good,
+        400,
+    )
+    .await;
+    check(
+        "POST /v1/traces",
+        &[PROTOBUF, ("content-encoding", "zstd")],
+        &bomb,
+        413,
+    )
+    .await;
+    check(
+        "POST /v1/traces",
+        &[PROTOBUF, ("content-encoding", "br")],
+        &good,
+        415,
+    )
+    .await;
     check("POST /v1/traces", &[], &good, 415).await;
     check("POST /api/v1/sql", &[], b"SELECT 1", 400).await;
-    check("POST /api/v1/sql", &[], br#"{"sql": "SELECT nothing FROM logs"}"#, 400).await;
+    check(
+        "POST /api/v1/sql",
+        &[],
+        br#"{"sql": "SELECT nothing FROM logs"}"#,
+        400,
+    )
+    .await;
     check("PUT /api/v1/retention", &[], br#"{"retention": "0s"}"#, 400).await;
     check("GET /api/traces/xyz", &[], b"", 400).await;
     let two_messages = framed(false, &good).repeat(2);
-    assert_eq!(send(&node, GRPC_SPANS, &[], two_messages).await.headers["grpc-status"], "3");
-    assert_eq!(rows(&node, "SELECT count(*) FROM spans").await, json!([[0]]));
+    assert_eq!(
+        send(&node, GRPC_SPANS, &[], two_messages).await.headers["grpc-status"],
+        "3"
+    );
+    assert_eq!(
+        rows(&node, "SELECT count(*) FROM spans").await,
+        json!([[0]])
+    );
 }
 
 #[tokio::test]
 async fn a_node_that_cannot_serve_asks_for_a_retry() {
     let roleless = Node::new(Gate::for_this_machine(), String::new);
-    roleless.open(Parts { catalog: Catalog::for_tests(Store::in_memory()).await, ingester: None, queries: None });
-    for (node, ready) in [(Node::new(Gate::for_this_machine(), String::new), 503), (roleless, 200)] {
+    roleless.open(Parts {
+        catalog: Catalog::for_tests(Store::in_memory()).await,
+        ingester: None,
+        queries: None,
+    });
+    for (node, ready) in [
+        (Node::new(Gate::for_this_machine(), String::new), 503),
+        (roleless, 200),
+    ] {
         assert_eq!(send(&node, "GET /ready", &[], "").await.status, ready);
         for line in ["POST /v1/logs", "POST /api/v1/sql", "GET /api/services"] {
             let reply = send(&node, line, &[JSON], r#"{"sql": "SELECT 1"}"#).await;
-            assert_eq!((reply.status, &reply.headers["retry-after"]), (503, &1.into()), "{line}");
+            assert_eq!(
+                (reply.status, &reply.headers["retry-after"]),
+                (503, &1.into()),
+                "{line}"
+            );
         }
-        let status = tonic::Status::from_header_map(&send(&node, GRPC_SPANS, &[], "").await.headers).unwrap();
+        let status =
+            tonic::Status::from_header_map(&send(&node, GRPC_SPANS, &[], "").await.headers)
+                .unwrap();
         assert_eq!(status.code(), tonic::Code::Unavailable);
         assert!(status.get_details_retry_info().is_some());
     }
@@ -190,14 +333,28 @@ async fn a_trace_is_found_by_every_route() {
     send(&node, "POST /v1/traces", &[PROTOBUF], two_spans(&node)).await;
     let check = async |line, pointer, expected: &str| {
         let reply = send(&node, line, &[], "").await;
-        assert_eq!(reply.json().pointer(pointer), Some(&json!(expected)), "{line}");
+        assert_eq!(
+            reply.json().pointer(pointer),
+            Some(&json!(expected)),
+            "{line}"
+        );
         assert!(reply.headers.contains_key("stratum-snapshot"));
     };
     let id = "0000000000000001";
     check("GET /api/traces/1", "/data/0/traceID", id).await;
     check("GET /api/traces?traceID=9&traceID=1", "/data/0/traceID", id).await;
-    check("GET /api/traces?service=unknown_service", "/data/0/traceID", id).await;
-    check("GET /api/v3/traces/1", "/result/resourceSpans/0/scopeSpans/0/spans/0/spanId", "0202020202020202").await;
+    check(
+        "GET /api/traces?service=unknown_service",
+        "/data/0/traceID",
+        id,
+    )
+    .await;
+    check(
+        "GET /api/v3/traces/1",
+        "/result/resourceSpans/0/scopeSpans/0/spans/0/spanId",
+        "0202020202020202",
+    )
+    .await;
     check("GET /api/services", "/data/0", "unknown_service").await;
     check("GET /api/traces/9", "/errors/0/msg", "trace not found").await;
 }
@@ -207,13 +364,24 @@ async fn a_node_whose_clock_is_wrong_finds_the_last_minutes_by_every_route() {
     let bucket = FaultyStore::with_clock_behind(Duration::from_hours(7 * 24));
     let node = ready_node_on(Store::from_object_store(Arc::new(bucket))).await;
     send(&node, "POST /v1/traces", &[PROTOBUF], two_spans(&node)).await;
-    assert_eq!(rows(&node, "SELECT count(*) FROM spans WHERE time > now() - INTERVAL '5 minutes'").await, json!([[1]]));
+    assert_eq!(
+        rows(
+            &node,
+            "SELECT count(*) FROM spans WHERE time > now() - INTERVAL '5 minutes'"
+        )
+        .await,
+        json!([[1]])
+    );
     let ask = async |line, body: Json| send(&node, line, &[], body.to_string()).await.json();
     let traces = ask("GET /api/traces?lookback=5m", json!({})).await;
     assert_eq!(traces["data"].as_array().unwrap().len(), 1);
     let page = ask("POST /api/v1/search", json!({ "signal": "spans" })).await;
     assert_eq!(page["rows"].as_array().unwrap().len(), 1);
-    let histogram = ask("POST /api/v1/search/histogram", json!({ "signal": "spans", "from": "now-5m" })).await;
+    let histogram = ask(
+        "POST /api/v1/search/histogram",
+        json!({ "signal": "spans", "from": "now-5m" }),
+    )
+    .await;
     assert_eq!(histogram["total"], 1);
 }
 
@@ -225,44 +393,82 @@ async fn a_search_says_when_it_is_partial_or_stale_and_a_tail_never_skips() {
     let lost: Vec<_> = store.list(Kind::Data).try_collect().await.unwrap();
     store.delete(&lost).await.unwrap();
     let ask = async |line| {
-        let reply =
-            send(&node, line, &[], r#"{"signal": "spans", "allow_partial": true, "after": 1, "wait_ms": 0}"#).await;
+        let reply = send(
+            &node,
+            line,
+            &[],
+            r#"{"signal": "spans", "allow_partial": true, "after": 1, "wait_ms": 0}"#,
+        )
+        .await;
         json!([reply.status, reply.json()["partial"], reply.json()["stale"]])
     };
     assert_eq!(ask("POST /api/v1/search").await, json!([200, true, false]));
-    assert_eq!(ask("POST /api/v1/search/tail").await, json!([503, null, null]));
+    assert_eq!(
+        ask("POST /api/v1/search/tail").await,
+        json!([503, null, null])
+    );
     node.catalog().unwrap().shutdown().await;
     assert_eq!(ask("POST /api/v1/search").await, json!([200, true, true]));
 }
 
 #[tokio::test]
 async fn a_search_does_not_trust_the_clock_of_a_node_that_has_found_no_leader_yet() {
-    let store = Store::from_object_store(Arc::new(FaultyStore::with_clock_behind(Duration::from_hours(7 * 24))));
+    let store = Store::from_object_store(Arc::new(FaultyStore::with_clock_behind(
+        Duration::from_hours(7 * 24),
+    )));
     let before = ready_node_on(store.clone()).await;
     send(&before, "POST /v1/traces", &[PROTOBUF], two_spans(&before)).await;
     before.catalog().unwrap().shutdown().await;
 
-    let catalog = Catalog::start(store.clone(), Default::default(), Default::default()).await.unwrap();
+    let catalog = Catalog::start(store.clone(), Default::default(), Default::default())
+        .await
+        .unwrap();
     assert!(catalog.clock().is_err());
     let search = json!({ "signal": "spans", "from": "now-1h" }).to_string();
-    let page = send(&node_with(catalog, store), "POST /api/v1/search", &[], search).await.json();
+    let page = send(
+        &node_with(catalog, store),
+        "POST /api/v1/search",
+        &[],
+        search,
+    )
+    .await
+    .json();
     assert_eq!(page["rows"].as_array().map(Vec::len), Some(1), "{page}");
 }
 
 #[tokio::test]
 async fn every_route_is_described() {
     let node = ready_node().await;
-    let description = send(&node, "GET /api/v1/openapi.json", &[], "").await.json();
+    let description = send(&node, "GET /api/v1/openapi.json", &[], "")
+        .await
+        .json();
     let described = description["paths"].as_object().unwrap();
     // A router cannot list its paths, but it prints them. The ones of its fallback are private.
     let printed = format!("{:?}", http_routes(node.clone()));
-    let routed = printed.split('"').filter(|text| text.starts_with('/') && *text != "/" && !text.contains("__private"));
-    assert_eq!(BTreeSet::from_iter(routed), described.keys().map(String::as_str).collect());
+    let routed = printed
+        .split('"')
+        .filter(|text| text.starts_with('/') && *text != "/" && !text.contains("__private"));
+    assert_eq!(
+        BTreeSet::from_iter(routed),
+        described.keys().map(String::as_str).collect()
+    );
 
     for (path, operations) in described {
         let refusal = send(&node, &format!("TRACE {path}"), &[], "").await;
         let allowed = refusal.headers["allow"].to_str().unwrap().to_lowercase();
-        let allowed: BTreeSet<_> = allowed.split(',').filter(|method| *method != "head").collect();
-        assert_eq!(allowed, operations.as_object().unwrap().keys().map(String::as_str).collect(), "{path}");
+        let allowed: BTreeSet<_> = allowed
+            .split(',')
+            .filter(|method| *method != "head")
+            .collect();
+        assert_eq!(
+            allowed,
+            operations
+                .as_object()
+                .unwrap()
+                .keys()
+                .map(String::as_str)
+                .collect(),
+            "{path}"
+        );
     }
 }

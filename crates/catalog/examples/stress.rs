@@ -1,4 +1,5 @@
-//! Loads a running cluster's catalog with made-up entries, to measure it without the cost of real files.
+//! Loads a running cluster's catalog with made-up entries, to measure it without the cost of real
+//! files.
 //!
 //! ```text
 //! stress STORE fill ENTRIES TRACE..  adds 30 settled days, with no index part where these traces would be looked up
@@ -20,7 +21,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stratum_catalog::{Catalog, CommitOutcome, Config, Result};
 use stratum_format::Key;
 use stratum_model::{
-    DAY, Entry, Kind, MINUTE, Nanos, Part, RequestId, SECOND, ServiceRange, Signal, Tenant, TimeRange, TraceId,
+    DAY, Entry, Kind, MINUTE, Nanos, Part, RequestId, SECOND, ServiceRange, Signal, Tenant,
+    TimeRange, TraceId,
 };
 use stratum_store::Store;
 use tokio_util::sync::CancellationToken;
@@ -30,21 +32,38 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let arguments: Vec<_> = arguments.iter().map(String::as_str).collect();
     let (store, command) = arguments.split_first().ok_or("see the top of stress.rs")?;
-    let (began, config) =
-        (Instant::now(), Config { may_lead: false, holds_files: command == ["read"], ..Config::default() });
+    let (began, config) = (
+        Instant::now(),
+        Config {
+            may_lead: false,
+            holds_files: command == ["read"],
+            ..Config::default()
+        },
+    );
     let catalog = Catalog::start(Store::open(store)?, config, CancellationToken::new()).await?;
     catalog.ready().await;
     println!("ready in {:.2?}", began.elapsed());
     match command {
         ["fill", entries, traces @ ..] => {
             let position = |hex: &&str| Some(Key::of_trace(TraceId::from_hex(hex)?).position());
-            fill(&catalog, entries.parse()?, traces.iter().map(position).collect::<Option<_>>().ok_or("bad trace")?)
-                .await?;
+            fill(
+                &catalog,
+                entries.parse()?,
+                traces
+                    .iter()
+                    .map(position)
+                    .collect::<Option<_>>()
+                    .ok_or("bad trace")?,
+            )
+            .await?;
         }
         ["ids", count] => store_ids(&catalog, count.parse()?).await?,
         ["commit", rate, seconds, late @ ..] => {
-            let late_max =
-                late.first().map(|late| late.parse::<Nanos>()).transpose()?.map_or(DAY, |late| late * SECOND);
+            let late_max = late
+                .first()
+                .map(|late| late.parse::<Nanos>())
+                .transpose()?
+                .map_or(DAY, |late| late * SECOND);
             commit(&catalog, rate.parse()?, seconds.parse()?, late_max).await?;
         }
         ["read"] => read(&catalog).await?,
@@ -69,21 +88,40 @@ fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
     })
 }
 
-/// Each day and signal has an index in 4,096 parts. The rest are full files, of services that no real row has.
+/// Each day and signal has an index in 4,096 parts. The rest are full files, of services that no
+/// real row has.
 async fn fill(catalog: &Catalog, entries: i64, spared: Vec<u32>) -> Result<()> {
     let (now, files) = (catalog.clock()?.now, entries / 60 - 4096);
-    for (day, signal) in (0..30).rev().flat_map(|day| Signal::ALL.map(|signal| (day, signal))) {
+    for (day, signal) in (0..30)
+        .rev()
+        .flat_map(|day| Signal::ALL.map(|signal| (day, signal)))
+    {
         let times = TimeRange::window(now - day * DAY, DAY).intersection(TimeRange::until(now));
         let file = |number| {
             let age = now - times.min - (times.max - times.min) / files * number;
-            Ok(Entry { signal, ..entry(catalog, age)? })
+            Ok(Entry {
+                signal,
+                ..entry(catalog, age)?
+            })
         };
         let index = |part| {
             let object = catalog.new_object(&Tenant::default(), Kind::Index)?;
-            Ok(Entry { object, signal, times: times.into(), part, covered: false, ..entry(catalog, 0)? })
+            Ok(Entry {
+                object,
+                signal,
+                times: times.into(),
+                part,
+                covered: false,
+                ..entry(catalog, 0)?
+            })
         };
-        let parts = Part::WHOLE.divide(4096).filter(|part| !spared.iter().any(|position| part.contains(*position)));
-        let entries: Vec<Entry> = (0..files).map(file).chain(parts.map(index)).collect::<Result<_>>()?;
+        let parts = Part::WHOLE
+            .divide(4096)
+            .filter(|part| !spared.iter().any(|position| part.contains(*position)));
+        let entries: Vec<Entry> = (0..files)
+            .map(file)
+            .chain(parts.map(index))
+            .collect::<Result<_>>()?;
         let add = async |entries: &[Entry]| catalog.swap(Vec::new(), entries.into()).await;
         futures::future::try_join_all(entries.chunks(5000).map(add)).await?;
     }
@@ -94,10 +132,22 @@ async fn store_ids(catalog: &Catalog, count: i64) -> Result<()> {
     let (commits, first) = (count / 5000, catalog.clock()?.now - DAY);
     let store = async |number| {
         let newest = Some(first + DAY / commits * number);
-        let requests = (0..5000).map(|_| RequestId { newest, hash: rand::random() }.into()).collect();
+        let requests = (0..5000)
+            .map(|_| {
+                RequestId {
+                    newest,
+                    hash: rand::random(),
+                }
+                .into()
+            })
+            .collect();
         catalog.commit(entry(catalog, 0)?, requests).await.map(drop)
     };
-    stream::iter(0..commits).map(store).buffer_unordered(16).try_collect().await
+    stream::iter(0..commits)
+        .map(store)
+        .buffer_unordered(16)
+        .try_collect()
+        .await
 }
 
 async fn commit(catalog: &Catalog, rate: u32, seconds: u32, late_max: Nanos) -> Result<()> {
@@ -106,19 +156,50 @@ async fn commit(catalog: &Catalog, rate: u32, seconds: u32, late_max: Nanos) -> 
         let due = began + Duration::from_secs(number.into()) / rate;
         tokio::time::sleep_until(due.into()).await;
         let now = catalog.clock()?.now;
-        let age = || if rand::random_bool(0.1) { rand::random_range(0..late_max) } else { 0 };
-        let requests = (0..10).map(|_| RequestId { newest: Some(now - age()), hash: rand::random() }.into()).collect();
+        let age = || {
+            if rand::random_bool(0.1) {
+                rand::random_range(0..late_max)
+            } else {
+                0
+            }
+        };
+        let requests = (0..10)
+            .map(|_| {
+                RequestId {
+                    newest: Some(now - age()),
+                    hash: rand::random(),
+                }
+                .into()
+            })
+            .collect();
         let sent = Instant::now();
         let outcome = catalog.commit(entry(catalog, 0)?, requests).await?;
-        assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
+        assert!(
+            matches!(outcome, CommitOutcome::Committed(_)),
+            "{outcome:?}"
+        );
         Ok((began.elapsed(), sent.elapsed()))
     };
     // Like 500 ingesters, each with a commit for logs and one for spans.
-    let done: Vec<_> = stream::iter(0..rate * seconds).map(commit_one).buffer_unordered(1000).try_collect().await?;
-    for pair in done.windows(2).filter(|pair| pair[1].0 - pair[0].0 > Duration::from_secs(1)) {
-        println!("no commit for {:.2?} from {:.1?}", pair[1].0 - pair[0].0, pair[0].0);
+    let done: Vec<_> = stream::iter(0..rate * seconds)
+        .map(commit_one)
+        .buffer_unordered(1000)
+        .try_collect()
+        .await?;
+    for pair in done
+        .windows(2)
+        .filter(|pair| pair[1].0 - pair[0].0 > Duration::from_secs(1))
+    {
+        println!(
+            "no commit for {:.2?} from {:.1?}",
+            pair[1].0 - pair[0].0,
+            pair[0].0
+        );
     }
-    println!("{:.0} commits/s", done.len() as f64 / began.elapsed().as_secs_f64());
+    println!(
+        "{:.0} commits/s",
+        done.len() as f64 / began.elapsed().as_secs_f64()
+    );
     report("commit", done.into_iter().map(|(_, wait)| wait).collect());
     Ok(())
 }
@@ -129,17 +210,33 @@ async fn read(catalog: &Catalog) -> Result<()> {
         let began = Instant::now();
         let snapshot = catalog.snapshot(None).await?;
         snapshots.push(began.elapsed());
-        let times = TimeRange::window(catalog.clock()?.now - rand::random_range(0..29 * DAY), 15 * MINUTE);
+        let times = TimeRange::window(
+            catalog.clock()?.now - rand::random_range(0..29 * DAY),
+            15 * MINUTE,
+        );
         let began = Instant::now();
-        found += snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, times).count();
+        found += snapshot
+            .entries(&Tenant::default(), Signal::Logs, Kind::Data, times)
+            .count();
         lookups.push(began.elapsed());
     }
     report("snapshot", snapshots);
-    report(&format!("finding {} entries of {}", found / 1000, catalog.status().await.totals.files), lookups);
+    report(
+        &format!(
+            "finding {} entries of {}",
+            found / 1000,
+            catalog.status().await.totals.files
+        ),
+        lookups,
+    );
     Ok(())
 }
 
 fn report(what: &str, mut waits: Vec<Duration>) {
     waits.sort();
-    println!("{what}: p50 {:.2?}, p99 {:.2?}", waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
+    println!(
+        "{what}: p50 {:.2?}, p99 {:.2?}",
+        waits[waits.len() / 2],
+        waits[waits.len() * 99 / 100]
+    );
 }

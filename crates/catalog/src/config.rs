@@ -6,7 +6,8 @@ use stratum_model::Nanos;
 
 use crate::{settings::Settings, state::Snapshot};
 
-/// Takes the time by the bucket's clock, and the least [`Config::merge_memory_bytes`] of any live node.
+/// Takes the time by the bucket's clock, and the least [`Config::merge_memory_bytes`] of any live
+/// node.
 pub type Backlog = Arc<dyn Fn(&Snapshot, Nanos, Option<u64>) -> usize + Send + Sync>;
 
 #[derive(Clone)]
@@ -15,17 +16,20 @@ pub struct Config {
     pub advertise: String,
     /// Shown in the list of nodes; the catalog does not read them.
     pub roles: Vec<String>,
-    /// What it has for merges, if it compacts. What is worth merging depends on it, so whoever counts the backlog must know.
+    /// What it has for merges, if it compacts. What is worth merging depends on it, so whoever
+    /// counts the backlog must know.
     pub merge_memory_bytes: Option<u64>,
     pub may_lead: bool,
-    /// Whether to keep the list of files in memory, which snapshots need. A node that may lead always does.
+    /// Whether to keep the list of files in memory, which snapshots need. A node that may lead
+    /// always does.
     pub holds_files: bool,
     /// Used only if the store has no catalog yet.
     pub new_store: Settings,
-    /// What a leader may keep of the ledger's filters and indexes. A request id takes under two bytes of them, and a
-    /// late request whose table is not among them costs a megabyte's read.
+    /// What a leader may keep of the ledger's filters and indexes. A request id takes under two
+    /// bytes of them, and a late request whose table is not among them costs a megabyte's read.
     pub id_filter_bytes: u64,
-    /// Counts the files that await compaction, for the status. The leader runs it for nodes that hold no files.
+    /// Counts the files that await compaction, for the status. The leader runs it for nodes that
+    /// hold no files.
     pub backlog: Backlog,
 }
 

@@ -31,6 +31,8 @@ impl CatalogError {
     }
 
     pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {
-        Self::Unusable(format!("{what} is damaged ({cause}): restore it from a backup"))
+        Self::Unusable(format!(
+            "{what} is damaged ({cause}): restore it from a backup"
+        ))
     }
 }

@@ -1,15 +1,19 @@
 //! Which files exist: commits, snapshots, leadership and who is in the cluster.
 //!
-//! One node leads. It holds a lease in the bucket, writes operations in groups to a ledger (SlateDB, in the bucket too)
-//! and feeds the changes to the others. [`Catalog`] hides which node that is.
+//! One node leads. It holds a lease in the bucket, writes operations in groups to a ledger
+//! (SlateDB, in the bucket too) and feeds the changes to the others. [`Catalog`] hides which node
+//! that is.
 //!
 //! Invariants:
-//! 1. An operation has one outcome, which is durable before anyone hears it and is the same however often it is asked.
+//! 1. An operation has one outcome, which is durable before anyone hears it and is the same however
+//!    often it is asked.
 //! 2. A request id is stored once, for as long as any row that came with it.
-//! 3. A snapshot that is not marked stale holds every commit that was answered before it was asked for.
-//! 4. An object is deleted only when no readable snapshot lists it and no operation can still add it.
-//! 5. No node's wall clock decides anything. Freshness, and how long a snapshot stays readable, assume that monotonic
-//!    clocks run at about the same rate. The rest holds even if they stop.
+//! 3. A snapshot that is not marked stale holds every commit that was answered before it was asked
+//!    for.
+//! 4. An object is deleted only when no readable snapshot lists it and no operation can still add
+//!    it.
+//! 5. No node's wall clock decides anything. Freshness, and how long a snapshot stays readable,
+//!    assume that monotonic clocks run at about the same rate. The rest holds even if they stop.
 //!
 //! The modules, each using only those above it:
 //!

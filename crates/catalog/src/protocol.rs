@@ -7,7 +7,8 @@ use stratum_model::{Entry, Nanos, ObjectName, Receipt, Tenant, Version};
 
 use crate::state::{Cursor, Page, Totals};
 
-/// The longest that the leader holds a [`Request::Follow`], and so how often an idle node is heard from.
+/// The longest that the leader holds a [`Request::Follow`], and so how often an idle node is heard
+/// from.
 pub const FOLLOW_HOLD: Duration = Duration::from_secs(1);
 /// How long a claim outlives its last renewal.
 pub const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
@@ -16,8 +17,8 @@ pub const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
 pub enum Request {
     Apply(Arc<Operation>),
     Heartbeat,
-    /// The heartbeat of every node, and the change feed of those that pass a cursor. If the node is `in_touch`, having
-    /// got its last answer, the leader waits for news before it gives the next.
+    /// The heartbeat of every node, and the change feed of those that pass a cursor. If the node is
+    /// `in_touch`, having got its last answer, the leader waits for news before it gives the next.
     Follow {
         node: Node,
         cursor: Option<Cursor>,
@@ -68,7 +69,10 @@ pub struct Node {
 }
 
 pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
-    nodes.iter().filter_map(|node| node.merge_memory_bytes).min()
+    nodes
+        .iter()
+        .filter_map(|node| node.merge_memory_bytes)
+        .min()
 }
 
 /// What was true on the leader at some moment between a request and its reply.
@@ -99,8 +103,14 @@ pub struct OperationId {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
-    Commit { entry: Arc<Entry>, requests: Vec<Receipt> },
-    Swap { remove: Vec<Arc<Entry>>, add: Vec<Arc<Entry>> },
+    Commit {
+        entry: Arc<Entry>,
+        requests: Vec<Receipt>,
+    },
+    Swap {
+        remove: Vec<Arc<Entry>>,
+        add: Vec<Arc<Entry>>,
+    },
     SetRetention(Duration),
 }
 
@@ -112,6 +122,7 @@ pub enum Outcome {
     InputsGone,
     BelowFloor,
     Backlogged,
-    /// The operation is too old to be applied now, and if it was applied earlier, nothing remembers.
+    /// The operation is too old to be applied now, and if it was applied earlier, nothing
+    /// remembers.
     Forgotten,
 }

@@ -37,16 +37,19 @@ impl Settings {
         self.read_window().saturating_add(self.query_timeout_max)
     }
 
-    /// How long a writer has from naming an object to committing it. However short the lifetimes, an upload must fit.
+    /// How long a writer has from naming an object to committing it. However short the lifetimes,
+    /// an upload must fit.
     pub(crate) fn commit_window(&self) -> Duration {
         self.collection_delay().max(Duration::from_secs(10))
     }
 
-    /// How often the floors and the expiry advance. Each tick is a write, even in an idle cluster, and leaves a mark
-    /// that is kept for the commit window: 256 at most.
+    /// How often the floors and the expiry advance. Each tick is a write, even in an idle cluster,
+    /// and leaves a mark that is kept for the commit window: 256 at most.
     pub(crate) fn tick_period(&self) -> Duration {
         let fine_enough = self.collection_delay().min(self.retention) / 16;
-        fine_enough.clamp(Duration::from_millis(200), Duration::from_mins(1)).max(self.commit_window() / 256)
+        fine_enough
+            .clamp(Duration::from_millis(200), Duration::from_mins(1))
+            .max(self.commit_window() / 256)
     }
 
     /// The pause between two listings of the bucket by the collector.

@@ -1,4 +1,5 @@
-//! A value that tasks can wait on. Unlike `tokio::sync::watch` it wakes them in a fixed order, so a simulation replays.
+//! A value that tasks can wait on. Unlike `tokio::sync::watch` it wakes them in a fixed order, so a
+//! simulation replays.
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -20,7 +21,8 @@ impl<T> Watched<T> {
         result
     }
 
-    /// Tries `attempt` now and after every update, until it gives something. What it changes wakes nobody.
+    /// Tries `attempt` now and after every update, until it gives something. What it changes wakes
+    /// nobody.
     pub async fn wait<R>(&self, mut attempt: impl FnMut(&mut T) -> Option<R>) -> R {
         loop {
             let changed = self.changed.notified();

@@ -1,4 +1,5 @@
-//! All that the catalog needs from outside. `system` provides the real things, and `simulation` ones that misbehave.
+//! All that the catalog needs from outside. `system` provides the real things, and `simulation`
+//! ones that misbehave.
 //!
 //! Sleeps and timeouts go straight to Tokio, whose clock a simulation can drive.
 
@@ -40,12 +41,14 @@ pub trait Bucket: Send + Sync {
     /// The bucket's clock, or a little less.
     async fn now(&self) -> Result<Nanos>;
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>>;
-    /// `None` if the condition did not hold, which this write's own hidden first attempt may have caused.
+    /// `None` if the condition did not hold, which this write's own hidden first attempt may have
+    /// caused.
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>>;
     /// Every data file, index and rollup.
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>>;
     async fn delete(&self, objects: &[ObjectName]) -> Result<()>;
-    /// Fences every ledger that was opened before: what they wrote is visible in this one, or never will be anywhere.
+    /// Fences every ledger that was opened before: what they wrote is visible in this one, or never
+    /// will be anywhere.
     async fn open_ledger(&self, now: Nanos) -> Result<Arc<dyn Ledger>>;
     fn folder(&self) -> Option<&Path>;
 }
@@ -65,7 +68,8 @@ pub enum Condition {
 #[async_trait]
 pub trait Ledger: Send + Sync {
     async fn get(&self, key: &Bytes) -> Result<Option<Bytes>>;
-    /// The values from `first` on, of the keys that share its first byte. Write nothing until they are read.
+    /// The values from `first` on, of the keys that share its first byte. Write nothing until they
+    /// are read.
     async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>>;
     /// Atomic, and durable once it succeeds. After an error the ledger is of no more use.
     async fn write(&self, batch: Batch) -> Result<()>;
@@ -84,7 +88,13 @@ pub struct Horizon {
     pub commit_floor: Version,
 }
 
-pub async fn within<T>(timeout: Duration, what: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn within<T>(
+    timeout: Duration,
+    what: &str,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
     let timed_out = |_| CatalogError::Unavailable(format!("{what} took over {timeout:?}"));
-    tokio::time::timeout(timeout, work).await.map_err(timed_out)?
+    tokio::time::timeout(timeout, work)
+        .await
+        .map_err(timed_out)?
 }

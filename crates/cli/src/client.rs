@@ -46,21 +46,46 @@ pub struct Stats {
 
 impl Connection {
     pub fn open(&self) -> Result<Client> {
-        let http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).build();
-        let http = http.map_err(|error| Failure::Other(format!("cannot set up HTTP: {}", root_cause(&error))))?;
-        let scheme = if self.url.contains("://") { "" } else { "http://" };
-        Ok(Client { http, url: format!("{scheme}{}", self.url.trim_end_matches('/')), key: self.key.clone() })
+        let http = reqwest::Client::builder()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .build();
+        let http = http.map_err(|error| {
+            Failure::Other(format!("cannot set up HTTP: {}", root_cause(&error)))
+        })?;
+        let scheme = if self.url.contains("://") {
+            ""
+        } else {
+            "http://"
+        };
+        Ok(Client {
+            http,
+            url: format!("{scheme}{}", self.url.trim_end_matches('/')),
+            key: self.key.clone(),
+        })
     }
 }
 
 impl Client {
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.decode(&self.send(self.request(Method::GET, path, TIMEOUT_DEFAULT), "").await?)
+        self.decode(
+            &self
+                .send(self.request(Method::GET, path, TIMEOUT_DEFAULT), "")
+                .await?,
+        )
     }
 
-    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &Value, timeout: Duration) -> Result<T> {
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &Value,
+        timeout: Duration,
+    ) -> Result<T> {
         let request = self.request(Method::POST, path, timeout).json(body);
-        self.decode(&self.send(request, body["query"].as_str().unwrap_or_default()).await?)
+        self.decode(
+            &self
+                .send(request, body["query"].as_str().unwrap_or_default())
+                .await?,
+        )
     }
 
     /// `compressed` is OTLP protobuf in zstd.
@@ -74,44 +99,72 @@ impl Client {
     }
 
     fn request(&self, method: Method, path: &str, timeout: Duration) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.url)).timeout(timeout.saturating_add(GRACE));
+        let request = self
+            .http
+            .request(method, format!("{}{path}", self.url))
+            .timeout(timeout.saturating_add(GRACE));
         self.key.iter().fold(request, RequestBuilder::bearer_auth)
     }
 
     /// A mistake that the node finds in `query` is shown in its place.
     async fn send(&self, request: RequestBuilder, query: &str) -> Result<Bytes> {
         let unreachable = |error: reqwest::Error| match root_cause(&error) {
-            cause if error.is_builder() => Failure::Mistake(format!("--url or --key is not valid: {cause}")),
+            cause if error.is_builder() => {
+                Failure::Mistake(format!("--url or --key is not valid: {cause}"))
+            }
             cause if cause.contains("certificate") => Failure::Other(format!(
                 "cannot trust {} ({cause}); for a private authority, name its certificate in SSL_CERT_FILE",
                 self.url
             )),
-            cause => Failure::Unavailable(format!("no answer from {} ({cause}); is that the right --url?", self.url)),
+            cause => Failure::Unavailable(format!(
+                "no answer from {} ({cause}); is that the right --url?",
+                self.url
+            )),
         };
         let response = request.send().await.map_err(unreachable)?;
-        let (status, body) = (response.status(), response.bytes().await.map_err(unreachable)?);
+        let (status, body) = (
+            response.status(),
+            response.bytes().await.map_err(unreachable)?,
+        );
         if status.is_success() {
             return Ok(body);
         }
         let json: Value = serde_json::from_slice(&body).unwrap_or_default();
-        let in_json = ["/error", "/errors/0/msg"].into_iter().find_map(|pointer| json.pointer(pointer)?.as_str());
-        let in_protobuf = || prost::Message::decode(&*body).ok().map(|status: tonic_types::Status| status.message);
-        let message = in_json.map(str::to_owned).or_else(in_protobuf).filter(|message| !message.is_empty());
+        let in_json = ["/error", "/errors/0/msg"]
+            .into_iter()
+            .find_map(|pointer| json.pointer(pointer)?.as_str());
+        let in_protobuf = || {
+            prost::Message::decode(&*body)
+                .ok()
+                .map(|status: tonic_types::Status| status.message)
+        };
+        let message = in_json
+            .map(str::to_owned)
+            .or_else(in_protobuf)
+            .filter(|message| !message.is_empty());
         let message = message.unwrap_or_else(|| format!("{} answered {status}", self.url));
         Err(match status.as_u16() {
-            400 if let Ok(at) = Range::deserialize(&json["at"]) => Failure::Mistake(message + &underline(query, at)),
+            400 if let Ok(at) = Range::deserialize(&json["at"]) => {
+                Failure::Mistake(message + &underline(query, at))
+            }
             400 => Failure::Mistake(message),
             401 | 403 => Failure::Denied(message),
             404 if json["errors"].is_array() => Failure::NothingFound(message),
-            410 => Failure::Other("its place has expired: run it again, --since the last line's time".into()),
+            410 => Failure::Other(
+                "its place has expired: run it again, --since the last line's time".into(),
+            ),
             429 | 502..=504 if json["retryable"] != false => Failure::Unavailable(message),
             _ => Failure::Other(message),
         })
     }
 
     fn decode<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {
-        serde_json::from_slice(body)
-            .map_err(|error| Failure::Other(format!("{} does not answer as Stratum does: {error}", self.url)))
+        serde_json::from_slice(body).map_err(|error| {
+            Failure::Other(format!(
+                "{} does not answer as Stratum does: {error}",
+                self.url
+            ))
+        })
     }
 }
 
@@ -122,8 +175,11 @@ fn root_cause(error: &reqwest::Error) -> String {
 
 fn underline(query: &str, at: Range<usize>) -> String {
     let query = query.replace(char::is_control, " ");
-    let [start, end] =
-        [at.start, at.end].map(|count| measure_text_width(&String::from_iter(query.chars().take(count))));
-    let marks = style("^".repeat(end.saturating_sub(start).max(1))).for_stderr().red().bold();
+    let [start, end] = [at.start, at.end]
+        .map(|count| measure_text_width(&String::from_iter(query.chars().take(count))));
+    let marks = style("^".repeat(end.saturating_sub(start).max(1)))
+        .for_stderr()
+        .red()
+        .bold();
     format!("\n\n    {query}\n    {}{marks}", " ".repeat(start))
 }

@@ -27,7 +27,9 @@ impl Failure {
     pub fn report(self) -> ExitCode {
         let code = match &self {
             // `head` has all that it wants.
-            Self::Output(error) if error.kind() == io::ErrorKind::BrokenPipe => return ExitCode::SUCCESS,
+            Self::Output(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                return ExitCode::SUCCESS;
+            }
             Self::NothingFound(_) => 1,
             Self::Mistake(_) => 2,
             Self::Unavailable(_) => 3,

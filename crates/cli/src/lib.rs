@@ -24,7 +24,8 @@ pub enum Command {
     Trace(trace::Args),
     /// Shows the cluster's nodes and how much it holds.
     Status(status::Args),
-    /// Stores log files: plain text or JSON lines, also in gzip or zstd. Running it again stores only what is missing.
+    /// Stores log files: plain text or JSON lines, also in gzip or zstd. Running it again stores
+    /// only what is missing.
     Ingest(ingest::Args),
 }
 

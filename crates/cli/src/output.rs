@@ -1,7 +1,7 @@
 //! Text for a terminal or a pipe. Colour follows the terminal, `NO_COLOR` and `CLICOLOR_FORCE`.
 //!
-//! Invariant: stored text passes through [`inert`], since a log line could otherwise command the terminal, or pose as
-//! two lines.
+//! Invariant: stored text passes through [`inert`], since a log line could otherwise command the
+//! terminal, or pose as two lines.
 
 use std::io::{self, BufWriter, IsTerminal, StdoutLock, Write};
 
@@ -23,13 +23,20 @@ pub fn is_terminal() -> bool {
 pub fn inert(text: &str) -> String {
     let mut shown = String::with_capacity(text.len());
     for character in text.chars() {
-        if character.is_control() { shown.extend(character.escape_default()) } else { shown.push(character) }
+        if character.is_control() {
+            shown.extend(character.escape_default())
+        } else {
+            shown.push(character)
+        }
     }
     shown
 }
 
 pub fn warn(message: impl std::fmt::Display) {
-    eprintln!("{}", style(format!("stratum: {message}")).for_stderr().yellow());
+    eprintln!(
+        "{}",
+        style(format!("stratum: {message}")).for_stderr().yellow()
+    );
 }
 
 pub fn warn_if_stale(is_stale: bool) {
@@ -42,7 +49,15 @@ pub fn warn_if_stale(is_stale: bool) {
 pub fn footnote(what: &str, stats: &Stats) {
     if is_terminal() {
         let (read, total) = (size(stats.bytes_read), size(stats.bytes_total));
-        eprintln!("{}", style(format!("{what} in {} ms, read {read} of {total}", stats.elapsed_ms)).for_stderr().dim());
+        eprintln!(
+            "{}",
+            style(format!(
+                "{what} in {} ms, read {read} of {total}",
+                stats.elapsed_ms
+            ))
+            .for_stderr()
+            .dim()
+        );
     }
 }
 
@@ -53,7 +68,12 @@ pub fn size(bytes: u64) -> String {
 /// Such as `1 row` and `12,000 rows`.
 pub fn counted(count: u64, noun: &str) -> String {
     let digits = count.to_string();
-    let groups = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).join(",");
+    let groups = digits
+        .as_bytes()
+        .rchunks(3)
+        .rev()
+        .map(String::from_utf8_lossy)
+        .join(",");
     format!("{groups} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
@@ -65,13 +85,29 @@ pub fn duration(nanos: i64) -> String {
     }
 }
 
-pub fn table(out: &mut impl Write, columns: &[(&str, Alignment)], rows: &[Vec<String>]) -> io::Result<()> {
-    let header = columns.iter().map(|(name, _)| style(inert(name)).bold().to_string()).collect_vec();
-    let width = |column: usize| rows.iter().chain([&header]).map(|row| measure_text_width(&row[column])).max();
+pub fn table(
+    out: &mut impl Write,
+    columns: &[(&str, Alignment)],
+    rows: &[Vec<String>],
+) -> io::Result<()> {
+    let header = columns
+        .iter()
+        .map(|(name, _)| style(inert(name)).bold().to_string())
+        .collect_vec();
+    let width = |column: usize| {
+        rows.iter()
+            .chain([&header])
+            .map(|row| measure_text_width(&row[column]))
+            .max()
+    };
     let widths = (0..columns.len()).filter_map(width).collect_vec();
-    let rule = widths.iter().map(|&width| style("─".repeat(width)).dim().to_string()).collect_vec();
+    let rule = widths
+        .iter()
+        .map(|&width| style("─".repeat(width)).dim().to_string())
+        .collect_vec();
     for row in [&header, &rule].into_iter().chain(rows) {
-        let mut cells = (0..columns.len()).map(|it| pad_str(&row[it], widths[it], columns[it].1, None));
+        let mut cells =
+            (0..columns.len()).map(|it| pad_str(&row[it], widths[it], columns[it].1, None));
         writeln!(out, "{}", cells.join("  ").trim_end())?;
     }
     Ok(())

@@ -1,4 +1,5 @@
-//! `stratum search`. Rows are printed oldest first, so the newest are by the prompt and a tail carries on from them.
+//! `stratum search`. Rows are printed oldest first, so the newest are by the prompt and a tail
+//! carries on from them.
 
 use std::{
     collections::BTreeMap,
@@ -23,16 +24,19 @@ const SCREEN_ROWS: usize = 100;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Words, "phrases", field:value, field>=500, duration>200ms, -excluded, OR, brackets, * and /regex/; or a trace id
+    /// Words, "phrases", field:value, field>=500, duration>200ms, -excluded, OR, brackets, * and
+    /// /regex/; or a trace id
     #[arg(default_value = "", hide_default_value = true, allow_hyphen_values = true, value_parser = query)]
     query: String,
-    /// An age such as 15m or 7d, a date, or a time such as 2027-01-01T04:00:00Z [default: an hour before the end]
+    /// An age such as 15m or 7d, a date, or a time such as 2027-01-01T04:00:00Z [default: an hour
+    /// before the end]
     #[arg(short, long, value_name = "WHEN", value_parser = moment)]
     since: Option<String>,
     /// The end, in the same forms
     #[arg(short, long, value_name = "WHEN", value_parser = moment, conflicts_with = "follow")]
     until: Option<String>,
-    /// Prints only the newest so many; 0 for all [default: 100 on a terminal or with --follow, else all]
+    /// Prints only the newest so many; 0 for all [default: 100 on a terminal or with --follow, else
+    /// all]
     #[arg(short = 'n', long)]
     limit: Option<usize>,
     /// Goes on to print each match as it is stored, late ones too
@@ -104,7 +108,13 @@ fn moment(text: &str) -> std::result::Result<String, &'static str> {
 
 pub async fn run(args: Args) -> Result<()> {
     let client = args.connection.open()?;
-    let limit = args.limit.unwrap_or(if args.follow || output::is_terminal() { SCREEN_ROWS } else { 0 });
+    let limit = args
+        .limit
+        .unwrap_or(if args.follow || output::is_terminal() {
+            SCREEN_ROWS
+        } else {
+            0
+        });
     let mut request = json!({
         "query": args.query,
         "signal": if args.spans { "spans" } else { "logs" },
@@ -113,7 +123,8 @@ pub async fn run(args: Args) -> Result<()> {
         "timeout_ms": args.timeout.as_millis() as u64,
         "order": if limit == 0 { "oldest" } else { "newest" },
     });
-    // Without a limit each page is printed as it comes. With one they come newest first, and wait to be reversed.
+    // Without a limit each page is printed as it comes. With one they come newest first, and wait
+    // to be reversed.
     let (mut held, mut count, mut has_trace, mut spent) = (Vec::new(), 0, false, (0, 0));
     let last = loop {
         let wanted = if args.show_sql {
@@ -124,16 +135,25 @@ pub async fn run(args: Args) -> Result<()> {
             PAGE_ROWS.min(limit - count)
         };
         request["limit"] = wanted.into();
-        let mut page: Page = client.post("/api/v1/search", &request, *args.timeout).await?;
+        let mut page: Page = client
+            .post("/api/v1/search", &request, *args.timeout)
+            .await?;
         if args.show_sql {
             return Ok(writeln!(io::stdout(), "{}", page.sql)?);
         }
-        if let Some(id) = page.trace_id.as_ref().filter(|_| count == 0 && !args.json && !args.spans) {
+        if let Some(id) = page
+            .trace_id
+            .as_ref()
+            .filter(|_| count == 0 && !args.json && !args.spans)
+        {
             has_trace = draw_if_found(&client, id).await?;
         }
         output::warn_if_stale(page.stale);
         count += page.rows.len();
-        spent = (spent.0 + page.stats.elapsed_ms, spent.1 + page.stats.bytes_read);
+        spent = (
+            spent.0 + page.stats.elapsed_ms,
+            spent.1 + page.stats.bytes_read,
+        );
         if limit == 0 {
             args.print(page.rows.iter())?
         } else {
@@ -154,13 +174,27 @@ pub async fn run(args: Args) -> Result<()> {
         .await;
     }
     if count == 0 && !has_trace {
-        let advice =
-            if args.since.is_none() && last.trace_id.is_none() { " within an hour; try --since 1d" } else { "" };
+        let advice = if args.since.is_none() && last.trace_id.is_none() {
+            " within an hour; try --since 1d"
+        } else {
+            ""
+        };
         return Err(Failure::NothingFound(format!("nothing matches{advice}")));
     }
     let rows = output::counted(count as u64, if args.spans { "span" } else { "line" });
-    let rows = if last.next.is_some() { format!("The newest {rows} (--limit gives more)") } else { rows };
-    output::footnote(&rows, &Stats { elapsed_ms: spent.0, bytes_read: spent.1, ..last.stats });
+    let rows = if last.next.is_some() {
+        format!("The newest {rows} (--limit gives more)")
+    } else {
+        rows
+    };
+    output::footnote(
+        &rows,
+        &Stats {
+            elapsed_ms: spent.0,
+            bytes_read: spent.1,
+            ..last.stats
+        },
+    );
     Ok(())
 }
 
@@ -172,11 +206,15 @@ async fn draw_if_found(client: &Client, id: &str) -> Result<bool> {
     }
 }
 
-/// Outlasts outages, and misses nothing stored during them. If its place has expired meanwhile, it fails.
+/// Outlasts outages, and misses nothing stored during them. If its place has expired meanwhile, it
+/// fails.
 async fn follow(client: &Client, args: &Args, mut request: Value) -> Result<()> {
     let (mut is_cut_off, mut is_stale) = (false, false);
     loop {
-        match client.post::<Page>("/api/v1/search/tail", &request, TIMEOUT_DEFAULT).await {
+        match client
+            .post::<Page>("/api/v1/search/tail", &request, TIMEOUT_DEFAULT)
+            .await
+        {
             Ok(page) => {
                 output::warn_if_stale(page.stale && !is_stale);
                 args.print(page.rows.iter())?;
@@ -200,7 +238,11 @@ impl Args {
             if self.json {
                 writeln!(out, "{row}")?;
             } else {
-                writeln!(out, "{}", line(&serde_json::from_str(row.get())?, self.verbose, is_terminal))?;
+                writeln!(
+                    out,
+                    "{}",
+                    line(&serde_json::from_str(row.get())?, self.verbose, is_terminal)
+                )?;
             }
         }
         out.flush()
@@ -209,7 +251,11 @@ impl Args {
 
 /// In a pipe it is always one line. On a terminal a stack trace keeps its shape.
 fn line(row: &Row, is_verbose: bool, is_terminal: bool) -> String {
-    let (line_break, tab) = if is_terminal { ("\n  │ ", "  ") } else { ("\\n", "\t") };
+    let (line_break, tab) = if is_terminal {
+        ("\n  │ ", "  ")
+    } else {
+        ("\\n", "\t")
+    };
     let level = row.level.as_deref().unwrap_or("-");
     let colour = match level {
         "ERROR" | "FATAL" => Style::new().red().bold(),
@@ -233,11 +279,17 @@ fn line(row: &Row, is_verbose: bool, is_terminal: bool) -> String {
     let mut details = vec![("trace_id", &row.trace_id)];
     if is_verbose {
         details.push(("host", &row.host));
-        details.extend(row.attributes.iter().map(|(key, value)| (key.as_str(), value)));
+        details.extend(
+            row.attributes
+                .iter()
+                .map(|(key, value)| (key.as_str(), value)),
+        );
     }
     // A span is of little use without its trace.
     if is_verbose || row.duration_ns.is_some() {
-        let pairs = details.into_iter().filter_map(|(key, value)| Some(format!("{key}={}", value.as_ref()?)));
+        let pairs = details
+            .into_iter()
+            .filter_map(|(key, value)| Some(format!("{key}={}", value.as_ref()?)));
         words.extend(pairs.map(|pair| style(inert(&pair)).dim().to_string()));
     }
     words.into_iter().join(" ")

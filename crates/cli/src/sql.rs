@@ -42,14 +42,19 @@ pub async fn run(args: Args) -> Result<()> {
     let sql = match args.sql {
         Some(sql) => sql,
         None if io::stdin().is_terminal() => {
-            return Err(Failure::Mistake("give a query, such as: stratum sql 'SELECT count(*) FROM logs'".into()));
+            return Err(Failure::Mistake(
+                "give a query, such as: stratum sql 'SELECT count(*) FROM logs'".into(),
+            ));
         }
-        None => {
-            io::read_to_string(io::stdin()).map_err(|error| Failure::Other(format!("cannot read stdin: {error}")))?
-        }
+        None => io::read_to_string(io::stdin())
+            .map_err(|error| Failure::Other(format!("cannot read stdin: {error}")))?,
     };
     let request = json!({ "sql": sql, "timeout_ms": args.timeout.as_millis() as u64 });
-    let answer: Answer = args.connection.open()?.post("/api/v1/sql", &request, *args.timeout).await?;
+    let answer: Answer = args
+        .connection
+        .open()?
+        .post("/api/v1/sql", &request, *args.timeout)
+        .await?;
     let mut out = output::stdout();
     if !args.json && output::is_terminal() {
         write_table(&mut out, &answer)?;
@@ -57,30 +62,51 @@ pub async fn run(args: Args) -> Result<()> {
         for row in &answer.rows {
             if args.json {
                 let mut object = serde_json::Serializer::new(&mut out);
-                object.collect_map(answer.columns.iter().zip(row)).map_err(io::Error::from)?;
+                object
+                    .collect_map(answer.columns.iter().zip(row))
+                    .map_err(io::Error::from)?;
             } else {
-                write!(out, "{}", row.iter().map(|cell| text(cell).unwrap_or_default()).format("\t"))?;
+                write!(
+                    out,
+                    "{}",
+                    row.iter()
+                        .map(|cell| text(cell).unwrap_or_default())
+                        .format("\t")
+                )?;
             }
             writeln!(out)?;
         }
     }
     out.flush()?;
     output::warn_if_stale(answer.stale);
-    output::footnote(&output::counted(answer.rows.len() as u64, "row"), &answer.stats);
+    output::footnote(
+        &output::counted(answer.rows.len() as u64, "row"),
+        &answer.stats,
+    );
     Ok(())
 }
 
 fn write_table(out: &mut impl Write, answer: &Answer) -> io::Result<()> {
-    let columns = answer.columns.iter().zip(&answer.types).map(|(name, kind)| match kind.as_str() {
-        "integer" | "float" | "decimal" => (name.as_str(), Alignment::Right),
-        _ => (name.as_str(), Alignment::Left),
-    });
+    let columns = answer
+        .columns
+        .iter()
+        .zip(&answer.types)
+        .map(|(name, kind)| match kind.as_str() {
+            "integer" | "float" | "decimal" => (name.as_str(), Alignment::Right),
+            _ => (name.as_str(), Alignment::Left),
+        });
     let shown = |cell: &RawValue| text(cell).unwrap_or_else(|| style("NULL").dim().to_string());
-    let rows = answer.rows.iter().map(|row| row.iter().map(|cell| shown(cell)).collect()).collect_vec();
+    let rows = answer
+        .rows
+        .iter()
+        .map(|row| row.iter().map(|cell| shown(cell)).collect())
+        .collect_vec();
     output::table(out, &columns.collect_vec(), &rows)
 }
 
 /// `None` for NULL.
 fn text(cell: &RawValue) -> Option<String> {
-    serde_json::from_str(cell.get()).unwrap_or_else(|_| Some(cell.get().to_owned())).map(|text| inert(&text))
+    serde_json::from_str(cell.get())
+        .unwrap_or_else(|_| Some(cell.get().to_owned()))
+        .map(|text| inert(&text))
 }

@@ -30,18 +30,48 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(out.flush()?);
     }
     let number = |name: &str| status[name].as_u64().unwrap_or_default();
-    let (rows, files) = (counted(number("rows"), "record"), counted(number("files"), "file"));
-    writeln!(out, "{}, {} in {files}", style(rows).bold(), output::size(number("bytes")))?;
+    let (rows, files) = (
+        counted(number("rows"), "record"),
+        counted(number("files"), "file"),
+    );
+    writeln!(
+        out,
+        "{}, {} in {files}",
+        style(rows).bold(),
+        output::size(number("bytes"))
+    )?;
     match number("compaction_backlog") {
         0 => writeln!(out, "Snapshot {}, nothing to compact\n", number("snapshot"))?,
-        backlog => writeln!(out, "Snapshot {}, {} to compact\n", number("snapshot"), counted(backlog, "file"))?,
+        backlog => writeln!(
+            out,
+            "Snapshot {}, {} to compact\n",
+            number("snapshot"),
+            counted(backlog, "file")
+        )?,
     }
-    let nodes = status["nodes"].as_array().into_iter().flatten().map(|node| {
-        let address = node["address"].as_str().unwrap_or_default().to_owned();
-        let roles = node["roles"].as_array().into_iter().flatten().filter_map(Value::as_str).join(",");
-        let leads = if node["address"] == status["leader"] { style("yes").green().to_string() } else { String::new() };
-        vec![address, roles, leads]
-    });
-    output::table(&mut out, &["node", "roles", "leader"].map(|name| (name, Alignment::Left)), &nodes.collect_vec())?;
+    let nodes = status["nodes"]
+        .as_array()
+        .into_iter()
+        .flatten()
+        .map(|node| {
+            let address = node["address"].as_str().unwrap_or_default().to_owned();
+            let roles = node["roles"]
+                .as_array()
+                .into_iter()
+                .flatten()
+                .filter_map(Value::as_str)
+                .join(",");
+            let leads = if node["address"] == status["leader"] {
+                style("yes").green().to_string()
+            } else {
+                String::new()
+            };
+            vec![address, roles, leads]
+        });
+    output::table(
+        &mut out,
+        &["node", "roles", "leader"].map(|name| (name, Alignment::Left)),
+        &nodes.collect_vec(),
+    )?;
     Ok(out.flush()?)
 }

@@ -60,8 +60,11 @@ struct OtlpTrace {
 }
 
 fn hexadecimal(id: &str) -> std::result::Result<String, &'static str> {
-    let is_valid = (1..=32).contains(&id.len()) && id.bytes().all(|digit| digit.is_ascii_hexdigit());
-    is_valid.then(|| id.to_owned()).ok_or("a trace id has up to 32 hexadecimal digits")
+    let is_valid =
+        (1..=32).contains(&id.len()) && id.bytes().all(|digit| digit.is_ascii_hexdigit());
+    is_valid
+        .then(|| id.to_owned())
+        .ok_or("a trace id has up to 32 hexadecimal digits")
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -76,26 +79,50 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 pub async fn draw(client: &Client, id: &str) -> Result<()> {
-    let Traces { data: [trace] } = client.get(&format!("/api/traces/{id}")).await.map_err(|failure| match failure {
-        Failure::NothingFound(_) => Failure::NothingFound(format!("no span has the trace id {id}")),
-        other => other,
-    })?;
-    let spans: Vec<_> = trace.spans.iter().map(|span| read(span, &trace.processes)).collect();
-    let width = Term::stdout().size_checked().map_or(WIDTH_DEFAULT, |(_, columns)| columns);
+    let Traces { data: [trace] } =
+        client
+            .get(&format!("/api/traces/{id}"))
+            .await
+            .map_err(|failure| match failure {
+                Failure::NothingFound(_) => {
+                    Failure::NothingFound(format!("no span has the trace id {id}"))
+                }
+                other => other,
+            })?;
+    let spans: Vec<_> = trace
+        .spans
+        .iter()
+        .map(|span| read(span, &trace.processes))
+        .collect();
+    let width = Term::stdout()
+        .size_checked()
+        .map_or(WIDTH_DEFAULT, |(_, columns)| columns);
     let mut out = output::stdout();
     waterfall::write(&mut out, &spans, width.into())?;
     Ok(out.flush()?)
 }
 
 fn read<'t>(span: &'t JaegerSpan, processes: &'t HashMap<String, Value>) -> Span<'t> {
-    let tag = |key: &str| span.tags.iter().rfind(|tag| tag["key"] == key).and_then(|tag| tag["value"].as_str());
+    let tag = |key: &str| {
+        span.tags
+            .iter()
+            .rfind(|tag| tag["key"] == key)
+            .and_then(|tag| tag["value"].as_str())
+    };
     Span {
         id: &span.id,
-        parent: span.references.first().and_then(|reference| reference["spanID"].as_str()),
-        service: processes.get(&span.process).and_then(|process| process["serviceName"].as_str()).unwrap_or_default(),
+        parent: span
+            .references
+            .first()
+            .and_then(|reference| reference["spanID"].as_str()),
+        service: processes
+            .get(&span.process)
+            .and_then(|process| process["serviceName"].as_str())
+            .unwrap_or_default(),
         name: &span.operation_name,
         start: span.start_time.saturating_mul(1000),
         duration: span.duration.saturating_mul(1000).max(0),
-        error: (tag("otel.status_code") == Some("ERROR")).then(|| tag("otel.status_description").unwrap_or_default()),
+        error: (tag("otel.status_code") == Some("ERROR"))
+            .then(|| tag("otel.status_description").unwrap_or_default()),
     }
 }

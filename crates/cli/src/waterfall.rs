@@ -30,34 +30,69 @@ pub struct Span<'t> {
 }
 
 pub fn write(out: &mut impl Write, spans: &[Span], width: usize) -> io::Result<()> {
-    let start = spans.iter().map(|span| span.start).min().unwrap_or_default();
-    let end_of = |span: &Span| span.start.saturating_sub(start).saturating_add(span.duration);
+    let start = spans
+        .iter()
+        .map(|span| span.start)
+        .min()
+        .unwrap_or_default();
+    let end_of = |span: &Span| {
+        span.start
+            .saturating_sub(start)
+            .saturating_add(span.duration)
+    };
     let length = spans.iter().map(end_of).max().unwrap_or_default();
     let summary = [
-        DateTime::from_timestamp_nanos(start).format("%F %T%.3f UTC").to_string(),
+        DateTime::from_timestamp_nanos(start)
+            .format("%F %T%.3f UTC")
+            .to_string(),
         output::duration(length),
         counted(spans.len() as u64, "span"),
-        counted(spans.iter().map(|span| span.service).unique().count() as u64, "service"),
-        counted(spans.iter().filter(|span| span.error.is_some()).count() as u64, "error"),
+        counted(
+            spans.iter().map(|span| span.service).unique().count() as u64,
+            "service",
+        ),
+        counted(
+            spans.iter().filter(|span| span.error.is_some()).count() as u64,
+            "error",
+        ),
     ];
     writeln!(out, "{}", style(summary.join(", ")).bold())?;
 
-    let rows = in_tree_order(spans).into_iter().map(|(depth, span)| (label(depth, span), span)).collect_vec();
+    let rows = in_tree_order(spans)
+        .into_iter()
+        .map(|(depth, span)| (label(depth, span), span))
+        .collect_vec();
     let width = width.max(WIDTH_MIN);
-    let label_width = rows.iter().map(|(label, _)| measure_text_width(label)).max().unwrap_or(0).min(width * 11 / 20);
+    let label_width = rows
+        .iter()
+        .map(|(label, _)| measure_text_width(label))
+        .max()
+        .unwrap_or(0)
+        .min(width * 11 / 20);
     let bar_width = width - label_width - DURATION_WIDTH - 3;
-    let column = |time: Nanos| (time as f64 / length.max(1) as f64 * bar_width as f64).round() as usize;
+    let column =
+        |time: Nanos| (time as f64 / length.max(1) as f64 * bar_width as f64).round() as usize;
     for (label, span) in rows {
         let first = column(span.start.saturating_sub(start)).min(bar_width - 1);
         let bar = "━".repeat(column(end_of(span)).saturating_sub(first).max(1));
-        let bar = if span.error.is_some() { Style::new().red() } else { Style::new().blue() }.apply_to(bar);
+        let bar = if span.error.is_some() {
+            Style::new().red()
+        } else {
+            Style::new().blue()
+        }
+        .apply_to(bar);
         let label = pad_str(
             &label,
             label_width,
             Alignment::Left,
             Some("…").filter(|_| measure_text_width(&label) > label_width),
         );
-        writeln!(out, "{label} {:>DURATION_WIDTH$}  {:first$}{bar}", output::duration(span.duration), "")?;
+        writeln!(
+            out,
+            "{label} {:>DURATION_WIDTH$}  {:first$}{bar}",
+            output::duration(span.duration),
+            ""
+        )?;
     }
     Ok(())
 }
@@ -68,19 +103,32 @@ fn label(depth: usize, span: &Span) -> String {
     match span.error {
         None => format!("{indent}{service} {name}"),
         Some("") => format!("{indent}{} {service} {name}", style("✗").red()),
-        Some(reason) => format!("{indent}{} {service} {name}: {}", style("✗").red(), style(inert(reason)).red()),
+        Some(reason) => format!(
+            "{indent}{} {service} {name}: {}",
+            style("✗").red(),
+            style(inert(reason)).red()
+        ),
     }
 }
 
 /// Every span once, with its depth, even where parents are missing, repeated or in a circle.
 fn in_tree_order<'s, 't>(spans: &'s [Span<'t>]) -> Vec<(usize, &'s Span<'t>)> {
     let ids: HashSet<_> = spans.iter().map(|span| span.id).collect();
-    let by_start = (0..spans.len()).sorted_by_key(|&index| spans[index].start).collect_vec();
-    let mut children =
-        by_start.iter().copied().into_group_map_by(|&index| spans[index].parent.filter(|id| ids.contains(id)));
+    let by_start = (0..spans.len())
+        .sorted_by_key(|&index| spans[index].start)
+        .collect_vec();
+    let mut children = by_start
+        .iter()
+        .copied()
+        .into_group_map_by(|&index| spans[index].parent.filter(|id| ids.contains(id)));
     let roots = children.remove(&None).unwrap_or_default();
     let (mut order, mut is_placed) = (Vec::new(), vec![false; spans.len()]);
-    let mut stack = roots.into_iter().chain(by_start).rev().map(|index| (0, index)).collect_vec();
+    let mut stack = roots
+        .into_iter()
+        .chain(by_start)
+        .rev()
+        .map(|index| (0, index))
+        .collect_vec();
     while let Some((depth, index)) = stack.pop() {
         if !std::mem::replace(&mut is_placed[index], true) {
             order.push((depth, &spans[index]));
@@ -95,28 +143,60 @@ fn in_tree_order<'s, 't>(spans: &'s [Span<'t>]) -> Vec<(usize, &'s Span<'t>)> {
 mod tests {
     use super::*;
 
-    fn span(id: &'static str, parent: &'static str, start_ms: i64, duration_ms: i64) -> Span<'static> {
+    fn span(
+        id: &'static str,
+        parent: &'static str,
+        start_ms: i64,
+        duration_ms: i64,
+    ) -> Span<'static> {
         let (start, duration) = (start_ms * 1_000_000, duration_ms * 1_000_000);
-        Span { id, parent: Some(parent), service: "api", name: id, start, duration, error: None }
+        Span {
+            id,
+            parent: Some(parent),
+            service: "api",
+            name: id,
+            start,
+            duration,
+            error: None,
+        }
     }
 
     #[test]
     fn draws_children_under_their_parents_to_scale() {
-        let failed = Span { error: Some("no"), ..span("pay", "root", 50, 50) };
+        let failed = Span {
+            error: Some("no"),
+            ..span("pay", "root", 50, 50)
+        };
         let mut out = Vec::new();
-        write(&mut out, &[failed, span("root", "", 0, 100), span("db", "root", 0, 0)], 60).unwrap();
+        write(
+            &mut out,
+            &[failed, span("root", "", 0, 100), span("db", "root", 0, 0)],
+            60,
+        )
+        .unwrap();
         let expected = "1970-01-01 00:00:00.000 UTC, 100.0ms, 3 spans, 1 service, 1 error
 api root         100.0ms  ━━━━━━━━━━━━━━━━━━━━━━━━━━━━━━━━━━
   api db             0µs  ━
   ✗ api pay: no   50.0ms                   ━━━━━━━━━━━━━━━━━
 ";
-        assert_eq!(console::strip_ansi_codes(&String::from_utf8(out).unwrap()), expected);
+        assert_eq!(
+            console::strip_ansi_codes(&String::from_utf8(out).unwrap()),
+            expected
+        );
     }
 
     #[test]
     fn a_broken_trace_loses_no_span() {
-        let spans = [span("a", "b", 0, 1), span("b", "a", 1, 1), span("c", "lost", 2, 1), span("c", "c", 3, 1)];
-        let order = in_tree_order(&spans).into_iter().map(|(depth, span)| (depth, span.id)).collect_vec();
+        let spans = [
+            span("a", "b", 0, 1),
+            span("b", "a", 1, 1),
+            span("c", "lost", 2, 1),
+            span("c", "c", 3, 1),
+        ];
+        let order = in_tree_order(&spans)
+            .into_iter()
+            .map(|(depth, span)| (depth, span.id))
+            .collect_vec();
         assert_eq!(order, [(0, "c"), (1, "c"), (0, "a"), (1, "b")]);
     }
 }

@@ -1,7 +1,7 @@
 //! Counts the files that await merging, and so knows which days need no thought.
 //!
-//! The policy treats each day by itself, and of thirty only one or two change. So a day is counted again only once its
-//! entries have changed, or it has ended.
+//! The policy treats each day by itself, and of thirty only one or two change. So a day is counted
+//! again only once its entries have changed, or it has ended.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -14,8 +14,8 @@ use crate::{
     policy::{self, Limits, Observer},
 };
 
-/// Of a stream's flushed files that nobody is merging, the policy sees only the oldest. This is more than a compactor
-/// can start on, and keeps a plan as quick after an outage as before it.
+/// Of a stream's flushed files that nobody is merging, the policy sees only the oldest. This is
+/// more than a compactor can start on, and keeps a plan as quick after an outage as before it.
 const FLUSHED_PLANNED_MAX: usize = 64 * Limits::INPUTS_MAX;
 
 type Counts = HashMap<(Tenant, Signal, TimeRange), Count>;
@@ -32,7 +32,8 @@ pub(crate) struct Backlog {
     counts: Mutex<Counts>,
 }
 
-/// The backlog as any node reports it: by the limits of the cluster's compactors, which need not be its own.
+/// The backlog as any node reports it: by the limits of the cluster's compactors, which need not be
+/// its own.
 pub struct ClusterBacklog {
     own: Config,
     counter: Mutex<(u64, Backlog)>,
@@ -41,14 +42,28 @@ pub struct ClusterBacklog {
 impl ClusterBacklog {
     /// `own` is used while no compactor is alive.
     pub fn new(own: Config) -> Self {
-        Self { own, counter: Mutex::new((own.memory_bytes, Backlog::new(own))) }
+        Self {
+            own,
+            counter: Mutex::new((own.memory_bytes, Backlog::new(own))),
+        }
     }
 
-    pub fn count(&self, snapshot: &Snapshot, now: Nanos, compactor_memory_bytes: Option<u64>) -> usize {
+    pub fn count(
+        &self,
+        snapshot: &Snapshot,
+        now: Nanos,
+        compactor_memory_bytes: Option<u64>,
+    ) -> usize {
         let memory_bytes = compactor_memory_bytes.unwrap_or(self.own.memory_bytes);
         let mut counter = self.counter.lock();
         if counter.0 != memory_bytes {
-            *counter = (memory_bytes, Backlog::new(Config { memory_bytes, ..self.own }));
+            *counter = (
+                memory_bytes,
+                Backlog::new(Config {
+                    memory_bytes,
+                    ..self.own
+                }),
+            );
         }
         counter.1.count(snapshot, now)
     }
@@ -71,20 +86,34 @@ impl Stream<'_> {
 impl Backlog {
     /// For a compactor with this configuration.
     pub fn new(config: Config) -> Self {
-        Self { limits: Limits::within(config.memory_bytes), counts: Mutex::default() }
+        Self {
+            limits: Limits::within(config.memory_bytes),
+            counts: Mutex::default(),
+        }
     }
 
-    /// How many files are being merged or have yet to be, if nothing more is written. Unreadable ones stay in the count.
+    /// How many files are being merged or have yet to be, if nothing more is written. Unreadable
+    /// ones stay in the count.
     pub fn count(&self, snapshot: &Snapshot, now: Nanos) -> usize {
         let of_stream = |stream: Stream| {
             let merged: usize = stream.days.iter().map(|(_, files)| files).sum();
-            merged + policy::backlog(&stream.uncovered(snapshot).collect::<Vec<_>>(), now, self.limits)
+            merged
+                + policy::backlog(
+                    &stream.uncovered(snapshot).collect::<Vec<_>>(),
+                    now,
+                    self.limits,
+                )
         };
         self.streams(snapshot, now).into_iter().map(of_stream).sum()
     }
 
     /// For each tenant and signal, the objects that are worth showing to the policy.
-    pub(crate) fn unsettled(&self, snapshot: &Snapshot, now: Nanos, observer: &impl Observer) -> Vec<Vec<Arc<Entry>>> {
+    pub(crate) fn unsettled(
+        &self,
+        snapshot: &Snapshot,
+        now: Nanos,
+        observer: &impl Observer,
+    ) -> Vec<Vec<Arc<Entry>>> {
         let of_stream = |stream: Stream| {
             let mut free = 0;
             let has_room = |file: &Arc<Entry>| {
@@ -92,10 +121,18 @@ impl Backlog {
                 free <= FLUSHED_PLANNED_MAX
             };
             let mut files: Vec<_> = stream.uncovered(snapshot).take_while(has_room).collect();
-            files.extend(stream.days.iter().flat_map(|(day, _)| snapshot.of_day(stream.tenant, stream.signal, *day)));
+            files.extend(
+                stream
+                    .days
+                    .iter()
+                    .flat_map(|(day, _)| snapshot.of_day(stream.tenant, stream.signal, *day)),
+            );
             files
         };
-        self.streams(snapshot, now).into_iter().map(of_stream).collect()
+        self.streams(snapshot, now)
+            .into_iter()
+            .map(of_stream)
+            .collect()
     }
 
     fn streams<'a>(&self, snapshot: &'a Snapshot, now: Nanos) -> Vec<Stream<'a>> {
@@ -107,13 +144,24 @@ impl Backlog {
                 let (key, basis) = ((tenant.clone(), signal, day), (fingerprint, day.max < now));
                 let files = match earlier.get(&key) {
                     Some(count) if count.basis == basis => count.files,
-                    _ => policy::backlog(&snapshot.of_day(tenant, signal, day).collect::<Vec<_>>(), now, self.limits),
+                    _ => policy::backlog(
+                        &snapshot.of_day(tenant, signal, day).collect::<Vec<_>>(),
+                        now,
+                        self.limits,
+                    ),
                 };
                 counts.insert(key, Count { basis, files });
                 days.extend((files > 0).then_some((day, files)));
             }
-            Stream { tenant, signal, days }
+            Stream {
+                tenant,
+                signal,
+                days,
+            }
         };
-        snapshot.tenants().flat_map(|tenant| Signal::ALL.map(|signal| of_stream(tenant, signal))).collect()
+        snapshot
+            .tenants()
+            .flat_map(|tenant| Signal::ALL.map(|signal| of_stream(tenant, signal)))
+            .collect()
     }
 }

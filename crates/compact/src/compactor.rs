@@ -29,7 +29,8 @@ use crate::{
 
 /// Between plans while there is work. Each asks the leader two questions.
 const PAUSE: Duration = Duration::from_millis(200);
-/// While there is none, and nothing changes. The end of a day makes work by itself, as does a claim that lapses.
+/// While there is none, and nothing changes. The end of a day makes work by itself, as does a claim
+/// that lapses.
 const IDLE_PAUSE: Duration = Duration::from_secs(5);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 /// An unreadable file is tried again after this, in case it has been restored.
@@ -61,7 +62,12 @@ impl Running {
 impl Compactor {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         let cores = Arc::new(Semaphore::new(config.cores));
-        let merger = Merger { catalog, store, limits: Limits::within(config.memory_bytes), cores };
+        let merger = Merger {
+            catalog,
+            store,
+            limits: Limits::within(config.memory_bytes),
+            cores,
+        };
         let backlog = Arc::new(Backlog::new(config));
         Self {
             merger,
@@ -73,7 +79,8 @@ impl Compactor {
         }
     }
 
-    /// Merges until cancelled. Merges that are under way then are abandoned, which loses only their work.
+    /// Merges until cancelled. Merges that are under way then are abandoned, which loses only their
+    /// work.
     pub async fn run(mut self, cancel: CancellationToken) {
         cancel.run_until_cancelled(self.work()).await;
         self.tasks.shutdown().await;
@@ -96,7 +103,8 @@ impl Compactor {
                 }
             }
             metrics::gauge!("stratum_compact_merges_running").set(self.running.len() as f64);
-            metrics::gauge!("stratum_compact_files_set_aside").set(self.watchlist.files_set_aside() as f64);
+            metrics::gauge!("stratum_compact_files_set_aside")
+                .set(self.watchlist.files_set_aside() as f64);
             tokio::time::sleep(pause).await;
             if self.running.is_empty() && !self.watchlist.is_waiting() {
                 let _ = tokio::time::timeout(IDLE_PAUSE, changes.changed()).await;
@@ -110,35 +118,63 @@ impl Compactor {
         // In this order, another compactor's inputs are either claimed or gone.
         let mut claimed = catalog.claimed().await;
         let snapshot = catalog.snapshot(None).await?;
-        let (now, keep_since, limits) = (catalog.clock()?.now, snapshot.expired_before(), self.merger.limits);
-        claimed.extend(self.running.values().flat_map(|merge| &merge.job.inputs).map(|input| input.object.clone()));
+        let (now, keep_since, limits) = (
+            catalog.clock()?.now,
+            snapshot.expired_before(),
+            self.merger.limits,
+        );
+        claimed.extend(
+            self.running
+                .values()
+                .flat_map(|merge| &merge.job.inputs)
+                .map(|input| input.object.clone()),
+        );
 
         let started = Instant::now();
         let (backlog, mut watchlist) = (self.backlog.clone(), std::mem::take(&mut self.watchlist));
         let planning = task::spawn_blocking(move || {
             let mut observer = watchlist.observe(claimed);
             let streams = backlog.unsettled(&snapshot, now, &observer);
-            let jobs = streams.iter().flat_map(|files| policy::plan(files, now, limits, &mut observer)).collect();
+            let jobs = streams
+                .iter()
+                .flat_map(|files| policy::plan(files, now, limits, &mut observer))
+                .collect();
             drop(observer);
             (watchlist, jobs)
         });
         let jobs;
         (self.watchlist, jobs) = planning.await.unwrap_or_default();
 
-        for (job, slot) in slots::admit(jobs, self.running.values().map(Running::slot).collect(), self.config) {
+        for (job, slot) in slots::admit(
+            jobs,
+            self.running.values().map(Running::slot).collect(),
+            self.config,
+        ) {
             let wants_core = Arc::new(AtomicBool::new(slot.wants_core));
-            let running = Running { job: job.clone(), slot, wants_core: wants_core.clone() };
+            let running = Running {
+                job: job.clone(),
+                slot,
+                wants_core: wants_core.clone(),
+            };
             let merger = self.merger.clone();
-            let task = self.tasks.spawn(async move { merger.merge(&job, keep_since, &wants_core).await });
+            let task = self
+                .tasks
+                .spawn(async move { merger.merge(&job, keep_since, &wants_core).await });
             self.running.insert(task.id(), running);
         }
         Ok(started.elapsed())
     }
 
     /// Returns how long to pause.
-    fn conclude(&mut self, ended: Result<(task::Id, Result<(), MergeError>), JoinError>) -> Duration {
-        let (id, outcome) = ended.unwrap_or_else(|panic| (panic.id(), Err(MergeError::Bug(panic.to_string()))));
-        let (Some(Running { job, .. }), Err(error)) = (self.running.remove(&id), outcome) else { return PAUSE };
+    fn conclude(
+        &mut self,
+        ended: Result<(task::Id, Result<(), MergeError>), JoinError>,
+    ) -> Duration {
+        let (id, outcome) =
+            ended.unwrap_or_else(|panic| (panic.id(), Err(MergeError::Bug(panic.to_string()))));
+        let (Some(Running { job, .. }), Err(error)) = (self.running.remove(&id), outcome) else {
+            return PAUSE;
+        };
         metrics::counter!("stratum_compact_merges_total", "step" => job.step.name(), "outcome" => "failed")
             .increment(1);
         if error.is_passing() {
@@ -146,7 +182,11 @@ impl Compactor {
             return OUTAGE_PAUSE;
         }
         tracing::error!(%error, "merging goes on without the files concerned, which stay in the catalog");
-        for input in job.inputs.iter().filter(|input| error.culprit().is_none_or(|culprit| *culprit == input.object)) {
+        for input in job.inputs.iter().filter(|input| {
+            error
+                .culprit()
+                .is_none_or(|culprit| *culprit == input.object)
+        }) {
             self.watchlist.set_aside(input.object.clone(), SET_ASIDE);
         }
         PAUSE

@@ -1,6 +1,8 @@
-//! Which of the planned merges a compactor has room for. Long ones never take all of it, so short ones never wait long.
+//! Which of the planned merges a compactor has room for. Long ones never take all of it, so short
+//! ones never wait long.
 //!
-//! A merge of 256 tiny files is mostly round trips. So a small merge counts against the cores only while it computes.
+//! A merge of 256 tiny files is mostly round trips. So a small merge counts against the cores only
+//! while it computes.
 
 use crate::{
     Config,
@@ -36,18 +38,28 @@ impl Slot {
             _ if job.bytes() <= SHORT_BYTES_MAX => Lane::Short,
             _ => Lane::Long,
         };
-        Self { memory_bytes: job.memory_bytes(), lane, wants_core: job.bytes() > SHORT_BYTES_MAX }
+        Self {
+            memory_bytes: job.memory_bytes(),
+            lane,
+            wants_core: job.bytes() > SHORT_BYTES_MAX,
+        }
     }
 }
 
 /// The jobs to start beside those that are running.
 pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> Vec<(Job, Slot)> {
     let mut jobs: Vec<_> = jobs.into_iter().map(|job| (Slot::of(&job), job)).collect();
-    // First merges go by age, or after an outage one signal or tenant would wait until another had no backlog.
+    // First merges go by age, or after an outage one signal or tenant would wait until another had
+    // no backlog.
     jobs.sort_by_key(|(slot, job)| {
-        (slot.lane, job.step, (job.step == Step::First).then(|| job.inputs[0].object.began))
+        (
+            slot.lane,
+            job.step,
+            (job.step == Step::First).then(|| job.inputs[0].object.began),
+        )
     });
-    // One long merge goes first if none is running. Under a flood of small ones it would otherwise never find memory.
+    // One long merge goes first if none is running. Under a flood of small ones it would otherwise
+    // never find memory.
     if running.iter().all(|slot| slot.lane != Lane::Long)
         && let Some(first_long) = jobs.iter().position(|(slot, _)| slot.lane == Lane::Long)
     {
@@ -56,16 +68,29 @@ pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> V
     let mut admitted = Vec::new();
     for (slot, job) in jobs {
         let fits = |among: &[Slot], jobs_max, memory_bytes_max| {
-            let memory_bytes = slot.memory_bytes + among.iter().map(|slot| slot.memory_bytes).sum::<u64>();
+            let memory_bytes =
+                slot.memory_bytes + among.iter().map(|slot| slot.memory_bytes).sum::<u64>();
             // A flushed file must be merged even if it is too large for the budget.
             among.is_empty() || among.len() < jobs_max && memory_bytes <= memory_bytes_max
         };
-        let long: Vec<_> = running.iter().copied().filter(|slot| slot.lane == Lane::Long).collect();
-        if slot.lane == Lane::Long && !fits(&long, config.cores * 3 / 4, config.memory_bytes / 4 * 3) {
+        let long: Vec<_> = running
+            .iter()
+            .copied()
+            .filter(|slot| slot.lane == Lane::Long)
+            .collect();
+        if slot.lane == Lane::Long
+            && !fits(&long, config.cores * 3 / 4, config.memory_bytes / 4 * 3)
+        {
             continue;
         }
         let has_free_core = running.iter().filter(|slot| slot.wants_core).count() < config.cores;
-        if !has_free_core || !fits(&running, config.cores * MERGES_PER_CORE_MAX, config.memory_bytes) {
+        if !has_free_core
+            || !fits(
+                &running,
+                config.cores * MERGES_PER_CORE_MAX,
+                config.memory_bytes,
+            )
+        {
             break;
         }
         running.push(slot);
@@ -79,21 +104,40 @@ mod tests {
     use super::{Step::*, *};
     use crate::policy::made_up_file;
 
-    /// Jobs are a step and the MiB that they read. Each needs twice that of the 1,000 MiB there are.
+    /// Jobs are a step and the MiB that they read. Each needs twice that of the 1,000 MiB there
+    /// are.
     fn check(running: &[(Step, u64)], planned: &[(Step, u64)], expected: &[(Step, u64)]) {
-        let job =
-            |&(step, mebibytes): &(Step, u64)| Job { step, inputs: vec![made_up_file(0, mebibytes << 20).into()] };
-        let running = running.iter().map(|running| Slot::of(&job(running))).collect();
-        let config = Config { memory_bytes: 1_000 << 20, cores: 4 };
+        let job = |&(step, mebibytes): &(Step, u64)| Job {
+            step,
+            inputs: vec![made_up_file(0, mebibytes << 20).into()],
+        };
+        let running = running
+            .iter()
+            .map(|running| Slot::of(&job(running)))
+            .collect();
+        let config = Config {
+            memory_bytes: 1_000 << 20,
+            cores: 4,
+        };
         let admitted = admit(planned.iter().map(job).collect(), running, config);
-        assert_eq!(admitted.iter().map(|(job, _)| (job.step, job.bytes() >> 20)).collect::<Vec<_>>(), expected);
+        assert_eq!(
+            admitted
+                .iter()
+                .map(|(job, _)| (job.step, job.bytes() >> 20))
+                .collect::<Vec<_>>(),
+            expected
+        );
     }
 
     #[test]
     fn long_merges_leave_threads_and_memory() {
         check(&[], &[(Settle, 50); 5], &[(Settle, 50); 3]);
         check(&[], &[(Settle, 200); 5], &[(Settle, 200)]);
-        check(&[(Settle, 50); 3], &[(Settle, 50), (First, 50)], &[(First, 50)]);
+        check(
+            &[(Settle, 50); 3],
+            &[(Settle, 50), (First, 50)],
+            &[(First, 50)],
+        );
     }
 
     #[test]
@@ -114,9 +158,22 @@ mod tests {
 
     #[test]
     fn the_oldest_flushed_files_go_first() {
-        let job = |began| Job { step: First, inputs: vec![made_up_file(began, 50 << 20).into()] };
-        let admitted = admit([7, 8, 1, 9].map(job).into(), Vec::new(), Config { memory_bytes: 1 << 30, cores: 2 });
-        assert_eq!(admitted.into_iter().map(|(job, _)| job).collect::<Vec<_>>(), [1, 7].map(job));
+        let job = |began| Job {
+            step: First,
+            inputs: vec![made_up_file(began, 50 << 20).into()],
+        };
+        let admitted = admit(
+            [7, 8, 1, 9].map(job).into(),
+            Vec::new(),
+            Config {
+                memory_bytes: 1 << 30,
+                cores: 2,
+            },
+        );
+        assert_eq!(
+            admitted.into_iter().map(|(job, _)| job).collect::<Vec<_>>(),
+            [1, 7].map(job)
+        );
     }
 
     #[test]

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, iter::repeat_n, sync::Arc, time::Duration};
 use object_store::ObjectStoreExt;
 use stratum_catalog::{Catalog, CommitOutcome, Snapshot};
 use stratum_format::{RowsBuilder, encode_file, sample_times};
-use stratum_model::{DAY, Entry, HOUR, Kind, Log, Nanos, ObjectName, Origin, Signal, Tenant, TimeRange};
+use stratum_model::{
+    DAY, Entry, HOUR, Kind, Log, Nanos, ObjectName, Origin, Signal, Tenant, TimeRange,
+};
 use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
@@ -20,7 +22,10 @@ use super::{
     *,
 };
 
-const CONFIG: Config = Config { memory_bytes: 1 << 30, cores: 2 };
+const CONFIG: Config = Config {
+    memory_bytes: 1 << 30,
+    cores: 2,
+};
 
 fn entries(snapshot: &Snapshot, kind: Kind) -> impl Iterator<Item = Arc<Entry>> {
     snapshot.entries(&Tenant::default(), Signal::Logs, kind, TimeRange::ALL)
@@ -44,12 +49,19 @@ impl Cluster {
         let store = Store::in_memory();
         let catalog = Catalog::for_tests(store.clone()).await;
         let noon = TimeRange::window(catalog.clock().unwrap().now - 3 * DAY, DAY).min + 12 * HOUR;
-        Self { backlog: Backlog::new(CONFIG), store, catalog, noon }
+        Self {
+            backlog: Backlog::new(CONFIG),
+            store,
+            catalog,
+            noon,
+        }
     }
 
     fn start_compactor(&self) -> DropGuard {
         let cancel = CancellationToken::new();
-        tokio::spawn(Compactor::new(self.catalog.clone(), self.store.clone(), CONFIG).run(cancel.clone()));
+        tokio::spawn(
+            Compactor::new(self.catalog.clone(), self.store.clone(), CONFIG).run(cancel.clone()),
+        );
         cancel.drop_guard()
     }
 
@@ -57,11 +69,23 @@ impl Cluster {
     async fn flush(&self, times: &[Nanos]) -> ObjectName {
         let mut rows = RowsBuilder::new(Signal::Logs);
         rows.set_origin(&Origin::default());
-        times.iter().for_each(|time| rows.push_log(&Log { time: self.noon + time, ..Log::default() }));
+        times.iter().for_each(|time| {
+            rows.push_log(&Log {
+                time: self.noon + time,
+                ..Log::default()
+            })
+        });
         let file = encode_file(&[rows.finish()]).unwrap();
-        let object = self.catalog.new_object(&Tenant::default(), Kind::Data).unwrap();
+        let object = self
+            .catalog
+            .new_object(&Tenant::default(), Kind::Data)
+            .unwrap();
         self.store.put(&object, file.bytes.clone()).await.unwrap();
-        let outcome = self.catalog.commit(file.entry(object.clone()), Vec::new()).await.unwrap();
+        let outcome = self
+            .catalog
+            .commit(file.entry(object.clone()), Vec::new())
+            .await
+            .unwrap();
         assert!(matches!(outcome, CommitOutcome::Committed(_)));
         object
     }
@@ -81,8 +105,15 @@ impl Cluster {
     fn backlog(&self, snapshot: &Snapshot) -> usize {
         let now = self.catalog.clock().unwrap().now;
         let count = self.backlog.count(snapshot, now);
-        let all: Vec<_> = Kind::ALL.into_iter().flat_map(|kind| entries(snapshot, kind)).collect();
-        assert_eq!(count, policy::backlog(&all, now, Limits::within(CONFIG.memory_bytes)), "by remembered days");
+        let all: Vec<_> = Kind::ALL
+            .into_iter()
+            .flat_map(|kind| entries(snapshot, kind))
+            .collect();
+        assert_eq!(
+            count,
+            policy::backlog(&all, now, Limits::within(CONFIG.memory_bytes)),
+            "by remembered days"
+        );
         count
     }
 
@@ -108,20 +139,37 @@ async fn racing_compactors_leave_a_file_a_day_with_every_row_once() {
         assert_eq!(snapshot.totals_of_all().rows, 2 * (flush as u64 + 1));
         tokio::time::sleep(Duration::from_millis(80)).await;
     }
-    let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 0).await;
-    assert_eq!(cluster.merged(&settled).await, [(0..60).collect(), (-DAY..60 - DAY).collect()].into());
-    assert_eq!(counts(&settled), [2, 0, 2], "a file and a rollup for each day; these rows have no keys to index");
+    let settled = cluster
+        .until(|snapshot| cluster.backlog(snapshot) == 0)
+        .await;
+    assert_eq!(
+        cluster.merged(&settled).await,
+        [(0..60).collect(), (-DAY..60 - DAY).collect()].into()
+    );
+    assert_eq!(
+        counts(&settled),
+        [2, 0, 2],
+        "a file and a rollup for each day; these rows have no keys to index"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lone_file_is_rewritten_without_its_expired_rows() {
     let cluster = Cluster::start().await;
     cluster.flush(&[-10 * DAY, 1]).await;
-    cluster.catalog.set_retention(Duration::from_secs(5 * 24 * 3600)).await.unwrap();
-    let before = cluster.until(|snapshot| snapshot.expired_before() > cluster.noon - 10 * DAY).await;
+    cluster
+        .catalog
+        .set_retention(Duration::from_secs(5 * 24 * 3600))
+        .await
+        .unwrap();
+    let before = cluster
+        .until(|snapshot| snapshot.expired_before() > cluster.noon - 10 * DAY)
+        .await;
     assert_eq!(cluster.backlog(&before), 1);
     let _compactor = cluster.start_compactor();
-    let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 0).await;
+    let settled = cluster
+        .until(|snapshot| cluster.backlog(snapshot) == 0)
+        .await;
     assert_eq!(cluster.merged(&settled).await, [vec![1]].into());
 }
 
@@ -139,53 +187,85 @@ async fn unreadable_files_stay_and_hold_up_no_others() {
     raw.put(&damaged, vec![0; length].into()).await.unwrap();
 
     let _compactor = cluster.start_compactor();
-    let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 2).await;
+    let settled = cluster
+        .until(|snapshot| cluster.backlog(snapshot) == 2)
+        .await;
     assert_eq!(cluster.merged(&settled).await, [vec![0, 2, 4]].into());
-    assert_eq!((counts(&settled), settled.totals_of_all().rows), ([3, 0, 1], 5));
+    assert_eq!(
+        (counts(&settled), settled.totals_of_all().rows),
+        ([3, 0, 1], 5)
+    );
 }
 
 #[tokio::test]
 async fn a_merge_that_writes_too_few_rows_is_not_swapped_in() {
     let cluster = Cluster::start().await;
-    let files = async || entries(&cluster.catalog.snapshot(None).await.unwrap(), Kind::Data).collect::<Vec<_>>();
+    let files = async || {
+        entries(&cluster.catalog.snapshot(None).await.unwrap(), Kind::Data).collect::<Vec<_>>()
+    };
     cluster.flush(&[1, 2]).await;
     let flushed = files().await;
     // By this entry no row has expired, yet the merge drops one.
     let keep_since = cluster.noon + 2;
-    let untrue = Entry { times: TimeRange::at(keep_since).into(), ..Entry::clone(&flushed[0]) };
+    let untrue = Entry {
+        times: TimeRange::at(keep_since).into(),
+        ..Entry::clone(&flushed[0])
+    };
     cluster.catalog.swap(flushed, vec![untrue]).await.unwrap();
 
-    let job = Job { step: Step::First, inputs: files().await };
+    let job = Job {
+        step: Step::First,
+        inputs: files().await,
+    };
     let (catalog, store) = (cluster.catalog.clone(), cluster.store.clone());
-    let merger =
-        Merger { catalog, store, limits: Limits::within(CONFIG.memory_bytes), cores: Semaphore::new(1).into() };
+    let merger = Merger {
+        catalog,
+        store,
+        limits: Limits::within(CONFIG.memory_bytes),
+        cores: Semaphore::new(1).into(),
+    };
     let outcome = merger.merge(&job, keep_since, &Default::default()).await;
-    assert!(matches!(&outcome, Err(MergeError::Bug(why)) if why == "a merge of 2 rows wrote 1"), "{outcome:?}");
+    assert!(
+        matches!(&outcome, Err(MergeError::Bug(why)) if why == "a merge of 2 rows wrote 1"),
+        "{outcome:?}"
+    );
     assert_eq!(files().await, job.inputs);
 }
 
-/// This catalog has no policy to count by, as when the policy would no longer start a merge that is under way.
+/// This catalog has no policy to count by, as when the policy would no longer start a merge that is
+/// under way.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stalled_merge_stays_in_the_backlog() {
     const HANGS: usize = 100;
     // It stalls in reading its input, and then in writing its outputs.
     for requests_served in [0, 1] {
         let bucket = Arc::new(FaultyStore::default());
-        let cluster = Cluster { store: Store::from_object_store(bucket.clone()), ..Cluster::start().await };
+        let cluster = Cluster {
+            store: Store::from_object_store(bucket.clone()),
+            ..Cluster::start().await
+        };
         let backlog = async || cluster.catalog.status().await.backlog;
         cluster.flush(&[1]).await;
         assert_eq!(backlog().await, 0, "only a claim can count here");
 
-        bucket.inject(repeat_n(Fault::Delay(Duration::ZERO), requests_served).chain([Fault::Hang; HANGS]));
+        bucket.inject(
+            repeat_n(Fault::Delay(Duration::ZERO), requests_served).chain([Fault::Hang; HANGS]),
+        );
         let _compactor = cluster.start_compactor();
         cluster.until(|_| bucket.faults_left() < HANGS).await;
         for _ in 0..20 {
-            assert_eq!(backlog().await, 1, "stalled after {requests_served} requests");
+            assert_eq!(
+                backlog().await,
+                1,
+                "stalled after {requests_served} requests"
+            );
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
 
         bucket.inject([]);
-        let settled = cluster.until(|snapshot| cluster.backlog(snapshot) == 0).await;
+        let settled = cluster
+            .until(|snapshot| cluster.backlog(snapshot) == 0)
+            .await;
         assert_eq!(cluster.merged(&settled).await, [vec![1]].into());
         while backlog().await > 0 {
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -197,16 +277,31 @@ async fn a_stalled_merge_stays_in_the_backlog() {
 async fn the_backlog_is_counted_by_the_compactors_memory_and_not_the_counters() {
     let cluster = Cluster::start().await;
     let file = |_| Entry {
-        object: cluster.catalog.new_object(&Tenant::default(), Kind::Data).unwrap(),
+        object: cluster
+            .catalog
+            .new_object(&Tenant::default(), Kind::Data)
+            .unwrap(),
         rows: 1_000_000,
         times: TimeRange::at(cluster.noon).into(),
         merges: 1,
         covered: true,
         ..crate::policy::made_up_file(0, 30 << 20)
     };
-    cluster.catalog.swap(Vec::new(), (0..2).map(file).collect()).await.unwrap();
+    cluster
+        .catalog
+        .swap(Vec::new(), (0..2).map(file).collect())
+        .await
+        .unwrap();
     let snapshot = cluster.catalog.snapshot(None).await.unwrap();
-    let backlog = crate::ClusterBacklog::new(Config { memory_bytes: 4 << 30, ..CONFIG });
-    let counts = [None, Some(128 << 20), Some(1 << 30)].map(|memory| backlog.count(&snapshot, cluster.noon, memory));
-    assert_eq!(counts, [2, 0, 2], "a small compactor would leave these as they are");
+    let backlog = crate::ClusterBacklog::new(Config {
+        memory_bytes: 4 << 30,
+        ..CONFIG
+    });
+    let counts = [None, Some(128 << 20), Some(1 << 30)]
+        .map(|memory| backlog.count(&snapshot, cluster.noon, memory));
+    assert_eq!(
+        counts,
+        [2, 0, 2],
+        "a small compactor would leave these as they are"
+    );
 }

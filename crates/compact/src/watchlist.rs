@@ -1,4 +1,5 @@
-//! What a compactor remembers about files between one plan and the next. Losing it costs only a few seconds.
+//! What a compactor remembers about files between one plan and the next. Losing it costs only a few
+//! seconds.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -12,14 +13,16 @@ use crate::policy::Observer;
 
 #[derive(Default)]
 pub(crate) struct Watchlist {
-    /// Entries carry no time of arrival, so a file's age runs from when the policy first asked for it.
+    /// Entries carry no time of arrival, so a file's age runs from when the policy first asked for
+    /// it.
     first_seen: HashMap<ObjectName, Instant>,
     set_aside_until: HashMap<ObjectName, Instant>,
 }
 
 impl Watchlist {
     pub fn set_aside(&mut self, object: ObjectName, duration: Duration) {
-        self.set_aside_until.insert(object, Instant::now() + duration);
+        self.set_aside_until
+            .insert(object, Instant::now() + duration);
     }
 
     pub fn files_set_aside(&self) -> usize {
@@ -35,7 +38,12 @@ impl Watchlist {
     pub fn observe(&mut self, claimed: HashSet<ObjectName>) -> impl Observer {
         let now = Instant::now();
         self.set_aside_until.retain(|_, until| *until > now);
-        Round { earlier: std::mem::take(&mut self.first_seen), watchlist: self, claimed, now }
+        Round {
+            earlier: std::mem::take(&mut self.first_seen),
+            watchlist: self,
+            claimed,
+            now,
+        }
     }
 }
 
@@ -48,12 +56,15 @@ struct Round<'a> {
 
 impl Observer for Round<'_> {
     fn is_taken(&self, file: &Entry) -> bool {
-        self.claimed.contains(&file.object) || self.watchlist.set_aside_until.contains_key(&file.object)
+        self.claimed.contains(&file.object)
+            || self.watchlist.set_aside_until.contains_key(&file.object)
     }
 
     fn age(&mut self, file: &Entry) -> Nanos {
         let first_seen = self.earlier.get(&file.object).copied().unwrap_or(self.now);
-        self.watchlist.first_seen.insert(file.object.clone(), first_seen);
+        self.watchlist
+            .first_seen
+            .insert(file.object.clone(), first_seen);
         (self.now - first_seen).as_nanos() as Nanos
     }
 }

@@ -7,7 +7,8 @@ use crate::Key;
 pub struct Bloom(Option<Sbbf>);
 
 impl Bloom {
-    /// Parquet's filter rounds its size up to a power of two, so it errs between 1% and 0.05% of the time.
+    /// Parquet's filter rounds its size up to a power of two, so it errs between 1% and 0.05% of
+    /// the time.
     pub(crate) const BITS_PER_KEY_MIN: usize = 10;
     const BLOCK_BYTES: usize = 32;
 
@@ -21,16 +22,23 @@ impl Bloom {
         let mut filter = Sbbf::new_with_num_of_bytes(size_bytes);
         keys.for_each(|key| filter.insert(&key.0.to_le_bytes()[..]));
         let mut bytes = Vec::new();
-        filter.write_bitset(&mut bytes).expect("writing to memory cannot fail");
+        filter
+            .write_bitset(&mut bytes)
+            .expect("writing to memory cannot fail");
         bytes
     }
 
     /// A filter that cannot be read rules nothing out.
     pub fn decode(bytes: &[u8]) -> Self {
-        Self((!bytes.is_empty() && bytes.len().is_multiple_of(Self::BLOCK_BYTES)).then(|| Sbbf::new(bytes)))
+        Self(
+            (!bytes.is_empty() && bytes.len().is_multiple_of(Self::BLOCK_BYTES))
+                .then(|| Sbbf::new(bytes)),
+        )
     }
 
     pub fn may_contain(&self, key: Key) -> bool {
-        self.0.as_ref().is_none_or(|filter| filter.check(&key.0.to_le_bytes()[..]))
+        self.0
+            .as_ref()
+            .is_none_or(|filter| filter.check(&key.0.to_le_bytes()[..]))
     }
 }

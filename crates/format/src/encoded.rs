@@ -58,15 +58,36 @@ impl Blocks {
     }
 
     pub fn finish(mut self, footer: &impl Serialize, description: Description) -> EncodedFile {
-        let Description { kind, signal, rows, times, part } = description;
+        let Description {
+            kind,
+            signal,
+            rows,
+            times,
+            part,
+        } = description;
         let footer = self.push(&sealed::seal(footer));
-        EncodedFile { bytes: self.0.into(), kind, signal, rows, times, services: ServiceRange::default(), part, footer }
+        EncodedFile {
+            bytes: self.0.into(),
+            kind,
+            signal,
+            rows,
+            times,
+            services: ServiceRange::default(),
+            part,
+            footer,
+        }
     }
 }
 
 /// One extent of a whole object.
-pub(crate) fn verified(object: &ObjectName, whole: &Bytes, extent: Extent) -> Result<Bytes, FormatError> {
+pub(crate) fn verified(
+    object: &ObjectName,
+    whole: &Bytes,
+    extent: Extent,
+) -> Result<Bytes, FormatError> {
     let range = extent.range();
-    let bytes = whole.get(range.start as usize..range.end as usize).filter(|bytes| extent.matches(bytes));
+    let bytes = whole
+        .get(range.start as usize..range.end as usize)
+        .filter(|bytes| extent.matches(bytes));
     Ok(whole.slice_ref(bytes.ok_or_else(|| Damage::new("a checksum does not match").of(object))?))
 }

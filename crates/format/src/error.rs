@@ -6,7 +6,9 @@ use stratum_model::ObjectName;
 pub enum FormatError {
     #[error("{object} is damaged ({reason}): restore it from the bucket's versions or a backup")]
     Damaged { object: ObjectName, reason: String },
-    #[error("{object} is in format {version}, which is newer than this node reads: upgrade Stratum")]
+    #[error(
+        "{object} is in format {version}, which is newer than this node reads: upgrade Stratum"
+    )]
     TooNew { object: ObjectName, version: u8 },
     #[error("could not write Parquet, which is a bug in Stratum: {0}")]
     Encode(String),
@@ -28,11 +30,18 @@ impl Damage {
     }
 
     pub fn check(holds: bool, otherwise: &str) -> Result<(), Self> {
-        if holds { Ok(()) } else { Err(Self::new(otherwise)) }
+        if holds {
+            Ok(())
+        } else {
+            Err(Self::new(otherwise))
+        }
     }
 
     pub fn of(self, object: &ObjectName) -> FormatError {
-        FormatError::Damaged { object: object.clone(), reason: self.0 }
+        FormatError::Damaged {
+            object: object.clone(),
+            reason: self.0,
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! The keys under which indexes and bloom filters know a row.
 //!
-//! Invariant: the key of a needle is a key of every text that holds the needle. So a key depends only on the tokens
-//! that make it up, never on what stands around them, and a key that is not found proves that the needle is absent.
+//! Invariant: the key of a needle is a key of every text that holds the needle. So a key depends
+//! only on the tokens that make it up, never on what stands around them, and a key that is not
+//! found proves that the needle is absent.
 
 use std::ops::Range;
 
@@ -22,7 +23,8 @@ pub enum KeyClass {
     Trace,
     /// A token, or a few, that looks like an id, in a body or an attribute's value.
     Id,
-    /// An attribute's name or a resource's value. These recur, so the index says only roughly where.
+    /// An attribute's name or a resource's value. These recur, so the index says only roughly
+    /// where.
     Trait,
     /// A token of a body, without digits. Only row groups' filters have these.
     Word,
@@ -47,12 +49,20 @@ impl Key {
     fn folded(class: KeyClass, text: &[u8]) -> Self {
         let mut folded = [0; 48];
         let length = text.len().min(folded.len());
-        folded.iter_mut().zip(&text[text.len() - length..]).for_each(|(to, from)| *to = from | 0x20);
+        folded
+            .iter_mut()
+            .zip(&text[text.len() - length..])
+            .for_each(|(to, from)| *to = from | 0x20);
         Self::new(class, &folded[..length], 0)
     }
 
     pub fn class(self) -> KeyClass {
-        [KeyClass::Trace, KeyClass::Id, KeyClass::Trait, KeyClass::Word][self.0 as usize & 3]
+        [
+            KeyClass::Trace,
+            KeyClass::Id,
+            KeyClass::Trait,
+            KeyClass::Word,
+        ][self.0 as usize & 3]
     }
 
     /// Its place in the range of all keys, by which an index is cut into parts.
@@ -75,7 +85,9 @@ impl Key {
     /// The most telling id in a needle, if it has any.
     pub fn of_needle(needle: &str) -> Option<Self> {
         let mut best: Option<&[u8]> = None;
-        for_each_id_text(needle.as_bytes(), |id| best = best.filter(|best| best.len() >= id.len()).or(Some(id)));
+        for_each_id_text(needle.as_bytes(), |id| {
+            best = best.filter(|best| best.len() >= id.len()).or(Some(id))
+        });
         best.map(|id| Self::folded(KeyClass::Id, id))
     }
 
@@ -84,18 +96,25 @@ impl Key {
     }
 
     pub fn for_each_word(text: &str, mut visit: impl FnMut(Self)) {
-        for_each_word_range(text.as_bytes(), |word| visit(Self::folded(KeyClass::Word, &text.as_bytes()[word])));
+        for_each_word_range(text.as_bytes(), |word| {
+            visit(Self::folded(KeyClass::Word, &text.as_bytes()[word]))
+        });
     }
 
     /// The words of all the texts, leaving out most repeats before they are hashed.
-    pub(crate) fn for_each_new_word<'a>(texts: impl Iterator<Item = &'a [u8]>, mut visit: impl FnMut(Self)) {
+    pub(crate) fn for_each_new_word<'a>(
+        texts: impl Iterator<Item = &'a [u8]>,
+        mut visit: impl FnMut(Self),
+    ) {
         const RECENT_BITS: u32 = 11;
         let mut recent = vec![0; 1 << RECENT_BITS];
         for text in texts {
             for_each_word_range(text, |word| {
                 let is_repeat = as_number(text, &word).is_some_and(|number| {
-                    let hash = (number as u64 ^ (number >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-                    std::mem::replace(&mut recent[(hash >> (64 - RECENT_BITS)) as usize], number) == number
+                    let hash =
+                        (number as u64 ^ (number >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                    std::mem::replace(&mut recent[(hash >> (64 - RECENT_BITS)) as usize], number)
+                        == number
                 });
                 if !is_repeat {
                     visit(Self::folded(KeyClass::Word, &text[word]));
@@ -107,7 +126,11 @@ impl Key {
 
 #[inline(always)]
 fn for_each_word_range(text: &[u8], mut visit: impl FnMut(Range<usize>)) {
-    for_each_token(text, |ends| ends.with_letter & !ends.with_digit, |token| visit(token.range));
+    for_each_token(
+        text,
+        |ends| ends.with_letter & !ends.with_digit,
+        |token| visit(token.range),
+    );
 }
 
 /// The bytes of a word of up to 16, if they can be had in one load. Never zero.
@@ -118,10 +141,21 @@ fn as_number(text: &[u8], word: &Range<usize>) -> Option<u128> {
 }
 
 fn for_each_id_text<'a>(text: &'a [u8], mut visit: impl FnMut(&'a [u8])) {
-    // The starts of the last four numbers, how many have come in a row with only a dot between, and where they end.
+    // The starts of the last four numbers, how many have come in a row with only a dot between, and
+    // where they end.
     let (mut starts, mut dotted, mut dotted_end) = ([0; 4], 0, 0);
-    let judge = |Token { range: Range { start, end }, has_digit, has_letter }| {
-        if end - start >= if has_digit { ID_BYTES_MIN } else { ID_WITHOUT_DIGIT_BYTES_MIN } {
+    let judge = |Token {
+                     range: Range { start, end },
+                     has_digit,
+                     has_letter,
+                 }| {
+        if end - start
+            >= if has_digit {
+                ID_BYTES_MIN
+            } else {
+                ID_WITHOUT_DIGIT_BYTES_MIN
+            }
+        {
             visit(&text[start..end]);
         } else if has_digit
             && end - start >= SUFFIX_BYTES_MIN
@@ -130,7 +164,11 @@ fn for_each_id_text<'a>(text: &'a [u8], mut visit: impl FnMut(&'a [u8])) {
             visit(&text[prefix..end]);
         }
         if !has_letter && end - start <= 3 {
-            dotted = if dotted_end + 1 == start && text[dotted_end] == b'.' { dotted + 1 } else { 1 };
+            dotted = if dotted_end + 1 == start && text[dotted_end] == b'.' {
+                dotted + 1
+            } else {
+                1
+            };
             (starts, dotted_end) = ([starts[1], starts[2], starts[3], start], end);
             if dotted >= 4 {
                 visit(&text[starts[0]..end]);
@@ -143,10 +181,16 @@ fn for_each_id_text<'a>(text: &'a [u8], mut visit: impl FnMut(&'a [u8])) {
     }
 }
 
-/// Where the `user_` starts that `before` ends with, if it does: a token without digits, and `_` or `-`.
+/// Where the `user_` starts that `before` ends with, if it does: a token without digits, and `_` or
+/// `-`.
 fn prefix_start(before: &[u8]) -> Option<usize> {
-    let [before @ .., b'_' | b'-'] = before else { return None };
-    let start = before.iter().rposition(|&byte| !is_token_byte(byte)).map_or(0, |separator| separator + 1);
+    let [before @ .., b'_' | b'-'] = before else {
+        return None;
+    };
+    let start = before
+        .iter()
+        .rposition(|&byte| !is_token_byte(byte))
+        .map_or(0, |separator| separator + 1);
     (start < before.len() && !before[start..].iter().any(u8::is_ascii_digit)).then_some(start)
 }
 
@@ -161,10 +205,15 @@ mod tests {
     fn ids_are_told_from_words_and_small_numbers() {
         let check = |text, expected: &[&str]| {
             let mut found = Vec::new();
-            for_each_id_text(str::as_bytes(text), |id| found.push(str::from_utf8(id).unwrap()));
+            for_each_id_text(str::as_bytes(text), |id| {
+                found.push(str::from_utf8(id).unwrap())
+            });
             assert_eq!(found, expected);
         };
-        check("payment pay_8f3a77c1 declined after 1500ms, status 503", &["8f3a77c1", "1500ms"]);
+        check(
+            "payment pay_8f3a77c1 declined after 1500ms, status 503",
+            &["8f3a77c1", "1500ms"],
+        );
         check("user_4821 on worker-12, order 482", &["user_4821"]);
         check("from 10.2.0.17:5432 v1.2.3", &["10.2.0.17"]);
         check("1.2.3.4.5", &["1.2.3.4", "2.3.4.5"]);

@@ -1,9 +1,11 @@
 //! What is in the bucket's objects: bytes in, bytes out, and no I/O.
 //!
-//! Records become [`Rows`]; rows are sorted into Parquet data files; data files merge into larger ones. A reader opens a
-//! file's [`Footer`], fetches the extents that it names, and decodes them with a [`GroupReader`].
+//! Records become [`Rows`]; rows are sorted into Parquet data files; data files merge into larger
+//! ones. A reader opens a file's [`Footer`], fetches the extents that it names, and decodes them
+//! with a [`GroupReader`].
 //!
-//! A row's first merge also puts it into an id index and a rollup, which have footers and merges of their own.
+//! A row's first merge also puts it into an id index and a rollup, which have footers and merges of
+//! their own.
 
 mod bloom;
 mod column;
@@ -24,7 +26,8 @@ mod verify;
 pub use bloom::Bloom;
 pub use column::{AttributeMap, Column, Fixed, Storage};
 pub use data::{
-    Footer, Group, GroupReader, MergeOptions, Segment, encode_degraded_file, encode_file, merge_files, sample_times,
+    Footer, Group, GroupReader, MergeOptions, Segment, encode_degraded_file, encode_file,
+    merge_files, sample_times,
 };
 pub use encoded::EncodedFile;
 pub use error::FormatError;

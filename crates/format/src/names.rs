@@ -20,7 +20,9 @@ impl Names {
     }
 
     pub fn get(&self, number: u32) -> &str {
-        let start = number.checked_sub(1).map_or(0, |before| self.ends[before as usize]);
+        let start = number
+            .checked_sub(1)
+            .map_or(0, |before| self.ends[before as usize]);
         &self.text[start as usize..self.ends[number as usize] as usize]
     }
 
@@ -48,11 +50,19 @@ impl Names {
     }
 }
 
-/// The first of `range` for which `holds`, given that it holds for all later ones too. Else the range's end.
-pub(crate) fn first_where(mut range: std::ops::Range<usize>, holds: impl Fn(usize) -> bool) -> usize {
+/// The first of `range` for which `holds`, given that it holds for all later ones too. Else the
+/// range's end.
+pub(crate) fn first_where(
+    mut range: std::ops::Range<usize>,
+    holds: impl Fn(usize) -> bool,
+) -> usize {
     while !range.is_empty() {
         let middle = range.start.midpoint(range.end);
-        if holds(middle) { range.end = middle } else { range.start = middle + 1 }
+        if holds(middle) {
+            range.end = middle
+        } else {
+            range.start = middle + 1
+        }
     }
     range.end
 }
@@ -70,7 +80,10 @@ impl TryFrom<Stored> for Names {
     fn try_from((text, mut ends): Stored) -> Result<Self, Self::Error> {
         let mut end = 0u32;
         for length in &mut ends {
-            end = end.checked_add(*length).filter(|&end| text.is_char_boundary(end as usize)).ok_or("a name is cut")?;
+            end = end
+                .checked_add(*length)
+                .filter(|&end| text.is_char_boundary(end as usize))
+                .ok_or("a name is cut")?;
             *length = end;
         }
         Ok(Self { text, ends })

@@ -7,7 +7,8 @@ use stratum_model::{Level, Signal, SpanStatus};
 pub struct Severity(u8);
 
 impl Severity {
-    /// By number. Every value of [`Fixed::severity`](crate::Fixed::severity) is here, for both signals.
+    /// By number. Every value of [`Fixed::severity`](crate::Fixed::severity) is here, for both
+    /// signals.
     pub const NAMES: [Option<&str>; 9] = [
         None,
         Some("UNSET"),
@@ -40,7 +41,8 @@ impl Severity {
         Self::NAMES.get(self.0 as usize).copied().flatten()
     }
 
-    /// Errors are a few rows in a hundred and most of what is asked for, so files and rollups keep them apart.
+    /// Errors are a few rows in a hundred and most of what is asked for, so files and rollups keep
+    /// them apart.
     pub(crate) fn is_error(self) -> bool {
         self >= Self::ERROR
     }
@@ -56,10 +58,17 @@ impl Severities {
     /// All that a signal's records can have.
     pub fn of(signal: Signal) -> Self {
         let names: Vec<_> = match signal {
-            Signal::Logs => Level::ALL.iter().map(|level| level.name()).chain([""]).collect(),
+            Signal::Logs => Level::ALL
+                .iter()
+                .map(|level| level.name())
+                .chain([""])
+                .collect(),
             Signal::Spans => SpanStatus::ALL.iter().map(|status| status.name()).collect(),
         };
-        names.into_iter().map(|name| Severity::of(name.as_bytes())).fold(Self::default(), Self::with)
+        names
+            .into_iter()
+            .map(|name| Severity::of(name.as_bytes()))
+            .fold(Self::default(), Self::with)
     }
 
     pub(crate) fn with(self, severity: Severity) -> Self {
@@ -82,8 +91,15 @@ mod tests {
     #[test]
     fn every_level_and_status_has_its_own_number() {
         assert!(
-            Severity::NAMES.into_iter().all(|name| Severity::of(name.unwrap_or_default().as_bytes()).name() == name)
+            Severity::NAMES.into_iter().all(|name| Severity::of(
+                name.unwrap_or_default().as_bytes()
+            )
+            .name()
+                == name)
         );
-        assert_eq!(Signal::ALL.map(|signal| Severities::of(signal).0.count_ones()), [7, 3]);
+        assert_eq!(
+            Signal::ALL.map(|signal| Severities::of(signal).0.count_ones()),
+            [7, 3]
+        );
     }
 }

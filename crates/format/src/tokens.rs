@@ -1,4 +1,5 @@
-//! Finds a text's tokens 64 bytes at a time, as bits, so that those that are not wanted cost nothing.
+//! Finds a text's tokens 64 bytes at a time, as bits, so that those that are not wanted cost
+//! nothing.
 
 use std::ops::Range;
 
@@ -24,32 +25,61 @@ pub(crate) struct Ends {
 
 /// Visits, in order, the tokens that `choose` picks.
 #[inline(always)]
-pub(crate) fn for_each_token(text: &[u8], choose: impl Fn(Ends) -> u64, mut visit: impl FnMut(Token)) {
+pub(crate) fn for_each_token(
+    text: &[u8],
+    choose: impl Fn(Ends) -> u64,
+    mut visit: impl FnMut(Token),
+) {
     let mut start = 0;
     while start < text.len() {
         let (tokens, digits) = classify(&text[start..]);
         if tokens == u64::MAX {
-            let length = text[start..].iter().take_while(|&&byte| is_token_byte(byte)).count();
-            let has = |digit| text[start..][..length].iter().any(|byte| byte.is_ascii_digit() == digit);
+            let length = text[start..]
+                .iter()
+                .take_while(|&&byte| is_token_byte(byte))
+                .count();
+            let has = |digit| {
+                text[start..][..length]
+                    .iter()
+                    .any(|byte| byte.is_ascii_digit() == digit)
+            };
             let (has_digit, has_letter) = (has(true), has(false));
-            if choose(Ends { with_digit: has_digit.into(), with_letter: has_letter.into(), long: 1 }) != 0 {
-                visit(Token { range: start..start + length, has_digit, has_letter });
+            if choose(Ends {
+                with_digit: has_digit.into(),
+                with_letter: has_letter.into(),
+                long: 1,
+            }) != 0
+            {
+                visit(Token {
+                    range: start..start + length,
+                    has_digit,
+                    has_letter,
+                });
             }
             start += length;
             continue;
         }
         // Adding any of a token's bits to all of them carries a one to its end.
         let ends_with = |bits: u64| tokens.wrapping_add(bits) & !tokens;
-        let eighths = [1, 2, 4].into_iter().fold(tokens, |bits, shift| bits & bits << shift);
-        let ends =
-            Ends { with_digit: ends_with(digits), with_letter: ends_with(tokens ^ digits), long: ends_with(eighths) };
+        let eighths = [1, 2, 4]
+            .into_iter()
+            .fold(tokens, |bits, shift| bits & bits << shift);
+        let ends = Ends {
+            with_digit: ends_with(digits),
+            with_letter: ends_with(tokens ^ digits),
+            long: ends_with(eighths),
+        };
         let mut chosen = choose(ends);
         while chosen != 0 {
             let end = chosen.trailing_zeros() as usize;
             let length = (tokens << (WINDOW - end)).leading_ones() as usize;
             let has = |ends: u64| ends >> end & 1 == 1;
             let range = start + end - length..start + end;
-            visit(Token { range, has_digit: has(ends.with_digit), has_letter: has(ends.with_letter) });
+            visit(Token {
+                range,
+                has_digit: has(ends.with_digit),
+                has_letter: has(ends.with_letter),
+            });
             chosen &= chosen - 1;
         }
         // A token that reaches the end of the window begins the next.
@@ -65,17 +95,29 @@ fn classify(text: &[u8]) -> (u64, u64) {
         padded[..text.len()].copy_from_slice(text);
         padded
     });
-    (bits(&window, is_token_byte), bits(&window, |byte| byte.is_ascii_digit()))
+    (
+        bits(&window, is_token_byte),
+        bits(&window, |byte| byte.is_ascii_digit()),
+    )
 }
 
 /// Written so that the compiler tests many bytes at once.
 #[inline(always)]
 fn bits(window: &[u8; WINDOW], holds: impl Fn(u8) -> bool) -> u64 {
     let mut flags = [0; WINDOW];
-    flags.iter_mut().zip(window).for_each(|(flag, &byte)| *flag = u8::from(holds(byte)));
+    flags
+        .iter_mut()
+        .zip(window)
+        .for_each(|(flag, &byte)| *flag = u8::from(holds(byte)));
     // The product gathers the lowest bits of eight bytes in its highest.
-    let gather = |flags: &[u8; 8]| u64::from_le_bytes(*flags).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    flags.as_chunks().0.iter().rev().fold(0, |bits, flags| bits << 8 | gather(flags))
+    let gather =
+        |flags: &[u8; 8]| u64::from_le_bytes(*flags).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+    flags
+        .as_chunks()
+        .0
+        .iter()
+        .rev()
+        .fold(0, |bits, flags| bits << 8 | gather(flags))
 }
 
 #[cfg(test)]

@@ -1,4 +1,5 @@
-//! The allocator of every test binary that uses this crate. It counts what the thread of a case holds.
+//! The allocator of every test binary that uses this crate. It counts what the thread of a case
+//! holds.
 #![expect(unsafe_code, reason = "an allocator cannot be written without it")]
 
 use std::{
@@ -23,12 +24,20 @@ thread_local! {
 
 /// The most that this thread held during `work`, beyond what it held before.
 pub fn peak_bytes<T>(seed: u64, work: impl FnOnce() -> T) -> (T, usize) {
-    CASE.set(Some(Case { seed, bytes: 0, peak_bytes: 0 }));
+    CASE.set(Some(Case {
+        seed,
+        bytes: 0,
+        peak_bytes: 0,
+    }));
     let result = work();
-    (result, CASE.take().map_or(0, |case| case.peak_bytes as usize))
+    (
+        result,
+        CASE.take().map_or(0, |case| case.peak_bytes as usize),
+    )
 }
 
-/// For work that is not under test, such as finding the right answer. It is still stopped before the machine suffers.
+/// For work that is not under test, such as finding the right answer. It is still stopped before
+/// the machine suffers.
 pub fn uncounted<T>(work: impl FnOnce() -> T) -> T {
     let case = CASE.get();
     let (result, _) = peak_bytes(case.map_or(0, |case| case.seed), work);
@@ -38,17 +47,37 @@ pub fn uncounted<T>(work: impl FnOnce() -> T) -> T {
 
 pub fn abort(seed: u64, how: &str) -> ! {
     // Straight to the stream, since what a test captures is lost with the process.
-    let _ = writeln!(std::io::stderr(), "the case with STRATUM_FUZZ_SEED={seed} {how}");
+    let _ = writeln!(
+        std::io::stderr(),
+        "the case with STRATUM_FUZZ_SEED={seed} {how}"
+    );
     std::process::abort()
 }
 
 fn count(change: isize) {
-    let Some(Case { seed, bytes, peak_bytes }) = CASE.take() else { return };
+    let Some(Case {
+        seed,
+        bytes,
+        peak_bytes,
+    }) = CASE.take()
+    else {
+        return;
+    };
     let bytes = bytes.saturating_add(change);
     if bytes > BYTES_FATAL {
-        abort(seed, &format!("asks for {bytes} bytes\n{}", std::backtrace::Backtrace::capture()));
+        abort(
+            seed,
+            &format!(
+                "asks for {bytes} bytes\n{}",
+                std::backtrace::Backtrace::capture()
+            ),
+        );
     }
-    CASE.set(Some(Case { seed, bytes, peak_bytes: peak_bytes.max(bytes) }));
+    CASE.set(Some(Case {
+        seed,
+        bytes,
+        peak_bytes: peak_bytes.max(bytes),
+    }));
 }
 
 struct Counting;

@@ -16,14 +16,21 @@ impl Ack {
     pub(crate) fn after(outcome: &CommitOutcome, request: &Request) -> Option<Self> {
         let rejections = match outcome {
             CommitOutcome::Committed(_) => request.rejections,
-            CommitOutcome::AlreadyStored(stored) => stored.iter().find(|it| Some(it.id) == request.id)?.rejections,
+            CommitOutcome::AlreadyStored(stored) => {
+                stored
+                    .iter()
+                    .find(|it| Some(it.id) == request.id)?
+                    .rejections
+            }
             CommitOutcome::BelowFloor | CommitOutcome::Backlogged => return None,
         };
         Some(Self { rejections })
     }
 
     pub(crate) fn for_nothing_to_store(request: &Request) -> Option<Self> {
-        request.parts.is_empty().then_some(Self { rejections: request.rejections })
+        request.parts.is_empty().then_some(Self {
+            rejections: request.rejections,
+        })
     }
 
     pub fn rejections(&self) -> Rejections {

@@ -36,12 +36,21 @@ pub(crate) struct OpenBatch {
 
 impl Batcher {
     pub fn add(self: &Arc<Self>, tenant: Tenant, member: Member) {
-        let bytes = member.request.parts.iter().map(Rows::memory_bytes).sum::<usize>();
+        let bytes = member
+            .request
+            .parts
+            .iter()
+            .map(Rows::memory_bytes)
+            .sum::<usize>();
         let key = (tenant, member.request.signal);
         let mut open = self.open.lock();
         let joined = match open.remove(&key) {
             // This fails once the batch's time is up.
-            Some(batch) => batch.members.send(member).map(|()| batch).map_err(|SendError(member)| Box::new(member)),
+            Some(batch) => batch
+                .members
+                .send(member)
+                .map(|()| batch)
+                .map_err(|SendError(member)| Box::new(member)),
             None => Err(Box::new(member)),
         };
         let mut batch = joined.unwrap_or_else(|member| self.begin(key.0.clone(), *member));
@@ -60,7 +69,11 @@ impl Batcher {
 
             batcher.flusher.flush(&tenant, members).await;
         });
-        OpenBatch { members, requests: 0, bytes: 0 }
+        OpenBatch {
+            members,
+            requests: 0,
+            bytes: 0,
+        }
     }
 
     async fn gather(&self, first: Member, mut arrivals: UnboundedReceiver<Member>) -> Vec<Member> {
@@ -76,7 +89,8 @@ impl Batcher {
         members
     }
 
-    /// When memory is short a long interval gives way, though not so fast that overload makes tiny files.
+    /// When memory is short a long interval gives way, though not so fast that overload makes tiny
+    /// files.
     async fn crowded_out(&self) {
         tokio::time::sleep(Duration::from_millis(500)).await;
         self.budget.scarcity().await;

@@ -1,8 +1,10 @@
-//! The requests that this node holds or has lately stored, so that a copy shares the first one's answer.
+//! The requests that this node holds or has lately stored, so that a copy shares the first one's
+//! answer.
 //!
 //! Invariant: no two requests with one id are on their way to a commit from this node at once.
 //!
-//! Remembering stored ones only saves work: the catalog would refuse the copy, at the price of rebuilding a file.
+//! Remembering stored ones only saves work: the catalog would refuse the copy, at the price of
+//! rebuilding a file.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -42,14 +44,25 @@ impl Copies {
             }
             known.replies.insert(id, reply.clone());
         }
-        (reply, Some(Promise { copies: self.clone(), id, sender: Some(sender) }))
+        (
+            reply,
+            Some(Promise {
+                copies: self.clone(),
+                id,
+                sender: Some(sender),
+            }),
+        )
     }
 
     fn settle(&self, id: RequestId, stored: bool) {
         let mut known = self.0.lock();
         let forgotten = if stored {
             known.stored.push_back(id);
-            if known.stored.len() > STORED_MAX { known.stored.pop_front() } else { None }
+            if known.stored.len() > STORED_MAX {
+                known.stored.pop_front()
+            } else {
+                None
+            }
         } else {
             Some(id)
         };
@@ -64,7 +77,9 @@ pub(crate) struct PendingAnswer(Shared<oneshot::Receiver<Answer>>);
 
 impl PendingAnswer {
     pub async fn wait(self) -> Answer {
-        self.0.await.unwrap_or_else(|_| Err(WriteError::unavailable("the flush was interrupted")))
+        self.0
+            .await
+            .unwrap_or_else(|_| Err(WriteError::unavailable("the flush was interrupted")))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Runs work that needs the CPU off the async threads, and knows how long its queue would take.
 //!
-//! Memory alone is a poor guard against overload: gigabytes of queued requests are all answered after their senders
-//! have given up. So admission also asks each CPU pool whether it is behind.
+//! Memory alone is a poor guard against overload: gigabytes of queued requests are all answered
+//! after their senders have given up. So admission also asks each CPU pool whether it is behind.
 
 use std::{
     sync::{
@@ -29,7 +29,12 @@ pub(crate) struct CpuPool {
 
 impl CpuPool {
     pub fn new(threads: usize) -> Self {
-        Self { threads, permits: Arc::new(Semaphore::new(threads)), queue: Arc::new(()), job_micros: AtomicU64::new(0) }
+        Self {
+            threads,
+            permits: Arc::new(Semaphore::new(threads)),
+            queue: Arc::new(()),
+            job_micros: AtomicU64::new(0),
+        }
     }
 
     pub fn is_behind(&self) -> bool {
@@ -47,9 +52,17 @@ impl CpuPool {
     }
 
     /// A panic in `job` is an error for it alone.
-    pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> Result<T, WriteError> {
+    pub async fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, WriteError> {
         let queued = self.queue.clone();
-        let permit = self.permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permit = self
+            .permits
+            .clone()
+            .acquire_owned()
+            .await
+            .expect("the semaphore is never closed");
         drop(queued);
         let started = Instant::now();
         let done = tokio::task::spawn_blocking(move || {
@@ -58,7 +71,8 @@ impl CpuPool {
         });
         let done = done.await;
         // A lost update between two jobs costs one sample.
-        let average = (self.job_micros.load(Relaxed) * 15 + started.elapsed().as_micros() as u64) / 16;
+        let average =
+            (self.job_micros.load(Relaxed) * 15 + started.elapsed().as_micros() as u64) / 16;
         self.job_micros.store(average, Relaxed);
         done.map_err(WriteError::unavailable)
     }
@@ -78,7 +92,10 @@ mod tests {
             let mut job = Box::pin(cpu_pool.run(|| ()));
             assert!(futures::poll!(&mut job).is_pending());
             jobs.push(job);
-            assert_eq!((cpu_pool.is_behind(), cpu_pool.jobs()), (behind, 1 + jobs.len()));
+            assert_eq!(
+                (cpu_pool.is_behind(), cpu_pool.jobs()),
+                (behind, 1 + jobs.len())
+            );
         }
         drop(jobs);
         assert!(!cpu_pool.is_behind());
@@ -87,7 +104,10 @@ mod tests {
     #[tokio::test]
     async fn a_panic_fails_one_job() {
         let cpu_pool = CpuPool::new(1);
-        assert!(matches!(cpu_pool.run(|| panic!("a bug")).await, Err(WriteError::Unavailable(_))));
+        assert!(matches!(
+            cpu_pool.run(|| panic!("a bug")).await,
+            Err(WriteError::Unavailable(_))
+        ));
         assert_eq!(cpu_pool.run(|| 7).await, Ok(7));
     }
 }

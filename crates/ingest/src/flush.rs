@@ -1,7 +1,8 @@
 //! Stores one batch: encode, upload, commit, answer.
 //!
-//! A commit that names a stored request is refused whole. Those requests are acknowledged and the file is built again
-//! from the rest, so every such round leaves fewer, and a storm of retries delays the others without starving them.
+//! A commit that names a stored request is refused whole. Those requests are acknowledged and the
+//! file is built again from the rest, so every such round leaves fewer, and a storm of retries
+//! delays the others without starving them.
 
 use std::time::Duration;
 
@@ -11,9 +12,12 @@ use stratum_model::{Kind, Receipt, Tenant};
 use stratum_store::Store;
 use tokio::time::Instant;
 
-use crate::{Ack, WriteError, copies::Promise, cpu_pool::CpuPool, intake::Request, pressure::Pressure};
+use crate::{
+    Ack, WriteError, copies::Promise, cpu_pool::CpuPool, intake::Request, pressure::Pressure,
+};
 
-/// No round begins later than this: by then clients have given up, and will send their requests again.
+/// No round begins later than this: by then clients have given up, and will send their requests
+/// again.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
 
@@ -62,7 +66,8 @@ impl Flusher {
             };
             match outcome {
                 Ok(CommitOutcome::Backlogged) => refuse(members, BACKLOGGED),
-                Ok(outcome) => groups.extend(Some(acknowledge(members, &outcome)).filter(|rest| !rest.is_empty())),
+                Ok(outcome) => groups
+                    .extend(Some(acknowledge(members, &outcome)).filter(|rest| !rest.is_empty())),
                 Err(error) => refuse(members, error),
             }
         }
@@ -70,11 +75,21 @@ impl Flusher {
     }
 
     async fn encode(&self, members: &[Member]) -> Result<EncodedFile, WriteError> {
-        let rows: Vec<_> = members.iter().flat_map(|member| member.request.parts.iter().cloned()).collect();
+        let rows: Vec<_> = members
+            .iter()
+            .flat_map(|member| member.request.parts.iter().cloned())
+            .collect();
         let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
         metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
-        let encode = if is_degraded { encode_degraded_file } else { encode_file };
-        self.encoding.run(move || encode(&rows)).await?.map_err(WriteError::unavailable)
+        let encode = if is_degraded {
+            encode_degraded_file
+        } else {
+            encode_file
+        };
+        self.encoding
+            .run(move || encode(&rows))
+            .await?
+            .map_err(WriteError::unavailable)
     }
 
     async fn commit(
@@ -83,15 +98,26 @@ impl Flusher {
         file: EncodedFile,
         members: &[Member],
     ) -> Result<CommitOutcome, WriteError> {
-        let object = self.catalog.new_object(tenant, Kind::Data).map_err(WriteError::unavailable)?;
+        let object = self
+            .catalog
+            .new_object(tenant, Kind::Data)
+            .map_err(WriteError::unavailable)?;
         let entry = file.entry(object);
-        self.store.put(&entry.object, file.bytes).await.map_err(WriteError::unavailable)?;
+        self.store
+            .put(&entry.object, file.bytes)
+            .await
+            .map_err(WriteError::unavailable)?;
         let (signal, rows, bytes) = (entry.signal.name(), entry.rows, entry.bytes);
         let receipts = members.iter().filter_map(Member::receipt).collect();
-        let outcome = self.catalog.commit(entry, receipts).await.map_err(WriteError::unavailable)?;
+        let outcome = self
+            .catalog
+            .commit(entry, receipts)
+            .await
+            .map_err(WriteError::unavailable)?;
         if let CommitOutcome::Committed(_) = outcome {
             metrics::counter!("stratum_ingest_records_total", "signal" => signal).increment(rows);
-            metrics::counter!("stratum_ingest_file_bytes_total", "signal" => signal).increment(bytes);
+            metrics::counter!("stratum_ingest_file_bytes_total", "signal" => signal)
+                .increment(bytes);
             metrics::counter!("stratum_ingest_files_total", "signal" => signal).increment(1);
         } else {
             metrics::counter!("stratum_ingest_discarded_files_total").increment(1);
@@ -114,12 +140,17 @@ fn acknowledge(members: Vec<Member>, outcome: &CommitOutcome) -> Vec<Member> {
 
 fn refuse(members: Vec<Member>, error: WriteError) {
     tracing::warn!(requests = members.len(), %error, "a flush failed");
-    members.into_iter().for_each(|member| member.answer(Err(error.clone())));
+    members
+        .into_iter()
+        .for_each(|member| member.answer(Err(error.clone())));
 }
 
 impl Member {
     fn receipt(&self) -> Option<Receipt> {
-        Some(Receipt { id: self.request.id?, rejections: self.request.rejections })
+        Some(Receipt {
+            id: self.request.id?,
+            rejections: self.request.rejections,
+        })
     }
 
     fn answer(self, answer: Result<Ack, WriteError>) {

@@ -1,7 +1,7 @@
 //! What makes a resent request the same request.
 //!
-//! Invariant: the id follows from the request alone, never from a clock or from which records were accepted. The catalog
-//! keeps it until every row of its file has expired, unstamped ones included.
+//! Invariant: the id follows from the request alone, never from a clock or from which records were
+//! accepted. The catalog keeps it until every row of its file has expired, unstamped ones included.
 
 use stratum_model::{Nanos, RequestId, Signal, Tenant};
 
@@ -14,10 +14,20 @@ pub(crate) struct Identity {
 impl Identity {
     pub fn new(tenant: &Tenant, signal: Signal, key: Option<&[u8]>) -> Self {
         let mut hasher = blake3::Hasher::new();
-        for part in [tenant.as_str().as_bytes(), signal.name().as_bytes(), key.unwrap_or_default()] {
-            hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+        for part in [
+            tenant.as_str().as_bytes(),
+            signal.name().as_bytes(),
+            key.unwrap_or_default(),
+        ] {
+            hasher
+                .update(&(part.len() as u64).to_le_bytes())
+                .update(part);
         }
-        Self { hasher, keyed: key.is_some(), newest: None }
+        Self {
+            hasher,
+            keyed: key.is_some(),
+            newest: None,
+        }
     }
 
     pub fn add_bytes(&mut self, bytes: &[u8]) {
@@ -28,11 +38,15 @@ impl Identity {
         self.newest = self.newest.max(stated_time);
     }
 
-    /// `None` when equal bytes may well be new events: no record states a time, and there is no key.
+    /// `None` when equal bytes may well be new events: no record states a time, and there is no
+    /// key.
     pub fn finish(&self) -> Option<RequestId> {
         let mut hash = [0; 16];
         self.hasher.finalize_xof().fill(&mut hash);
-        (self.keyed || self.newest.is_some()).then_some(RequestId { newest: self.newest, hash })
+        (self.keyed || self.newest.is_some()).then_some(RequestId {
+            newest: self.newest,
+            hash,
+        })
     }
 }
 
@@ -40,7 +54,13 @@ impl Identity {
 mod tests {
     use super::*;
 
-    fn id(tenant: &str, signal: Signal, key: Option<&str>, bytes: &str, times: &[Option<Nanos>]) -> Option<RequestId> {
+    fn id(
+        tenant: &str,
+        signal: Signal,
+        key: Option<&str>,
+        bytes: &str,
+        times: &[Option<Nanos>],
+    ) -> Option<RequestId> {
         let mut identity = Identity::new(&tenant.parse().unwrap(), signal, key.map(str::as_bytes));
         identity.add_bytes(bytes.as_bytes());
         times.iter().for_each(|&time| identity.add_record(time));
@@ -50,7 +70,10 @@ mod tests {
     #[test]
     fn a_request_needs_a_time_or_a_key_to_have_an_id() {
         let check = |key, times: &[_], expected| {
-            assert_eq!(id("a", Signal::Logs, key, "", times).map(|id| id.newest), expected);
+            assert_eq!(
+                id("a", Signal::Logs, key, "", times).map(|id| id.newest),
+                expected
+            );
         };
         check(None, &[Some(9), Some(3)], Some(Some(9)));
         check(None, &[Some(9), None], Some(Some(9)));
@@ -67,6 +90,9 @@ mod tests {
             id("a", Signal::Logs, Some("x"), "xy", &[Some(1)]),
             id("a", Signal::Logs, Some("x"), "y", &[Some(1)]),
         ];
-        assert_eq!(ids.iter().collect::<std::collections::HashSet<_>>().len(), ids.len());
+        assert_eq!(
+            ids.iter().collect::<std::collections::HashSet<_>>().len(),
+            ids.len()
+        );
     }
 }

@@ -20,7 +20,8 @@ use crate::{
     pressure::Pressure,
 };
 
-/// About 80,000 records, which take a tenth of a second to encode. More would lengthen the wait for an ack.
+/// About 80,000 records, which take a tenth of a second to encode. More would lengthen the wait for
+/// an ack.
 const BATCH_BYTES_MAX: usize = 24 << 20;
 const DECODING_IS_BEHIND: WriteError = WriteError::Overloaded("requests are waiting to be decoded");
 
@@ -67,26 +68,39 @@ impl Ingester {
         };
         // Two at least, since one may be waiting for the memory of those behind it.
         let decoding = Arc::new(CpuPool::new(config.cores.max(2)));
-        Self { cores: config.cores, decoding, copies: Arc::default(), batcher: Arc::new(batcher) }
+        Self {
+            cores: config.cores,
+            decoding,
+            copies: Arc::default(),
+            batcher: Arc::new(batcher),
+        }
     }
 
-    /// Comes before the first byte of a body is read. The caller charges the body to the reservation as it arrives.
+    /// Comes before the first byte of a body is read. The caller charges the body to the
+    /// reservation as it arrives.
     pub fn admit(&self) -> Result<Reservation, WriteError> {
         let (admission, flusher) = (self.find_room(), &self.batcher.flusher);
         // Degraded flushing would not help a node that waits for the bucket or for compaction.
         let is_computing = self.decoding.jobs() + flusher.encoding.jobs() >= self.cores;
-        flusher.pressure.count_request(Instant::now(), admission.is_err() && is_computing);
+        flusher
+            .pressure
+            .count_request(Instant::now(), admission.is_err() && is_computing);
         admission
     }
 
     fn find_room(&self) -> Result<Reservation, WriteError> {
         self.check_room()?;
         self.batcher.flusher.check_room()?;
-        self.batcher.flusher.catalog.clock().map_err(WriteError::unavailable)?;
+        self.batcher
+            .flusher
+            .catalog
+            .clock()
+            .map_err(WriteError::unavailable)?;
         self.batcher.budget.admit()
     }
 
-    /// Stores all the records that `decode` finds, or none. Dropping the future changes nothing but who hears of it.
+    /// Stores all the records that `decode` finds, or none. Dropping the future changes nothing but
+    /// who hears of it.
     pub async fn write(
         &self,
         memory: Reservation,
@@ -95,7 +109,8 @@ impl Ingester {
     ) -> Result<Ack, WriteError> {
         let ingester = self.clone();
         let write = self.batcher.tasks.spawn(async move {
-            // Again, since many requests may have been admitted together, or this one's body may have been slow.
+            // Again, since many requests may have been admitted together, or this one's body may
+            // have been slow.
             ingester.check_room()?;
             let request = ingester.decode(memory, &envelope, decode).await?;
             match Ack::for_nothing_to_store(&request) {
@@ -129,8 +144,17 @@ impl Ingester {
         envelope: &Envelope,
         decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
     ) -> Result<Request, WriteError> {
-        let clock = self.batcher.flusher.catalog.clock().map_err(WriteError::unavailable)?;
-        let identity = Identity::new(&envelope.tenant, envelope.signal, envelope.idempotency_key.as_deref());
+        let clock = self
+            .batcher
+            .flusher
+            .catalog
+            .clock()
+            .map_err(WriteError::unavailable)?;
+        let identity = Identity::new(
+            &envelope.tenant,
+            envelope.signal,
+            envelope.idempotency_key.as_deref(),
+        );
         let signal = envelope.signal;
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);
@@ -139,7 +163,8 @@ impl Ingester {
         };
         let request = self.decoding.run(job).await??;
         for (reason, count) in request.rejections.counts() {
-            metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason).increment(count.into());
+            metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason)
+                .increment(count.into());
         }
         Ok(request)
     }

@@ -1,4 +1,5 @@
-//! Turns one request's records into rows: decides which can be stored, and charges their memory as they come.
+//! Turns one request's records into rows: decides which can be stored, and charges their memory as
+//! they come.
 
 use stratum_catalog::Clock;
 use stratum_format::{Rows, RowsBuilder};
@@ -8,9 +9,11 @@ use crate::{Reservation, WriteError, identity::Identity};
 
 /// Rows are charged this far ahead, so that most records cost no atomic operation.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
-/// A builder's columns double before they can be charged, so a large request is built in parts of about this size.
+/// A builder's columns double before they can be charged, so a large request is built in parts of
+/// about this size.
 const PART_BYTES: usize = 4 << 20;
-/// Rows stay in memory while their file is sorted, built and uploaded. This covers that, and the allocator's slack.
+/// Rows stay in memory while their file is sorted, built and uploaded. This covers that, and the
+/// allocator's slack.
 const FLUSH_FACTOR: usize = 2;
 
 /// Where a decoder puts what it finds. It is used on a thread that may block.
@@ -40,7 +43,12 @@ pub(crate) struct Request {
 }
 
 impl Intake {
-    pub(crate) fn new(signal: Signal, clock: Clock, identity: Identity, memory: Reservation) -> Self {
+    pub(crate) fn new(
+        signal: Signal,
+        clock: Clock,
+        identity: Identity,
+        memory: Reservation,
+    ) -> Self {
         Self {
             signal,
             clock,
@@ -68,13 +76,14 @@ impl Intake {
         self.identity.add_bytes(bytes);
     }
 
-    /// Must come before a record whose origin is not that of the last one, since an origin is read once for its run.
+    /// Must come before a record whose origin is not that of the last one, since an origin is read
+    /// once for its run.
     pub fn change_origin(&mut self) {
         self.builder_has_origin = false;
     }
 
-    /// A `time` of 0, which says that the log states none, is replaced with the time of arrival. Such logs go a
-    /// nanosecond apart, which keeps their order.
+    /// A `time` of 0, which says that the log states none, is replaced with the time of arrival.
+    /// Such logs go a nanosecond apart, which keeps their order.
     pub fn push_log(&mut self, origin: &Origin, log: &mut Log) -> Result<(), WriteError> {
         let stated = stated(log.time);
         log.time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
@@ -84,7 +93,9 @@ impl Intake {
 
     pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
         let stated = stated(span.start);
-        self.push(origin, stated, stated.unwrap_or(0), |builder| builder.push_span(span))
+        self.push(origin, stated, stated.unwrap_or(0), |builder| {
+            builder.push_span(span)
+        })
     }
 
     pub fn reject(&mut self, rejection: Rejection) {
@@ -96,12 +107,26 @@ impl Intake {
         if !self.builder.is_empty() {
             self.end_part();
         }
-        let Self { signal, identity, parts, part_bytes, rejections, mut memory, .. } = self;
+        let Self {
+            signal,
+            identity,
+            parts,
+            part_bytes,
+            rejections,
+            mut memory,
+            ..
+        } = self;
         // A request that fits at all is let through, if need be with the whole budget to itself.
         let bytes = (part_bytes * FLUSH_FACTOR).min(memory.bytes_max());
         memory.expect(0);
         resize_blocking(&mut memory, bytes)?;
-        Ok(Request { signal, id: identity.finish(), parts, rejections, _memory: memory })
+        Ok(Request {
+            signal,
+            id: identity.finish(),
+            parts,
+            rejections,
+            _memory: memory,
+        })
     }
 
     fn push(
@@ -141,7 +166,11 @@ impl Intake {
 }
 
 fn resize_blocking(memory: &mut Reservation, bytes: usize) -> Result<(), WriteError> {
-    if memory.try_resize(bytes) { Ok(()) } else { tokio::runtime::Handle::current().block_on(memory.resize(bytes)) }
+    if memory.try_resize(bytes) {
+        Ok(())
+    } else {
+        tokio::runtime::Handle::current().block_on(memory.resize(bytes))
+    }
 }
 
 /// OTLP's times are unsigned, so one that reads as negative lies beyond the year 2262.
@@ -169,7 +198,10 @@ mod tests {
 
     #[test]
     fn times_are_accepted_from_the_retention_to_a_day_ahead() {
-        let clock = Clock { now: 100 * DAY, oldest_accepted: 70 * DAY };
+        let clock = Clock {
+            now: 100 * DAY,
+            oldest_accepted: 70 * DAY,
+        };
         let check = |time, expected| assert_eq!(judge(stated(time).unwrap(), &clock), expected);
         check(70 * DAY - 1, Err(Rejection::TooOld));
         check(70 * DAY, Ok(()));

@@ -1,9 +1,12 @@
 //! Takes writes in: admit, decode, batch, upload, commit, acknowledge.
 //!
 //! Invariants:
-//! 1. An [`Ack`] follows a durable commit of the request's rows, by this write or by an earlier one (`ack`).
-//! 2. A request with an id is stored once, however many copies arrive and wherever (`identity`, `copies`, `flush`).
-//! 3. All that a write holds is charged to one budget, and overload is refused before it costs CPU (`memory`, `cpu_pool`).
+//! 1. An [`Ack`] follows a durable commit of the request's rows, by this write or by an earlier one
+//!    (`ack`).
+//! 2. A request with an id is stored once, however many copies arrive and wherever (`identity`,
+//!    `copies`, `flush`).
+//! 3. All that a write holds is charged to one budget, and overload is refused before it costs CPU
+//!    (`memory`, `cpu_pool`).
 //!
 //! Nothing here knows a wire format: the caller's decoder fills an [`Intake`].
 

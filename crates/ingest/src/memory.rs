@@ -1,9 +1,10 @@
 //! The memory that writes may hold, from the first byte of a body to the commit.
 //!
-//! A request's size is known only bit by bit, as it is read, decompressed and decoded. New requests are therefore
-//! refused early, which leaves room for those that have already cost some work to finish. When even that room runs out,
-//! one request may wait while the others drain: were all to wait they would deadlock, and were none to, a large request
-//! would never get through a stream of small ones.
+//! A request's size is known only bit by bit, as it is read, decompressed and decoded. New requests
+//! are therefore refused early, which leaves room for those that have already cost some work to
+//! finish. When even that room runs out, one request may wait while the others drain: were all to
+//! wait they would deadlock, and were none to, a large request would never get through a stream of
+//! small ones.
 
 use std::{
     sync::{
@@ -49,7 +50,11 @@ impl Budget {
     pub fn admit(self: &Arc<Self>) -> Result<Reservation, WriteError> {
         let used = self.used.load(SeqCst);
         metrics::gauge!("stratum_ingest_memory_bytes").set(used as f64);
-        let mut reservation = Reservation { budget: self.clone(), bytes: 0, expected_bytes: 0 };
+        let mut reservation = Reservation {
+            budget: self.clone(),
+            bytes: 0,
+            expected_bytes: 0,
+        };
         if used <= self.bytes_max / 4 * 3 && !self.has_waiter() && reservation.try_resize(0) {
             return Ok(reservation);
         }
@@ -57,7 +62,8 @@ impl Budget {
         Err(FULL)
     }
 
-    /// Ends when a request next finds too little room, so that batches can stop waiting for company.
+    /// Ends when a request next finds too little room, so that batches can stop waiting for
+    /// company.
     pub async fn scarcity(&self) {
         if !self.has_waiter() {
             self.scarce.notified().await;
@@ -77,8 +83,9 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    /// Later sizes count as no less than this guess at the request's final need, so that one which would not fit is
-    /// refused before it is decoded. A wild guess is cut down, and never makes a request too large.
+    /// Later sizes count as no less than this guess at the request's final need, so that one which
+    /// would not fit is refused before it is decoded. A wild guess is cut down, and never makes a
+    /// request too large.
     pub fn expect(&mut self, bytes: usize) {
         self.expected_bytes = bytes.min(self.budget.bytes_max / 8);
     }
@@ -91,7 +98,9 @@ impl Reservation {
         let budget = self.budget.clone();
         if bytes > self.bytes_max() {
             let share = budget.peak_bytes_max >> 20;
-            return Err(WriteError::TooLarge(format!("it needs over the {share} MiB that --memory leaves for writes")));
+            return Err(WriteError::TooLarge(format!(
+                "it needs over the {share} MiB that --memory leaves for writes"
+            )));
         }
         let _first = budget.first_in_line.try_acquire().map_err(|_| FULL)?;
         let room = async {
@@ -113,8 +122,17 @@ impl Reservation {
     }
 
     pub(crate) fn try_resize(&mut self, bytes: usize) -> bool {
-        let (budget, bytes) = (&self.budget, bytes.max(self.expected_bytes).saturating_add(REQUEST_BYTES_MIN));
-        let limit = if bytes > budget.bytes_max / 2 { budget.peak_bytes_max } else { budget.bytes_max };
+        let (budget, bytes) = (
+            &self.budget,
+            bytes
+                .max(self.expected_bytes)
+                .saturating_add(REQUEST_BYTES_MIN),
+        );
+        let limit = if bytes > budget.bytes_max / 2 {
+            budget.peak_bytes_max
+        } else {
+            budget.bytes_max
+        };
         let fits = |used: &usize| bytes <= self.bytes || *used <= limit;
         let resize = |used: usize| (used - self.bytes).checked_add(bytes).filter(fits);
         let resized = budget.used.fetch_update(SeqCst, SeqCst, resize).is_ok();
@@ -150,7 +168,10 @@ mod tests {
         let mut held = holding(&budget, 80 * MIB).await;
         assert_eq!(budget.admit().err(), Some(FULL));
         assert_eq!(held.resize(99 * MIB).await, Ok(()));
-        assert!(matches!(held.resize(101 * MIB).await, Err(WriteError::TooLarge(_))));
+        assert!(matches!(
+            held.resize(101 * MIB).await,
+            Err(WriteError::TooLarge(_))
+        ));
         drop(held);
         assert_eq!(budget.used.load(SeqCst), 0);
     }

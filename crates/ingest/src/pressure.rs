@@ -1,7 +1,8 @@
 //! Decides when flushes are degraded: written without bloom filters.
 //!
-//! Refusing costs the processor something too, so a swamped node would store less than a merely busy one. It makes up for
-//! that by leaving work to compaction: a record that is slow to find for a while is worth more than one turned away.
+//! Refusing costs the processor something too, so a swamped node would store less than a merely
+//! busy one. It makes up for that by leaving work to compaction: a record that is slow to find for
+//! a while is worth more than one turned away.
 
 use std::time::Duration;
 
@@ -43,13 +44,21 @@ impl Pressure {
 
 impl Period {
     fn begin(now: Instant, follows_a_swamped_one: bool) -> Self {
-        Self { began: now, requests: 0, crowded_out: 0, follows_a_swamped_one }
+        Self {
+            began: now,
+            requests: 0,
+            crowded_out: 0,
+            follows_a_swamped_one,
+        }
     }
 
     fn advance(&mut self, now: Instant) {
         let age = now - self.began;
         if age >= PERIOD {
-            *self = Self::begin(now, age < 2 * PERIOD && 2 * self.crowded_out > self.requests);
+            *self = Self::begin(
+                now,
+                age < 2 * PERIOD && 2 * self.crowded_out > self.requests,
+            );
         }
     }
 }
@@ -66,7 +75,11 @@ mod tests {
             (0..10).for_each(|request| pressure.count_request(now, request < crowded_out));
             now += PERIOD;
         }
-        assert_eq!(pressure.calls_for_degraded_flush(now + silence), expected, "{seconds:?}");
+        assert_eq!(
+            pressure.calls_for_degraded_flush(now + silence),
+            expected,
+            "{seconds:?}"
+        );
     }
 
     #[test]

@@ -10,7 +10,8 @@ use futures::{StreamExt, future::join_all};
 use stratum_catalog::{Catalog, Settings};
 use stratum_format::{Footer, KeyClass, RowsBuilder};
 use stratum_model::{
-    DAY, Entry, Kind, Log, Nanos, Origin, Part, Rejection, Signal, Span, SpanId, Tenant, TimeRange, TraceId,
+    DAY, Entry, Kind, Log, Nanos, Origin, Part, Rejection, Signal, Span, SpanId, Tenant, TimeRange,
+    TraceId,
 };
 use stratum_store::{
     Store,
@@ -44,15 +45,33 @@ impl Cluster {
     }
 
     async fn with(new_store: Settings) -> Self {
-        let config = stratum_catalog::Config { new_store, ..Default::default() };
-        let catalog = Catalog::start(Store::in_memory(), config, Default::default()).await.unwrap();
+        let config = stratum_catalog::Config {
+            new_store,
+            ..Default::default()
+        };
+        let catalog = Catalog::start(Store::in_memory(), config, Default::default())
+            .await
+            .unwrap();
         catalog.ready().await;
-        Self { now: catalog.clock().unwrap().now, catalog, bucket: Arc::default() }
+        Self {
+            now: catalog.clock().unwrap().now,
+            catalog,
+            bucket: Arc::default(),
+        }
     }
 
     fn ingester(&self, flush_interval: Duration) -> Ingester {
-        let config = Config { flush_interval, memory_bytes: 16 << 20, peak_memory_bytes: 0, cores: 2 };
-        Ingester::new(self.catalog.clone(), Store::from_object_store(self.bucket.clone()), config)
+        let config = Config {
+            flush_interval,
+            memory_bytes: 16 << 20,
+            peak_memory_bytes: 0,
+            cores: 2,
+        };
+        Ingester::new(
+            self.catalog.clone(),
+            Store::from_object_store(self.bucket.clone()),
+            config,
+        )
     }
 
     fn flusher(&self) -> Flusher {
@@ -69,15 +88,39 @@ impl Cluster {
     fn member(&self) -> (Member, PendingAnswer) {
         let identity = Identity::new(&Tenant::default(), Signal::Logs, None);
         let memory = Budget::new(16 << 20, 0).admit().unwrap();
-        let mut intake = Intake::new(Signal::Logs, self.catalog.clock().unwrap(), identity, memory);
-        intake.push_log(&Origin::default(), &mut Log { body: "a".into(), ..Log::default() }).unwrap();
+        let mut intake = Intake::new(
+            Signal::Logs,
+            self.catalog.clock().unwrap(),
+            identity,
+            memory,
+        );
+        intake
+            .push_log(
+                &Origin::default(),
+                &mut Log {
+                    body: "a".into(),
+                    ..Log::default()
+                },
+            )
+            .unwrap();
         let (reply, promise) = Arc::<Copies>::default().enter(None);
-        (Member { request: intake.finish().unwrap(), promise: promise.unwrap() }, reply)
+        (
+            Member {
+                request: intake.finish().unwrap(),
+                promise: promise.unwrap(),
+            },
+            reply,
+        )
     }
 
     /// Files and rows.
     async fn stored(&self) -> (u64, u64) {
-        let totals = self.catalog.snapshot(None).await.unwrap().totals(&Tenant::default());
+        let totals = self
+            .catalog
+            .snapshot(None)
+            .await
+            .unwrap()
+            .totals(&Tenant::default());
         (totals.files, totals.rows)
     }
 }
@@ -88,14 +131,25 @@ async fn write(ingester: &Ingester, body: &str, times: &[Nanos]) -> Result<Ack, 
     let decode = move |intake: &mut Intake| {
         intake.identify(body.as_bytes());
         times.iter().try_for_each(|&time| {
-            intake.push_log(&Origin::default(), &mut Log { time, body: (&*body).into(), ..Log::default() })
+            intake.push_log(
+                &Origin::default(),
+                &mut Log {
+                    time,
+                    body: (&*body).into(),
+                    ..Log::default()
+                },
+            )
         })
     };
     ingester.write(ingester.admit()?, envelope(), decode).await
 }
 
 fn envelope() -> Envelope {
-    Envelope { tenant: Tenant::default(), signal: Signal::Logs, idempotency_key: None }
+    Envelope {
+        tenant: Tenant::default(),
+        signal: Signal::Logs,
+        idempotency_key: None,
+    }
 }
 
 async fn write_all(ingester: &Ingester, bodies: &[&str], time: Nanos) {
@@ -112,7 +166,10 @@ async fn copies_are_stored_once_on_any_node() {
     write_all(&first, &["a", "b", "a"], cluster.now).await;
     write_all(&first, &["b"], cluster.now).await;
     assert_eq!(cluster.stored().await.1, 2);
-    tokio::join!(write_all(&second, &["a", "c", "d"], cluster.now), write_all(&third, &["d", "b", "e"], cluster.now));
+    tokio::join!(
+        write_all(&second, &["a", "c", "d"], cluster.now),
+        write_all(&third, &["d", "b", "e"], cluster.now)
+    );
     assert_eq!(cluster.stored().await.1, 5);
 }
 
@@ -122,7 +179,13 @@ async fn only_a_request_without_any_time_is_never_a_retry() {
     for _ in 0..2 {
         let ingester = cluster.ingester(Duration::ZERO);
         write(&ingester, "unstamped", &[0]).await.unwrap();
-        let mixed = write(&ingester, "mixed", &[0, cluster.now - 31 * DAY, cluster.now + 2 * DAY]).await.unwrap();
+        let mixed = write(
+            &ingester,
+            "mixed",
+            &[0, cluster.now - 31 * DAY, cluster.now + 2 * DAY],
+        )
+        .await
+        .unwrap();
         let reasons = "records not stored: 1 older than the retention, 1 over a day in the future";
         assert_eq!(mixed.rejections().to_string(), reasons);
     }
@@ -136,7 +199,10 @@ async fn a_retry_hears_the_verdict_of_the_attempt_that_was_stored() {
     for is_first in [true, false] {
         let (ingester, time) = (cluster.ingester(Duration::ZERO), cluster.now);
         let decode = move |intake: &mut Intake| {
-            let mut log = Log { time, ..Log::default() };
+            let mut log = Log {
+                time,
+                ..Log::default()
+            };
             if is_first {
                 intake.reject(Rejection::TooNew);
             } else {
@@ -144,8 +210,14 @@ async fn a_retry_hears_the_verdict_of_the_attempt_that_was_stored() {
             }
             intake.push_log(&Origin::default(), &mut log)
         };
-        let ack = ingester.write(ingester.admit().unwrap(), envelope(), decode).await.unwrap();
-        assert_eq!(ack.rejections().to_string(), "records not stored: 1 over a day in the future");
+        let ack = ingester
+            .write(ingester.admit().unwrap(), envelope(), decode)
+            .await
+            .unwrap();
+        assert_eq!(
+            ack.rejections().to_string(),
+            "records not stored: 1 over a day in the future"
+        );
     }
     assert_eq!(cluster.stored().await, (1, 1));
 }
@@ -155,13 +227,22 @@ async fn a_request_that_fails_halfway_stores_nothing() {
     let cluster = Cluster::new().await;
     let ingester = cluster.ingester(Duration::ZERO);
     let decode = |intake: &mut Intake| {
-        intake.push_log(&Origin::default(), &mut Log::default()).and(Err(WriteError::Malformed("".into())))
+        intake
+            .push_log(&Origin::default(), &mut Log::default())
+            .and(Err(WriteError::Malformed("".into())))
     };
-    assert!(ingester.write(ingester.admit().unwrap(), envelope(), decode).await.is_err());
+    assert!(
+        ingester
+            .write(ingester.admit().unwrap(), envelope(), decode)
+            .await
+            .is_err()
+    );
     let endless = |intake: &mut Intake| loop {
         intake.push_log(&Origin::default(), &mut Log::default())?;
     };
-    let answer = ingester.write(ingester.admit().unwrap(), envelope(), endless).await;
+    let answer = ingester
+        .write(ingester.admit().unwrap(), envelope(), endless)
+        .await;
     assert!(matches!(answer, Err(WriteError::TooLarge(_))), "{answer:?}");
     write_all(&ingester, &["a"], cluster.now).await;
     assert_eq!(cluster.stored().await, (1, 1));
@@ -172,7 +253,10 @@ async fn an_outage_is_a_refusal_that_a_retry_cures() {
     let cluster = Cluster::new().await;
     let ingester = cluster.ingester(Duration::ZERO);
     cluster.bucket.inject([Fault::Error; 1000]);
-    assert!(matches!(write(&ingester, "a", &[cluster.now]).await, Err(WriteError::Unavailable(_))));
+    assert!(matches!(
+        write(&ingester, "a", &[cluster.now]).await,
+        Err(WriteError::Unavailable(_))
+    ));
     assert_eq!(cluster.stored().await, (0, 0));
     cluster.bucket.inject([]);
     write_all(&ingester, &["a"], cluster.now).await;
@@ -182,20 +266,41 @@ async fn an_outage_is_a_refusal_that_a_retry_cures() {
 #[tokio::test(start_paused = true)]
 async fn a_file_that_took_too_long_to_be_committed_is_uploaded_again() {
     let brief = Duration::from_secs(1);
-    let settings =
-        Settings { snapshot_lifetime: brief, query_timeout_max: brief, stale_limit: brief, ..Settings::default() };
+    let settings = Settings {
+        snapshot_lifetime: brief,
+        query_timeout_max: brief,
+        stale_limit: brief,
+        ..Settings::default()
+    };
     let cluster = Cluster::with(settings).await;
     // The upload gets through after 16 seconds, and such a store allows 10.
-    cluster.bucket.inject([Fault::Hang, Fault::Hang, Fault::Hang, Fault::Delay(Duration::from_secs(8))]);
+    cluster.bucket.inject([
+        Fault::Hang,
+        Fault::Hang,
+        Fault::Hang,
+        Fault::Delay(Duration::from_secs(8)),
+    ]);
     write_all(&cluster.ingester(Duration::ZERO), &["a"], cluster.now).await;
     assert_eq!(cluster.stored().await, (1, 1));
-    assert_eq!(Store::from_object_store(cluster.bucket.clone()).list(Kind::Data).count().await, 2);
+    assert_eq!(
+        Store::from_object_store(cluster.bucket.clone())
+            .list(Kind::Data)
+            .count()
+            .await,
+        2
+    );
 }
 
 #[tokio::test]
 async fn a_large_batch_does_not_wait() {
     let cluster = Cluster::new().await;
-    write(&cluster.ingester(NEVER), &"x".repeat(1000), &[cluster.now; 2000]).await.unwrap();
+    write(
+        &cluster.ingester(NEVER),
+        &"x".repeat(1000),
+        &[cluster.now; 2000],
+    )
+    .await
+    .unwrap();
     assert_eq!(cluster.stored().await, (1, 2000));
 }
 
@@ -203,11 +308,18 @@ async fn a_large_batch_does_not_wait() {
 async fn a_drain_flushes_in_one_file_even_what_clients_have_left() {
     let cluster = Cluster::new().await;
     let ingester = cluster.ingester(NEVER);
-    let abandoned = tokio::time::timeout(Duration::from_secs(1), write_all(&ingester, &["a", "b"], cluster.now)).await;
+    let abandoned = tokio::time::timeout(
+        Duration::from_secs(1),
+        write_all(&ingester, &["a", "b"], cluster.now),
+    )
+    .await;
     assert!(abandoned.is_err());
     ingester.drain().await;
     assert_eq!(cluster.stored().await, (1, 2));
-    assert!(matches!(write(&ingester, "c", &[cluster.now]).await, Err(WriteError::Unavailable(_))));
+    assert!(matches!(
+        write(&ingester, "c", &[cluster.now]).await,
+        Err(WriteError::Unavailable(_))
+    ));
 }
 
 #[tokio::test]
@@ -217,7 +329,10 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
     let ingester = cluster.ingester(Duration::ZERO);
     let admitted = ingester.admit().unwrap();
     let file = |_| Entry {
-        object: cluster.catalog.new_object(&Tenant::default(), Kind::Data).unwrap(),
+        object: cluster
+            .catalog
+            .new_object(&Tenant::default(), Kind::Data)
+            .unwrap(),
         signal: Signal::Logs,
         bytes: 100,
         rows: 1,
@@ -228,20 +343,40 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         covered: false,
         footer: Default::default(),
     };
-    cluster.catalog.swap(Vec::new(), (0..FILES).map(file).collect()).await.unwrap();
+    cluster
+        .catalog
+        .swap(Vec::new(), (0..FILES).map(file).collect())
+        .await
+        .unwrap();
 
     let refusal = Some(WriteError::Overloaded("compaction has fallen behind"));
-    let mut log = Log { time: cluster.now, ..Log::default() };
+    let mut log = Log {
+        time: cluster.now,
+        ..Log::default()
+    };
     let decode = move |intake: &mut Intake| intake.push_log(&Origin::default(), &mut log);
-    assert_eq!(ingester.write(admitted, envelope(), decode.clone()).await.err(), refusal, "at its commit");
+    assert_eq!(
+        ingester
+            .write(admitted, envelope(), decode.clone())
+            .await
+            .err(),
+        refusal,
+        "at its commit"
+    );
     assert_eq!(cluster.stored().await, (FILES, FILES));
     assert_eq!(ingester.admit().err(), refusal, "before its body is read");
 
     let snapshot = cluster.catalog.snapshot(None).await.unwrap();
-    let two = snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL).take(2).collect();
+    let two = snapshot
+        .entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL)
+        .take(2)
+        .collect();
     cluster.catalog.swap(two, Vec::new()).await.unwrap();
     assert_eq!(cluster.stored().await.1, FILES - 2);
-    ingester.write(ingester.admit().unwrap(), envelope(), decode).await.unwrap();
+    ingester
+        .write(ingester.admit().unwrap(), envelope(), decode)
+        .await
+        .unwrap();
     assert_eq!(cluster.stored().await.1, FILES - 1);
 }
 
@@ -253,7 +388,9 @@ async fn has_filters_after_refusals(busy_cores: usize) -> bool {
     for _ in 0..busy_cores {
         let (ingester, gate, memory) = (ingester.clone(), gate.clone(), ingester.admit().unwrap());
         let decode = move |_: &mut Intake| Ok(_ = gate.wait());
-        writes.push(tokio::spawn(async move { ingester.write(memory, envelope(), decode).await }));
+        writes.push(tokio::spawn(async move {
+            ingester.write(memory, envelope(), decode).await
+        }));
     }
     let mut hoard = ingester.admit().unwrap();
     hoard.resize(13 << 20).await.unwrap();
@@ -268,10 +405,20 @@ async fn has_filters_after_refusals(busy_cores: usize) -> bool {
     write_all(&ingester, &["a"], cluster.now).await;
 
     let snapshot = cluster.catalog.snapshot(None).await.unwrap();
-    let file = snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL).next().unwrap();
-    let bytes = cluster.flusher().store.get(&file.object, file.bytes).await.unwrap();
+    let file = snapshot
+        .entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL)
+        .next()
+        .unwrap();
+    let bytes = cluster
+        .flusher()
+        .store
+        .get(&file.object, file.bytes)
+        .await
+        .unwrap();
     let Range { start, end } = file.footer.range();
-    Footer::decode(&file, &bytes[start as usize..end as usize]).unwrap().filters(KeyClass::Id)
+    Footer::decode(&file, &bytes[start as usize..end as usize])
+        .unwrap()
+        .filters(KeyClass::Id)
 }
 
 #[tokio::test(start_paused = true)]
@@ -286,12 +433,21 @@ async fn a_request_that_breaks_the_encoder_fails_alone() {
     let (mut members, replies): (Vec<_>, Vec<_>) = (0..5).map(|_| cluster.member()).unzip();
     // A span among logs has no body to copy, and the encoder panics.
     let mut spans = RowsBuilder::new(Signal::Spans);
-    spans.push_span(&Span { start: cluster.now, ..Span::new(TraceId([1; 16]), SpanId([1; 8])) });
+    spans.push_span(&Span {
+        start: cluster.now,
+        ..Span::new(TraceId([1; 16]), SpanId([1; 8]))
+    });
     members[3].request.parts.push(spans.finish());
 
     cluster.flusher().flush(&Tenant::default(), members).await;
     let answers = join_all(replies.into_iter().map(PendingAnswer::wait)).await;
-    assert!(matches!(answers[..], [Ok(_), Ok(_), Ok(_), Err(WriteError::Unavailable(_)), Ok(_)]), "{answers:?}");
+    assert!(
+        matches!(
+            answers[..],
+            [Ok(_), Ok(_), Ok(_), Err(WriteError::Unavailable(_)), Ok(_)]
+        ),
+        "{answers:?}"
+    );
     assert_eq!(cluster.stored().await, (3, 4));
 }
 
@@ -311,7 +467,8 @@ async fn a_request_that_comes_as_its_batch_closes_is_stored_in_that_or_the_next(
     });
     batcher.draining.cancel();
     for _ in 0..ROUNDS {
-        // The first finds the last round's batch closed. The second joins one that is about to close.
+        // The first finds the last round's batch closed. The second joins one that is about to
+        // close.
         let answers = [cluster.member(), cluster.member()].map(|(member, reply)| {
             batcher.add(Tenant::default(), member);
             reply.wait()

@@ -45,8 +45,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let [interrupt, terminate, hangup] =
-        [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
+    let [interrupt, terminate, hangup] = [
+        SignalKind::interrupt(),
+        SignalKind::terminate(),
+        SignalKind::hangup(),
+    ]
+    .map(signal);
     let (mut interrupt, mut terminate, mut hangup) = (interrupt?, terminate?, hangup?);
     // Dropping `show` kills the nodes and deletes their folders.
     tokio::select! {
@@ -61,14 +65,31 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn show(args: Args) -> anyhow::Result<()> {
     let objects = TempDir::with_prefix("stratum-demo-")?;
-    let s3 = s3::Server::start(s3::Config { dir: Some(objects.path().into()), ..s3::Config::default() })?;
-    println!("Started an S3 stand-in at {}, as slow as the real one: 30 ms a GET, 150 ms at p99.", s3.endpoint());
+    let s3 = s3::Server::start(s3::Config {
+        dir: Some(objects.path().into()),
+        ..s3::Config::default()
+    })?;
+    println!(
+        "Started an S3 stand-in at {}, as slow as the real one: 30 ms a GET, 150 ms at p99.",
+        s3.endpoint()
+    );
 
-    let binary = args.binary.map_or_else(|| std::env::current_exe().map(|own| own.with_file_name("stratum")), Ok)?;
-    let spec = NodeSpec::new("all").flag("memory", "4GiB").flag("cache-size", "1GiB");
-    let specs = (0..args.nodes).map(|index| NodeSpec { usual_ports: index == 0 && !args.any_ports, ..spec.clone() });
+    let binary = args.binary.map_or_else(
+        || std::env::current_exe().map(|own| own.with_file_name("stratum")),
+        Ok,
+    )?;
+    let spec = NodeSpec::new("all")
+        .flag("memory", "4GiB")
+        .flag("cache-size", "1GiB");
+    let specs = (0..args.nodes).map(|index| NodeSpec {
+        usual_ports: index == 0 && !args.any_ports,
+        ..spec.clone()
+    });
     let mut cluster = Cluster::start(binary, Store::s3(s3.endpoint()), specs).await?;
-    println!("Started {} nodes. Loading 14 days of Kestrel Pay, a made-up company with 3,000 services.", args.nodes);
+    println!(
+        "Started {} nodes. Loading 14 days of Kestrel Pay, a made-up company with 3,000 services.",
+        args.nodes
+    );
 
     let (fleet, directions) = (cluster.fleet("all"), directions(&cluster));
     let tour = async {
@@ -77,7 +98,10 @@ async fn show(args: Args) -> anyhow::Result<()> {
         load::load(&exporter, &history).await?;
         wait_for_compaction(&fleet).await?;
 
-        let (live, ledger) = (Stream::live(SEED, args.rate, kestrel::now()), Ledger::default());
+        let (live, ledger) = (
+            Stream::live(SEED, args.rate, kestrel::now()),
+            Ledger::default(),
+        );
         let stop = CancellationToken::new();
         let present = async {
             show_queries(&fleet, &history).await?;
@@ -102,8 +126,14 @@ async fn watch_nodes(cluster: &mut Cluster) -> anyhow::Result<()> {
     while !cluster.nodes.is_empty() {
         cluster.nodes.retain_mut(|node| {
             let exit = node.exit_status();
-            exit.inspect(|status| eprintln!("{}The node at {} ended ({status}).", node.log_tail(), node.http()))
-                .is_none()
+            exit.inspect(|status| {
+                eprintln!(
+                    "{}The node at {} ended ({status}).",
+                    node.log_tail(),
+                    node.http()
+                )
+            })
+            .is_none()
         });
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
@@ -113,7 +143,10 @@ async fn watch_nodes(cluster: &mut Cluster) -> anyhow::Result<()> {
 async fn wait_for_compaction(fleet: &Fleet) -> anyhow::Result<()> {
     let (spinner, started) = (ProgressBar::new_spinner(), Instant::now());
     while started.elapsed() < COMPACTION_WAIT_MAX {
-        let backlog = fleet.retry(|client| client.status()).await?.compaction_backlog;
+        let backlog = fleet
+            .retry(|client| client.status())
+            .await?
+            .compaction_backlog;
         if backlog == 0 {
             break;
         }
@@ -133,23 +166,41 @@ async fn show_queries(fleet: &Fleet, history: &Stream) -> anyhow::Result<()> {
         ByteSize(status.bytes)
     );
     let cost = |started: Instant, requests: u64, bytes: u64| {
-        let (ms, percent) = (started.elapsed().as_millis(), 100.0 * bytes as f64 / status.bytes.max(1) as f64);
-        format!("{ms} ms, {requests} requests, {} read: {percent:.2}% of the store", ByteSize(bytes))
+        let (ms, percent) = (
+            started.elapsed().as_millis(),
+            100.0 * bytes as f64 / status.bytes.max(1) as f64,
+        );
+        format!(
+            "{ms} ms, {requests} requests, {} read: {percent:.2}% of the store",
+            ByteSize(bytes)
+        )
     };
 
     let id = old_trace(history).context("the history holds no trace: raise --records")?;
     println!("\nOne trace by its id, anywhere in 14 days:\n  GET /api/traces/{id}");
     let started = Instant::now();
     let found = fleet.retry(|client| client.trace(&id)).await?;
-    let spans = found.body["data"][0]["spans"].as_array().map_or(0, Vec::len);
-    println!("    {spans} spans\n  {}", cost(started, found.requests, found.bytes_read));
+    let spans = found.body["data"][0]["spans"]
+        .as_array()
+        .map_or(0, Vec::len);
+    println!(
+        "    {spans} spans\n  {}",
+        cost(started, found.requests, found.bytes_read)
+    );
 
-    println!("\nErrors by service over 24 hours:\n  {}", ERRORS_BY_SERVICE.replace(" WHERE", "\n  WHERE"));
+    println!(
+        "\nErrors by service over 24 hours:\n  {}",
+        ERRORS_BY_SERVICE.replace(" WHERE", "\n  WHERE")
+    );
     let started = Instant::now();
     let answer = fleet.sql(ERRORS_BY_SERVICE).await?;
     let errors_cost = cost(started, answer.stats.requests, answer.stats.bytes_read);
     for row in &answer.rows {
-        println!("    {:<28} {:>7}", row[0].as_str().unwrap_or_default(), row[1].to_string());
+        println!(
+            "    {:<28} {:>7}",
+            row[0].as_str().unwrap_or_default(),
+            row[1].to_string()
+        );
     }
     println!("  {errors_cost}");
     Ok(())
@@ -158,14 +209,24 @@ async fn show_queries(fleet: &Fleet, history: &Stream) -> anyhow::Result<()> {
 /// The largest trace of the first slice.
 fn old_trace(history: &Stream) -> Option<String> {
     let records = history.slice(0).records;
-    let spans = records.iter().filter(|record| record.signal() == Signal::Spans);
-    Some(format!("{:032x}", spans.max_by_key(|span| span.trace.len())?.trace_id()?))
+    let spans = records
+        .iter()
+        .filter(|record| record.signal() == Signal::Spans);
+    Some(format!(
+        "{:032x}",
+        spans.max_by_key(|span| span.trace.len())?.trace_id()?
+    ))
 }
 
 fn directions(cluster: &Cluster) -> String {
     let (http, grpc) = (cluster.nodes[0].http(), cluster.nodes[0].grpc());
     let node = |node: &Node| format!("{} (pid {})", node.http(), node.pid().unwrap_or_default());
-    let nodes = cluster.nodes.iter().map(node).collect::<Vec<_>>().join(", ");
+    let nodes = cluster
+        .nodes
+        .iter()
+        .map(node)
+        .collect::<Vec<_>>()
+        .join(", ");
     format!(
         r#"
 Browser    http://{http}

@@ -22,14 +22,31 @@ impl Usage {
         const TICKS_PER_SECOND: f64 = 100.0;
         let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        // The program's name comes second and may hold anything, so count from its end: utime and stime are 14th and 15th.
-        let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2).flat_map(str::parse::<f64>);
+        // The program's name comes second and may hold anything, so count from its end: utime and
+        // stime are 14th and 15th.
+        let ticks = stat
+            .rsplit_once(')')?
+            .1
+            .split_whitespace()
+            .skip(11)
+            .take(2)
+            .flat_map(str::parse::<f64>);
         let bytes = |field: &str| {
-            let kib = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next()?.parse().ok());
+            let kib = status.lines().find_map(|line| {
+                line.strip_prefix(field)?
+                    .split_whitespace()
+                    .next()?
+                    .parse()
+                    .ok()
+            });
             kib.unwrap_or(0_u64) * 1024
         };
         let cpu_seconds = ticks.sum::<f64>() / TICKS_PER_SECOND;
-        Some(Self { cpu_seconds, rss_bytes: bytes("VmRSS:"), peak_rss_bytes: bytes("VmHWM:") })
+        Some(Self {
+            cpu_seconds,
+            rss_bytes: bytes("VmRSS:"),
+            peak_rss_bytes: bytes("VmHWM:"),
+        })
     }
 }
 
@@ -53,14 +70,21 @@ impl Process {
             }
             Ok(())
         };
-        #[expect(unsafe_code, reason = "only the child itself can ask to die with its parent")]
+        #[expect(
+            unsafe_code,
+            reason = "only the child itself can ask to die with its parent"
+        )]
         // SAFETY: `prepare` makes two system calls, and neither allocates nor locks.
         unsafe {
             command.pre_exec(prepare);
         }
-        // A group of its own keeps the terminal's Ctrl-C for the parent, which decides how its children end.
+        // A group of its own keeps the terminal's Ctrl-C for the parent, which decides how its
+        // children end.
         command.process_group(0);
-        Ok(Self { child: spawn_from_lasting_thread(command)?, exit: None })
+        Ok(Self {
+            child: spawn_from_lasting_thread(command)?,
+            exit: None,
+        })
     }
 
     pub fn pid(&self) -> Option<u32> {
@@ -86,12 +110,16 @@ impl Drop for Process {
     }
 }
 
-/// The "parent" whose death kills a child is the thread that forked it, and the caller's thread may end at any time.
+/// The "parent" whose death kills a child is the thread that forked it, and the caller's thread may
+/// end at any time.
 fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
     type Job = (Command, mpsc::Sender<io::Result<Child>>);
     static SPAWNER: LazyLock<mpsc::SyncSender<Job>> = LazyLock::new(|| {
         let (sender, jobs) = mpsc::sync_channel::<Job>(0);
-        std::thread::spawn(|| jobs.into_iter().for_each(|(mut command, reply)| drop(reply.send(command.spawn()))));
+        std::thread::spawn(|| {
+            jobs.into_iter()
+                .for_each(|(mut command, reply)| drop(reply.send(command.spawn())))
+        });
         sender
     });
     let (reply, child) = mpsc::channel();
@@ -107,7 +135,10 @@ mod tests {
     fn a_child_outlives_its_thread_but_not_its_handle() {
         let mut command = Command::new("sleep");
         command.arg("600");
-        let mut process = std::thread::spawn(|| Process::spawn(command, &[])).join().unwrap().unwrap();
+        let mut process = std::thread::spawn(|| Process::spawn(command, &[]))
+            .join()
+            .unwrap()
+            .unwrap();
         std::thread::sleep(std::time::Duration::from_millis(100));
         assert_eq!(process.exit_status(), None);
         let pid = process.pid().unwrap();

@@ -20,7 +20,8 @@ pub struct Entry {
     pub part: Part,
     /// How many merges lie behind it: 0 for a file that an ingester flushed.
     pub merges: u8,
-    /// For data: whether its rows are in the indexes and rollups of the same snapshot. Those hold no other rows.
+    /// For data: whether its rows are in the indexes and rollups of the same snapshot. Those hold
+    /// no other rows.
     pub covered: bool,
     /// Where the object's table of contents is.
     pub footer: Extent,
@@ -33,8 +34,8 @@ impl Entry {
     }
 }
 
-/// Which share of an index or a rollup an object holds, once one object is too small for all: a range of the index's
-/// keys, or of the rollup's grains. Both bounds are included.
+/// Which share of an index or a rollup an object holds, once one object is too small for all: a
+/// range of the index's keys, or of the rollup's grains. Both bounds are included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Part {
     pub min: u32,
@@ -42,7 +43,10 @@ pub struct Part {
 }
 
 impl Part {
-    pub const WHOLE: Self = Self { min: 0, max: u32::MAX };
+    pub const WHOLE: Self = Self {
+        min: 0,
+        max: u32::MAX,
+    };
 
     pub fn contains(self, position: u32) -> bool {
         self.min <= position && position <= self.max
@@ -56,8 +60,13 @@ impl Part {
     /// Up to `count` parts of equal size, in order.
     pub fn divide(self, count: u32) -> impl Iterator<Item = Self> {
         let size = u64::from(self.max - self.min) / u64::from(count) + 1;
-        let part = move |min: u64| Self { min: min as u32, max: (min + size - 1).min(self.max.into()) as u32 };
-        (u64::from(self.min)..=u64::from(self.max)).step_by(size as usize).map(part)
+        let part = move |min: u64| Self {
+            min: min as u32,
+            max: (min + size - 1).min(self.max.into()) as u32,
+        };
+        (u64::from(self.min)..=u64::from(self.max))
+            .step_by(size as usize)
+            .map(part)
     }
 }
 
@@ -74,14 +83,19 @@ impl ServiceRange {
     const BYTES_MAX: usize = 48;
 
     pub fn new(min: &str, max: &str) -> Self {
-        Self { min: Self::cut(min).into(), max: Self::cut(max).into() }
+        Self {
+            min: Self::cut(min).into(),
+            max: Self::cut(max).into(),
+        }
     }
 
     pub fn may_contain(&self, service: &str) -> bool {
         let service = Self::cut(service);
-        // Cutting at a character can leave a name up to three bytes shorter than its neighbour, so compare prefixes.
+        // Cutting at a character can leave a name up to three bytes shorter than its neighbour, so
+        // compare prefixes.
         (*self.min <= *service || self.min.starts_with(service))
-            && (*service <= *self.max || self.max.len() + 3 >= Self::BYTES_MAX && service.starts_with(&*self.max))
+            && (*service <= *self.max
+                || self.max.len() + 3 >= Self::BYTES_MAX && service.starts_with(&*self.max))
     }
 
     /// For comparing ranges with each other. To test a name, use [`Self::may_contain`].

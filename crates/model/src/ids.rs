@@ -32,9 +32,15 @@ impl FromStr for Tenant {
     type Err = InvalidTenant;
 
     fn from_str(name: &str) -> Result<Self, InvalidTenant> {
-        let allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-' || byte == b'_';
+        let allowed = |byte: u8| {
+            byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-' || byte == b'_'
+        };
         let valid = (1..=64).contains(&name.len()) && name.bytes().all(allowed);
-        if valid { Ok(Self(name.into())) } else { Err(InvalidTenant(name.to_owned())) }
+        if valid {
+            Ok(Self(name.into()))
+        } else {
+            Err(InvalidTenant(name.to_owned()))
+        }
     }
 }
 
@@ -59,7 +65,9 @@ impl fmt::Display for Tenant {
 }
 
 /// A state of the catalog. Every commit makes the next one; clients know it as `snapshot`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Version(pub u64);
 
 impl fmt::Display for Version {
@@ -68,11 +76,12 @@ impl fmt::Display for Version {
     }
 }
 
-/// What makes a resent request the same request. It depends on the request alone, never on the node or its clock.
+/// What makes a resent request the same request. It depends on the request alone, never on the node
+/// or its clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId {
-    /// The newest time that any record states, however absurd; `None` if none states one. It keeps the look-ups of
-    /// fresh requests on recent keys, and tells when the id may be forgotten.
+    /// The newest time that any record states, however absurd; `None` if none states one. It keeps
+    /// the look-ups of fresh requests on recent keys, and tells when the id may be forgotten.
     pub newest: Option<Nanos>,
     /// A cryptographic hash of the tenant, signal, idempotency key and decompressed bytes.
     pub hash: [u8; 16],

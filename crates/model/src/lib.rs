@@ -15,7 +15,8 @@ pub use entry::{Entry, Part, ServiceRange};
 pub use ids::{InvalidTenant, RequestId, SpanId, Tenant, TraceId, Version};
 pub use object::{Extent, Kind, ObjectName, checksum};
 pub use record::{
-    EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, StoredSpan, UNKNOWN_SERVICE,
+    EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, StoredSpan,
+    UNKNOWN_SERVICE,
 };
 pub use rejection::{Receipt, Rejection, Rejections};
 pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges, nanos};

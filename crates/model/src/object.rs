@@ -39,8 +39,8 @@ impl Kind {
 pub struct ObjectName {
     pub tenant: Tenant,
     pub kind: Kind,
-    /// A version that the writer had seen before it uploaded. Once the commit floor passes it, the object can no longer
-    /// be committed, which is what makes an orphan safe to delete.
+    /// A version that the writer had seen before it uploaded. Once the commit floor passes it, the
+    /// object can no longer be committed, which is what makes an orphan safe to delete.
     pub began: Version,
     /// Drawn at random.
     pub unique: u64,
@@ -49,7 +49,8 @@ pub struct ObjectName {
 impl ObjectName {
     /// The inverse of `Display`. `None` for a path that Stratum would not have written.
     pub fn parse(path: &str) -> Option<Self> {
-        let [folder, _spread, tenant, file] = path.split('/').collect::<Vec<_>>().try_into().ok()?;
+        let [folder, _spread, tenant, file] =
+            path.split('/').collect::<Vec<_>>().try_into().ok()?;
         let (began, unique) = file.split_once('.')?.0.split_once('-')?;
         let name = Self {
             tenant: tenant.parse().ok()?,
@@ -63,15 +64,28 @@ impl ObjectName {
 
 impl fmt::Display for ObjectName {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { tenant, kind, began, unique } = self;
+        let Self {
+            tenant,
+            kind,
+            began,
+            unique,
+        } = self;
         // S3 limits requests by prefix, so names are spread over 64 of them.
         let spread = unique % 64;
-        write!(formatter, "{}/{spread:02x}/{tenant}/{began}-{unique:016x}.{}", kind.folder(), kind.extension())
+        write!(
+            formatter,
+            "{}/{spread:02x}/{tenant}/{began}-{unique:016x}.{}",
+            kind.folder(),
+            kind.extension()
+        )
     }
 }
 
-/// A range of an object with the checksum of its bytes, so that every read can be verified by itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A range of an object with the checksum of its bytes, so that every read can be verified by
+/// itself.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Extent {
     pub offset: u64,
     pub length: u32,
@@ -81,8 +95,15 @@ pub struct Extent {
 impl Extent {
     /// Describes `bytes`, which stand at `offset` in their object.
     pub fn of(offset: u64, bytes: &[u8]) -> Self {
-        let length = bytes.len().try_into().expect("no part of an object reaches 4 GiB");
-        Self { offset, length, checksum: checksum(bytes) }
+        let length = bytes
+            .len()
+            .try_into()
+            .expect("no part of an object reaches 4 GiB");
+        Self {
+            offset,
+            length,
+            checksum: checksum(bytes),
+        }
     }
 
     pub fn range(self) -> Range<u64> {
@@ -104,10 +125,21 @@ mod tests {
 
     #[test]
     fn a_path_parses_back_to_its_name() {
-        let name = ObjectName { tenant: Tenant::default(), kind: Kind::Data, began: Version(12), unique: 0xabc };
-        assert_eq!(name.to_string(), "data/3c/default/12-0000000000000abc.parquet");
+        let name = ObjectName {
+            tenant: Tenant::default(),
+            kind: Kind::Data,
+            began: Version(12),
+            unique: 0xabc,
+        };
+        assert_eq!(
+            name.to_string(),
+            "data/3c/default/12-0000000000000abc.parquet"
+        );
         assert_eq!(ObjectName::parse(&name.to_string()), Some(name));
-        assert_eq!(ObjectName::parse("data/00/default/12-0000000000000abc.parquet"), None);
+        assert_eq!(
+            ObjectName::parse("data/00/default/12-0000000000000abc.parquet"),
+            None
+        );
         assert_eq!(ObjectName::parse("data/notes.txt"), None);
     }
 }

@@ -1,4 +1,5 @@
-//! Logs and spans with every field that OTLP gives them. Text may be borrowed from the request that carried it.
+//! Logs and spans with every field that OTLP gives them. Text may be borrowed from the request that
+//! carried it.
 
 use std::{borrow::Cow, sync::Arc};
 
@@ -181,7 +182,8 @@ named_enum!(
 );
 
 impl SpanKind {
-    /// From OTLP's number, which `as i32` gives back. One that OTLP does not define is `Unspecified`.
+    /// From OTLP's number, which `as i32` gives back. One that OTLP does not define is
+    /// `Unspecified`.
     pub fn from_number(number: i32) -> Self {
         Self::ALL.get(number as usize).copied().unwrap_or_default()
     }
@@ -206,17 +208,43 @@ impl Level {
     /// Knows the spellings of OTLP (`WARN2`), syslog, and the common logging libraries.
     pub fn from_text(text: &str) -> Option<Self> {
         const SPELLINGS: [(Level, &[&str]); 6] = [
-            (Level::Info, &["info", "information", "informational", "notice", "inf"]),
+            (
+                Level::Info,
+                &["info", "information", "informational", "notice", "inf"],
+            ),
             (Level::Debug, &["debug", "dbg", "fine", "config"]),
             (Level::Warn, &["warn", "warning", "wrn"]),
             (Level::Error, &["error", "err", "severe"]),
-            (Level::Fatal, &["fatal", "critical", "crit", "alert", "emerg", "emergency", "panic", "dpanic", "ftl"]),
-            (Level::Trace, &["trace", "verbose", "finer", "finest", "trc"]),
+            (
+                Level::Fatal,
+                &[
+                    "fatal",
+                    "critical",
+                    "crit",
+                    "alert",
+                    "emerg",
+                    "emergency",
+                    "panic",
+                    "dpanic",
+                    "ftl",
+                ],
+            ),
+            (
+                Level::Trace,
+                &["trace", "verbose", "finer", "finest", "trc"],
+            ),
         ];
         let text = text.trim();
         let word = text.strip_suffix(['2', '3', '4']).unwrap_or(text);
-        let spells = |spellings: &[&str]| spellings.iter().any(|spelling| spelling.eq_ignore_ascii_case(word));
-        SPELLINGS.iter().find(|(_, spellings)| spells(spellings)).map(|(level, _)| *level)
+        let spells = |spellings: &[&str]| {
+            spellings
+                .iter()
+                .any(|spelling| spelling.eq_ignore_ascii_case(word))
+        };
+        SPELLINGS
+            .iter()
+            .find(|(_, spellings)| spells(spellings))
+            .map(|(level, _)| *level)
     }
 }
 
@@ -226,8 +254,9 @@ mod tests {
 
     #[test]
     fn the_number_outranks_the_text() {
-        let check =
-            |number, text, expected: Option<&str>| assert_eq!(Level::of(number, text).map(Level::name), expected);
+        let check = |number, text, expected: Option<&str>| {
+            assert_eq!(Level::of(number, text).map(Level::name), expected)
+        };
         check(1, "", Some("TRACE"));
         check(12, "error", Some("INFO"));
         check(24, "", Some("FATAL"));

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::RequestId;
 
-/// What the catalog keeps of a stored request. Which records are too old or too new changes with time, so a retry must
-/// be told the verdict of the attempt that was stored, and not its own.
+/// What the catalog keeps of a stored request. Which records are too old or too new changes with
+/// time, so a retry must be told the verdict of the attempt that was stored, and not its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub id: RequestId,
@@ -16,7 +16,10 @@ pub struct Receipt {
 
 impl From<RequestId> for Receipt {
     fn from(id: RequestId) -> Self {
-        Self { id, rejections: Rejections::default() }
+        Self {
+            id,
+            rejections: Rejections::default(),
+        }
     }
 }
 
@@ -41,7 +44,8 @@ impl Rejection {
     }
 }
 
-/// `Display` gives the reasons, for OTLP's `partial_success`. The catalog stores these: a new reason changes its format.
+/// `Display` gives the reasons, for OTLP's `partial_success`. The catalog stores these: a new
+/// reason changes its format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rejections([u32; Rejection::ALL.len()]);
 
@@ -56,13 +60,20 @@ impl Rejections {
 
     /// Each reason that occurred, and how often.
     pub fn counts(&self) -> impl Iterator<Item = (&'static str, u32)> {
-        Rejection::ALL.map(Rejection::reason).into_iter().zip(self.0).filter(|(_, count)| *count > 0)
+        Rejection::ALL
+            .map(Rejection::reason)
+            .into_iter()
+            .zip(self.0)
+            .filter(|(_, count)| *count > 0)
     }
 }
 
 impl fmt::Display for Rejections {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let counts: Vec<_> = self.counts().map(|(reason, count)| format!("{count} {reason}")).collect();
+        let counts: Vec<_> = self
+            .counts()
+            .map(|(reason, count)| format!("{count} {reason}"))
+            .collect();
         write!(formatter, "records not stored: {}", counts.join(", "))
     }
 }

@@ -25,25 +25,43 @@ pub struct TimeRange {
 }
 
 impl TimeRange {
-    pub const ALL: Self = Self { min: Nanos::MIN, max: Nanos::MAX };
-    pub const EMPTY: Self = Self { min: Nanos::MAX, max: Nanos::MIN };
+    pub const ALL: Self = Self {
+        min: Nanos::MIN,
+        max: Nanos::MAX,
+    };
+    pub const EMPTY: Self = Self {
+        min: Nanos::MAX,
+        max: Nanos::MIN,
+    };
 
     pub fn at(time: Nanos) -> Self {
-        Self { min: time, max: time }
+        Self {
+            min: time,
+            max: time,
+        }
     }
 
     pub fn since(min: Nanos) -> Self {
-        Self { min, max: Nanos::MAX }
+        Self {
+            min,
+            max: Nanos::MAX,
+        }
     }
 
     pub fn until(max: Nanos) -> Self {
-        Self { min: Nanos::MIN, max }
+        Self {
+            min: Nanos::MIN,
+            max,
+        }
     }
 
     /// The window of this length, aligned to the epoch, that holds `time`.
     pub fn window(time: Nanos, length: Nanos) -> Self {
         let min = time.saturating_sub(time.rem_euclid(length));
-        Self { min, max: min.saturating_add(length - 1) }
+        Self {
+            min,
+            max: min.saturating_add(length - 1),
+        }
     }
 
     pub fn is_empty(self) -> bool {
@@ -63,7 +81,10 @@ impl TimeRange {
     }
 
     pub fn intersection(self, other: Self) -> Self {
-        Self { min: self.min.max(other.min), max: self.max.min(other.max) }
+        Self {
+            min: self.min.max(other.min),
+            max: self.max.min(other.max),
+        }
     }
 
     /// What is left before `hole` and after it. Either may be empty.
@@ -71,18 +92,25 @@ impl TimeRange {
         if hole.is_empty() {
             return [self, Self::EMPTY];
         }
-        let sides = [hole.min.checked_sub(1).map(Self::until), hole.max.checked_add(1).map(Self::since)];
+        let sides = [
+            hole.min.checked_sub(1).map(Self::until),
+            hole.max.checked_add(1).map(Self::since),
+        ];
         sides.map(|side| side.map_or(Self::EMPTY, |side| side.intersection(self)))
     }
 
     pub fn hull(self, other: Self) -> Self {
-        Self { min: self.min.min(other.min), max: self.max.max(other.max) }
+        Self {
+            min: self.min.min(other.min),
+            max: self.max.max(other.max),
+        }
     }
 }
 
 /// A few disjoint ranges, in order, that hold every time of some set of rows.
 ///
-/// One range would not do: a single host with a slow clock would make every file overlap every query.
+/// One range would not do: a single host with a slow clock would make every file overlap every
+/// query.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TimeRanges(Vec<TimeRange>);
 
@@ -94,11 +122,17 @@ impl TimeRanges {
 
     /// Covers all of `ranges`, leaving out only the widest gaps between them.
     pub fn covering(ranges: impl IntoIterator<Item = TimeRange>) -> Self {
-        let mut ranges: Vec<_> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
+        let mut ranges: Vec<_> = ranges
+            .into_iter()
+            .filter(|range| !range.is_empty())
+            .collect();
         ranges.sort_unstable();
         let mut joined = join_within(ranges, Self::GAP_MIN);
         if joined.len() > Self::RANGES_MAX {
-            let mut gaps: Vec<_> = joined.windows(2).map(|pair| pair[1].min.saturating_sub(pair[0].max)).collect();
+            let mut gaps: Vec<_> = joined
+                .windows(2)
+                .map(|pair| pair[1].min.saturating_sub(pair[0].max))
+                .collect();
             gaps.sort_unstable_by_key(|&gap| std::cmp::Reverse(gap));
             joined = join_within(joined, gaps[Self::RANGES_MAX - 1]);
         }
@@ -127,7 +161,9 @@ impl TimeRanges {
     }
 
     pub fn hull(&self) -> TimeRange {
-        self.0.iter().fold(TimeRange::EMPTY, |hull, range| hull.hull(*range))
+        self.0
+            .iter()
+            .fold(TimeRange::EMPTY, |hull, range| hull.hull(*range))
     }
 
     pub fn overlaps(&self, other: TimeRange) -> bool {
@@ -160,7 +196,11 @@ mod tests {
 
     fn check(seconds: &[i64], expected: &[(i64, i64)]) {
         let ranges = TimeRanges::of_times(seconds.iter().map(|second| second * SECOND));
-        let ranges: Vec<_> = ranges.ranges().iter().map(|range| (range.min / SECOND, range.max / SECOND)).collect();
+        let ranges: Vec<_> = ranges
+            .ranges()
+            .iter()
+            .map(|range| (range.min / SECOND, range.max / SECOND))
+            .collect();
         assert_eq!(ranges, expected);
     }
 
@@ -169,7 +209,10 @@ mod tests {
         check(&[], &[]);
         check(&[3, 1, 2], &[(1, 3)]);
         check(&[9000, 10, 9001], &[(10, 10), (9000, 9001)]);
-        check(&[0, 10, 100, 1000, 10000], &[(0, 10), (100, 100), (1000, 1000), (10000, 10000)]);
+        check(
+            &[0, 10, 100, 1000, 10000],
+            &[(0, 10), (100, 100), (1000, 1000), (10000, 10000)],
+        );
     }
 
     proptest! {

@@ -12,7 +12,9 @@ pub const fn is_token_byte(byte: u8) -> bool {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("{0:?} holds no token to search for: it needs a letter or a digit. Use LIKE to find punctuation")]
+#[error(
+    "{0:?} holds no token to search for: it needs a letter or a digit. Use LIKE to find punctuation"
+)]
 pub struct NoToken(String);
 
 /// One or more tokens with the separators between them, to be found whole, ignoring ASCII case.
@@ -24,11 +26,16 @@ pub struct Needle {
 
 impl Needle {
     pub fn new(text: &str) -> Result<Self, NoToken> {
-        let lower_case = text.trim_matches(|c: char| c.is_ascii() && !is_token_byte(c as u8)).to_ascii_lowercase();
+        let lower_case = text
+            .trim_matches(|c: char| c.is_ascii() && !is_token_byte(c as u8))
+            .to_ascii_lowercase();
         if lower_case.is_empty() {
             return Err(NoToken(text.to_owned()));
         }
-        Ok(Self { finder: Finder::new(&lower_case).into_owned(), lower_case })
+        Ok(Self {
+            finder: Finder::new(&lower_case).into_owned(),
+            lower_case,
+        })
     }
 
     pub fn as_str(&self) -> &str {
@@ -62,7 +69,11 @@ mod tests {
     use super::*;
 
     fn check(text: &str, needle: &str, expected: bool) {
-        assert_eq!(Needle::new(needle).unwrap().is_in(text, &mut Vec::new()), expected, "{needle:?} in {text:?}");
+        assert_eq!(
+            Needle::new(needle).unwrap().is_in(text, &mut Vec::new()),
+            expected,
+            "{needle:?} in {text:?}"
+        );
     }
 
     #[test]

@@ -1,9 +1,12 @@
-//! Attribute values, and the form in which they are stored: the text that SQL shows, beside a signature of types.
+//! Attribute values, and the form in which they are stored: the text that SQL shows, beside a
+//! signature of types.
 //!
-//! Invariant: `Value::restore(text, signature)` gives back exactly the value that both were written from.
+//! Invariant: `Value::restore(text, signature)` gives back exactly the value that both were written
+//! from.
 //!
-//! A signature has one letter for each scalar, and brackets around arrays and maps: `[si{d}]`. Rows of one log statement
-//! share a signature, so it compresses to almost nothing, and queries never need to read it.
+//! A signature has one letter for each scalar, and brackets around arrays and maps: `[si{d}]`. Rows
+//! of one log statement share a signature, so it compresses to almost nothing, and queries never
+//! need to read it.
 
 use std::{borrow::Cow, fmt::Write};
 
@@ -14,7 +17,11 @@ pub type Attributes<'a> = Vec<(Cow<'a, str>, Value<'a>)>;
 
 /// The value that is kept for `key`.
 pub fn attribute<'v, 'a>(attributes: &'v Attributes<'a>, key: &str) -> Option<&'v Value<'a>> {
-    attributes.iter().rev().find(|(name, _)| name == key).map(|(_, value)| value)
+    attributes
+        .iter()
+        .rev()
+        .find(|(name, _)| name == key)
+        .map(|(_, value)| value)
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -114,7 +121,9 @@ impl Value<'_> {
             }
             Value::Map(fields) => {
                 out.push('{');
-                fields.iter().for_each(|(_, value)| value.write_signature(out));
+                fields
+                    .iter()
+                    .for_each(|(_, value)| value.write_signature(out));
                 out.push('}');
             }
         }
@@ -141,7 +150,10 @@ fn write_double(number: f64, out: &mut String) {
 }
 
 fn write_json_text(text: &str, out: &mut String) {
-    if text.bytes().all(|byte| byte >= 0x20 && byte != b'"' && byte != b'\\') {
+    if text
+        .bytes()
+        .all(|byte| byte >= 0x20 && byte != b'"' && byte != b'\\')
+    {
         out.extend(["\"", text, "\""]);
     } else {
         out.push_str(&serde_json::to_string(text).expect("any text is valid JSON text"));
@@ -160,15 +172,18 @@ fn read_scalar(text: &str, letter: char) -> Option<Value<'static>> {
     })
 }
 
-/// Reads only what `write_json` writes. A general parser would lose repeated keys and the sign of zero.
+/// Reads only what `write_json` writes. A general parser would lose repeated keys and the sign of
+/// zero.
 fn read_json(json: &mut &str, signature: &mut &str, depth: usize) -> Option<Value<'static>> {
     // Events and links wrap attributes in three more levels.
     if depth > Value::DEPTH_MAX + 3 {
         return None;
     }
     match take_char(signature)? {
-        '[' => read_list(json, signature, ['[', ']'], |json, signature| read_json(json, signature, depth + 1))
-            .map(Value::Array),
+        '[' => read_list(json, signature, ['[', ']'], |json, signature| {
+            read_json(json, signature, depth + 1)
+        })
+        .map(Value::Array),
         '{' => read_list(json, signature, ['{', '}'], |json, signature| {
             let key = read_json_text(json)?;
             *json = json.strip_prefix(':')?;
@@ -231,8 +246,14 @@ mod tests {
         check(Value::Double(f64::NAN), "NaN");
         check(Value::Int(i64::MIN), "-9223372036854775808");
         check(Value::Bytes(b"hi".into()), "aGk=");
-        check(Value::Array(vec!["a\"".into(), Value::Empty, Value::Bool(true)]), r#"["a\"",null,true]"#);
-        check(Value::Map(vec![("k".into(), Value::Double(f64::INFINITY))]), r#"{"k":"Infinity"}"#);
+        check(
+            Value::Array(vec!["a\"".into(), Value::Empty, Value::Bool(true)]),
+            r#"["a\"",null,true]"#,
+        );
+        check(
+            Value::Map(vec![("k".into(), Value::Double(f64::INFINITY))]),
+            r#"{"k":"Infinity"}"#,
+        );
     }
 
     fn any_value() -> impl Strategy<Value = Value<'static>> {

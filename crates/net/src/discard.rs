@@ -1,12 +1,13 @@
-//! Reads a refused request's body to its end: closing a connection with bytes unread resets it, and the client would
-//! see that instead of the refusal.
+//! Reads a refused request's body to its end: closing a connection with bytes unread resets it, and
+//! the client would see that instead of the refusal.
 //!
-//! Under fivefold overload four bodies in five are refused, and copying them out of the kernel costs a tenth of the
-//! processor. So where a body lies bare on the socket, Linux is told to drop it, and hyper is given zeros to count.
+//! Under fivefold overload four bodies in five are refused, and copying them out of the kernel
+//! costs a tenth of the processor. So where a body lies bare on the socket, Linux is told to drop
+//! it, and hyper is given zeros to count.
 //!
-//! Invariant: only bytes of the refused body are dropped. hyper puts all that it holds of a body into one chunk, and
-//! reads no more until that is taken. So what the body lacks right after a chunk is all still in the kernel.
-//! Tested by `the_request_after_a_refused_one_is_whole`.
+//! Invariant: only bytes of the refused body are dropped. hyper puts all that it holds of a body
+//! into one chunk, and reads no more until that is taken. So what the body lacks right after a
+//! chunk is all still in the kernel. Tested by `the_request_after_a_refused_one_is_whole`.
 
 use std::{
     io::{self, IoSlice},
@@ -40,7 +41,12 @@ pub async fn discard(extensions: &Extensions, mut body: BodyDataStream) {
     let unwanted = ClearedOnDrop(extensions.get().cloned().unwrap_or_default());
     let drain = async {
         while let Some(Ok(_)) = body.next().await {
-            unwanted.0.set(Body::size_hint(&body).exact().and_then(|bytes| bytes.try_into().ok()).unwrap_or(0));
+            unwanted.0.set(
+                Body::size_hint(&body)
+                    .exact()
+                    .and_then(|bytes| bytes.try_into().ok())
+                    .unwrap_or(0),
+            );
         }
     };
     timeout(TIME_MAX, drain).await.ok();
@@ -79,7 +85,11 @@ pub struct BareSocket {
 }
 
 impl AsyncRead for BareSocket {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         let unwanted = self.unwanted.0.load(Relaxed);
         if unwanted == 0 || !cfg!(target_os = "linux") {
             return Pin::new(&mut self.stream).poll_read(context, buffer);
@@ -102,7 +112,11 @@ impl AsyncRead for BareSocket {
 }
 
 impl AsyncWrite for BareSocket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
@@ -160,23 +174,45 @@ mod tests {
             .route("/midway", post(|request| refuse(request, 2)))
             .route("/taken", post(count_sevens));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (mut reader, mut writer) = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().into_split();
+        let (mut reader, mut writer) = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap()
+            .into_split();
         tokio::spawn(Listening::default().serve(listener, routes, CancellationToken::new()));
 
-        let sized =
-            |path, bytes| format!("POST {path} HTTP/1.1\r\nContent-Length: {bytes}\r\n\r\n{}", "7".repeat(bytes));
-        let chunked = "POST /at-once HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n777\r\n0\r\n\r\n";
+        let sized = |path, bytes| {
+            format!(
+                "POST {path} HTTP/1.1\r\nContent-Length: {bytes}\r\n\r\n{}",
+                "7".repeat(bytes)
+            )
+        };
+        let chunked =
+            "POST /at-once HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n777\r\n0\r\n\r\n";
         let (mut requests, mut expected) = (String::new(), Vec::new());
-        for bytes in [0, 1, 100, 8191, 8192, 65_535, 65_536, 65_537, 300_001, 1_500_000] {
-            for refused in [sized("/at-once", bytes), sized("/midway", bytes), chunked.to_owned()] {
+        for bytes in [
+            0, 1, 100, 8191, 8192, 65_535, 65_536, 65_537, 300_001, 1_500_000,
+        ] {
+            for refused in [
+                sized("/at-once", bytes),
+                sized("/midway", bytes),
+                chunked.to_owned(),
+            ] {
                 requests += &(refused + &sized("/taken", bytes));
                 expected.extend(["refused".to_owned(), bytes.to_string()]);
             }
         }
         requests += "GET / HTTP/1.1\r\nConnection: close\r\n\r\n";
         let mut replies = String::new();
-        tokio::try_join!(writer.write_all(requests.as_bytes()), reader.read_to_string(&mut replies)).unwrap();
-        let replies: Vec<_> = replies.split('<').skip(1).filter_map(|rest| rest.split('>').next()).collect();
+        tokio::try_join!(
+            writer.write_all(requests.as_bytes()),
+            reader.read_to_string(&mut replies)
+        )
+        .unwrap();
+        let replies: Vec<_> = replies
+            .split('<')
+            .skip(1)
+            .filter_map(|rest| rest.split('>').next())
+            .collect();
         assert_eq!(replies, expected);
     }
 
@@ -184,8 +220,16 @@ mod tests {
     #[tokio::test]
     async fn unwanted_bytes_are_not_copied() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().write_all(b"12345").await.unwrap();
-        let mut socket = BareSocket { stream: listener.accept().await.unwrap().0, unwanted: Unwanted::default() };
+        TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap()
+            .write_all(b"12345")
+            .await
+            .unwrap();
+        let mut socket = BareSocket {
+            stream: listener.accept().await.unwrap().0,
+            unwanted: Unwanted::default(),
+        };
         socket.unwanted.set(3);
         let mut read = [0; 5];
         socket.read_exact(&mut read).await.unwrap();

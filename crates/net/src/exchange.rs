@@ -1,7 +1,8 @@
-//! The requests under way on one connection, from their headers until the last byte of their replies has been taken.
+//! The requests under way on one connection, from their headers until the last byte of their
+//! replies has been taken.
 //!
-//! A reply holds memory until then, so each large piece of one has a deadline. It is watched here and not on the
-//! socket, because an HTTP/2 client can keep a socket lively while it takes nothing.
+//! A reply holds memory until then, so each large piece of one has a deadline. It is watched here
+//! and not on the socket, because an HTTP/2 client can keep a socket lively while it takes nothing.
 
 use std::{
     convert::Infallible,
@@ -30,10 +31,17 @@ pub struct Exchanges {
 
 impl Exchanges {
     pub fn new(timeout: Duration) -> Arc<Self> {
-        Arc::new(Self { under_way: watch::Sender::new(0), overdue: CancellationToken::new(), timeout })
+        Arc::new(Self {
+            under_way: watch::Sender::new(0),
+            overdue: CancellationToken::new(),
+            timeout,
+        })
     }
 
-    pub fn watch<F>(self: &Arc<Self>, answer: F) -> impl Future<Output = Result<Response<Reply>, Infallible>> + use<F>
+    pub fn watch<F>(
+        self: &Arc<Self>,
+        answer: F,
+    ) -> impl Future<Output = Result<Response<Reply>, Infallible>> + use<F>
     where
         F: Future<Output = Result<Response, Infallible>>,
     {
@@ -46,8 +54,8 @@ impl Exchanges {
         self.overdue.cancelled().await;
     }
 
-    /// Starts `wait` anew each time that the connection falls idle, and ends when it ends before the next request.
-    /// `wait` is told whether there has been no request so far.
+    /// Starts `wait` anew each time that the connection falls idle, and ends when it ends before
+    /// the next request. `wait` is told whether there has been no request so far.
     pub async fn while_idle<F: Future>(&self, wait: impl Fn(bool) -> F) -> F::Output {
         let (mut under_way, mut is_new) = (self.under_way.subscribe(), true);
         loop {
@@ -74,14 +82,18 @@ impl Exchange {
         if bytes.len() < WATCHED_BYTES_MIN {
             return bytes;
         }
-        let allowed = self.0.timeout + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND_MIN);
+        let allowed =
+            self.0.timeout + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND_MIN);
         let exchange = Self::begin(&self.0);
         let alarm = tokio::spawn(async move {
             sleep(allowed).await;
             exchange.0.overdue.cancel();
             drop(exchange);
         });
-        Bytes::from_owner(Unsent { bytes, _alarm: AbortOnDropHandle::new(alarm) })
+        Bytes::from_owner(Unsent {
+            bytes,
+            _alarm: AbortOnDropHandle::new(alarm),
+        })
     }
 }
 
@@ -111,7 +123,10 @@ impl HttpBody for Reply {
     type Data = Bytes;
     type Error = axum::Error;
 
-    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let frame = Pin::new(&mut self.body).poll_frame(context);
         frame.map_ok(|frame| frame.map_data(|bytes| self.exchange.with_deadline(bytes)))
     }

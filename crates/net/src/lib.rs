@@ -1,4 +1,5 @@
-//! Connections: accepting them, TLS for clients, and calls between nodes. Nothing here knows what a request means.
+//! Connections: accepting them, TLS for clients, and calls between nodes. Nothing here knows what a
+//! request means.
 
 mod certificate;
 mod discard;

@@ -1,7 +1,8 @@
 //! Serves HTTP/1 and HTTP/2 on a port, with or without TLS.
 //!
-//! Invariant: a connection with no request under way keeps nobody else out. It is closed after a while, and at once if
-//! its place is needed. One whose handshake or first headers are still trickling in counts as such.
+//! Invariant: a connection with no request under way keeps nobody else out. It is closed after a
+//! while, and at once if its place is needed. One whose handshake or first headers are still
+//! trickling in counts as such.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -35,7 +36,8 @@ const CLOSING_TIME_MAX: Duration = Duration::from_secs(1);
 /// Bytes that a connection buffers before any handler has asked for them, outside every budget.
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 const HTTP2_WINDOW_BYTES: u32 = 2 << 20;
-/// A gateway needs hundreds of requests in flight on its one connection, since each waits for a flush.
+/// A gateway needs hundreds of requests in flight on its one connection, since each waits for a
+/// flush.
 const HTTP2_STREAMS_MAX: u32 = 2048;
 
 /// How a port treats its connections.
@@ -49,15 +51,28 @@ pub struct Listening {
 
 impl Default for Listening {
     fn default() -> Self {
-        Self { tls: None, idle_timeout: Duration::from_secs(120), connections_max: 16_384 }
+        Self {
+            tls: None,
+            idle_timeout: Duration::from_secs(120),
+            connections_max: 16_384,
+        }
     }
 }
 
 impl Listening {
-    /// Once `stop` is cancelled, accepts no more, and ends when the requests under way have been answered.
+    /// Once `stop` is cancelled, accepts no more, and ends when the requests under way have been
+    /// answered.
     pub async fn serve(self, listener: TcpListener, routes: Router, stop: CancellationToken) {
-        let (places, connections) = (Arc::new(Semaphore::new(self.connections_max)), TaskTracker::new());
-        let port = Arc::new(Port { listening: self, routes, crowded: Notify::new(), stop: stop.clone() });
+        let (places, connections) = (
+            Arc::new(Semaphore::new(self.connections_max)),
+            TaskTracker::new(),
+        );
+        let port = Arc::new(Port {
+            listening: self,
+            routes,
+            crowded: Notify::new(),
+            stop: stop.clone(),
+        });
         let accept = async {
             loop {
                 let (stream, port) = (accept(&listener).await, port.clone());
@@ -80,7 +95,11 @@ impl Listening {
 
 async fn accept(listener: &TcpListener) -> TcpStream {
     loop {
-        match listener.accept().await.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
+        match listener
+            .accept()
+            .await
+            .and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream))
+        {
             Ok(stream) => return stream,
             // Most likely out of file descriptors, which only time can cure.
             Err(error) => tracing::warn!(%error, "cannot accept a connection"),
@@ -101,7 +120,15 @@ impl Port {
     async fn open(&self, stream: TcpStream) {
         let unwanted = Unwanted::default();
         let Some(tls) = &self.listening.tls else {
-            return self.converse(BareSocket { stream, unwanted: unwanted.clone() }, unwanted).await;
+            return self
+                .converse(
+                    BareSocket {
+                        stream,
+                        unwanted: unwanted.clone(),
+                    },
+                    unwanted,
+                )
+                .await;
         };
         select! {
             biased;
@@ -117,15 +144,28 @@ impl Port {
         }
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, unwanted: Unwanted) {
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        unwanted: Unwanted,
+    ) {
         let exchanges = Exchanges::new(self.listening.idle_timeout);
-        let (routes, answering) = (TowerToHyperService::new(self.routes.clone()), exchanges.clone());
-        let service = service_fn(move |request| answering.watch(routes.call(unwanted.attach_to(request))));
+        let (routes, answering) = (
+            TowerToHyperService::new(self.routes.clone()),
+            exchanges.clone(),
+        );
+        let service =
+            service_fn(move |request| answering.watch(routes.call(unwanted.attach_to(request))));
         let protocols = self.protocols();
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
 
-        let timeout =
-            |is_new| self.outstayed(if is_new { self.opening_time_max() } else { self.listening.idle_timeout });
+        let timeout = |is_new| {
+            self.outstayed(if is_new {
+                self.opening_time_max()
+            } else {
+                self.listening.idle_timeout
+            })
+        };
         let mut is_evicted = false;
         select! {
             biased;
@@ -138,7 +178,11 @@ impl Port {
             () = self.stop.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();
-        let grace = if is_evicted { Duration::ZERO } else { CLOSING_TIME_MAX };
+        let grace = if is_evicted {
+            Duration::ZERO
+        } else {
+            CLOSING_TIME_MAX
+        };
         select! {
             biased;
             _ = connection => {}

@@ -1,20 +1,24 @@
-//! Calls between nodes: HTTP over TLS 1.3, in which both ends prove that they know the cluster's secret.
+//! Calls between nodes: HTTP over TLS 1.3, in which both ends prove that they know the cluster's
+//! secret.
 //!
-//! Every node derives the same Ed25519 key from the secret, presents it as a raw public key (RFC 7250), and accepts no
-//! other. So there is nothing to configure or renew, the secret never travels, and no clock or host name matters.
+//! Every node derives the same Ed25519 key from the secret, presents it as a raw public key (RFC
+//! 7250), and accepts no other. So there is nothing to configure or renew, the secret never
+//! travels, and no clock or host name matters.
 
 use std::{sync::Arc, time::Duration};
 
 use axum::Router;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
-    SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
+    PeerIncompatible, ServerConfig, SignatureScheme,
     client::{
         AlwaysResolvesClientRawPublicKeys,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key},
-    pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime},
+    pki_types::{
+        CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
+    },
     server::{
         AlwaysResolvesServerRawPublicKeys,
         danger::{ClientCertVerified, ClientCertVerifier},
@@ -44,7 +48,8 @@ impl Peers {
         Self::with(client, Arc::new(server))
     }
 
-    /// A connection runs on the threads that opened it, so callers that may be starved must not lend theirs to others.
+    /// A connection runs on the threads that opened it, so callers that may be starved must not
+    /// lend theirs to others.
     pub fn with_own_connections(&self) -> Self {
         Self::with(self.calling.clone(), self.server.clone())
     }
@@ -55,18 +60,28 @@ impl Peers {
             .tls_backend_preconfigured(calling.clone())
             .connect_timeout(Duration::from_secs(2))
             .pool_idle_timeout(Duration::from_secs(20));
-        Self { client: client.build().expect("these settings are valid"), calling, server }
+        Self {
+            client: client.build().expect("these settings are valid"),
+            calling,
+            server,
+        }
     }
 
-    /// A call to the node that advertises `address`. It has no deadline until the caller gives it one.
+    /// A call to the node that advertises `address`. It has no deadline until the caller gives it
+    /// one.
     pub fn post(&self, address: &str, path: &str) -> reqwest::RequestBuilder {
         self.client.post(format!("https://{address}{path}"))
     }
 
     /// Never ends. Only nodes of this cluster get as far as `routes`.
     pub async fn serve(self, listener: TcpListener, routes: Router) {
-        let listening = Listening { tls: Some(self.server), ..Listening::default() };
-        listening.serve(listener, routes, CancellationToken::new()).await;
+        let listening = Listening {
+            tls: Some(self.server),
+            ..Listening::default()
+        };
+        listening
+            .serve(listener, routes, CancellationToken::new())
+            .await;
     }
 }
 
@@ -74,13 +89,18 @@ impl Peers {
 fn tls(own_secret: &str, trusted_secret: &str) -> Result<(ClientConfig, ServerConfig), Error> {
     let provider = Arc::new(aws_lc_rs::default_provider());
     let public_key = derive_key(trusted_secret)?.end_entity_cert()?.to_vec();
-    let trusted = Arc::new(OnlyKey { public_key, algorithms: provider.signature_verification_algorithms });
+    let trusted = Arc::new(OnlyKey {
+        public_key,
+        algorithms: provider.signature_verification_algorithms,
+    });
     let own = Arc::new(derive_key(own_secret)?);
     let client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(trusted.clone())
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own.clone())));
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+            own.clone(),
+        )));
     let server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(trusted)
@@ -90,8 +110,12 @@ fn tls(own_secret: &str, trusted_secret: &str) -> Result<(ClientConfig, ServerCo
 
 fn derive_key(secret: &str) -> Result<CertifiedKey, Error> {
     let seed = blake3::derive_key("stratum 2027-01-01 key between nodes", secret.as_bytes());
-    let key = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &seed].concat()))?;
-    let public_key = key.public_key().ok_or(Error::NoCertificatesPresented)?.to_vec();
+    let key =
+        aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &seed].concat()))?;
+    let public_key = key
+        .public_key()
+        .ok_or(Error::NoCertificatesPresented)?
+        .to_vec();
     Ok(CertifiedKey::new(vec![public_key.into()], key))
 }
 
@@ -103,7 +127,11 @@ struct OnlyKey {
 
 impl OnlyKey {
     fn check(&self, presented: &[u8]) -> Result<(), Error> {
-        if presented == self.public_key { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
+        if presented == self.public_key {
+            Ok(())
+        } else {
+            Err(CertificateError::UnknownIssuer.into())
+        }
     }
 }
 
@@ -150,7 +178,8 @@ impl ServerCertVerifier for OnlyKey {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.check(presented).map(|()| ServerCertVerified::assertion())
+        self.check(presented)
+            .map(|()| ServerCertVerified::assertion())
     }
 }
 
@@ -163,7 +192,8 @@ impl ClientCertVerifier for OnlyKey {
         _: &[CertificateDer],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.check(presented).map(|()| ClientCertVerified::assertion())
+        self.check(presented)
+            .map(|()| ClientCertVerified::assertion())
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {

@@ -1,6 +1,8 @@
-//! Partial states that were worked out before, by plan and rows. Files never change, so none ever goes stale.
+//! Partial states that were worked out before, by plan and rows. Files never change, so none ever
+//! goes stale.
 //!
-//! A dashboard that refreshes, or that 200 people open, reads only the rows that nobody has aggregated yet.
+//! A dashboard that refreshes, or that 200 people open, reads only the rows that nobody has
+//! aggregated yet.
 
 use std::{
     collections::HashMap,
@@ -33,7 +35,9 @@ impl AggregateCache {
         let cache = CacheBuilder::new(bytes)
             .with_shards(SHARDS)
             .with_eviction_config(S3FifoConfig::default())
-            .with_weighter(|_: &u128, states: &RecordBatch| OVERHEAD_BYTES + states.get_array_memory_size());
+            .with_weighter(|_: &u128, states: &RecordBatch| {
+                OVERHEAD_BYTES + states.get_array_memory_size()
+            });
         (bytes > 0).then(|| Self {
             states: cache.build(),
             batch_bytes_max: bytes / SHARDS / 16,
@@ -53,7 +57,11 @@ impl AggregateCache {
         key: u128,
         aggregate: impl Future<Output = Result<RecordBatch>>,
     ) -> Result<(RecordBatch, bool)> {
-        let recall = || self.states.get(&key).map(|states| (states.value().clone(), true));
+        let recall = || {
+            self.states
+                .get(&key)
+                .map(|states| (states.value().clone(), true))
+        };
         if let Some(aggregate_cache) = recall() {
             return Ok(aggregate_cache);
         }

@@ -1,10 +1,13 @@
-//! Who gets the processor. Decoding a row group takes a CPU permit, and there are as many permits as cores.
+//! Who gets the processor. Decoding a row group takes a CPU permit, and there are as many permits
+//! as cores.
 //!
-//! Queries that have used little go first, so a look-up never waits behind a scan for more than one row group. Among those
-//! that have used about the same, the oldest goes first: finishing one by one beats all finishing last.
+//! Queries that have used little go first, so a look-up never waits behind a scan for more than one
+//! row group. Among those that have used about the same, the oldest goes first: finishing one by
+//! one beats all finishing last.
 //!
-//! A permit cannot be taken back, though, and a look-up takes dozens in a row. So a query that has dropped a rank goes on
-//! in the back: on threads and permits of its own, which the kernel interrupts for those in front.
+//! A permit cannot be taken back, though, and a look-up takes dozens in a row. So a query that has
+//! dropped a rank goes on in the back: on threads and permits of its own, which the kernel
+//! interrupts for those in front.
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +27,8 @@ use tokio::{
 
 /// A query drops a rank when it has used this much, and again at every fourfold of it.
 const FIRST_RANK: Duration = Duration::from_millis(400);
-/// A scan is ranked by the rows that it has asked for, too, or each would first have its 400 ms ahead of the look-ups.
+/// A scan is ranked by the rows that it has asked for, too, or each would first have its 400 ms
+/// ahead of the look-ups.
 const ROWS_PER_MICROSECOND: u64 = 10;
 
 pub(crate) struct CpuScheduler {
@@ -47,7 +51,8 @@ pub(crate) struct Account {
     arrival: u64,
     used_micros: Arc<AtomicU64>,
     rows: AtomicU64,
-    /// A rank is fixed on joining the queue, so a scan may not put all its row groups there while its rank is good.
+    /// A rank is fixed on joining the queue, so a scan may not put all its row groups there while
+    /// its rank is good.
     in_queue: Arc<Semaphore>,
 }
 
@@ -64,9 +69,20 @@ struct Core(Option<Arc<Mutex<Queue>>>);
 
 impl CpuScheduler {
     pub fn new(cores: usize, back: Option<Handle>) -> Arc<Self> {
-        let queue = || Arc::new(Mutex::new(Queue { free: cores, waiting: BTreeMap::new(), arrivals: 0 }));
+        let queue = || {
+            Arc::new(Mutex::new(Queue {
+                free: cores,
+                waiting: BTreeMap::new(),
+                arrivals: 0,
+            }))
+        };
         let back = back.map(|runtime| (runtime, queue()));
-        Arc::new(Self { cores, front: queue(), back, accounts_opened: AtomicU64::new(0) })
+        Arc::new(Self {
+            cores,
+            front: queue(),
+            back,
+            accounts_opened: AtomicU64::new(0),
+        })
     }
 
     /// That of the calling thread.
@@ -83,7 +99,10 @@ impl CpuScheduler {
     }
 
     fn back_if(&self, is_large: bool) -> Option<&Handle> {
-        self.back.as_ref().filter(|_| is_large).map(|(runtime, _)| runtime)
+        self.back
+            .as_ref()
+            .filter(|_| is_large)
+            .map(|(runtime, _)| runtime)
     }
 
     pub fn open_account(self: &Arc<Self>) -> Account {
@@ -107,30 +126,40 @@ impl Queue {
 impl Account {
     /// Starts it behind the queries that have used little.
     pub fn known_to_be_large(self) -> Self {
-        self.used_micros.store(FIRST_RANK.as_micros() as u64, Relaxed);
+        self.used_micros
+            .store(FIRST_RANK.as_micros() as u64, Relaxed);
         self
     }
 
     /// Whether more are waiting than any one other query could have waiting.
     pub fn is_crowded_out(&self) -> bool {
-        [&self.scheduler.front, self.scheduler.queue()].into_iter().any(|queue| {
-            queue
-                .lock()
-                .waiting
-                .keys()
-                .filter(|(_, query, _)| *query != self.arrival)
-                .nth(self.scheduler.cores)
-                .is_some()
-        })
+        [&self.scheduler.front, self.scheduler.queue()]
+            .into_iter()
+            .any(|queue| {
+                queue
+                    .lock()
+                    .waiting
+                    .keys()
+                    .filter(|(_, query, _)| *query != self.arrival)
+                    .nth(self.scheduler.cores)
+                    .is_some()
+            })
     }
 
     /// Where its next task should run.
     pub fn runtime(&self) -> Handle {
-        self.scheduler.back_if(self.rank() > 0).cloned().unwrap_or_else(Handle::current)
+        self.scheduler
+            .back_if(self.rank() > 0)
+            .cloned()
+            .unwrap_or_else(Handle::current)
     }
 
     fn rank(&self) -> u32 {
-        rank(Duration::from_micros(self.used_micros.load(Relaxed).max(self.rows.load(Relaxed) / ROWS_PER_MICROSECOND)))
+        rank(Duration::from_micros(
+            self.used_micros
+                .load(Relaxed)
+                .max(self.rows.load(Relaxed) / ROWS_PER_MICROSECOND),
+        ))
     }
 
     pub fn expect_rows(&self, rows: u64) {
@@ -138,7 +167,12 @@ impl Account {
     }
 
     pub async fn cpu_permit(&self) -> CpuPermit {
-        let place = self.in_queue.clone().acquire_owned().await.expect("it is never closed");
+        let place = self
+            .in_queue
+            .clone()
+            .acquire_owned()
+            .await
+            .expect("it is never closed");
         let (sender, receiver) = oneshot::channel();
         {
             let mut queue = self.scheduler.queue().lock();
@@ -150,20 +184,31 @@ impl Account {
                 drop(Core(Some(self.scheduler.queue().clone())));
             }
         }
-        // Even with a core free, planning and replies on this thread get their chance between permits.
+        // Even with a core free, planning and replies on this thread get their chance between
+        // permits.
         tokio::task::yield_now().await;
-        let core = receiver.await.expect("a waiter leaves the queue only with a core");
-        CpuPermit { started: Instant::now(), used_micros: self.used_micros.clone(), _core: core, _place: place }
+        let core = receiver
+            .await
+            .expect("a waiter leaves the queue only with a core");
+        CpuPermit {
+            started: Instant::now(),
+            used_micros: self.used_micros.clone(),
+            _core: core,
+            _place: place,
+        }
     }
 }
 
 fn rank(used: Duration) -> u32 {
-    (used.as_micros() / FIRST_RANK.as_micros()).checked_ilog2().map_or(0, |doublings| 1 + doublings / 2)
+    (used.as_micros() / FIRST_RANK.as_micros())
+        .checked_ilog2()
+        .map_or(0, |doublings| 1 + doublings / 2)
 }
 
 impl Drop for CpuPermit {
     fn drop(&mut self) {
-        self.used_micros.fetch_add(self.started.elapsed().as_micros() as u64, Relaxed);
+        self.used_micros
+            .fetch_add(self.started.elapsed().as_micros() as u64, Relaxed);
     }
 }
 
@@ -177,7 +222,10 @@ impl Drop for Core {
             };
             drop(queue);
             // A waiter whose query has ended gives it back.
-            self.0 = waiter.send(Core(Some(shared))).err().and_then(|mut unwanted| unwanted.0.take());
+            self.0 = waiter
+                .send(Core(Some(shared)))
+                .err()
+                .and_then(|mut unwanted| unwanted.0.take());
         }
     }
 }

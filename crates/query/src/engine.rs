@@ -33,7 +33,8 @@ use crate::{
 
 /// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
 const QUERIES_MAX: usize = 4096;
-/// Each running query may hold one fetch that the memory pool could not grant, so their number follows the memory.
+/// Each running query may hold one fetch that the memory pool could not grant, so their number
+/// follows the memory.
 const BYTES_PER_RUNNING_QUERY: usize = 8 << 20;
 /// For a request that names none, as those of Jaeger's API cannot.
 pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
@@ -43,7 +44,8 @@ pub struct Config {
     pub memory_bytes: usize,
     /// The threads that run queries. A scan keeps two decoded row groups ready for each.
     pub cores: usize,
-    /// As many threads again, of a lower priority, for large queries. Without them all queries share the same threads.
+    /// As many threads again, of a lower priority, for large queries. Without them all queries
+    /// share the same threads.
     pub large_queries: Option<Handle>,
     /// For partial results, beside `memory_bytes`. 0 turns their cache off.
     pub cache_bytes: usize,
@@ -116,7 +118,8 @@ impl Terms {
 impl Engine {
     /// It opens new files ahead of queries, in a task on the current runtime.
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
-        // The rest is slack for what the pool cannot see: batches in passing, and answers being written.
+        // The rest is slack for what the pool cannot see: batches in passing, and answers being
+        // written.
         let [pool_bytes, read_ahead_bytes, footer_bytes] =
             [7, 3, 3].map(|sixteenths| config.memory_bytes / 16 * sixteenths);
         let runtime = RuntimeEnvBuilder::new()
@@ -137,14 +140,21 @@ impl Engine {
             aggregate_cache: AggregateCache::new(config.cache_bytes),
             interest: Default::default(),
             repairs: Repairs::new(catalog.clone()),
-            peers: QueryPeers::new(&catalog.peers(), config.fan_out_above_bytes, config.peer_timeout),
+            peers: QueryPeers::new(
+                &catalog.peers(),
+                config.fan_out_above_bytes,
+                config.peer_timeout,
+            ),
             scheduler: CpuScheduler::new(config.cores, config.large_queries),
             working_memory: crate::sql::working_memory(pool_bytes),
             cores: config.cores,
         };
         let resources = Arc::new(resources);
         Self(Arc::new(Inner {
-            _prefetch: AbortOnDropHandle::new(tokio::spawn(prefetch::follow(catalog.clone(), resources.clone()))),
+            _prefetch: AbortOnDropHandle::new(tokio::spawn(prefetch::follow(
+                catalog.clone(),
+                resources.clone(),
+            ))),
             catalog,
             resources,
             planner: Arc::new(Planner::new(runtime)),
@@ -155,14 +165,21 @@ impl Engine {
         }))
     }
 
-    /// Takes the advertised addresses of this node and of the other query nodes. A wrong list costs only time.
+    /// Takes the advertised addresses of this node and of the other query nodes. A wrong list costs
+    /// only time.
     pub fn set_peers(&self, own: &str, others: &[String]) {
         self.0.resources.peers.set(own, others);
     }
 
-    /// By which peers have this node read parts of their scans, on `runtime`. They check nobody themselves.
+    /// By which peers have this node read parts of their scans, on `runtime`. They check nobody
+    /// themselves.
     pub fn peer_routes(&self, runtime: Handle) -> axum::Router {
-        RemoteTasks::new(self.0.resources.clone(), self.0.planner.clone(), self.0.runtime_filter_bytes).routes(runtime)
+        RemoteTasks::new(
+            self.0.resources.clone(),
+            self.0.planner.clone(),
+            self.0.runtime_filter_bytes,
+        )
+        .routes(runtime)
     }
 
     /// Dropping the future stops the work.
@@ -170,8 +187,14 @@ impl Engine {
         self.sql_on(tenant, request, None).await
     }
 
-    /// As [`Engine::sql`], on tables that hold only the rows that were stored after the version `after`.
-    pub async fn sql_on_arrivals(&self, tenant: &Tenant, request: SqlRequest, after: Version) -> Result<Answer<Table>> {
+    /// As [`Engine::sql`], on tables that hold only the rows that were stored after the version
+    /// `after`.
+    pub async fn sql_on_arrivals(
+        &self,
+        tenant: &Tenant,
+        request: SqlRequest,
+        after: Version,
+    ) -> Result<Answer<Table>> {
         self.sql_on(tenant, request, Some(after)).await
     }
 
@@ -181,14 +204,28 @@ impl Engine {
         request: SqlRequest,
         arrived_after: Option<Version>,
     ) -> Result<Answer<Table>> {
-        let SqlRequest { sql, timeout, allow_partial, snapshot } = request;
-        let terms = Terms { timeout, allow_partial, snapshot, arrived_after, ..Terms::of("sql", sql.clone()) };
-        self.answer(tenant, terms, |query| async move { self.0.planner.sql(&query, &sql, self.now().await?).await })
-            .await
+        let SqlRequest {
+            sql,
+            timeout,
+            allow_partial,
+            snapshot,
+        } = request;
+        let terms = Terms {
+            timeout,
+            allow_partial,
+            snapshot,
+            arrived_after,
+            ..Terms::of("sql", sql.clone())
+        };
+        self.answer(tenant, terms, |query| async move {
+            self.0.planner.sql(&query, &sql, self.now().await?).await
+        })
+        .await
     }
 
-    /// For answers too large to hold: `consume` reads the rows at its own pace, for as long as any query may run. They
-    /// are never partial or stale, since their readers have no place to be told so.
+    /// For answers too large to hold: `consume` reads the rows at its own pace, for as long as any
+    /// query may run. They are never partial or stale, since their readers have no place to be told
+    /// so.
     pub async fn stream_sql<T, F: Future<Output = Result<T>>>(
         &self,
         tenant: &Tenant,
@@ -198,18 +235,27 @@ impl Engine {
         let work = |query: Arc<Execution>| async move {
             consume(self.0.planner.start(&query, sql, self.now().await?).await?).await
         };
-        let terms = Terms { timeout: Duration::MAX, never_stale: true, ..Terms::of("sql_stream", sql.to_owned()) };
+        let terms = Terms {
+            timeout: Duration::MAX,
+            never_stale: true,
+            ..Terms::of("sql_stream", sql.to_owned())
+        };
         self.answer(tenant, terms, work).await
     }
 
     /// Those of `ids` that exist, in the order given.
     pub async fn traces(&self, tenant: &Tenant, ids: &[TraceId]) -> Result<Answer<Vec<Trace>>> {
         let work = |query| async move { traces::fetch(&query, ids).await };
-        self.answer(tenant, Terms::of("trace", ids.iter().join(" ")), work).await
+        self.answer(tenant, Terms::of("trace", ids.iter().join(" ")), work)
+            .await
     }
 
     /// Newest first.
-    pub async fn search_traces(&self, tenant: &Tenant, search: TraceSearch) -> Result<Answer<Vec<Trace>>> {
+    pub async fn search_traces(
+        &self,
+        tenant: &Tenant,
+        search: TraceSearch,
+    ) -> Result<Answer<Vec<Trace>>> {
         let terms = Terms::of("trace_search", format!("{search:?}"));
         let work = |query| async move { traces::search(&self.0.planner, &query, &search).await };
         self.answer(tenant, terms, work).await
@@ -218,24 +264,40 @@ impl Engine {
     /// Those that have spans.
     pub async fn services(&self, tenant: &Tenant) -> Result<Answer<Vec<String>>> {
         let work = |query| async move { traces::services(&self.0.planner, &query).await };
-        self.answer(tenant, Terms::of("services", String::new()), work).await
+        self.answer(tenant, Terms::of("services", String::new()), work)
+            .await
     }
 
-    pub async fn operations(&self, tenant: &Tenant, service: &str) -> Result<Answer<Vec<(String, SpanKind)>>> {
-        let work = |query| async move { traces::operations(&self.0.planner, &query, service).await };
-        self.answer(tenant, Terms::of("operations", service.to_owned()), work).await
+    pub async fn operations(
+        &self,
+        tenant: &Tenant,
+        service: &str,
+    ) -> Result<Answer<Vec<(String, SpanKind)>>> {
+        let work =
+            |query| async move { traces::operations(&self.0.planner, &query, service).await };
+        self.answer(tenant, Terms::of("operations", service.to_owned()), work)
+            .await
     }
 
-    /// What `now` means in SQL and in searches. The bucket's clock is the one to trust, but it lags by up to a second,
-    /// which would hide the newest rows from `time <= now()`. So this node's clock is used for as long as the two agree.
+    /// What `now` means in SQL and in searches. The bucket's clock is the one to trust, but it lags
+    /// by up to a second, which would hide the newest rows from `time <= now()`. So this node's
+    /// clock is used for as long as the two agree.
     pub async fn now(&self) -> Result<DateTime<Utc>> {
         let catalog = &self.0.catalog;
         if !catalog.is_ready() {
-            // A node learns the bucket's time from the leader, which it waits for as any query would.
+            // A node learns the bucket's time from the leader, which it waits for as any query
+            // would.
             catalog.snapshot(None).await?;
         }
-        let (own, bucket) = (Utc::now(), DateTime::from_timestamp_nanos(catalog.clock()?.now));
-        Ok(if (own - bucket).num_seconds().abs() > 5 { bucket } else { own })
+        let (own, bucket) = (
+            Utc::now(),
+            DateTime::from_timestamp_nanos(catalog.clock()?.now),
+        );
+        Ok(if (own - bucket).num_seconds().abs() > 5 {
+            bucket
+        } else {
+            own
+        })
     }
 
     async fn answer<T, F: Future<Output = Result<T>>>(
@@ -244,32 +306,58 @@ impl Engine {
         terms: Terms,
         work: impl FnOnce(Arc<Execution>) -> F,
     ) -> Result<Answer<T>> {
-        let Inner { catalog, resources, admitted, running, .. } = &*self.0;
+        let Inner {
+            catalog,
+            resources,
+            admitted,
+            running,
+            ..
+        } = &*self.0;
         let started = Instant::now();
         resources.interest.note(tenant);
         // No longer, or the snapshot's files could be deleted under the query.
         let timeout = terms.timeout.min(catalog.settings().query_timeout_max);
-        let overloaded = |_| QueryError::Overloaded("too many queries are waiting on this node: try again".to_owned());
-        let cut_off =
-            |error| QueryError::Unavailable(format!("this node cannot reach the catalog: try another ({error})"));
+        let overloaded = |_| {
+            QueryError::Overloaded(
+                "too many queries are waiting on this node: try again".to_owned(),
+            )
+        };
+        let cut_off = |error| {
+            QueryError::Unavailable(format!(
+                "this node cannot reach the catalog: try another ({error})"
+            ))
+        };
         let _admitted = admitted.try_acquire().map_err(overloaded)?;
         let stopwatch = Stopwatch::start(self.0.slow_query, tenant, terms.kind, &terms.text);
         let run = async {
-            // It may wait out a takeover, and must not keep a place meanwhile from queries that can be stale.
-            let fresh = if terms.never_stale { Some(catalog.fresh_snapshot().await.map_err(cut_off)?) } else { None };
+            // It may wait out a takeover, and must not keep a place meanwhile from queries that can
+            // be stale.
+            let fresh = if terms.never_stale {
+                Some(catalog.fresh_snapshot().await.map_err(cut_off)?)
+            } else {
+                None
+            };
             let _running = running.acquire().await;
             let snapshot = match (fresh, terms.arrived_after) {
                 (Some(fresh), _) => fresh,
                 (None, None) => catalog.snapshot(terms.snapshot).await?,
                 (None, Some(after)) => catalog.arrivals(after, terms.snapshot).await?,
             };
-            metrics::histogram!("stratum_query_wait_seconds", "kind" => terms.kind).record(started.elapsed());
+            metrics::histogram!("stratum_query_wait_seconds", "kind" => terms.kind)
+                .record(started.elapsed());
             let partial_at = terms.allow_partial.then(|| started + timeout.mul_f32(0.8));
-            let query =
-                Arc::new(Execution::new(resources.clone(), tenant.clone(), snapshot, started + timeout, partial_at));
+            let query = Arc::new(Execution::new(
+                resources.clone(),
+                tenant.clone(),
+                snapshot,
+                started + timeout,
+                partial_at,
+            ));
             let value = AssertUnwindSafe(work(query.clone())).catch_unwind().await;
             Ok(Answer {
-                value: value.unwrap_or_else(|_| Err(QueryError::Internal("see this node's log".to_owned())))?,
+                value: value.unwrap_or_else(|_| {
+                    Err(QueryError::Internal("see this node's log".to_owned()))
+                })?,
                 snapshot: query.snapshot.version(),
                 partial: query.is_partial(),
                 stale: query.snapshot.is_stale(),
@@ -277,8 +365,11 @@ impl Engine {
             })
         };
         let answer = match timeout_at(started + timeout, run).await {
-            // A node that was paused may wake to find a file rightly deleted, before it notices the time.
-            Ok(Err(QueryError::Damaged(_))) if started.elapsed() >= timeout => Err(QueryError::Deadline),
+            // A node that was paused may wake to find a file rightly deleted, before it notices the
+            // time.
+            Ok(Err(QueryError::Damaged(_))) if started.elapsed() >= timeout => {
+                Err(QueryError::Deadline)
+            }
             Ok(answer) => answer,
             Err(_) => Err(QueryError::Deadline),
         };
@@ -291,6 +382,10 @@ impl Engine {
 
     #[cfg(test)]
     pub(crate) fn has_opened(&self, file: &stratum_model::Entry) -> bool {
-        self.0.resources.footers.held::<stratum_format::Footer>(file).is_some()
+        self.0
+            .resources
+            .footers
+            .held::<stratum_format::Footer>(file)
+            .is_some()
     }
 }

@@ -31,7 +31,10 @@ pub enum QueryError {
 
 impl QueryError {
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Overloaded(_) | Self::Unavailable(_) | Self::Deadline)
+        matches!(
+            self,
+            Self::Overloaded(_) | Self::Unavailable(_) | Self::Deadline
+        )
     }
 }
 
@@ -39,7 +42,9 @@ impl From<StoreError> for QueryError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Missing(_) | StoreError::Damaged(_) => Self::Damaged(error.to_string()),
-            StoreError::Unavailable(_) | StoreError::Config(_) => Self::Unavailable(error.to_string()),
+            StoreError::Unavailable(_) | StoreError::Config(_) => {
+                Self::Unavailable(error.to_string())
+            }
         }
     }
 }
@@ -54,7 +59,9 @@ impl From<CatalogError> for QueryError {
     fn from(error: CatalogError) -> Self {
         match error {
             CatalogError::Expired(_) => Self::SnapshotGone(error.to_string()),
-            CatalogError::UnknownVersion(_) | CatalogError::Invalid(_) => Self::Invalid(error.to_string()),
+            CatalogError::UnknownVersion(_) | CatalogError::Invalid(_) => {
+                Self::Invalid(error.to_string())
+            }
             _ => Self::Unavailable(error.to_string()),
         }
     }
@@ -82,12 +89,17 @@ impl From<DataFusionError> for QueryError {
     fn from(error: DataFusionError) -> Self {
         let root = error.find_root();
         match root {
-            DataFusionError::External(ours) if let Some(ours) = ours.downcast_ref::<Self>() => ours.clone(),
+            DataFusionError::External(ours) if let Some(ours) = ours.downcast_ref::<Self>() => {
+                ours.clone()
+            }
             DataFusionError::ResourcesExhausted(_) => Self::Overloaded(
-                "the query needs more memory than this node has free: narrow it, or try again".to_owned(),
+                "the query needs more memory than this node has free: narrow it, or try again"
+                    .to_owned(),
             ),
             DataFusionError::ExecutionJoin(_) => Self::Internal(root.to_string()),
-            _ if is_of_the_disk(root) => Self::Unavailable(format!("could not spill to --cache-dir: {root}")),
+            _ if is_of_the_disk(root) => {
+                Self::Unavailable(format!("could not spill to --cache-dir: {root}"))
+            }
             _ => Self::Invalid(root.strip_backtrace()),
         }
     }

@@ -33,7 +33,8 @@ pub(crate) struct Resources {
     pub store: Store,
     pub footers: FooterCache,
     pub memory: Arc<dyn MemoryPool>,
-    /// For bytes fetched and not yet decoded. Scans take all that they can of it, so it is apart from what others need.
+    /// For bytes fetched and not yet decoded. Scans take all that they can of it, so it is apart
+    /// from what others need.
     pub read_ahead: Arc<dyn MemoryPool>,
     /// `None` if caching is off.
     pub aggregate_cache: Option<AggregateCache>,
@@ -72,7 +73,8 @@ pub(crate) struct Execution {
     pub snapshot: Snapshot,
     pub reads: Reads,
     pub deadline: Instant,
-    /// When the scans of a partial answer stop, to leave time for the rest. `None` unless one is allowed.
+    /// When the scans of a partial answer stop, to leave time for the rest. `None` unless one is
+    /// allowed.
     pub partial_at: Option<Instant>,
     /// Set if the plan came from SQL, so that a peer can make the same one.
     pub statement: OnceLock<Statement>,
@@ -124,8 +126,9 @@ impl Execution {
         self.whole.is_cancelled()
     }
 
-    /// Returns once the answer is partial already and time is short: a silent bucket takes long to give up on, file
-    /// after file. Lateness alone makes no answer partial, since a busy node is late too.
+    /// Returns once the answer is partial already and time is short: a silent bucket takes long to
+    /// give up on, file after file. Lateness alone makes no answer partial, since a busy node is
+    /// late too.
     pub async fn time_to_cut_losses(&self) {
         self.whole.cancelled().await;
         sleep_until(self.partial_at.unwrap_or(self.deadline)).await;
@@ -182,6 +185,11 @@ impl Execution {
 
 impl fmt::Debug for Execution {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "Execution({} at {})", self.tenant, self.snapshot.version())
+        write!(
+            formatter,
+            "Execution({} at {})",
+            self.tenant,
+            self.snapshot.version()
+        )
     }
 }

@@ -1,9 +1,10 @@
 //! Answers SQL and trace look-ups from one snapshot.
 //!
-//! DataFusion plans and runs SQL, down to the tables. There `sql` hands filters, projections and "newest first" to our
-//! own `scan`, which decides what not to read, and has everything else in flight at once. It hands the first half of
-//! each `GROUP BY` to `aggregate`, which reads rollups, or nothing, where it can. A scan that still has
-//! much to read is shared with the other query nodes: see `fan_out`.
+//! DataFusion plans and runs SQL, down to the tables. There `sql` hands filters, projections and
+//! "newest first" to our own `scan`, which decides what not to read, and has everything else in
+//! flight at once. It hands the first half of each `GROUP BY` to `aggregate`, which reads rollups,
+//! or nothing, where it can. A scan that still has much to read is shared with the other query
+//! nodes: see `fan_out`.
 
 mod aggregate;
 mod aggregate_cache;

@@ -1,7 +1,8 @@
-//! Opens new objects as the change feed brings them, so that queries do not wait for their footers and filters.
+//! Opens new objects as the change feed brings them, so that queries do not wait for their footers
+//! and filters.
 //!
-//! Every query in an incident reads the newest minutes, whose objects change every second. This is done only for tenants
-//! that have just been asked about, so an idle node reads nothing.
+//! Every query in an incident reads the newest minutes, whose objects change every second. This is
+//! done only for tenants that have just been asked about, so an idle node reads nothing.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -29,7 +30,10 @@ pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>) {
             && let (Ok(snapshot), Ok(clock)) = (catalog.snapshot(None).await, catalog.clock())
         {
             while opening.try_join_next().is_some() {}
-            for entry in seen.newcomers(&snapshot, &tenants, clock.now - NEWEST).take(OPENS_MAX - opening.len()) {
+            for entry in seen
+                .newcomers(&snapshot, &tenants, clock.now - NEWEST)
+                .take(OPENS_MAX - opening.len())
+            {
                 opening.spawn(open(resources.clone(), entry));
             }
         }
@@ -37,7 +41,8 @@ pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>) {
     }
 }
 
-/// What the last look found. Files that are not covered may be very many, so its version stands for those.
+/// What the last look found. Files that are not covered may be very many, so its version stands for
+/// those.
 #[derive(Default)]
 struct Seen {
     version: Version,
@@ -45,17 +50,31 @@ struct Seen {
 }
 
 impl Seen {
-    fn newcomers(&mut self, snapshot: &Snapshot, tenants: &[Tenant], since: Nanos) -> impl Iterator<Item = Arc<Entry>> {
+    fn newcomers(
+        &mut self,
+        snapshot: &Snapshot,
+        tenants: &[Tenant],
+        since: Nanos,
+    ) -> impl Iterator<Item = Arc<Entry>> {
         let times = TimeRange::since(since);
         let mut covered: Vec<_> = iproduct!(tenants, Signal::ALL, Kind::ALL)
             .flat_map(|(tenant, signal, kind)| snapshot.covered(tenant, signal, kind, times))
             .collect();
         let names = covered.iter().map(|entry| entry.object.clone()).collect();
-        let before = std::mem::replace(self, Self { version: snapshot.version(), covered: names });
+        let before = std::mem::replace(
+            self,
+            Self {
+                version: snapshot.version(),
+                covered: names,
+            },
+        );
         covered.retain(|entry| !before.covered.contains(&entry.object));
-        let flushed = iproduct!(tenants, Signal::ALL)
-            .flat_map(move |(tenant, signal)| snapshot.uncovered_after(tenant, signal, before.version));
-        covered.into_iter().chain(flushed.filter(move |file| file.times.overlaps(times)))
+        let flushed = iproduct!(tenants, Signal::ALL).flat_map(move |(tenant, signal)| {
+            snapshot.uncovered_after(tenant, signal, before.version)
+        });
+        covered
+            .into_iter()
+            .chain(flushed.filter(move |file| file.times.overlaps(times)))
     }
 }
 
@@ -66,10 +85,13 @@ async fn open(resources: Arc<Resources>, entry: Arc<Entry>) -> Result<()> {
         Kind::Rollup => drop(footers.rollup(&entry, reads).await?),
         Kind::Data => {
             let footer = footers.data(&entry, reads).await?;
-            // Every look-up reads the filters of files that no index covers. Only the cache can keep large ones.
+            // Every look-up reads the filters of files that no index covers. Only the cache can
+            // keep large ones.
             let is_kept = footers.id_filter(&entry, &footer, reads).await?.is_some();
             if !is_kept && !entry.covered && resources.store.has_cache() {
-                let filters: Vec<_> = (0..footer.groups().len()).filter_map(|group| footer.filter(group)).collect();
+                let filters: Vec<_> = (0..footer.groups().len())
+                    .filter_map(|group| footer.filter(group))
+                    .collect();
                 resources.store.read(&entry.object, &filters, reads).await?;
             }
         }

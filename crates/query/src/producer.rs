@@ -10,8 +10,8 @@ use tokio::{sync::mpsc, task::JoinSet};
 
 use crate::{error::Result, execution::Execution};
 
-/// The work starts in a task of its own when the stream is first polled, and stops when it is dropped. If the answer
-/// has become partial, it is also stopped in time for that.
+/// The work starts in a task of its own when the stream is first polled, and stops when it is
+/// dropped. If the answer has become partial, it is also stopped in time for that.
 pub(crate) fn produce<T: Send + 'static, F: Future<Output = Result<()>> + Send + 'static>(
     query: &Arc<Execution>,
     work: impl FnOnce(mpsc::Sender<T>) -> F,
@@ -27,10 +27,18 @@ pub(crate) fn produce<T: Send + 'static, F: Future<Output = Result<()>> + Send +
                 () = query.time_to_cut_losses(), if query.partial_at.is_some() => Ok(()),
             }
         });
-        // The queue closes however the work ends, so only its outcome tells whether every item was sent.
-        let outcome = async move { task.join_next().await.expect("it was spawned")?.map(|()| None) };
+        // The queue closes however the work ends, so only its outcome tells whether every item was
+        // sent.
+        let outcome = async move {
+            task.join_next()
+                .await
+                .expect("it was spawned")?
+                .map(|()| None)
+        };
         let outcome = stream::once(outcome).try_filter_map(|none| async { Ok(none) });
-        stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(outcome)
+        stream::poll_fn(move |context| receiver.poll_recv(context))
+            .map(Ok)
+            .chain(outcome)
     };
     stream::once(start).flatten().boxed()
 }

@@ -50,12 +50,23 @@ struct RemoteScan {
 }
 
 impl RemoteTasks {
-    pub fn new(resources: Arc<Resources>, planner: Arc<Planner>, runtime_filter_bytes: usize) -> Self {
+    pub fn new(
+        resources: Arc<Resources>,
+        planner: Arc<Planner>,
+        runtime_filter_bytes: usize,
+    ) -> Self {
         let runtime_filters = CacheBuilder::new(runtime_filter_bytes).with_shards(1);
         let runtime_filters = runtime_filters
-            .with_weighter(|_: &u128, traces: &Arc<TraceBloom>| RUNTIME_FILTER_OVERHEAD_BYTES + traces.bytes.len())
+            .with_weighter(|_: &u128, traces: &Arc<TraceBloom>| {
+                RUNTIME_FILTER_OVERHEAD_BYTES + traces.bytes.len()
+            })
             .build();
-        Self { resources, planner, present: Mutex::default(), runtime_filters }
+        Self {
+            resources,
+            planner,
+            present: Mutex::default(),
+            runtime_filters,
+        }
     }
 
     pub fn routes(self, runtime: Handle) -> Router {
@@ -63,31 +74,56 @@ impl RemoteTasks {
         let answer = async move |request: Bytes| {
             let task = postcard::from_bytes(&request).or(Err(StatusCode::BAD_REQUEST))?;
             // If the caller hangs up, this is dropped.
-            let work = AbortOnDropHandle::new(runtime.spawn(async move { remote_tasks.read(task).await }));
-            let reply = work.await.unwrap_or_else(|panic| TaskReply::refusing(Refusal::Failed(panic.to_string())));
+            let work =
+                AbortOnDropHandle::new(runtime.spawn(async move { remote_tasks.read(task).await }));
+            let reply = work
+                .await
+                .unwrap_or_else(|panic| TaskReply::refusing(Refusal::Failed(panic.to_string())));
             postcard::to_stdvec(&reply).or(Err(StatusCode::INTERNAL_SERVER_ERROR))
         };
-        Router::new().route(PATH, post(answer)).layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
+        Router::new()
+            .route(PATH, post(answer))
+            .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
     }
 
     async fn read(&self, task: Task) -> TaskReply {
-        let traces = match task.runtime_filter.as_ref().map(|runtime_filter| self.traces(runtime_filter)) {
+        let traces = match task
+            .runtime_filter
+            .as_ref()
+            .map(|runtime_filter| self.traces(runtime_filter))
+        {
             Some(None) => {
-                return TaskReply::refusing(Refusal::Failed("the join's traces are not kept here".to_owned()));
+                return TaskReply::refusing(Refusal::Failed(
+                    "the join's traces are not kept here".to_owned(),
+                ));
             }
             traces => traces.flatten(),
         };
         let remote_scan = self.remote_scan(&task);
-        let Some(_memory) = self.admit(&remote_scan, &task) else { return TaskReply::refusing(Refusal::Busy) };
-        let Task { tenant, statement, scan, scan_weight, runtime_filter: _, time_left, splits } = task;
+        let Some(_memory) = self.admit(&remote_scan, &task) else {
+            return TaskReply::refusing(Refusal::Busy);
+        };
+        let Task {
+            tenant,
+            statement,
+            scan,
+            scan_weight,
+            runtime_filter: _,
+            time_left,
+            splits,
+        } = task;
         let (resources, deadline) = (self.resources.clone(), Instant::now() + time_left);
-        // With no files, and no partial answers: it reads the splits, all of them, and nothing else.
+        // With no files, and no partial answers: it reads the splits, all of them, and nothing
+        // else.
         let mut query = Execution::new(resources, tenant, Snapshot::empty(), deadline, None);
         query.account = remote_scan.account.clone();
         query.reads.expect(scan_weight as u64);
         let query = Arc::new(query);
         let read = async {
-            let leaf = remote_scan.leaf.get_or_try_init(|| self.planner.leaf(&query, statement, scan)).await?;
+            let leaf = remote_scan
+                .leaf
+                .get_or_try_init(|| self.planner.leaf(&query, statement, scan))
+                .await?;
             leaf.read_splits(&query, traces, splits).await
         };
         let refusal = |error| match error {
@@ -95,13 +131,23 @@ impl RemoteTasks {
             QueryError::TooLarge(_) => Refusal::Bulky,
             error => Refusal::Failed(error.to_string()),
         };
-        let outcome = timeout_at(deadline, read).await.unwrap_or(Err(QueryError::Deadline)).map_err(refusal);
-        TaskReply { outcome, requests: query.reads.requests(), bytes_read: query.reads.bytes() }
+        let outcome = timeout_at(deadline, read)
+            .await
+            .unwrap_or(Err(QueryError::Deadline))
+            .map_err(refusal);
+        TaskReply {
+            outcome,
+            requests: query.reads.requests(),
+            bytes_read: query.reads.bytes(),
+        }
     }
 
     fn traces(&self, runtime_filter: &RuntimeFilter) -> Option<Arc<TraceBloom>> {
         match runtime_filter {
-            RuntimeFilter::Named(name) => self.runtime_filters.get(name).map(|kept| kept.value().clone()),
+            RuntimeFilter::Named(name) => self
+                .runtime_filters
+                .get(name)
+                .map(|kept| kept.value().clone()),
             RuntimeFilter::Whole(bytes) => {
                 let traces = Arc::new(TraceBloom::decode(bytes.clone()));
                 self.runtime_filters.insert(traces.name, traces.clone());
@@ -113,7 +159,8 @@ impl RemoteTasks {
     /// Where cores are queued for already, a task would only add the cost of moving it.
     fn admit(&self, remote_scan: &RemoteScan, task: &Task) -> Option<MemoryReservation> {
         let memory = MemoryConsumer::new("task").register(&self.resources.read_ahead);
-        let bytes = TASK_OVERHEAD_BYTES + task.splits.iter().map(|split| split.bytes).sum::<usize>();
+        let bytes =
+            TASK_OVERHEAD_BYTES + task.splits.iter().map(|split| split.bytes).sum::<usize>();
         (!remote_scan.account.is_crowded_out() && memory.try_grow(bytes).is_ok()).then_some(memory)
     }
 
@@ -121,12 +168,18 @@ impl RemoteTasks {
         let mut hasher = Xxh3::new();
         (&task.tenant, &task.statement, task.scan).hash(&mut hasher);
         let mut present = self.present.lock();
-        present.get(&hasher.digest128()).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let account = Arc::new(self.resources.scheduler.open_account().known_to_be_large());
-            let remote_scan = Arc::new(RemoteScan { account, leaf: OnceCell::new() });
-            present.retain(|_, remote_scan| remote_scan.strong_count() > 0);
-            present.insert(hasher.digest128(), Arc::downgrade(&remote_scan));
-            remote_scan
-        })
+        present
+            .get(&hasher.digest128())
+            .and_then(Weak::upgrade)
+            .unwrap_or_else(|| {
+                let account = Arc::new(self.resources.scheduler.open_account().known_to_be_large());
+                let remote_scan = Arc::new(RemoteScan {
+                    account,
+                    leaf: OnceCell::new(),
+                });
+                present.retain(|_, remote_scan| remote_scan.strong_count() > 0);
+                present.insert(hasher.digest128(), Arc::downgrade(&remote_scan));
+                remote_scan
+            })
     }
 }

@@ -8,17 +8,23 @@ use tokio::sync::Semaphore;
 
 pub(crate) struct Repairs {
     catalog: Catalog,
-    /// One at a time. Every query that meets the damage reports it, so a report that is dropped comes again.
+    /// One at a time. Every query that meets the damage reports it, so a report that is dropped
+    /// comes again.
     idle: Arc<Semaphore>,
 }
 
 impl Repairs {
     pub fn new(catalog: Catalog) -> Self {
-        Self { catalog, idle: Arc::new(Semaphore::new(1)) }
+        Self {
+            catalog,
+            idle: Arc::new(Semaphore::new(1)),
+        }
     }
 
     pub fn report(&self, damaged: Arc<Entry>) {
-        let Ok(busy) = self.idle.clone().try_acquire_owned() else { return };
+        let Ok(busy) = self.idle.clone().try_acquire_owned() else {
+            return;
+        };
         let catalog = self.catalog.clone();
         // It outlives the query, and ends by the catalog's own deadlines.
         tokio::spawn(async move {

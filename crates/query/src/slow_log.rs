@@ -20,8 +20,20 @@ pub(crate) struct Stopwatch<'a> {
 }
 
 impl<'a> Stopwatch<'a> {
-    pub fn start(threshold: Duration, tenant: &'a Tenant, kind: &'static str, text: &'a str) -> Self {
-        Self { threshold, started: Instant::now(), tenant, kind, text, outcome: None }
+    pub fn start(
+        threshold: Duration,
+        tenant: &'a Tenant,
+        kind: &'static str,
+        text: &'a str,
+    ) -> Self {
+        Self {
+            threshold,
+            started: Instant::now(),
+            tenant,
+            kind,
+            text,
+            outcome: None,
+        }
     }
 
     pub fn stop(mut self, outcome: Result<&Stats, &QueryError>) {
@@ -40,7 +52,10 @@ impl Drop for Stopwatch<'_> {
             Some(Err(error)) => error.to_string(),
             None => "abandoned".to_owned(),
         };
-        let stats = self.outcome.as_ref().and_then(|outcome| outcome.as_ref().ok());
+        let stats = self
+            .outcome
+            .as_ref()
+            .and_then(|outcome| outcome.as_ref().ok());
         tracing::warn!(
             tenant = %self.tenant,
             kind = self.kind,

@@ -13,15 +13,31 @@ use stratum_format::{AttributeMap, Column, Fixed, Storage};
 use stratum_model::Signal;
 
 pub fn schema(signal: Signal) -> Schema {
-    Schema::new(columns(signal).map(|column| field(&column)).collect::<Fields>())
+    Schema::new(
+        columns(signal)
+            .map(|column| field(&column))
+            .collect::<Fields>(),
+    )
 }
 
-/// The attribute maps come straight after the columns that people look at, ahead of OTLP's minor fields.
+/// The attribute maps come straight after the columns that people look at, ahead of OTLP's minor
+/// fields.
 fn columns(signal: Signal) -> impl Iterator<Item = Column> {
-    let visible = || Fixed::of(signal).iter().copied().filter(|column| !column.is_internal());
-    let major = visible().filter(|&column| column < Fixed::Events).map(Column::Fixed);
-    let minor = visible().filter(|&column| column >= Fixed::Events).map(Column::Fixed);
-    major.chain([AttributeMap::Attributes, AttributeMap::Resource].map(Column::Whole)).chain(minor)
+    let visible = || {
+        Fixed::of(signal)
+            .iter()
+            .copied()
+            .filter(|column| !column.is_internal())
+    };
+    let major = visible()
+        .filter(|&column| column < Fixed::Events)
+        .map(Column::Fixed);
+    let minor = visible()
+        .filter(|&column| column >= Fixed::Events)
+        .map(Column::Fixed);
+    major
+        .chain([AttributeMap::Attributes, AttributeMap::Resource].map(Column::Whole))
+        .chain(minor)
 }
 
 pub(crate) fn field(column: &Column) -> Field {
@@ -34,12 +50,16 @@ pub(crate) fn field(column: &Column) -> Field {
             };
             Field::new(fixed.name(), data_type, fixed.is_nullable())
         }
-        Column::Attribute(attribute_map, key) => {
-            Field::new(format!("{}['{key}']", attribute_map.name()), DataType::Utf8View, true)
-        }
+        Column::Attribute(attribute_map, key) => Field::new(
+            format!("{}['{key}']", attribute_map.name()),
+            DataType::Utf8View,
+            true,
+        ),
         Column::Whole(attribute_map) => {
-            let (key, value) =
-                (Field::new("key", DataType::Utf8, false), Field::new("value", DataType::Utf8View, true));
+            let (key, value) = (
+                Field::new("key", DataType::Utf8, false),
+                Field::new("value", DataType::Utf8View, true),
+            );
             Field::new_map(attribute_map.name(), "entries", key, value, false, true)
         }
     }
@@ -49,14 +69,25 @@ pub(crate) fn field(column: &Column) -> Field {
 pub(crate) fn column_of(signal: Signal, expr: &Expr) -> Option<Column> {
     match expr {
         Expr::Column(name) => {
-            let fixed = Fixed::of(signal).iter().find(|fixed| fixed.name() == name.name).copied().map(Column::Fixed);
+            let fixed = Fixed::of(signal)
+                .iter()
+                .find(|fixed| fixed.name() == name.name)
+                .copied()
+                .map(Column::Fixed);
             fixed.or_else(|| {
-                AttributeMap::ALL.into_iter().find(|attribute_map| attribute_map.name() == name.name).map(Column::Whole)
+                AttributeMap::ALL
+                    .into_iter()
+                    .find(|attribute_map| attribute_map.name() == name.name)
+                    .map(Column::Whole)
             })
         }
         Expr::ScalarFunction(call) if call.name() == "get_field" => {
-            let [map, key] = &call.args[..] else { return None };
-            let Column::Whole(attribute_map) = column_of(signal, map)? else { return None };
+            let [map, key] = &call.args[..] else {
+                return None;
+            };
+            let Column::Whole(attribute_map) = column_of(signal, map)? else {
+                return None;
+            };
             Some(Column::attribute(attribute_map, text_of(key)?))
         }
         _ => None,
@@ -69,7 +100,9 @@ pub(crate) fn text_of(literal: &Expr) -> Option<&str> {
 
 /// From the form in which a column is read to the type that SQL gives it.
 pub(crate) fn to_sql_type(stored: &ArrayRef, data_type: &DataType) -> Result<ArrayRef, ArrowError> {
-    let Some(ids) = stored.as_fixed_size_binary_opt() else { return cast(stored, data_type) };
+    let Some(ids) = stored.as_fixed_size_binary_opt() else {
+        return cast(stored, data_type);
+    };
     let mut texts = StringViewBuilder::with_capacity(ids.len());
     let digits = &mut [0; 32][..2 * ids.value_length() as usize];
     for id in ids {
@@ -84,9 +117,15 @@ pub(crate) fn to_sql_type(stored: &ArrayRef, data_type: &DataType) -> Result<Arr
 /// A few rows of text may hold on to the whole pages that they were decoded from.
 pub(crate) fn compacted(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
     let compact = |column: &ArrayRef| match column.as_string_view_opt() {
-        Some(texts) if texts.total_buffer_bytes_used() * 2 < texts.get_buffer_memory_size() => Arc::new(texts.gc()),
+        Some(texts) if texts.total_buffer_bytes_used() * 2 < texts.get_buffer_memory_size() => {
+            Arc::new(texts.gc())
+        }
         _ => column.clone(),
     };
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(batch.schema(), batch.columns().iter().map(compact).collect(), &options)
+    RecordBatch::try_new_with_options(
+        batch.schema(),
+        batch.columns().iter().map(compact).collect(),
+        &options,
+    )
 }

@@ -1,8 +1,8 @@
 //! Where a reader has got to. A cursor holds all that is needed to go on, so any node can.
 //!
-//! Rows have no ids, and any number may share a time. But within one snapshot they have one order, by time and then by
-//! every column shown, in which only rows that look the same can change places. So a place is a time, and how many of
-//! that time's rows were given already.
+//! Rows have no ids, and any number may share a time. But within one snapshot they have one order,
+//! by time and then by every column shown, in which only rows that look the same can change places.
+//! So a place is a time, and how many of that time's rows were given already.
 
 use std::{fmt, str::FromStr};
 
@@ -31,13 +31,25 @@ pub struct Cursor {
 impl Cursor {
     /// The place after a page whose rows had these times.
     pub fn after(self, page: &[Nanos], order: Order) -> Self {
-        let Some(&last) = page.last() else { return self };
+        let Some(&last) = page.last() else {
+            return self;
+        };
         let times = match order {
-            Order::Newest => TimeRange { max: last, ..self.times },
-            Order::Oldest => TimeRange { min: last, ..self.times },
+            Order::Newest => TimeRange {
+                max: last,
+                ..self.times
+            },
+            Order::Oldest => TimeRange {
+                min: last,
+                ..self.times
+            },
         };
         let tied = page.iter().rev().take_while(|&&time| time == last).count() as u32;
-        Self { times, skip: tied.saturating_add(if times == self.times { self.skip } else { 0 }), ..self }
+        Self {
+            times,
+            skip: tied.saturating_add(if times == self.times { self.skip } else { 0 }),
+            ..self
+        }
     }
 }
 
@@ -56,7 +68,11 @@ pub struct NotACursor;
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{}_{}_{}_{}", self.snapshot, self.times.min, self.times.max, self.skip)
+        write!(
+            formatter,
+            "{}_{}_{}_{}",
+            self.snapshot, self.times.min, self.times.max, self.skip
+        )
     }
 }
 
@@ -65,15 +81,23 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, NotACursor> {
         let [snapshot, min, max, skip] = text.split('_').collect_array().ok_or(NotACursor)?;
-        let times = TimeRange { min: part(min)?, max: part(max)? };
-        Ok(Self { snapshot: Version(part(snapshot)?), times, skip: part(skip)? })
+        let times = TimeRange {
+            min: part(min)?,
+            max: part(max)?,
+        };
+        Ok(Self {
+            snapshot: Version(part(snapshot)?),
+            times,
+            skip: part(skip)?,
+        })
     }
 }
 
 impl fmt::Display for TailCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{}", self.after)?;
-        self.within.map_or(Ok(()), |within| write!(formatter, ".{within}"))
+        self.within
+            .map_or(Ok(()), |within| write!(formatter, ".{within}"))
     }
 }
 
@@ -81,8 +105,13 @@ impl FromStr for TailCursor {
     type Err = NotACursor;
 
     fn from_str(text: &str) -> Result<Self, NotACursor> {
-        let (after, within) = text.split_once('.').map_or((text, None), |(after, within)| (after, Some(within)));
-        Ok(Self { after: Version(part(after)?), within: within.map(str::parse).transpose()? })
+        let (after, within) = text
+            .split_once('.')
+            .map_or((text, None), |(after, within)| (after, Some(within)));
+        Ok(Self {
+            after: Version(part(after)?),
+            within: within.map(str::parse).transpose()?,
+        })
     }
 }
 

@@ -28,9 +28,17 @@ pub(crate) enum Field<'a> {
 pub(crate) fn columns(signal: Signal) -> &'static [&'static str] {
     match signal {
         Signal::Logs => &["service", "host", "level", "body", "trace_id", "span_id"],
-        Signal::Spans => {
-            &["service", "host", "name", "kind", "status", "duration_ns", "trace_id", "span_id", "parent_span_id"]
-        }
+        Signal::Spans => &[
+            "service",
+            "host",
+            "name",
+            "kind",
+            "status",
+            "duration_ns",
+            "trace_id",
+            "span_id",
+            "parent_span_id",
+        ],
     }
 }
 
@@ -44,7 +52,10 @@ impl<'a> Field<'a> {
             (Signal::Spans, "level") => "status",
             _ => name,
         };
-        let column = columns(signal).iter().find(|&&known| known == column).map(|column| Self::Column(column));
+        let column = columns(signal)
+            .iter()
+            .find(|&&known| known == column)
+            .map(|column| Self::Column(column));
         column
             .or_else(|| name.strip_prefix("attributes.").map(Self::Attribute))
             .or_else(|| name.strip_prefix("resource.").map(Self::Resource))
@@ -57,7 +68,9 @@ impl<'a> Field<'a> {
             Self::Column(name) => vec![name.to_owned()],
             Self::Attribute(key) => vec![format!("attributes[{}]", literal::text(key))],
             Self::Resource(key) => vec![format!("resource[{}]", literal::text(key))],
-            Self::Either(key) => [Self::Attribute(key), Self::Resource(key)].map(Self::places).concat(),
+            Self::Either(key) => [Self::Attribute(key), Self::Resource(key)]
+                .map(Self::places)
+                .concat(),
         }
     }
 
@@ -79,7 +92,8 @@ impl<'a> Field<'a> {
     }
 }
 
-/// What to type for a key: the key alone, unless that would mean something else, or both maps have it.
+/// What to type for a key: the key alone, unless that would mean something else, or both maps have
+/// it.
 pub(crate) fn spell(signal: Signal, source: Source, key: &str, is_in_both: bool) -> String {
     let is_ambiguous = is_in_both || Field::named(signal, key) != Field::Either(key);
     let name = match source {
@@ -87,5 +101,9 @@ pub(crate) fn spell(signal: Signal, source: Source, key: &str, is_in_both: bool)
         Source::Resource if is_ambiguous => format!("resource.{key}"),
         _ => key.to_owned(),
     };
-    if is_plain_name(&name) { name } else { format!("\"{}\"", name.replace('\\', r"\\").replace('"', "\\\"")) }
+    if is_plain_name(&name) {
+        name
+    } else {
+        format!("\"{}\"", name.replace('\\', r"\\").replace('"', "\\\""))
+    }
 }

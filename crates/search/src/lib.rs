@@ -1,7 +1,7 @@
 //! The search language, and the questions that are asked in it, as SQL text.
 //!
-//! A search has no engine of its own: it gets the plans that SQL gets, and can be shown to whoever typed it. Nothing
-//! here does I/O or reads a clock.
+//! A search has no engine of its own: it gets the plans that SQL gets, and can be shown to whoever
+//! typed it. Nothing here does I/O or reads a clock.
 
 mod compile;
 mod cursor;

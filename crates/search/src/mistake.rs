@@ -14,6 +14,9 @@ pub struct Mistake {
 
 impl Mistake {
     pub(crate) fn new(at: Range<usize>, message: impl Into<String>) -> Self {
-        Self { message: message.into(), at }
+        Self {
+            message: message.into(),
+            at,
+        }
     }
 }

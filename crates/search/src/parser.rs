@@ -22,13 +22,24 @@ const DEPTH_MAX: usize = 24;
 pub(crate) fn parse(text: &str) -> Result<Query> {
     let text: Vec<char> = text.chars().collect();
     if text.len() > CHARACTERS_MAX {
-        return Err(Mistake::new(CHARACTERS_MAX..text.len(), format!("a query may have {CHARACTERS_MAX} characters")));
+        return Err(Mistake::new(
+            CHARACTERS_MAX..text.len(),
+            format!("a query may have {CHARACTERS_MAX} characters"),
+        ));
     }
-    let mut parser = Parser { text: &text, at: 0, terms: 0 };
+    let mut parser = Parser {
+        text: &text,
+        at: 0,
+        terms: 0,
+    };
     if parser.skip_spaces().is_none() {
         return Ok(Query::All(Vec::new()));
     }
-    let query = parser.any(Scope { field: None, comparison: Comparison::Is, depth: 0 })?;
+    let query = parser.any(Scope {
+        field: None,
+        comparison: Comparison::Is,
+        depth: 0,
+    })?;
     match parser.skip_spaces() {
         None => Ok(query),
         Some(_) => Err(parser.stray_bracket()),
@@ -72,7 +83,11 @@ impl Parser<'_> {
         while self.take_keyword("OR") {
             parts.push(self.all(scope)?);
         }
-        Ok(if parts.len() == 1 { parts.remove(0) } else { Query::Any(parts) })
+        Ok(if parts.len() == 1 {
+            parts.remove(0)
+        } else {
+            Query::Any(parts)
+        })
     }
 
     fn all(&mut self, scope: Scope) -> Result<Query> {
@@ -81,27 +96,50 @@ impl Parser<'_> {
             self.take_keyword("AND");
             parts.push(self.unary(scope)?);
         }
-        Ok(if parts.len() == 1 { parts.remove(0) } else { Query::All(parts) })
+        Ok(if parts.len() == 1 {
+            parts.remove(0)
+        } else {
+            Query::All(parts)
+        })
     }
 
     fn unary(&mut self, scope: Scope) -> Result<Query> {
         let next = self.skip_spaces();
         let start = self.at;
-        if let Some(keyword) = ["OR", "AND"].into_iter().find(|keyword| self.sees_keyword(keyword)) {
-            let message = format!("{keyword} needs something on each side; to search for the word, put it in quotes");
+        if let Some(keyword) = ["OR", "AND"]
+            .into_iter()
+            .find(|keyword| self.sees_keyword(keyword))
+        {
+            let message = format!(
+                "{keyword} needs something on each side; to search for the word, put it in quotes"
+            );
             return Err(Mistake::new(start..start + keyword.len(), message));
         }
         match next {
             Some(')') if scope.depth == 0 => return Err(self.stray_bracket()),
-            Some(')') | None => return Err(Mistake::new(start..start, "something to search for is missing here")),
+            Some(')') | None => {
+                return Err(Mistake::new(
+                    start..start,
+                    "something to search for is missing here",
+                ));
+            }
             Some(_) if scope.depth > DEPTH_MAX => {
-                return Err(Mistake::new(start..start + 1, format!("a query may nest {DEPTH_MAX} deep")));
+                return Err(Mistake::new(
+                    start..start + 1,
+                    format!("a query may nest {DEPTH_MAX} deep"),
+                ));
             }
             Some(_) => {}
         }
         let negates = |next: char| !next.is_whitespace() && !"-)>".contains(next);
         if self.peek(1).is_some_and(negates) && self.take("-") || self.take_keyword("NOT") {
-            return Ok(Query::Not(self.unary(Scope { depth: scope.depth + 1, ..scope })?.into()));
+            return Ok(Query::Not(
+                self.unary(Scope {
+                    depth: scope.depth + 1,
+                    ..scope
+                })?
+                .into(),
+            ));
         }
         if scope.field.is_none() {
             if let Some(condition) = self.condition(scope)? {
@@ -124,26 +162,49 @@ impl Parser<'_> {
             return Ok(None);
         }
         let (has_colon, is_negated) = (self.take(":"), self.take("!="));
-        let comparisons =
-            [Comparison::AtMost, Comparison::AtLeast, Comparison::Below, Comparison::Above, Comparison::Is];
-        let comparison = comparisons.into_iter().find(|comparison| self.take(comparison.symbol()));
+        let comparisons = [
+            Comparison::AtMost,
+            Comparison::AtLeast,
+            Comparison::Below,
+            Comparison::Above,
+            Comparison::Is,
+        ];
+        let comparison = comparisons
+            .into_iter()
+            .find(|comparison| self.take(comparison.symbol()));
         if !has_colon && !is_negated && comparison.is_none() {
             return Ok(None);
         }
-        if self.peek(0).is_none_or(|next| next.is_whitespace() || next == ')') {
+        if self
+            .peek(0)
+            .is_none_or(|next| next.is_whitespace() || next == ')')
+        {
             let typed = String::from_iter(&self.text[start..self.at]);
-            let message = format!("{typed} needs a value right after it; to search for that text, put it in quotes");
+            let message = format!(
+                "{typed} needs a value right after it; to search for that text, put it in quotes"
+            );
             return Err(Mistake::new(start..self.at, message));
         }
         let comparison = comparison.unwrap_or(Comparison::Is);
-        let query = self.operand(Scope { field: Some(&name), comparison, ..scope })?;
-        Ok(Some(if is_negated { Query::Not(query.into()) } else { query }))
+        let query = self.operand(Scope {
+            field: Some(&name),
+            comparison,
+            ..scope
+        })?;
+        Ok(Some(if is_negated {
+            Query::Not(query.into())
+        } else {
+            query
+        }))
     }
 
     fn operand(&mut self, scope: Scope) -> Result<Query> {
         let start = self.at;
         if self.take("(") {
-            let query = self.any(Scope { depth: scope.depth + 1, ..scope })?;
+            let query = self.any(Scope {
+                depth: scope.depth + 1,
+                ..scope
+            })?;
             let unclosed = || Mistake::new(start..start + 1, "this bracket is never closed");
             return self.take(")").then_some(query).ok_or_else(unclosed);
         }
@@ -156,10 +217,19 @@ impl Parser<'_> {
         };
         self.terms += 1;
         if self.terms > TERMS_MAX {
-            return Err(Mistake::new(start..self.at, format!("a query may have {TERMS_MAX} terms; SQL takes more")));
+            return Err(Mistake::new(
+                start..self.at,
+                format!("a query may have {TERMS_MAX} terms; SQL takes more"),
+            ));
         }
         let field = scope.field.map(str::to_owned);
-        Ok(Query::Term(Term { field, comparison: scope.comparison, form, value, at: start..self.at }))
+        Ok(Query::Term(Term {
+            field,
+            comparison: scope.comparison,
+            form,
+            value,
+            at: start..self.at,
+        }))
     }
 
     /// A backslash escapes only a quote or a backslash, so `"C:\temp"` means what it seems to.
@@ -168,7 +238,10 @@ impl Parser<'_> {
         self.at += 1;
         while !self.take("\"") {
             self.at += usize::from(self.sees("\\\"") || self.sees("\\\\"));
-            value.push(self.peek(0).ok_or_else(|| Mistake::new(start..self.at, "this quote is never closed"))?);
+            value.push(
+                self.peek(0)
+                    .ok_or_else(|| Mistake::new(start..self.at, "this quote is never closed"))?,
+            );
             self.at += 1;
         }
         Ok(value)
@@ -179,9 +252,17 @@ impl Parser<'_> {
         self.peek(0).filter(|&first| first == '/')?;
         let mut length = 1;
         while self.peek(length)? != '/' {
-            length += if self.peek(length) == Some('\\') { 2 } else { 1 };
+            length += if self.peek(length) == Some('\\') {
+                2
+            } else {
+                1
+            };
         }
-        if length == 1 || self.peek(length + 1).is_some_and(|next| !next.is_whitespace() && next != ')') {
+        if length == 1
+            || self
+                .peek(length + 1)
+                .is_some_and(|next| !next.is_whitespace() && next != ')')
+        {
             return None;
         }
         let pattern = String::from_iter(&self.text[self.at + 1..self.at + length]);
@@ -204,7 +285,9 @@ impl Parser<'_> {
     }
 
     fn sees(&self, ascii: &str) -> bool {
-        ascii.char_indices().all(|(ahead, expected)| self.peek(ahead) == Some(expected))
+        ascii
+            .char_indices()
+            .all(|(ahead, expected)| self.peek(ahead) == Some(expected))
     }
 
     fn sees_keyword(&self, keyword: &str) -> bool {
@@ -223,7 +306,10 @@ impl Parser<'_> {
 
     fn take_while(&mut self, belongs: impl Fn(char) -> bool) -> String {
         let start = self.at;
-        self.at += self.text[start..].iter().take_while(|&&next| belongs(next)).count();
+        self.at += self.text[start..]
+            .iter()
+            .take_while(|&&next| belongs(next))
+            .count();
         String::from_iter(&self.text[start..self.at])
     }
 }

@@ -11,14 +11,22 @@ use crate::Search;
 
 #[track_caller]
 fn check(signal: Signal, query: &str, predicate: &str) {
-    assert_eq!(Search::compile(signal, query).unwrap().predicate(), predicate);
+    assert_eq!(
+        Search::compile(signal, query).unwrap().predicate(),
+        predicate
+    );
 }
 
 /// The place of the mistake is between `«` and `»`.
 #[track_caller]
 fn check_mistake(signal: Signal, marked: &str, message: &str) {
     let mistake = Search::compile(signal, &marked.replace(['«', '»'], "")).unwrap_err();
-    let [start, end] = ['«', '»'].map(|mark| marked.chars().position(|character| character == mark).unwrap());
+    let [start, end] = ['«', '»'].map(|mark| {
+        marked
+            .chars()
+            .position(|character| character == mark)
+            .unwrap()
+    });
     assert_eq!(mistake.at, start..end - 1, "{mistake}");
     assert!(mistake.message.contains(message), "{mistake}");
 }
@@ -29,23 +37,44 @@ fn free_text() {
     check(Logs, "*", "true");
     check(Logs, "timeout", "has_token(body, 'timeout')");
     check(Spans, "GET", "has_token(name, 'GET')");
-    check(Logs, r#""it's \"C:\temp\\\"""#, r#"has_token(body, 'it''s "C:\temp\"')"#);
+    check(
+        Logs,
+        r#""it's \"C:\temp\\\"""#,
+        r#"has_token(body, 'it''s "C:\temp\"')"#,
+    );
     check(Logs, "time*out_", r"body ILIKE '%time%out\_%'");
     check(Logs, r#""a*""#, "has_token(body, 'a*')");
     check(Logs, "->", "body ILIKE '%->%'");
-    check(Logs, r"/took \d+ (ms|s)/", r"regexp_like(body, 'took \d+ (ms|s)')");
+    check(
+        Logs,
+        r"/took \d+ (ms|s)/",
+        r"regexp_like(body, 'took \d+ (ms|s)')",
+    );
 }
 
 #[test]
 fn pasted_text_is_a_word() {
-    for word in ["https://a.io/b?c=d", "/api/users", "std::io", "10.2.0.17:80", "--force", "or", "ORDER", "pay-77"] {
+    for word in [
+        "https://a.io/b?c=d",
+        "/api/users",
+        "std::io",
+        "10.2.0.17:80",
+        "--force",
+        "or",
+        "ORDER",
+        "pay-77",
+    ] {
         check(Logs, word, &format!("has_token(body, '{word}')"));
     }
 }
 
 #[test]
 fn fields() {
-    check(Logs, "service:cart host.name=web-1", "service = 'cart' AND host = 'web-1'");
+    check(
+        Logs,
+        "service:cart host.name=web-1",
+        "service = 'cart' AND host = 'web-1'",
+    );
     check(Logs, "host:web-*", "host LIKE 'web-%'");
     check(Logs, "host:*", "host IS NOT NULL");
     check(Logs, "body:declined", "has_token(body, 'declined')");
@@ -54,42 +83,98 @@ fn fields() {
         "http.route:/pay/now",
         "(attributes['http.route'] = '/pay/now' OR resource['http.route'] = '/pay/now')",
     );
-    check(Logs, "resource.zone:/^eu/", "regexp_like(resource['zone'], '^eu')");
-    check(Logs, r#""attributes.a b":"c d""#, "attributes['a b'] = 'c d'");
+    check(
+        Logs,
+        "resource.zone:/^eu/",
+        "regexp_like(resource['zone'], '^eu')",
+    );
+    check(
+        Logs,
+        r#""attributes.a b":"c d""#,
+        "attributes['a b'] = 'c d'",
+    );
     check(Logs, "span_id:AB", "span_id = '00000000000000ab'");
     check(Logs, "level:Warning", "level = 'WARN'");
-    check(Spans, "level:error kind:server", "status = 'ERROR' AND kind = 'SERVER'");
+    check(
+        Spans,
+        "level:error kind:server",
+        "status = 'ERROR' AND kind = 'SERVER'",
+    );
 }
 
 #[test]
 fn comparisons() {
     check(Logs, "level>=warn", "level IN ('WARN', 'ERROR', 'FATAL')");
     check(Logs, "level>fatal", "false");
-    check(Logs, "attributes.code:>=500", "TRY_CAST(attributes['code'] AS DOUBLE) >= 500.0");
-    check(Logs, "attributes.took_ms<1.5s", "TRY_CAST(attributes['took_ms'] AS DOUBLE) < 1500.0");
-    check(Spans, "duration>200ms duration_ns<=7", "duration_ns > 200000000 AND duration_ns <= 7");
+    check(
+        Logs,
+        "attributes.code:>=500",
+        "TRY_CAST(attributes['code'] AS DOUBLE) >= 500.0",
+    );
+    check(
+        Logs,
+        "attributes.took_ms<1.5s",
+        "TRY_CAST(attributes['took_ms'] AS DOUBLE) < 1500.0",
+    );
+    check(
+        Spans,
+        "duration>200ms duration_ns<=7",
+        "duration_ns > 200000000 AND duration_ns <= 7",
+    );
     let on_logs = Search::compile(Logs, "duration>200ms").unwrap();
-    assert!(on_logs.predicate().starts_with("(TRY_CAST(attributes['duration_ms'] AS DOUBLE) > 200.0 OR "));
+    assert!(
+        on_logs
+            .predicate()
+            .starts_with("(TRY_CAST(attributes['duration_ms'] AS DOUBLE) > 200.0 OR ")
+    );
 }
 
 #[test]
 fn combinations() {
-    check(Logs, "host:a host:b OR host:c", "(host = 'a' AND host = 'b' OR host = 'c')");
-    check(Logs, "host:a AND (host:b OR host:c)", "host = 'a' AND (host = 'b' OR host = 'c')");
+    check(
+        Logs,
+        "host:a host:b OR host:c",
+        "(host = 'a' AND host = 'b' OR host = 'c')",
+    );
+    check(
+        Logs,
+        "host:a AND (host:b OR host:c)",
+        "host = 'a' AND (host = 'b' OR host = 'c')",
+    );
     check(Logs, "host:(a OR b:80)", "(host = 'a' OR host = 'b:80')");
-    check(Logs, "NOT(host:a service:b)", "(host = 'a' AND service = 'b') IS NOT TRUE");
-    check(Logs, "-host:a host!=b", "(host = 'a') IS NOT TRUE AND (host = 'b') IS NOT TRUE");
+    check(
+        Logs,
+        "NOT(host:a service:b)",
+        "(host = 'a' AND service = 'b') IS NOT TRUE",
+    );
+    check(
+        Logs,
+        "-host:a host!=b",
+        "(host = 'a') IS NOT TRUE AND (host = 'b') IS NOT TRUE",
+    );
 }
 
 #[test]
 fn a_bare_trace_id_goes_to_its_trace() {
     let id = "4bf92f3577b34da6a3ce929d0e0e4736";
-    let found = |query: &str| Search::compile(Logs, query).unwrap().trace_id().map(|id| id.to_string());
-    assert_eq!(found(&format!(" {} ", id.to_uppercase())).as_deref(), Some(id));
+    let found = |query: &str| {
+        Search::compile(Logs, query)
+            .unwrap()
+            .trace_id()
+            .map(|id| id.to_string())
+    };
+    assert_eq!(
+        found(&format!(" {} ", id.to_uppercase())).as_deref(),
+        Some(id)
+    );
     assert_eq!(found(&format!("\"{id}\"")), None);
     assert_eq!(found(&format!("{id} level:error")), None);
     check(Spans, id, &format!("trace_id = '{id}'"));
-    check(Logs, id, &format!("(trace_id = '{id}' OR has_token(body, '{id}'))"));
+    check(
+        Logs,
+        id,
+        &format!("(trace_id = '{id}' OR has_token(body, '{id}'))"),
+    );
 }
 
 #[test]
@@ -108,13 +193,22 @@ fn mistakes_point_at_their_place() {
     check_mistake(Logs, "trace_id:«xyz»", "32 hexadecimal digits");
     check_mistake(Spans, "duration>«200»", "a unit");
     check_mistake(Spans, "status:«500»", "attributes.status");
-    check_mistake(Logs, &format!("{}«(»{}", "(".repeat(25), "(".repeat(5000)), "nest");
+    check_mistake(
+        Logs,
+        &format!("{}«(»{}", "(".repeat(25), "(".repeat(5000)),
+        "nest",
+    );
     check_mistake(Logs, &format!("{}«b»", "a ".repeat(200)), "200 terms");
 }
 
 fn hostile_text() -> impl Strategy<Value = String> {
     let names = "(level|host|body|k|duration|trace_id|status|resource\\.evil)(:|>|<=|!=)";
-    let piece = prop_oneof![names, "['\"\\\\/()* ;%-]", " OR | NOT |evil|--|1e9|5ms|error", ".{1,2}"];
+    let piece = prop_oneof![
+        names,
+        "['\"\\\\/()* ;%-]",
+        " OR | NOT |evil|--|1e9|5ms|error",
+        ".{1,2}"
+    ];
     prop::collection::vec(piece, 0..12).prop_map(|pieces| pieces.concat())
 }
 

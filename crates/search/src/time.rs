@@ -5,7 +5,8 @@ use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, nanos};
 
 const MILLISECOND: Nanos = SECOND / 1000;
 
-/// RFC 3339, `now`, or such as `now-15m`. Nothing is stored from before 1970, so earlier times become that.
+/// RFC 3339, `now`, or such as `now-15m`. Nothing is stored from before 1970, so earlier times
+/// become that.
 pub fn parse_time(text: &str, now: Nanos) -> Option<Nanos> {
     let time = match text.strip_prefix("now") {
         Some("") => now,
@@ -15,7 +16,8 @@ pub fn parse_time(text: &str, now: Nanos) -> Option<Nanos> {
         }
         None => {
             let time = DateTime::parse_from_rfc3339(text).ok()?;
-            time.timestamp_nanos_opt().unwrap_or(time.timestamp().saturating_mul(SECOND))
+            time.timestamp_nanos_opt()
+                .unwrap_or(time.timestamp().saturating_mul(SECOND))
         }
     };
     Some(time.max(0))
@@ -34,7 +36,8 @@ pub struct Steps {
 }
 
 impl Steps {
-    /// The shortest round length that needs at most `count_max` steps. `times` must not start before the epoch.
+    /// The shortest round length that needs at most `count_max` steps. `times` must not start
+    /// before the epoch.
     pub fn covering(times: TimeRange, count_max: usize) -> Self {
         let multiples: [(Nanos, &[Nanos]); 5] = [
             (MILLISECOND, &[1, 2, 5, 10, 20, 50, 100, 200, 500]),
@@ -43,13 +46,20 @@ impl Steps {
             (HOUR, &[1, 2, 3, 6, 12]),
             (DAY, &[1, 2, 7, 30, 365, 3650]),
         ];
-        let mut lengths = multiples.into_iter().flat_map(|(unit, counts)| counts.iter().map(move |count| count * unit));
-        let length = lengths.find(|length| times.max / length - times.min / length < count_max as Nanos);
-        Self { length: length.unwrap_or(36_500 * DAY), times }
+        let mut lengths = multiples
+            .into_iter()
+            .flat_map(|(unit, counts)| counts.iter().map(move |count| count * unit));
+        let length =
+            lengths.find(|length| times.max / length - times.min / length < count_max as Nanos);
+        Self {
+            length: length.unwrap_or(36_500 * DAY),
+            times,
+        }
     }
 
     pub fn starts(self) -> impl Iterator<Item = Nanos> {
-        (self.times.min / self.length..=self.times.max / self.length).map(move |step| step * self.length)
+        (self.times.min / self.length..=self.times.max / self.length)
+            .map(move |step| step * self.length)
     }
 
     pub fn milliseconds(self) -> i64 {

@@ -26,16 +26,23 @@ pub(crate) struct Backend {
 
 impl Backend {
     pub fn open(url: &str, idle_connections_max: usize) -> Result<Self> {
-        if holds_password(url) || std::env::var("AWS_ENDPOINT_URL").is_ok_and(|endpoint| holds_password(&endpoint)) {
-            let cure =
-                "take them out of --store and AWS_ENDPOINT_URL, and use AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
-            return Err(StoreError::Config(format!("credentials in a URL would end up in logs: {cure}")));
+        if holds_password(url)
+            || std::env::var("AWS_ENDPOINT_URL").is_ok_and(|endpoint| holds_password(&endpoint))
+        {
+            let cure = "take them out of --store and AWS_ENDPOINT_URL, and use AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+            return Err(StoreError::Config(format!(
+                "credentials in a URL would end up in logs: {cure}"
+            )));
         }
         match url.split_once("://") {
-            Some(("s3", location)) => Self::s3(AmazonS3Builder::from_env(), location, idle_connections_max),
+            Some(("s3", location)) => {
+                Self::s3(AmazonS3Builder::from_env(), location, idle_connections_max)
+            }
             Some(("file", folder)) => Self::folder(folder),
             None => Self::folder(url),
-            Some(_) => Err("give a folder or s3://bucket/prefix, and the endpoint in AWS_ENDPOINT_URL".into()),
+            Some(_) => Err(
+                "give a folder or s3://bucket/prefix, and the endpoint in AWS_ENDPOINT_URL".into(),
+            ),
         }
         .map_err(|error| StoreError::Config(format!("cannot open the store {url}: {error}")))
     }
@@ -46,9 +53,11 @@ impl Backend {
             data: objects.clone(),
             control: objects,
             folder: None,
-            // Five times S3's p99 for a first byte: by then a new attempt is likelier to answer than the old one.
+            // Five times S3's p99 for a first byte: by then a new attempt is likelier to answer
+            // than the old one.
             timeout: Duration::from_millis(750),
-            // At 40 ms each that is 25,000 GETs a second, which takes three cores. Each holds a socket.
+            // At 40 ms each that is 25,000 GETs a second, which takes three cores. Each holds a
+            // socket.
             gets_in_flight_max: 1024,
         }
     }
@@ -78,11 +87,22 @@ impl Backend {
             return Err("it names no bucket".into());
         }
         let prefix = Path::parse(prefix)?;
-        let client = |builder: AmazonS3Builder, max_retries| -> object_store::Result<Arc<dyn ObjectStore>> {
-            let backoff = BackoffConfig { init_backoff: Duration::from_millis(20), ..Default::default() };
-            let retry = RetryConfig { backoff, max_retries, retry_timeout: Duration::from_secs(5) };
-            Ok(Arc::new(PrefixStore::new(builder.with_retry(retry).build()?, prefix.clone())))
-        };
+        let client =
+            |builder: AmazonS3Builder, max_retries| -> object_store::Result<Arc<dyn ObjectStore>> {
+                let backoff = BackoffConfig {
+                    init_backoff: Duration::from_millis(20),
+                    ..Default::default()
+                };
+                let retry = RetryConfig {
+                    backoff,
+                    max_retries,
+                    retry_timeout: Duration::from_secs(5),
+                };
+                Ok(Arc::new(PrefixStore::new(
+                    builder.with_retry(retry).build()?,
+                    prefix.clone(),
+                )))
+            };
         let builder = builder.with_bucket_name(bucket).with_allow_http(true);
         let control = client(builder.clone(), 3)?;
         // Data carries its own checksums, and its requests have deadlines that fit their size.
@@ -94,13 +114,19 @@ impl Backend {
                 idle_connections_max.to_string(),
             );
         let data = client(builder, 0)?;
-        Ok(Self { name: format!("s3://{location}"), control, ..Self::of(data) })
+        Ok(Self {
+            name: format!("s3://{location}"),
+            control,
+            ..Self::of(data)
+        })
     }
 }
 
 /// Looks past slashes, which secret keys have.
 fn holds_password(url: &str) -> bool {
-    let before_host = url.split_once("://").and_then(|(_, rest)| rest.split_once('@'));
+    let before_host = url
+        .split_once("://")
+        .and_then(|(_, rest)| rest.split_once('@'));
     before_host.is_some_and(|(user, _)| user.contains(':'))
 }
 
@@ -120,8 +146,13 @@ mod tests {
     async fn a_burst_leaves_only_so_many_connections_open() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let builder = AmazonS3Builder::new().with_endpoint(endpoint).with_skip_signature(true);
-        let (backend, path) = (Backend::s3(builder, "bucket", 4).unwrap(), Path::from("object"));
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(endpoint)
+            .with_skip_signature(true);
+        let (backend, path) = (
+            Backend::s3(builder, "bucket", 4).unwrap(),
+            Path::from("object"),
+        );
         let answer_all_at_once = async {
             let mut connections = Vec::new();
             while connections.len() < 20 {
@@ -130,18 +161,29 @@ mod tests {
             let mut open = JoinSet::new();
             for mut connection in connections {
                 open.spawn(async move {
-                    while connection.read(&mut [0; 4096]).await.is_ok_and(|bytes| bytes > 0) {
-                        connection.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+                    while connection
+                        .read(&mut [0; 4096])
+                        .await
+                        .is_ok_and(|bytes| bytes > 0)
+                    {
+                        connection
+                            .write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n")
+                            .await
+                            .unwrap();
                     }
                 });
             }
             open
         };
-        let (heads, mut open) =
-            tokio::join!(try_join_all((0..20).map(|_| backend.data.head(&path))), answer_all_at_once);
+        let (heads, mut open) = tokio::join!(
+            try_join_all((0..20).map(|_| backend.data.head(&path))),
+            answer_all_at_once
+        );
         heads.unwrap();
         while open.len() > 4 {
-            tokio::time::timeout(Duration::from_secs(30), open.join_next()).await.expect("too many stay open");
+            tokio::time::timeout(Duration::from_secs(30), open.join_next())
+                .await
+                .expect("too many stay open");
         }
         let reused = tokio::select! { head = backend.data.head(&path) => head.is_ok(), _ = listener.accept() => false };
         assert!(reused);

@@ -1,4 +1,5 @@
-//! Requests for data objects, each with a deadline and bounded retries. Names are never reused, so all can be repeated.
+//! Requests for data objects, each with a deadline and bounded retries. Names are never reused, so
+//! all can be repeated.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -22,7 +23,8 @@ use crate::{
 
 /// A first attempt may be this slow, which is about a quarter of what S3 gives one request.
 const BYTES_PER_SECOND_MIN: f64 = 20e6;
-/// A body that keeps arriving may take this many times longer: it is sharing a full network, and a retry would too.
+/// A body that keeps arriving may take this many times longer: it is sharing a full network, and a
+/// retry would too.
 const SLOW_BODY_FACTOR: u32 = 16;
 /// Large enough that transfer outweighs the wait for the first byte.
 pub(crate) const PART_BYTES: u64 = 8 << 20;
@@ -61,18 +63,26 @@ impl Bucket {
     }
 
     /// The bytes of a range, in a buffer of their own; fewer if the object ends early.
-    pub async fn get_range(&self, object: &ObjectName, range: Range<u64>, reads: &Reads) -> Result<Bytes> {
+    pub async fn get_range(
+        &self,
+        object: &ObjectName,
+        range: Range<u64>,
+        reads: &Reads,
+    ) -> Result<Bytes> {
         let attempt = |timeout: Duration| {
             let range = range.clone();
             async move {
                 let _permit = self.gets_in_flight.acquire().await;
-                let deadline = (timeout + transfer_time(range.end - range.start)) * SLOW_BODY_FACTOR;
+                let deadline =
+                    (timeout + transfer_time(range.end - range.start)) * SLOW_BODY_FACTOR;
                 within(deadline, self.get_once(object, range, timeout, reads)).await?
             }
         };
         match retry("GET", self.backend.timeout, attempt).await {
             // The client reports a range that starts past the end like any passing fault.
-            Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => Ok(Bytes::new()),
+            Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => {
+                Ok(Bytes::new())
+            }
             result => result,
         }
     }
@@ -87,9 +97,16 @@ impl Bucket {
         let path = path(object);
         let request = || {
             reads.count_request();
-            self.backend.data.get_opts(&path, GetOptions { range: Some(range.clone().into()), ..Default::default() })
+            self.backend.data.get_opts(
+                &path,
+                GetOptions {
+                    range: Some(range.clone().into()),
+                    ..Default::default()
+                },
+            )
         };
-        // Only the wait for the first byte is raced. A disk has no tail that a second read would miss.
+        // Only the wait for the first byte is raced. A disk has no tail that a second read would
+        // miss.
         let reply = match self.backend.folder {
             None => within(timeout, self.hedger.race(request)).await?,
             Some(_) => within(timeout, request()).await?,
@@ -105,11 +122,16 @@ impl Bucket {
             }
             body.into()
         } else {
-            reply.bytes().await.inspect(|body| reads.count_bytes(body.len()))?
+            reply
+                .bytes()
+                .await
+                .inspect(|body| reads.count_bytes(body.len()))?
         };
         metrics::counter!("stratum_store_read_bytes_total").increment(body.len() as u64);
         if body.len() != length {
-            return Err(StoreError::Unavailable(format!("a reply for {object} was cut short")).into());
+            return Err(
+                StoreError::Unavailable(format!("a reply for {object} was cut short")).into(),
+            );
         }
         self.throttle.observe(length, first_byte.elapsed());
         Ok(body)
@@ -134,7 +156,11 @@ impl Bucket {
             whole.reserve_exact(bytes as usize - whole.len());
             whole.extend_from_slice(&part);
         }
-        if whole.len() as u64 == bytes { Ok(whole.into()) } else { Err(StoreError::Damaged(object.clone())) }
+        if whole.len() as u64 == bytes {
+            Ok(whole.into())
+        } else {
+            Err(StoreError::Damaged(object.clone()))
+        }
     }
 
     pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
@@ -157,7 +183,10 @@ impl Bucket {
     /// Through the control client, because only a client can retry one page of a listing.
     pub fn list(&self, kind: Kind) -> BoxStream<'static, Result<ObjectName>> {
         let listing = self.backend.control.list(Some(&kind.folder().into()));
-        listing.try_filter_map(|meta| future::ok(ObjectName::parse(meta.location.as_ref()))).err_into().boxed()
+        listing
+            .try_filter_map(|meta| future::ok(ObjectName::parse(meta.location.as_ref())))
+            .err_into()
+            .boxed()
     }
 }
 

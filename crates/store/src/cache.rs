@@ -1,8 +1,8 @@
 //! Recently read extents, in memory and then on disk.
 //!
-//! Objects never change, so nothing goes stale. Only verified extents go in, and what comes back from the disk is
-//! verified again: a disk that is full, slow or wrong costs a GET and nothing else. A whole object has no checksum, so
-//! each extent is verified as it is cut from it.
+//! Objects never change, so nothing goes stale. Only verified extents go in, and what comes back
+//! from the disk is verified again: a disk that is full, slow or wrong costs a GET and nothing
+//! else. A whole object has no checksum, so each extent is verified as it is cut from it.
 
 use std::{
     io::{Read, Write},
@@ -13,14 +13,15 @@ use std::{
 
 use bytes::Bytes;
 use foyer::{
-    BlockEngineConfig, Code, Device, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCacheBuilder,
-    HybridCachePolicy, RecoverMode, S3FifoConfig,
+    BlockEngineConfig, Code, Device, DeviceBuilder, FsDeviceBuilder, HybridCache,
+    HybridCacheBuilder, HybridCachePolicy, RecoverMode, S3FifoConfig,
 };
 use stratum_model::{Extent, ObjectName};
 
 use crate::error::{Result, StoreError};
 
-/// About what foyer and the allocator spend on an entry in memory, which for small extents is most of it.
+/// About what foyer and the allocator spend on an entry in memory, which for small extents is most
+/// of it.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// The unit in which the disk is written and reclaimed.
 const BLOCK_BYTES: u64 = 8 << 20;
@@ -35,7 +36,8 @@ const DISK_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct CacheConfig {
-    /// Where the cache's files go. They are unlinked at once, so that they end with the process however that ends.
+    /// Where the cache's files go. They are unlinked at once, so that they end with the process
+    /// however that ends.
     pub dir: PathBuf,
     /// Memory and disk together; 0 turns the cache off.
     pub bytes: u64,
@@ -55,12 +57,18 @@ pub(crate) struct Key(ObjectKey, Extent);
 
 impl ObjectKey {
     pub fn of(object: &ObjectName) -> Self {
-        Self { name: xxhash_rust::xxh3::xxh3_128(object.to_string().as_bytes()), is_whole: false }
+        Self {
+            name: xxhash_rust::xxh3::xxh3_128(object.to_string().as_bytes()),
+            is_whole: false,
+        }
     }
 
     /// For the one extent that is all of the object, of which only the length is known.
     pub fn of_whole(object: &ObjectName) -> Self {
-        Self { is_whole: true, ..Self::of(object) }
+        Self {
+            is_whole: true,
+            ..Self::of(object)
+        }
     }
 
     pub fn at(self, extent: Extent) -> Key {
@@ -71,7 +79,11 @@ impl ObjectKey {
 impl Key {
     pub fn matches(self, bytes: &[u8]) -> bool {
         let Self(object, extent) = self;
-        if object.is_whole { bytes.len() == extent.length as usize } else { extent.matches(bytes) }
+        if object.is_whole {
+            bytes.len() == extent.length as usize
+        } else {
+            extent.matches(bytes)
+        }
     }
 }
 
@@ -92,17 +104,27 @@ impl Cache {
         if disk_bytes >= DISK_BYTES_MIN {
             let with_disk = async {
                 std::fs::create_dir_all(&config.dir)?;
-                let dir = tempfile::Builder::new().prefix("stratum-cache-").tempdir_in(&config.dir)?;
-                let disk = FsDeviceBuilder::new(dir.path()).with_capacity(disk_bytes as usize).build()?;
-                Ok::<_, Box<dyn std::error::Error + Send + Sync>>(Self::build(memory_bytes, Some(disk)).await?)
+                let dir = tempfile::Builder::new()
+                    .prefix("stratum-cache-")
+                    .tempdir_in(&config.dir)?;
+                let disk = FsDeviceBuilder::new(dir.path())
+                    .with_capacity(disk_bytes as usize)
+                    .build()?;
+                Ok::<_, Box<dyn std::error::Error + Send + Sync>>(
+                    Self::build(memory_bytes, Some(disk)).await?,
+                )
             };
             match with_disk.await {
                 Ok(cache) => return Ok(Some(cache)),
-                Err(error) => tracing::warn!(dir = %config.dir.display(), %error, "caching in memory only"),
+                Err(error) => {
+                    tracing::warn!(dir = %config.dir.display(), %error, "caching in memory only")
+                }
             }
         }
         let cache = Self::build(memory_bytes, None).await;
-        cache.map(Some).map_err(|error| StoreError::Config(format!("cannot start the cache: {error}")))
+        cache
+            .map(Some)
+            .map_err(|error| StoreError::Config(format!("cannot start the cache: {error}")))
     }
 
     async fn build(memory_bytes: u64, disk: Option<Arc<dyn Device>>) -> foyer::Result<Self> {
@@ -126,11 +148,17 @@ impl Cache {
             builder = builder.with_engine_config(engine);
         }
         let extent_bytes_max = (memory_bytes / shards).min(BLOCK_BYTES) as usize / 2;
-        Ok(Self { entries: builder.build().await?, extent_bytes_max })
+        Ok(Self {
+            entries: builder.build().await?,
+            extent_bytes_max,
+        })
     }
 
     pub fn in_memory(&self, key: &Key) -> Option<Bytes> {
-        self.entries.memory().get(key).map(|entry| entry.value().0.clone())
+        self.entries
+            .memory()
+            .get(key)
+            .map(|entry| entry.value().0.clone())
     }
 
     pub fn may_be_on_disk(&self, key: &Key) -> bool {
@@ -140,7 +168,11 @@ impl Cache {
     /// Brings an extent from the disk back into memory.
     pub async fn load(&self, key: Key) -> Option<Bytes> {
         // Not `HybridCache::get`, which would put the bytes into memory before they are verified.
-        let bytes = match tokio::time::timeout(DISK_TIMEOUT, self.entries.storage().load(&key)).await.ok()?.ok()? {
+        let bytes = match tokio::time::timeout(DISK_TIMEOUT, self.entries.storage().load(&key))
+            .await
+            .ok()?
+            .ok()?
+        {
             foyer::Load::Entry { value, .. } => value.0,
             foyer::Load::Piece { piece, .. } => piece.value().0.clone(),
             foyer::Load::Throttled | foyer::Load::Miss => return None,
@@ -174,7 +206,9 @@ impl Code for Cached {
 
     fn decode(reader: &mut impl Read) -> foyer::Result<Self> {
         let mut bytes = vec![0; u32::decode(reader)?.min(BLOCK_BYTES as u32) as usize];
-        reader.read_exact(&mut bytes).map_err(foyer::Error::io_error)?;
+        reader
+            .read_exact(&mut bytes)
+            .map_err(foyer::Error::io_error)?;
         Ok(Self(bytes.into()))
     }
 
@@ -185,7 +219,14 @@ impl Code for Cached {
 
 impl Code for Key {
     fn encode(&self, writer: &mut impl Write) -> foyer::Result<()> {
-        let Self(ObjectKey { name, is_whole }, Extent { offset, length, checksum }) = self;
+        let Self(
+            ObjectKey { name, is_whole },
+            Extent {
+                offset,
+                length,
+                checksum,
+            },
+        ) = self;
         name.encode(writer)?;
         is_whole.encode(writer)?;
         offset.encode(writer)?;
@@ -194,7 +235,10 @@ impl Code for Key {
     }
 
     fn decode(reader: &mut impl Read) -> foyer::Result<Self> {
-        let object = ObjectKey { name: u128::decode(reader)?, is_whole: bool::decode(reader)? };
+        let object = ObjectKey {
+            name: u128::decode(reader)?,
+            is_whole: bool::decode(reader)?,
+        };
         Ok(object.at(Extent {
             offset: u64::decode(reader)?,
             length: u32::decode(reader)?,
@@ -217,12 +261,22 @@ mod tests {
 
     fn extent(index: u8) -> (Key, Bytes) {
         let bytes = Bytes::from(vec![index; EXTENT_BYTES]);
-        (ObjectKey { name: 7, is_whole: false }.at(Extent::of(index.into(), &bytes)), bytes)
+        (
+            ObjectKey {
+                name: 7,
+                is_whole: false,
+            }
+            .at(Extent::of(index.into(), &bytes)),
+            bytes,
+        )
     }
 
     /// Forty extents, of which memory holds ten.
     async fn overflowing(file: &Path) -> Cache {
-        let disk = foyer::FileDeviceBuilder::new(file).with_capacity(DISK_BYTES_MIN as usize).build().unwrap();
+        let disk = foyer::FileDeviceBuilder::new(file)
+            .with_capacity(DISK_BYTES_MIN as usize)
+            .build()
+            .unwrap();
         let cache = Cache::build(1 << 20, Some(disk)).await.unwrap();
         for (key, bytes) in (0..40).map(extent) {
             cache.insert(key, bytes);
@@ -247,8 +301,15 @@ mod tests {
     async fn a_damaged_disk_is_a_miss() {
         let damages: [fn(&std::fs::File); 3] = [
             |file| file.set_len(0).unwrap(),
-            |file| file.write_all_at(&vec![0xff; DISK_BYTES_MIN as usize], 0).unwrap(),
-            |file| (0..DISK_BYTES_MIN).step_by(50_001).for_each(|at| file.write_all_at(&[0xff], at).unwrap()),
+            |file| {
+                file.write_all_at(&vec![0xff; DISK_BYTES_MIN as usize], 0)
+                    .unwrap()
+            },
+            |file| {
+                (0..DISK_BYTES_MIN)
+                    .step_by(50_001)
+                    .for_each(|at| file.write_all_at(&[0xff], at).unwrap())
+            },
         ];
         for damage in damages {
             let file = tempfile::NamedTempFile::new().unwrap();

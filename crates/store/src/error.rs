@@ -51,5 +51,9 @@ impl From<object_store::Error> for StoreError {
 
 /// After the message, an error from S3 may quote the request, session token and all.
 pub fn without_echo(error: &str) -> String {
-    error.split_inclusive("</Message>").next().unwrap_or_default().to_owned()
+    error
+        .split_inclusive("</Message>")
+        .next()
+        .unwrap_or_default()
+        .to_owned()
 }

@@ -1,4 +1,5 @@
-//! An object store in memory that fails as it is told to, for the tests of this crate and of those above it.
+//! An object store in memory that fails as it is told to, for the tests of this crate and of those
+//! above it.
 
 use std::{collections::VecDeque, fmt, time::Duration};
 
@@ -9,8 +10,9 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
 
@@ -40,7 +42,10 @@ pub struct FaultyStore {
 impl FaultyStore {
     /// To a node that uses it, this is the same as its own clock being ahead.
     pub fn with_clock_behind(clock_behind: Duration) -> Self {
-        Self { clock_behind, ..Self::default() }
+        Self {
+            clock_behind,
+            ..Self::default()
+        }
     }
 
     /// The next requests meet these faults, one each, in place of any still waiting.
@@ -67,7 +72,10 @@ impl FaultyStore {
 }
 
 fn injected() -> Error {
-    Error::Generic { store: "FaultyStore", source: "an injected fault".into() }
+    Error::Generic {
+        store: "FaultyStore",
+        source: "an injected fault".into(),
+    }
 }
 
 impl fmt::Display for FaultyStore {
@@ -78,10 +86,23 @@ impl fmt::Display for FaultyStore {
 
 #[async_trait]
 impl ObjectStore for FaultyStore {
-    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
         match self.next_fault().await? {
-            Some(Fault::Reset) => self.objects.put_opts(path, payload, options).await.and(Err(injected())),
-            Some(Fault::IgnoreCondition) => self.objects.put_opts(path, payload, PutOptions::default()).await,
+            Some(Fault::Reset) => self
+                .objects
+                .put_opts(path, payload, options)
+                .await
+                .and(Err(injected())),
+            Some(Fault::IgnoreCondition) => {
+                self.objects
+                    .put_opts(path, payload, PutOptions::default())
+                    .await
+            }
             _ => self.objects.put_opts(path, payload, options).await,
         }
     }
@@ -95,17 +116,29 @@ impl ObjectStore for FaultyStore {
         let chunks = match fault {
             Some(Fault::Reset) => half.chain(stream::iter([Err(injected())])).boxed(),
             Some(Fault::Stall) => half.chain(stream::pending()).boxed(),
-            Some(Fault::Flip) => stream::iter([Ok(Bytes::from(vec![!body[0]])), Ok(body.slice(1..))]).boxed(),
+            Some(Fault::Flip) => {
+                stream::iter([Ok(Bytes::from(vec![!body[0]])), Ok(body.slice(1..))]).boxed()
+            }
             _ => return Ok(reply),
         };
-        Ok(GetResult { payload: GetResultPayload::Stream(chunks), ..reply })
+        Ok(GetResult {
+            payload: GetResultPayload::Stream(chunks),
+            ..reply
+        })
     }
 
-    async fn put_multipart_opts(&self, path: &Path, options: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
         self.objects.put_multipart_opts(path, options).await
     }
 
-    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
         self.objects.delete_stream(paths)
     }
 

@@ -1,7 +1,7 @@
 //! Sends a slow GET a second time, and takes whichever answers first.
 //!
-//! A query waits for the slowest of its dozens of GETs, so it meets the bucket's 99th percentile nearly every time.
-//! Repeating the slowest few in a hundred cuts that tail off.
+//! A query waits for the slowest of its dozens of GETs, so it meets the bucket's 99th percentile
+//! nearly every time. Repeating the slowest few in a hundred cuts that tail off.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep};
 /// The share of GETs that are late enough to repeat, which is a little under the share that may be.
 const LATE_SHARE: f64 = 0.045;
 const BUDGET_SHARE: f64 = 0.05;
-/// Repeats that can be saved up. When the whole bucket is slow they run out, rather than doubling its load.
+/// Repeats that can be saved up. When the whole bucket is slow they run out, rather than doubling
+/// its load.
 const SAVED_MAX: f64 = 100.0;
 /// How far one GET moves the threshold. It settles within some hundreds.
 const STEP: f64 = 0.03;
@@ -30,13 +31,19 @@ struct State {
 
 impl Default for Hedger {
     fn default() -> Self {
-        Self(Mutex::new(State { threshold: THRESHOLD_FIRST, saved: 0.0 }))
+        Self(Mutex::new(State {
+            threshold: THRESHOLD_FIRST,
+            saved: 0.0,
+        }))
     }
 }
 
 impl Hedger {
     /// If one of the two fails, the other is waited for.
-    pub async fn race<T, E, F: Future<Output = Result<T, E>>>(&self, request: impl Fn() -> F) -> Result<T, E> {
+    pub async fn race<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        request: impl Fn() -> F,
+    ) -> Result<T, E> {
         let (started, threshold) = (Instant::now(), self.0.lock().threshold);
         let first = match select(Box::pin(request()), Box::pin(sleep(threshold))).await {
             Either::Left((reply, _)) => {
@@ -59,8 +66,15 @@ impl Hedger {
 impl State {
     /// Returns whether a late GET may be repeated.
     fn observe(&mut self, is_late: bool) -> bool {
-        let change = if is_late { 1.0 - LATE_SHARE } else { -LATE_SHARE };
-        self.threshold = self.threshold.mul_f64(1.0 + STEP * change).clamp(THRESHOLD_MIN, 20 * THRESHOLD_FIRST);
+        let change = if is_late {
+            1.0 - LATE_SHARE
+        } else {
+            -LATE_SHARE
+        };
+        self.threshold = self
+            .threshold
+            .mul_f64(1.0 + STEP * change)
+            .clamp(THRESHOLD_MIN, 20 * THRESHOLD_FIRST);
         self.saved = (self.saved + BUDGET_SHARE).min(SAVED_MAX);
         let may_repeat = is_late && self.saved >= 1.0;
         self.saved -= f64::from(may_repeat);
@@ -93,7 +107,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn stragglers_are_cut_off_within_the_budget() {
-        let (sent, slow) = run(|request| if request % 50 == 0 { 1000 } else { 20 + request * 7 % 23 }).await;
+        let (sent, slow) = run(|request| {
+            if request % 50 == 0 {
+                1000
+            } else {
+                20 + request * 7 % 23
+            }
+        })
+        .await;
         assert!(sent <= 2100 && slow == 0, "{sent} requests, {slow} slow");
     }
 

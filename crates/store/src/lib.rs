@@ -1,9 +1,10 @@
 //! The bucket, with deadlines, retries, checksums, a cache and counters.
 //!
-//! Invariant: a byte that [`Store::read`] returns matches the checksum that the caller gave, wherever it came from.
+//! Invariant: a byte that [`Store::read`] returns matches the checksum that the caller gave,
+//! wherever it came from.
 //!
-//! A read passes through `reader` (shared GETs), `cache`, `throttle` (small queries first), `join` (few GETs) and
-//! `bucket` (one patient request). Nothing here knows what an object holds.
+//! A read passes through `reader` (shared GETs), `cache`, `throttle` (small queries first), `join`
+//! (few GETs) and `bucket` (one patient request). Nothing here knows what an object holds.
 
 mod backend;
 mod bucket;
@@ -46,14 +47,17 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens a folder, creating it if need be, or `s3://bucket/prefix`. Sends no request: see [`Store::check`].
+    /// Opens a folder, creating it if need be, or `s3://bucket/prefix`. Sends no request: see
+    /// [`Store::check`].
     ///
-    /// GETs run on the runtime that this is called on, so a reader on a busy runtime does not cause false timeouts.
+    /// GETs run on the runtime that this is called on, so a reader on a busy runtime does not cause
+    /// false timeouts.
     pub fn open(url: &str) -> Result<Self> {
         Self::open_keeping(url, usize::MAX)
     }
 
-    /// Like [`Store::open`], with a limit on the idle connections that a burst of GETs leaves behind.
+    /// Like [`Store::open`], with a limit on the idle connections that a burst of GETs leaves
+    /// behind.
     pub fn open_keeping(url: &str, idle_connections_max: usize) -> Result<Self> {
         Backend::open(url, idle_connections_max).map(Self::new)
     }
@@ -68,16 +72,24 @@ impl Store {
 
     fn new(backend: Backend) -> Self {
         let bucket = Arc::new(Bucket::new(backend));
-        Self { reader: Arc::new(Reader::new(bucket.clone())), bucket, cache: None }
+        Self {
+            reader: Arc::new(Reader::new(bucket.clone())),
+            bucket,
+            cache: None,
+        }
     }
 
     /// A disk that cannot be used is logged and done without.
     pub async fn with_cache(self, config: CacheConfig) -> Result<Self> {
-        Ok(Self { cache: Cache::open(&config).await?, ..self })
+        Ok(Self {
+            cache: Cache::open(&config).await?,
+            ..self
+        })
     }
 
-    /// The objects under the prefix, for the catalog and other control objects. Requests are not counted, and are
-    /// retried a few times unseen, so a conditional PUT can be refused because of its own first attempt.
+    /// The objects under the prefix, for the catalog and other control objects. Requests are not
+    /// counted, and are retried a few times unseen, so a conditional PUT can be refused because of
+    /// its own first attempt.
     pub fn raw(&self) -> Arc<dyn ObjectStore> {
         self.bucket.backend.control.clone()
     }
@@ -96,7 +108,8 @@ impl Store {
         probe::check(&self.bucket.backend).await
     }
 
-    /// The bucket's clock, at the cost of a PUT and a HEAD. Never ahead of it; S3 rounds it down to a second.
+    /// The bucket's clock, at the cost of a PUT and a HEAD. Never ahead of it; S3 rounds it down to
+    /// a second.
     pub async fn now(&self) -> Result<Nanos> {
         probe::now(&self.bucket.backend).await
     }
@@ -106,14 +119,27 @@ impl Store {
         self.bucket.put(object, bytes).await
     }
 
-    /// The verified bytes of each extent, in the order asked. What is not cached is fetched all at once, with
-    /// neighbours joined into one GET, and shared with whoever else is waiting for it.
-    pub async fn read(&self, object: &ObjectName, extents: &[Extent], reads: &Reads) -> Result<Vec<Bytes>> {
-        self.reader.read(object, ObjectKey::of(object), extents, self.cache.as_ref(), reads).await
+    /// The verified bytes of each extent, in the order asked. What is not cached is fetched all at
+    /// once, with neighbours joined into one GET, and shared with whoever else is waiting for it.
+    pub async fn read(
+        &self,
+        object: &ObjectName,
+        extents: &[Extent],
+        reads: &Reads,
+    ) -> Result<Vec<Bytes>> {
+        self.reader
+            .read(
+                object,
+                ObjectKey::of(object),
+                extents,
+                self.cache.as_ref(),
+                reads,
+            )
+            .await
     }
 
-    /// As [`Store::read`], from an object so small that all its `bytes` cost no more than a part. It is fetched and
-    /// cached whole, so that one GET serves whatever is asked of it later.
+    /// As [`Store::read`], from an object so small that all its `bytes` cost no more than a part.
+    /// It is fetched and cached whole, so that one GET serves whatever is asked of it later.
     pub async fn read_small(
         &self,
         object: &ObjectName,
@@ -121,9 +147,21 @@ impl Store {
         extents: &[Extent],
         reads: &Reads,
     ) -> Result<Vec<Bytes>> {
-        let Some(cache) = &self.cache else { return self.read(object, extents, reads).await };
-        let (key, all) = (ObjectKey::of_whole(object), Extent { length: bytes, ..Extent::default() });
-        let whole = match self.reader.read(object, key, &[all], Some(cache), reads).await {
+        let Some(cache) = &self.cache else {
+            return self.read(object, extents, reads).await;
+        };
+        let (key, all) = (
+            ObjectKey::of_whole(object),
+            Extent {
+                length: bytes,
+                ..Extent::default()
+            },
+        );
+        let whole = match self
+            .reader
+            .read(object, key, &[all], Some(cache), reads)
+            .await
+        {
             Ok(mut whole) => whole.remove(0),
             // It is cut short, but perhaps not before the end of these.
             Err(StoreError::Damaged(_)) => Bytes::new(),
@@ -141,8 +179,15 @@ impl Store {
     }
 
     /// As [`Store::read`], for bytes that the caller keeps in a better form.
-    pub async fn read_uncached(&self, object: &ObjectName, extents: &[Extent], reads: &Reads) -> Result<Vec<Bytes>> {
-        self.reader.read(object, ObjectKey::of(object), extents, None, reads).await
+    pub async fn read_uncached(
+        &self,
+        object: &ObjectName,
+        extents: &[Extent],
+        reads: &Reads,
+    ) -> Result<Vec<Bytes>> {
+        self.reader
+            .read(object, ObjectKey::of(object), extents, None, reads)
+            .await
     }
 
     /// A whole object, known to be `bytes` long, past the cache. Only its length is verified.
@@ -155,7 +200,8 @@ impl Store {
         self.bucket.delete(objects).await
     }
 
-    /// Every object of one kind, in no particular order. Paths that Stratum would not have written are left out.
+    /// Every object of one kind, in no particular order. Paths that Stratum would not have written
+    /// are left out.
     pub fn list(&self, kind: Kind) -> BoxStream<'static, Result<ObjectName>> {
         self.bucket.list(kind)
     }

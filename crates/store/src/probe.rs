@@ -1,4 +1,5 @@
-//! Questions about the bucket itself: what time it has, and whether it can be trusted with a catalog.
+//! Questions about the bucket itself: what time it has, and whether it can be trusted with a
+//! catalog.
 
 use futures::future::join_all;
 use object_store::{Error, ObjectStoreExt, PutMode, PutResult, path::Path};
@@ -13,13 +14,19 @@ use crate::{
 const RACERS: usize = 4;
 
 pub(crate) async fn now(backend: &Backend) -> Result<Nanos> {
-    // All nodes share the object. If another one overwrites it meanwhile, its time is only the more recent.
+    // All nodes share the object. If another one overwrites it meanwhile, its time is only the more
+    // recent.
     let path = &Path::from("probe/clock");
-    let put = |timeout| async move { Ok(within(timeout, backend.data.put(path, "now".into())).await??) };
+    let put =
+        |timeout| async move { Ok(within(timeout, backend.data.put(path, "now".into())).await??) };
     retry("PUT", backend.timeout * 2, put).await?;
     let head = |timeout| async move { Ok(within(timeout, backend.data.head(path)).await??) };
     let written = retry("HEAD", backend.timeout, head).await?.last_modified;
-    let nonsense = || StoreError::Config(format!("the object store's clock says {written}: set it right"));
+    let nonsense = || {
+        StoreError::Config(format!(
+            "the object store's clock says {written}: set it right"
+        ))
+    };
     written.timestamp_nanos_opt().ok_or_else(nonsense)
 }
 
@@ -46,23 +53,34 @@ async fn check_once(backend: &Backend) -> Result<()> {
     outcome.map(drop)
 }
 
-/// Sends several PUTs at once under a condition that only one of them can meet, and returns that one.
+/// Sends several PUTs at once under a condition that only one of them can meet, and returns that
+/// one.
 async fn race(backend: &Backend, path: &Path, mode: PutMode) -> Result<PutResult> {
     // The bodies all differ, because S3 derives the version tag from the body.
-    let put = |_| backend.data.put_opts(path, rand::random::<u64>().to_string().into(), mode.clone().into());
+    let put = |_| {
+        backend.data.put_opts(
+            path,
+            rand::random::<u64>().to_string().into(),
+            mode.clone().into(),
+        )
+    };
     let (mut winners, mut refused, mut fault) = (Vec::new(), false, None);
     for outcome in join_all((0..RACERS).map(put)).await {
         match outcome {
             Ok(result) => winners.push(result),
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => refused = true,
-            Err(Error::NotImplemented { .. } | Error::NotSupported { .. }) => return Err(no_conditions(backend)),
+            Err(Error::NotImplemented { .. } | Error::NotSupported { .. }) => {
+                return Err(no_conditions(backend));
+            }
             Err(error) => fault = Some(error.into()),
         }
     }
     match (winners.pop(), fault) {
         (Some(winner), _) if winners.is_empty() && refused => Ok(winner),
         (_, Some(fault)) if winners.is_empty() => Err(fault),
-        (None, _) => Err(StoreError::Unavailable("every conditional PUT was refused".into())),
+        (None, _) => Err(StoreError::Unavailable(
+            "every conditional PUT was refused".into(),
+        )),
         (Some(_), _) => Err(no_conditions(backend)),
     }
 }

@@ -1,7 +1,8 @@
-//! Reads extents: from memory, from the cache's disk, from a GET already under way, or from a new one.
+//! Reads extents: from memory, from the cache's disk, from a GET already under way, or from a new
+//! one.
 //!
-//! A GET runs in a task of its own, which all its readers own together. It goes on while any of them waits,
-//! and stops when the last one leaves.
+//! A GET runs in a task of its own, which all its readers own together. It goes on while any of
+//! them waits, and stops when the last one leaves.
 
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
@@ -28,7 +29,8 @@ use crate::{
 /// So that the throttle bounds the number of small GETs too.
 const GET_LOAD_BYTES_MIN: u64 = 32 << 10;
 
-/// The outcome for each extent of one GET. One damaged extent does not fail a reader who wants only its neighbour.
+/// The outcome for each extent of one GET. One damaged extent does not fail a reader who wants only
+/// its neighbour.
 type Fetched = BoxFuture<'static, Result<Arc<[Result<Bytes>]>>>;
 
 pub(crate) struct Reader {
@@ -40,7 +42,11 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn new(bucket: Arc<Bucket>) -> Self {
-        Self { bucket, runtime: Handle::try_current().ok(), in_flight: Mutex::default() }
+        Self {
+            bucket,
+            runtime: Handle::try_current().ok(),
+            in_flight: Mutex::default(),
+        }
     }
 
     pub async fn read(
@@ -51,14 +57,23 @@ impl Reader {
         cache: Option<&Cache>,
         reads: &Reads,
     ) -> Result<Vec<Bytes>> {
-        let read = Read { reader: self, object, key, extents, cache, reads };
+        let read = Read {
+            reader: self,
+            object,
+            key,
+            extents,
+            cache,
+            reads,
+        };
         let mut found = vec![Bytes::new(); extents.len()];
         let (mut on_disk, mut absent) = (Vec::new(), Vec::new());
         for index in (0..extents.len()).filter(|&index| extents[index].length > 0) {
             let key = read.key(index);
             match cache.and_then(|cache| cache.in_memory(&key)) {
                 Some(bytes) => found[index] = bytes,
-                None if cache.is_some_and(|cache| cache.may_be_on_disk(&key)) => on_disk.push(index),
+                None if cache.is_some_and(|cache| cache.may_be_on_disk(&key)) => {
+                    on_disk.push(index)
+                }
                 None => absent.push(index),
             }
         }
@@ -73,7 +88,10 @@ impl Reader {
     }
 
     /// It goes on whether or not this is polled again, and stops when this is dropped.
-    async fn in_task<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
+    async fn in_task<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
         let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
         let outcome = AbortOnDropHandle::new(runtime.spawn(work)).await;
         outcome.map_err(|error| StoreError::Unavailable(format!("a GET was stopped: {error}")))?
@@ -102,7 +120,9 @@ impl Read<'_> {
 
     /// From the disk, and from the bucket whatever the disk turns out not to have.
     async fn load(&self, indices: Vec<usize>) -> Result<Vec<(usize, Bytes)>> {
-        let Some(cache) = self.cache.filter(|_| !indices.is_empty()) else { return Ok(Vec::new()) };
+        let Some(cache) = self.cache.filter(|_| !indices.is_empty()) else {
+            return Ok(Vec::new());
+        };
         let outcomes = join_all(indices.iter().map(|&index| cache.load(self.key(index)))).await;
         let (mut loaded, mut absent) = (Vec::new(), Vec::new());
         for (index, outcome) in indices.into_iter().zip(outcomes) {
@@ -120,16 +140,30 @@ impl Read<'_> {
         if indices.is_empty() {
             return Ok(Vec::new());
         }
-        let Some(rank) = Rank::of(self.reads, self.load_of(&indices)) else { return self.fetch_now(indices).await };
-        // In a task of its own: room that went to a future which its query had stopped polling would never be given back.
-        let (reader, object, key, extents) =
-            (self.reader.clone(), self.object.clone(), self.key, self.extents.to_vec());
+        let Some(rank) = Rank::of(self.reads, self.load_of(&indices)) else {
+            return self.fetch_now(indices).await;
+        };
+        // In a task of its own: room that went to a future which its query had stopped polling
+        // would never be given back.
+        let (reader, object, key, extents) = (
+            self.reader.clone(),
+            self.object.clone(),
+            self.key,
+            self.extents.to_vec(),
+        );
         let (cache, reads) = (self.cache.cloned(), self.reads.clone());
         let in_turn = async move {
-            // Before the GETs are made known, so that a small query never joins one that is still waiting for room.
+            // Before the GETs are made known, so that a small query never joins one that is still
+            // waiting for room.
             let _room = reader.bucket.throttle.enter(rank).await;
-            let read =
-                Read { reader: &reader, object: &object, key, extents: &extents, cache: cache.as_ref(), reads: &reads };
+            let read = Read {
+                reader: &reader,
+                object: &object,
+                key,
+                extents: &extents,
+                cache: cache.as_ref(),
+                reads: &reads,
+            };
             read.fetch_now(indices).await
         };
         self.reader.in_task(in_turn).await
@@ -138,7 +172,9 @@ impl Read<'_> {
     async fn fetch_now(&self, indices: Vec<usize>) -> Result<Vec<(usize, Bytes)>> {
         // Another scan of the same rows may have brought some meanwhile.
         let (mut found, indices): (Vec<_>, Vec<_>) = indices.into_iter().partition_map(|index| {
-            let cached = self.cache.and_then(|cache| cache.in_memory(&self.key(index)));
+            let cached = self
+                .cache
+                .and_then(|cache| cache.in_memory(&self.key(index)));
             cached.map_or(Either::Right(index), |bytes| Either::Left((index, bytes)))
         });
         count("bucket", indices.len());
@@ -146,15 +182,23 @@ impl Read<'_> {
         let arrivals = indices
             .into_iter()
             .zip(sources)
-            .map(|(index, (get, place))| async move { Ok::<_, StoreError>((index, get.await?[place].clone()?)) });
+            .map(|(index, (get, place))| async move {
+                Ok::<_, StoreError>((index, get.await?[place].clone()?))
+            });
         found.extend(try_join_all(arrivals).await?);
         Ok(found)
     }
 
     /// What fetching these puts on the network, in bytes.
     fn load_of(&self, indices: &[usize]) -> u64 {
-        let extents: Vec<_> = indices.iter().map(|&index| self.extents[index]).sorted_unstable().collect();
-        join(&extents).map(|(range, _)| (range.end - range.start).max(GET_LOAD_BYTES_MIN)).sum()
+        let extents: Vec<_> = indices
+            .iter()
+            .map(|&index| self.extents[index])
+            .sorted_unstable()
+            .collect();
+        join(&extents)
+            .map(|(range, _)| (range.end - range.start).max(GET_LOAD_BYTES_MIN))
+            .sum()
     }
 
     /// For each extent, a GET that brings it and its place there.
@@ -163,7 +207,10 @@ impl Read<'_> {
         let mut in_flight = self.reader.in_flight.lock();
         let mut new = Vec::new();
         for &index in indices {
-            match in_flight.get(&self.key(index)).and_then(|(get, place)| Some((get.upgrade()?, *place))) {
+            match in_flight
+                .get(&self.key(index))
+                .and_then(|(get, place)| Some((get.upgrade()?, *place)))
+            {
                 Some(source) => sources.extend([(self.extents[index], source)]),
                 None => new.push(self.extents[index]),
             }
@@ -173,13 +220,20 @@ impl Read<'_> {
         for (range, extents) in join(&new) {
             let get = self.get(range, extents);
             for (place, &extent) in extents.iter().enumerate() {
-                in_flight.insert(self.key.at(extent), (get.downgrade().expect("not polled yet"), place));
+                in_flight.insert(
+                    self.key.at(extent),
+                    (get.downgrade().expect("not polled yet"), place),
+                );
                 sources.insert(extent, (get.clone(), place));
             }
         }
-        // Dropping the last handle on a GET takes this lock, so `sources` holds one of each until here.
+        // Dropping the last handle on a GET takes this lock, so `sources` holds one of each until
+        // here.
         drop(in_flight);
-        indices.iter().map(|&index| sources[&self.extents[index]].clone()).collect()
+        indices
+            .iter()
+            .map(|&index| sources[&self.extents[index]].clone())
+            .collect()
     }
 
     fn get(&self, range: Range<u64>, extents: &[Extent]) -> Shared<Fetched> {
@@ -193,7 +247,9 @@ impl Read<'_> {
             reads: self.reads.clone(),
         };
         let reader = self.reader.clone();
-        async move { reader.in_task(get.run()).await }.boxed().shared()
+        async move { reader.in_task(get.run()).await }
+            .boxed()
+            .shared()
     }
 }
 
@@ -211,12 +267,23 @@ struct Get {
 impl Get {
     async fn run(self) -> Result<Arc<[Result<Bytes>]>> {
         let mut outcomes = vec![Err(StoreError::Damaged(self.object.clone())); self.extents.len()];
-        // Bytes that changed on the way will be right the second time. Bytes that changed in the bucket will not.
+        // Bytes that changed on the way will be right the second time. Bytes that changed in the
+        // bucket will not.
         for _ in 0..2 {
-            let joined = self.reader.bucket.get_range(&self.object, self.range.clone(), &self.reads).await?;
-            for (outcome, &extent) in outcomes.iter_mut().zip(&self.extents).filter(|(outcome, _)| outcome.is_err()) {
+            let joined = self
+                .reader
+                .bucket
+                .get_range(&self.object, self.range.clone(), &self.reads)
+                .await?;
+            for (outcome, &extent) in outcomes
+                .iter_mut()
+                .zip(&self.extents)
+                .filter(|(outcome, _)| outcome.is_err())
+            {
                 if let Some(bytes) = self.cut(&joined, extent) {
-                    self.cache.iter().for_each(|cache| cache.insert(self.key.at(extent), bytes.clone()));
+                    self.cache
+                        .iter()
+                        .for_each(|cache| cache.insert(self.key.at(extent), bytes.clone()));
                     *outcome = Ok(bytes);
                 }
             }
@@ -228,18 +295,25 @@ impl Get {
         Ok(outcomes.into())
     }
 
-    /// A copy and not a slice, which would keep the whole of `joined` alive without being charged for it.
+    /// A copy and not a slice, which would keep the whole of `joined` alive without being charged
+    /// for it.
     fn cut(&self, joined: &Bytes, extent: Extent) -> Option<Bytes> {
         let start = (extent.offset - self.range.start) as usize;
-        let bytes =
-            joined.get(start..start + extent.length as usize).filter(|bytes| self.key.at(extent).matches(bytes))?;
-        Some(if bytes.len() == joined.len() { joined.clone() } else { Bytes::copy_from_slice(bytes) })
+        let bytes = joined
+            .get(start..start + extent.length as usize)
+            .filter(|bytes| self.key.at(extent).matches(bytes))?;
+        Some(if bytes.len() == joined.len() {
+            joined.clone()
+        } else {
+            Bytes::copy_from_slice(bytes)
+        })
     }
 }
 
 impl Drop for Get {
     fn drop(&mut self) {
-        // After a cancellation this may remove a successor's entry, which at worst costs one more GET.
+        // After a cancellation this may remove a successor's entry, which at worst costs one more
+        // GET.
         let mut in_flight = self.reader.in_flight.lock();
         for &extent in &self.extents {
             in_flight.remove(&self.key.at(extent));

@@ -24,7 +24,12 @@ impl Default for Counts {
     fn default() -> Self {
         static ARRIVALS: AtomicU64 = AtomicU64::new(0);
         let (requests, bytes, appetite_bytes) = Default::default();
-        Self { requests, bytes, appetite_bytes, arrival: ARRIVALS.fetch_add(1, Relaxed) }
+        Self {
+            requests,
+            bytes,
+            appetite_bytes,
+            arrival: ARRIVALS.fetch_add(1, Relaxed),
+        }
     }
 }
 
@@ -50,7 +55,10 @@ impl Reads {
 
     /// Returns all that it has asked for.
     pub(crate) fn ask(&self, bytes: u64) -> u64 {
-        self.0.appetite_bytes.fetch_add(bytes, Relaxed).saturating_add(bytes)
+        self.0
+            .appetite_bytes
+            .fetch_add(bytes, Relaxed)
+            .saturating_add(bytes)
     }
 
     pub(crate) fn arrival(&self) -> u64 {

@@ -6,7 +6,8 @@ use crate::error::{Result, StoreError};
 
 /// With the pauses below, an outage that answers at once is reported after about two seconds.
 pub(crate) const ATTEMPTS_MAX: u32 = 10;
-/// The timeout doubles with each, so a silent outage is reported after fifteen times the first timeout.
+/// The timeout doubles with each, so a silent outage is reported after fifteen times the first
+/// timeout.
 const TIMEOUTS_MAX: u32 = 4;
 /// More than the time slices that it takes to connect, send a request and read its reply.
 const TIMEOUT_STEPS: u32 = 15;
@@ -25,9 +26,12 @@ impl<E: Into<StoreError>> From<E> for Failure {
     }
 }
 
-/// Counts `timeout` in steps, and a step that ends late as one. So the time in which this node got no processor is
-/// not held against the bucket.
-pub(crate) async fn within<T>(timeout: Duration, future: impl Future<Output = T>) -> Result<T, Failure> {
+/// Counts `timeout` in steps, and a step that ends late as one. So the time in which this node got
+/// no processor is not held against the bucket.
+pub(crate) async fn within<T>(
+    timeout: Duration,
+    future: impl Future<Output = T>,
+) -> Result<T, Failure> {
     let mut future = pin!(future);
     for _ in 0..TIMEOUT_STEPS {
         if let Ok(value) = tokio::time::timeout(timeout / TIMEOUT_STEPS, &mut future).await {
@@ -37,7 +41,8 @@ pub(crate) async fn within<T>(timeout: Duration, future: impl Future<Output = T>
     Err(Failure::TimedOut)
 }
 
-/// Repeats `attempt`, which must be harmless to repeat and must end by itself, using the timeout that it is given.
+/// Repeats `attempt`, which must be harmless to repeat and must end by itself, using the timeout
+/// that it is given.
 pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
     operation: &'static str,
     mut timeout: Duration,
@@ -51,7 +56,9 @@ pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
             Ok(value) => return Ok(value),
             Err(Failure::Error(error)) => error,
             Err(Failure::TimedOut) => {
-                let error = StoreError::Unavailable(format!("no answer to a {operation} within {timeout:.1?}"));
+                let error = StoreError::Unavailable(format!(
+                    "no answer to a {operation} within {timeout:.1?}"
+                ));
                 timeouts += 1;
                 timeout *= 2;
                 error
@@ -88,7 +95,21 @@ mod tests {
             }
         };
         let timeout = Duration::from_millis(750);
-        assert_eq!(retry("GET", timeout, |timeout| within(timeout, needs_five_turns())).await, Ok(()));
-        assert!(retry("GET", timeout, |timeout| within(timeout, std::future::pending::<()>())).await.is_err());
+        assert_eq!(
+            retry("GET", timeout, |timeout| within(
+                timeout,
+                needs_five_turns()
+            ))
+            .await,
+            Ok(())
+        );
+        assert!(
+            retry("GET", timeout, |timeout| within(
+                timeout,
+                std::future::pending::<()>()
+            ))
+            .await
+            .is_err()
+        );
     }
 }

@@ -1,4 +1,5 @@
-//! One suite for every backend, and then what faults, sharing and the cache do to answers and requests.
+//! One suite for every backend, and then what faults, sharing and the cache do to answers and
+//! requests.
 
 use std::time::Duration;
 
@@ -17,7 +18,12 @@ use crate::{
 const SLOW: Fault = Fault::Delay(Duration::from_millis(100));
 
 fn name(unique: u64) -> ObjectName {
-    ObjectName { tenant: Tenant::default(), kind: Kind::Data, began: Version(1), unique }
+    ObjectName {
+        tenant: Tenant::default(),
+        kind: Kind::Data,
+        began: Version(1),
+        unique,
+    }
 }
 
 fn noise(length: usize) -> Bytes {
@@ -56,22 +62,71 @@ async fn suite(store: Store) {
     assert_eq!(store.get(&name(2), 100).await.unwrap(), object[..100]);
 
     // Out of order, repeated, overlapping, empty and far away.
-    let (extents, expected) = parts(&object, &[(500, 50), (0, 10), (500, 50), (5, 10), (7, 0), (1 << 20, 99)]);
+    let (extents, expected) = parts(
+        &object,
+        &[
+            (500, 50),
+            (0, 10),
+            (500, 50),
+            (5, 10),
+            (7, 0),
+            (1 << 20, 99),
+        ],
+    );
     let reads = Reads::default();
-    assert_eq!(store.read(&name(1), &extents, &reads).await.unwrap(), expected);
+    assert_eq!(
+        store.read(&name(1), &extents, &reads).await.unwrap(),
+        expected
+    );
     assert_eq!((reads.requests(), reads.bytes()), (2, 550 + 99));
 
-    let wrong = Extent { checksum: 1, ..extents[0] };
-    assert_eq!(store.read(&name(1), &[wrong], &reads).await, Err(StoreError::Damaged(name(1))));
-    assert_eq!(store.read(&name(2), &extents[..1], &reads).await, Err(StoreError::Damaged(name(2))));
-    assert_eq!(store.get(&name(2), 101).await, Err(StoreError::Damaged(name(2))));
-    assert_eq!(store.read(&name(3), &extents, &reads).await, Err(StoreError::Missing(name(3))));
-    assert_eq!(store.get(&name(3), 1).await, Err(StoreError::Missing(name(3))));
+    let wrong = Extent {
+        checksum: 1,
+        ..extents[0]
+    };
+    assert_eq!(
+        store.read(&name(1), &[wrong], &reads).await,
+        Err(StoreError::Damaged(name(1)))
+    );
+    assert_eq!(
+        store.read(&name(2), &extents[..1], &reads).await,
+        Err(StoreError::Damaged(name(2)))
+    );
+    assert_eq!(
+        store.get(&name(2), 101).await,
+        Err(StoreError::Damaged(name(2)))
+    );
+    assert_eq!(
+        store.read(&name(3), &extents, &reads).await,
+        Err(StoreError::Missing(name(3)))
+    );
+    assert_eq!(
+        store.get(&name(3), 1).await,
+        Err(StoreError::Missing(name(3)))
+    );
 
-    store.raw().put(&"data/notes.txt".into(), "not ours".into()).await.unwrap();
+    store
+        .raw()
+        .put(&"data/notes.txt".into(), "not ours".into())
+        .await
+        .unwrap();
     store.delete(&[name(3), name(1)]).await.unwrap();
-    assert_eq!(store.list(Kind::Data).try_collect::<Vec<_>>().await.unwrap(), [name(2)]);
-    assert_eq!(store.list(Kind::Index).try_collect::<Vec<_>>().await.unwrap(), []);
+    assert_eq!(
+        store
+            .list(Kind::Data)
+            .try_collect::<Vec<_>>()
+            .await
+            .unwrap(),
+        [name(2)]
+    );
+    assert_eq!(
+        store
+            .list(Kind::Index)
+            .try_collect::<Vec<_>>()
+            .await
+            .unwrap(),
+        []
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -90,7 +145,10 @@ async fn a_folder_passes_the_suite() {
 #[test]
 fn refuses_urls_that_name_no_store() {
     for url in ["http://localhost:9000/bucket", "s3://", "/dev/null/data"] {
-        assert!(matches!(Store::open(url), Err(StoreError::Config(_))), "{url}");
+        assert!(
+            matches!(Store::open(url), Err(StoreError::Config(_))),
+            "{url}"
+        );
     }
 }
 
@@ -98,21 +156,34 @@ fn refuses_urls_that_name_no_store() {
 async fn reads_outlast_faults_and_count_every_attempt() {
     async fn check(injected: &[Fault], outcome: Result<(), &str>, requests: u64) {
         let (faults, store, object) = faulty().await;
-        let ((extents, expected), reads) = (parts(&object, &[(10, 100), (200, 100)]), Reads::default());
+        let ((extents, expected), reads) =
+            (parts(&object, &[(10, 100), (200, 100)]), Reads::default());
         faults.inject(injected.iter().copied());
         match (store.read(&name(1), &extents, &reads).await, outcome) {
             (Ok(found), Ok(())) => assert_eq!(found, expected),
-            (Err(error), Err(word)) => assert!(error.to_string().contains(word), "{injected:?}: {error}"),
+            (Err(error), Err(word)) => {
+                assert!(error.to_string().contains(word), "{injected:?}: {error}")
+            }
             (found, _) => panic!("{injected:?}: {found:?}"),
         }
         assert_eq!(reads.requests(), requests, "{injected:?}");
     }
-    check(&[Fault::Error, Fault::Hang, Fault::Reset, Fault::Stall], Ok(()), 5).await;
+    check(
+        &[Fault::Error, Fault::Hang, Fault::Reset, Fault::Stall],
+        Ok(()),
+        5,
+    )
+    .await;
     check(&[Fault::Delay(Duration::from_secs(1)); 2], Ok(()), 2).await;
     check(&[Fault::Flip], Ok(()), 2).await;
     check(&[Fault::Flip, Fault::Flip], Err("damaged"), 2).await;
     // The last request asks whether the object is shorter than it should be.
-    check(&[Fault::Error; 20], Err("unavailable"), u64::from(ATTEMPTS_MAX) + 1).await;
+    check(
+        &[Fault::Error; 20],
+        Err("unavailable"),
+        u64::from(ATTEMPTS_MAX) + 1,
+    )
+    .await;
     check(&[Fault::Hang; 20], Err("unavailable"), 4 + 1).await;
 }
 
@@ -123,7 +194,13 @@ async fn writes_outlast_faults() {
     store.put(&name(2), object.clone()).await.unwrap();
     assert!(store.get(&name(2), object.len() as u64).await.unwrap() == object);
     faults.inject([Fault::Hang; 20]);
-    assert!(store.put(&name(3), object).await.unwrap_err().is_retryable());
+    assert!(
+        store
+            .put(&name(3), object)
+            .await
+            .unwrap_err()
+            .is_retryable()
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,17 +209,31 @@ async fn the_check_tells_faults_from_ignored_conditions() {
     faults.inject([Fault::Reset, Fault::Error, SLOW, Fault::Error, Fault::Hang]);
     store.check().await.unwrap();
     for honoured in [0, 4] {
-        faults.inject([SLOW].repeat(honoured).into_iter().chain([Fault::IgnoreCondition; 4]));
-        assert!(matches!(store.check().await, Err(StoreError::Config(text)) if text.contains("conditional")));
+        faults.inject(
+            [SLOW]
+                .repeat(honoured)
+                .into_iter()
+                .chain([Fault::IgnoreCondition; 4]),
+        );
+        assert!(
+            matches!(store.check().await, Err(StoreError::Config(text)) if text.contains("conditional"))
+        );
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn readers_share_a_get_that_outlives_the_one_who_started_it() {
     let (faults, store, object) = faulty().await;
-    let ((extents, expected), reads, name) = (parts(&object, &[(0, 100), (200, 100)]), Reads::default(), name(1));
+    let ((extents, expected), reads, name) = (
+        parts(&object, &[(0, 100), (200, 100)]),
+        Reads::default(),
+        name(1),
+    );
     faults.inject([SLOW]);
-    let impatient = tokio::time::timeout(Duration::from_millis(10), store.read(&name, &extents, &reads));
+    let impatient = tokio::time::timeout(
+        Duration::from_millis(10),
+        store.read(&name, &extents, &reads),
+    );
     let (first, second) = tokio::join!(biased; impatient, store.read(&name, &extents[1..], &reads));
     assert!(first.is_err());
     assert_eq!(second.unwrap(), expected[1..]);
@@ -154,7 +245,12 @@ async fn a_get_stops_when_its_last_reader_leaves() {
     let (faults, store, object) = faulty().await;
     let ((extents, _), reads) = (parts(&object, &[(0, 100)]), Reads::default());
     faults.inject([Fault::Hang; 4]);
-    tokio::time::timeout(Duration::from_millis(10), store.read(&name(1), &extents, &reads)).await.unwrap_err();
+    tokio::time::timeout(
+        Duration::from_millis(10),
+        store.read(&name(1), &extents, &reads),
+    )
+    .await
+    .unwrap_err();
     tokio::time::sleep(Duration::from_secs(60)).await;
     assert_eq!((reads.requests(), store.reader.extents_in_flight()), (1, 0));
 }
@@ -162,16 +258,32 @@ async fn a_get_stops_when_its_last_reader_leaves() {
 #[tokio::test]
 async fn only_a_cache_that_is_on_saves_requests() {
     let folder = tempfile::tempdir().unwrap();
-    for (dir, bytes, requests) in
-        [(folder.path(), 0, 3), (folder.path(), 1 << 30, 2), ("/dev/null/x".as_ref(), 1 << 30, 2)]
-    {
+    for (dir, bytes, requests) in [
+        (folder.path(), 0, 3),
+        (folder.path(), 1 << 30, 2),
+        ("/dev/null/x".as_ref(), 1 << 30, 2),
+    ] {
         let (_, store, object) = faulty().await;
-        let config = CacheConfig { dir: dir.into(), bytes, memory_bytes_max: 1 << 20 };
+        let config = CacheConfig {
+            dir: dir.into(),
+            bytes,
+            memory_bytes_max: 1 << 20,
+        };
         let store = store.with_cache(config).await.unwrap();
-        let ((extents, expected), reads) = (parts(&object, &[(0, 100), (200, 100)]), Reads::default());
-        assert_eq!(store.read_uncached(&name(1), &extents, &reads).await.unwrap(), expected);
+        let ((extents, expected), reads) =
+            (parts(&object, &[(0, 100), (200, 100)]), Reads::default());
+        assert_eq!(
+            store
+                .read_uncached(&name(1), &extents, &reads)
+                .await
+                .unwrap(),
+            expected
+        );
         for _ in 0..2 {
-            assert_eq!(store.read(&name(1), &extents, &reads).await.unwrap(), expected);
+            assert_eq!(
+                store.read(&name(1), &extents, &reads).await.unwrap(),
+                expected
+            );
         }
         assert_eq!(reads.requests(), requests);
         assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
@@ -181,23 +293,60 @@ async fn only_a_cache_that_is_on_saves_requests() {
 #[tokio::test]
 async fn a_small_object_is_fetched_once_and_verified_by_its_parts() {
     let (faults, store, _) = faulty().await;
-    let cache = CacheConfig { dir: std::env::temp_dir(), bytes: 1 << 20, memory_bytes_max: 1 << 20 };
-    let (store, object, reads) = (store.with_cache(cache).await.unwrap(), noise(1_000), Reads::default());
+    let cache = CacheConfig {
+        dir: std::env::temp_dir(),
+        bytes: 1 << 20,
+        memory_bytes_max: 1 << 20,
+    };
+    let (store, object, reads) = (
+        store.with_cache(cache).await.unwrap(),
+        noise(1_000),
+        Reads::default(),
+    );
     store.put(&name(2), object.clone()).await.unwrap();
     let requests_after = async |place| {
         let (extents, expected) = parts(&object, &[place]);
-        assert_eq!(store.read_small(&name(2), 1_000, &extents, &reads).await.unwrap(), expected);
+        assert_eq!(
+            store
+                .read_small(&name(2), 1_000, &extents, &reads)
+                .await
+                .unwrap(),
+            expected
+        );
         reads.requests()
     };
     faults.inject([Fault::Flip]);
-    assert_eq!([requests_after((900, 100)).await, requests_after((10, 10)).await], [1, 1]);
-    assert_eq!(requests_after((0, 10)).await, 2, "the part that came wrong is fetched by itself");
-    assert_eq!([requests_after((0, 20)).await, requests_after((0, 30)).await], [3, 3], "and the whole is not kept");
+    assert_eq!(
+        [
+            requests_after((900, 100)).await,
+            requests_after((10, 10)).await
+        ],
+        [1, 1]
+    );
+    assert_eq!(
+        requests_after((0, 10)).await,
+        2,
+        "the part that came wrong is fetched by itself"
+    );
+    assert_eq!(
+        [requests_after((0, 20)).await, requests_after((0, 30)).await],
+        [3, 3],
+        "and the whole is not kept"
+    );
 
     store.put(&name(3), object.slice(..500)).await.unwrap();
     let (extents, expected) = parts(&object, &[(0, 10), (900, 10)]);
-    assert_eq!(store.read_small(&name(3), 1_000, &extents[..1], &reads).await.unwrap(), expected[..1]);
-    assert!(matches!(store.read_small(&name(3), 1_000, &extents, &reads).await, Err(StoreError::Damaged(_))));
+    assert_eq!(
+        store
+            .read_small(&name(3), 1_000, &extents[..1], &reads)
+            .await
+            .unwrap(),
+        expected[..1]
+    );
+    assert!(matches!(
+        store.read_small(&name(3), 1_000, &extents, &reads).await,
+        Err(StoreError::Damaged(_))
+    ));
 }
 
 #[tokio::test(start_paused = true)]
@@ -205,12 +354,17 @@ async fn a_large_query_that_stops_polling_its_reads_holds_up_no_other() {
     let (faults, store, object) = faulty().await;
     let (extents, expected) = parts(&object, &[(0, 1 << 20)]);
     let ([stalled, other], name) = ([(); 2].map(|()| Reads::default()), name(1));
-    [&stalled, &other].into_iter().for_each(|reads| reads.expect(1 << 30));
+    [&stalled, &other]
+        .into_iter()
+        .for_each(|reads| reads.expect(1 << 30));
     faults.inject([SLOW; 100]);
-    let mut unpolled: Vec<_> = (0..100).map(|_| Box::pin(store.read(&name, &extents, &stalled))).collect();
+    let mut unpolled: Vec<_> = (0..100)
+        .map(|_| Box::pin(store.read(&name, &extents, &stalled)))
+        .collect();
     for read in &mut unpolled {
         assert!(futures::poll!(read).is_pending());
     }
-    let read = tokio::time::timeout(Duration::from_secs(60), store.read(&name, &extents, &other)).await;
+    let read =
+        tokio::time::timeout(Duration::from_secs(60), store.read(&name, &extents, &other)).await;
     assert_eq!(read.unwrap().unwrap(), expected);
 }

@@ -1,8 +1,10 @@
-//! Who gets the network. Queries that have read much share a window of bytes in flight, and the others never wait.
+//! Who gets the network. Queries that have read much share a window of bytes in flight, and the
+//! others never wait.
 //!
-//! A scan could have thousands of GETs under way, and a look-up's few would queue behind them: in the client, on the link,
-//! and at the bucket. No link's speed is known, so the window follows how fast large replies arrive. It shrinks when they
-//! are slow, and grows while it is full and they are not. Like CPU permits, room goes to the query that has read least.
+//! A scan could have thousands of GETs under way, and a look-up's few would queue behind them: in
+//! the client, on the link, and at the bucket. No link's speed is known, so the window follows how
+//! fast large replies arrive. It shrinks when they are slow, and grows while it is full and they
+//! are not. Like CPU permits, room goes to the query that has read least.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,7 +13,8 @@ use tokio::sync::oneshot;
 
 use crate::reads::Reads;
 
-/// More than most everyday queries read. A query drops a rank here, and again at every fourfold of it.
+/// More than most everyday queries read. A query drops a rank here, and again at every fourfold of
+/// it.
 const FREE_BYTES: u64 = 8 << 20;
 /// Fills a link of 2 Gbit/s, and hardly any queue.
 const WINDOW_BYTES_MIN: f64 = 24e6;
@@ -53,13 +56,24 @@ impl Rank {
     /// Counts the read against its query. `None` if that has read little, and need not wait.
     pub fn of(reads: &Reads, bytes: u64) -> Option<Self> {
         let fourfolds = (reads.ask(bytes) / FREE_BYTES).checked_ilog2()? / 2;
-        Some(Self { fourfolds, query: reads.arrival(), bytes })
+        Some(Self {
+            fourfolds,
+            query: reads.arrival(),
+            bytes,
+        })
     }
 }
 
 impl Throttle {
     /// The caller must be polled until it has dropped the room.
-    pub async fn enter(self: &Arc<Self>, Rank { fourfolds, query, bytes }: Rank) -> Room {
+    pub async fn enter(
+        self: &Arc<Self>,
+        Rank {
+            fourfolds,
+            query,
+            bytes,
+        }: Rank,
+    ) -> Room {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.0.lock();
@@ -68,7 +82,9 @@ impl Throttle {
             state.waiting.insert(key, (bytes, sender));
         }
         self.leave(0);
-        receiver.await.expect("a waiter leaves the queue only with room")
+        receiver
+            .await
+            .expect("a waiter leaves the queue only with room")
     }
 
     /// Takes the size of any GET's reply, and the time from its first byte to its last.
@@ -77,7 +93,9 @@ impl Throttle {
             return;
         }
         let state = &mut *self.0.lock();
-        state.window.observe(bytes as f64 / took.as_secs_f64(), state.in_flight_bytes);
+        state
+            .window
+            .observe(bytes as f64 / took.as_secs_f64(), state.in_flight_bytes);
         metrics::gauge!("stratum_store_window_bytes").set(state.window.bytes);
     }
 
@@ -87,7 +105,10 @@ impl Throttle {
         while (state.in_flight_bytes as f64) < state.window.bytes
             && let Some((_, (bytes, waiter))) = state.waiting.pop_first()
         {
-            match waiter.send(Room { throttle: Some(self.clone()), bytes }) {
+            match waiter.send(Room {
+                throttle: Some(self.clone()),
+                bytes,
+            }) {
                 Ok(()) => state.in_flight_bytes += bytes,
                 // Its query has ended.
                 Err(mut unwanted) => unwanted.throttle = None,
@@ -110,7 +131,9 @@ struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { bytes: WINDOW_BYTES_MIN }
+        Self {
+            bytes: WINDOW_BYTES_MIN,
+        }
     }
 }
 
@@ -130,19 +153,31 @@ mod tests {
 
     use super::*;
 
-    /// The megabytes of a window that is kept full of replies of 2 MB, on a link of this many a second.
+    /// The megabytes of a window that is kept full of replies of 2 MB, on a link of this many a
+    /// second.
     fn settled(link_megabytes: f64) -> f64 {
         let mut window = Window::default();
         for _ in 0..1000 {
-            window.observe(f64::min(90e6, link_megabytes * 1e6 / (window.bytes / 2e6)), u64::MAX);
+            window.observe(
+                f64::min(90e6, link_megabytes * 1e6 / (window.bytes / 2e6)),
+                u64::MAX,
+            );
         }
         window.bytes / 1e6
     }
 
     #[test]
     fn the_window_follows_the_link_and_grows_only_while_it_is_full() {
-        for (link, megabytes) in [(200.0, 24.0..25.0), (1200.0, 55.0..65.0), (20_000.0, 512.0..513.0)] {
-            assert!(megabytes.contains(&settled(link)), "{} MB at {link} MB/s", settled(link));
+        for (link, megabytes) in [
+            (200.0, 24.0..25.0),
+            (1200.0, 55.0..65.0),
+            (20_000.0, 512.0..513.0),
+        ] {
+            assert!(
+                megabytes.contains(&settled(link)),
+                "{} MB at {link} MB/s",
+                settled(link)
+            );
         }
         let mut idle = Window::default();
         idle.observe(90e6, 1 << 20);

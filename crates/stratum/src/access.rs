@@ -13,20 +13,34 @@ const MEMORY_BYTES_PER_CONNECTION: u64 = 256 << 10;
 
 pub fn gate(flags: &Flags) -> anyhow::Result<Gate> {
     let Some(path) = &flags.keys else {
-        return Ok(if flags.no_auth { Gate::for_anyone() } else { Gate::for_this_machine() });
+        return Ok(if flags.no_auth {
+            Gate::for_anyone()
+        } else {
+            Gate::for_this_machine()
+        });
     };
     let (gate, set_keys) = Gate::for_keys();
     reload::follow("--keys", [path.clone()], move |[bytes]| {
         let keys: Keys = str::from_utf8(bytes)?.parse()?;
         if keys.count() == 0 {
-            tracing::warn!("--keys lists no key, so nobody is let in; add one with `stratum key new`");
+            tracing::warn!(
+                "--keys lists no key, so nobody is let in; add one with `stratum key new`"
+            );
         }
         set_keys(keys);
         Ok(())
     })
-    .map_err(|error| anyhow!("{error:#}. Correct the file, or make one with `stratum key new --keys FILE`"))?;
-    if flags.tls_cert.is_none() && [flags.http, flags.grpc].iter().any(|address| !address.ip().is_loopback()) {
-        tracing::warn!("keys travel in the clear: pass --tls-cert and --tls-key, unless a proxy in front does TLS");
+    .map_err(|error| {
+        anyhow!("{error:#}. Correct the file, or make one with `stratum key new --keys FILE`")
+    })?;
+    if flags.tls_cert.is_none()
+        && [flags.http, flags.grpc]
+            .iter()
+            .any(|address| !address.ip().is_loopback())
+    {
+        tracing::warn!(
+            "keys travel in the clear: pass --tls-cert and --tls-key, unless a proxy in front does TLS"
+        );
     }
     Ok(gate)
 }
@@ -37,10 +51,17 @@ pub fn listening(flags: &Flags, memory_bytes: u64) -> anyhow::Result<Listening> 
         let certificate = Arc::new(Certificate::default());
         tls = Some(certificate.clone().tls());
         let paths = [chain.clone(), key.clone()];
-        reload::follow("--tls-cert and --tls-key", paths, move |[chain, key]| Ok(certificate.load(chain, key)?))?;
+        reload::follow("--tls-cert and --tls-key", paths, move |[chain, key]| {
+            Ok(certificate.load(chain, key)?)
+        })?;
     }
     // The two ports leave half of the descriptors to the bucket and the peers.
-    let affordable = (memory_bytes / MEMORY_BYTES_PER_CONNECTION).min(machine::open_files_max() / 4) as usize;
+    let affordable =
+        (memory_bytes / MEMORY_BYTES_PER_CONNECTION).min(machine::open_files_max() / 4) as usize;
     let connections_max = flags.connections_max.map_or(affordable, NonZero::get);
-    Ok(Listening { tls, idle_timeout: flags.idle_timeout, connections_max })
+    Ok(Listening {
+        tls,
+        idle_timeout: flags.idle_timeout,
+        connections_max,
+    })
 }

@@ -14,22 +14,33 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// A mistyped `--store` must not become a new, empty one.
 pub async fn open_existing(url: &str) -> anyhow::Result<Store> {
     let store = Store::open(url)?;
-    let contents = store.raw().list_with_delimiter(None).await.map_err(StoreError::from)?;
-    ensure!(!contents.common_prefixes.is_empty(), "there is no store at {url}: pass the --store that the nodes have");
+    let contents = store
+        .raw()
+        .list_with_delimiter(None)
+        .await
+        .map_err(StoreError::from)?;
+    ensure!(
+        !contents.common_prefixes.is_empty(),
+        "there is no store at {url}: pass the --store that the nodes have"
+    );
     Ok(store)
 }
 
-/// Asks the leader if there is one, and otherwise leads meanwhile. No node can reach this process, so be brief.
+/// Asks the leader if there is one, and otherwise leads meanwhile. No node can reach this process,
+/// so be brief.
 pub async fn with_catalog<T>(
     store: &Store,
     errand: impl AsyncFnOnce(&Catalog) -> Result<T, CatalogError>,
 ) -> anyhow::Result<T> {
-    let catalog = Catalog::start(store.clone(), Config::default(), CancellationToken::new()).await?;
+    let catalog =
+        Catalog::start(store.clone(), Config::default(), CancellationToken::new()).await?;
     let run = async {
         catalog.ready().await;
         errand(&catalog).await
     };
     let outcome = timeout(TIMEOUT, run).await;
     catalog.shutdown().await;
-    Ok(outcome.context("the catalog did not answer: run this where the leader's --peer port can be reached")??)
+    Ok(outcome.context(
+        "the catalog did not answer: run this where the leader's --peer port can be reached",
+    )??)
 }

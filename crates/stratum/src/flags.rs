@@ -45,7 +45,12 @@ pub struct Flags {
     #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
     pub store: String,
     /// What this node does, as a comma list
-    #[arg(long = "role", env = "STRATUM_ROLE", value_delimiter = ',', default_value = "all")]
+    #[arg(
+        long = "role",
+        env = "STRATUM_ROLE",
+        value_delimiter = ',',
+        default_value = "all"
+    )]
     pub roles: Vec<Role>,
     /// For OTLP/HTTP and every HTTP API
     #[arg(long, env = "STRATUM_HTTP", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4318")]
@@ -63,13 +68,24 @@ pub struct Flags {
     #[arg(long, env = "STRATUM_CACHE_DIR", value_name = "FOLDER")]
     pub cache_dir: Option<PathBuf>,
     /// The cache, in memory and on disk together; 0 turns it off
-    #[arg(long, env = "STRATUM_CACHE_SIZE", value_name = "SIZE", default_value = "10GiB")]
+    #[arg(
+        long,
+        env = "STRATUM_CACHE_SIZE",
+        value_name = "SIZE",
+        default_value = "10GiB"
+    )]
     pub cache_size: ByteSize,
-    /// The process stays under this, by queueing, spilling or refusing [default: half the machine or container]
+    /// The process stays under this, by queueing, spilling or refusing [default: half the machine
+    /// or container]
     #[arg(long, env = "STRATUM_MEMORY", value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// A scan shares with the other query nodes what it has to read beyond this
-    #[arg(long, env = "STRATUM_FAN_OUT_ABOVE", value_name = "SIZE", default_value = "16MiB")]
+    #[arg(
+        long,
+        env = "STRATUM_FAN_OUT_ABOVE",
+        value_name = "SIZE",
+        default_value = "16MiB"
+    )]
     pub fan_out_above: ByteSize,
     /// The longest that a record waits for others to share its file
     #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "500ms")]
@@ -96,15 +112,27 @@ pub struct Flags {
     #[arg(long, env = "STRATUM_NO_AUTH", value_parser = BoolishValueParser::new())]
     pub no_auth: bool,
     /// Serves --http and --grpc over TLS, with this chain in PEM. Read again whenever it changes
-    #[arg(long, env = "STRATUM_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    #[arg(
+        long,
+        env = "STRATUM_TLS_CERT",
+        value_name = "FILE",
+        requires = "tls_key"
+    )]
     pub tls_cert: Option<PathBuf>,
     /// The certificate's private key, in PEM
-    #[arg(long, env = "STRATUM_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    #[arg(
+        long,
+        env = "STRATUM_TLS_KEY",
+        value_name = "FILE",
+        requires = "tls_cert"
+    )]
     pub tls_key: Option<PathBuf>,
-    /// How long a client may stay silent. Keep it above that of your load balancer, so that it closes first
+    /// How long a client may stay silent. Keep it above that of your load balancer, so that it
+    /// closes first
     #[arg(long, env = "STRATUM_IDLE_TIMEOUT", value_parser = parse_duration, default_value = "2m")]
     pub idle_timeout: Duration,
-    /// On each of --http and --grpc. Idle ones make room for new ones [default: 4096 for each GiB of --memory]
+    /// On each of --http and --grpc. Idle ones make room for new ones [default: 4096 for each GiB
+    /// of --memory]
     #[arg(long, env = "STRATUM_CONNECTIONS_MAX", value_name = "COUNT")]
     pub connections_max: Option<NonZero<usize>>,
 }
@@ -115,8 +143,15 @@ impl Flags {
     }
 
     pub fn check_exposure(&self) -> anyhow::Result<()> {
-        ensure!(!(self.no_auth && self.keys.is_some()), "--keys and --no-auth contradict each other: drop one");
-        for (flag, address) in [("--http", self.http), ("--grpc", self.grpc), ("--peer", self.peer)] {
+        ensure!(
+            !(self.no_auth && self.keys.is_some()),
+            "--keys and --no-auth contradict each other: drop one"
+        );
+        for (flag, address) in [
+            ("--http", self.http),
+            ("--grpc", self.grpc),
+            ("--peer", self.peer),
+        ] {
             ensure!(
                 self.no_auth || self.keys.is_some() || address.ip().to_canonical().is_loopback(),
                 "{flag} {address} can be reached from other machines, and this node has no keys: listen on a loopback \
@@ -129,9 +164,13 @@ impl Flags {
 }
 
 fn address(text: &str) -> Result<SocketAddr, String> {
-    let resolved = text.to_socket_addrs().map_err(|error| format!("{error}; write it like 127.0.0.1:4318"))?;
+    let resolved = text
+        .to_socket_addrs()
+        .map_err(|error| format!("{error}; write it like 127.0.0.1:4318"))?;
     // `localhost` is both, and IPv4 is the one that every client tries.
-    resolved.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| "the name has no address".to_owned())
+    resolved
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or_else(|| "the name has no address".to_owned())
 }
 
 #[cfg(test)]
@@ -143,17 +182,31 @@ mod tests {
     #[test]
     fn every_flag_has_its_variable() {
         for flag in Flags::command().get_arguments() {
-            let variable = format!("STRATUM_{}", flag.get_long().unwrap().to_uppercase().replace('-', "_"));
+            let variable = format!(
+                "STRATUM_{}",
+                flag.get_long().unwrap().to_uppercase().replace('-', "_")
+            );
             assert_eq!(flag.get_env(), Some(variable.as_ref()));
         }
     }
 
     #[test]
     fn the_containers_set_only_variables_that_exist() {
-        let files = concat!(include_str!("../../../Dockerfile"), include_str!("../../../deploy/kubernetes.yaml"));
+        let files = concat!(
+            include_str!("../../../Dockerfile"),
+            include_str!("../../../deploy/kubernetes.yaml")
+        );
         let words = files.split(|letter: char| !letter.is_ascii_uppercase() && letter != '_');
-        for variable in words.filter(|word| word.strip_prefix("STRATUM_").is_some_and(|flag| !flag.is_empty())) {
-            assert!(Flags::command().get_arguments().any(|flag| flag.get_env().unwrap() == variable), "{variable}");
+        for variable in words.filter(|word| {
+            word.strip_prefix("STRATUM_")
+                .is_some_and(|flag| !flag.is_empty())
+        }) {
+            assert!(
+                Flags::command()
+                    .get_arguments()
+                    .any(|flag| flag.get_env().unwrap() == variable),
+                "{variable}"
+            );
         }
     }
 

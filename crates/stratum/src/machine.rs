@@ -9,11 +9,13 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// The machine's memory, or the tightest limit of the control groups that hold this process. `None` off Linux.
+/// The machine's memory, or the tightest limit of the control groups that hold this process. `None`
+/// off Linux.
 pub fn memory_bytes() -> Option<u64> {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     // A group without a limit says "max", which does not parse.
-    let limits = limit_files(&groups).filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok());
+    let limits =
+        limit_files(&groups).filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok());
     Some(limits.fold(stated_bytes("/proc/meminfo", "MemTotal:")?, u64::min))
 }
 
@@ -24,26 +26,37 @@ pub fn resident_bytes() -> Option<u64> {
 
 fn stated_bytes(file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(file).ok()?;
-    let kibibytes = text.lines().find_map(|line| line.strip_prefix(label)?.strip_suffix("kB"))?;
+    let kibibytes = text
+        .lines()
+        .find_map(|line| line.strip_prefix(label)?.strip_suffix("kB"))?;
     Some(kibibytes.trim().parse::<u64>().ok()? << 10)
 }
 
-/// Every file that may limit the memory of a process in `groups`, in either version of control groups.
+/// Every file that may limit the memory of a process in `groups`, in either version of control
+/// groups.
 fn limit_files(groups: &str) -> impl Iterator<Item = String> {
-    let places = groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(':')? {
-        ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
-        ("memory", group) => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
-        _ => None,
-    });
+    let places =
+        groups
+            .lines()
+            .filter_map(|line| match line.split_once(':')?.1.split_once(':')? {
+                ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
+                ("memory", group) => {
+                    Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"))
+                }
+                _ => None,
+            });
     places.flat_map(|(root, group, file)| {
-        Path::new(group).ancestors().map(move |group| format!("{root}{}", group.join(file).display()))
+        Path::new(group)
+            .ancestors()
+            .map(move |group| format!("{root}{}", group.join(file).display()))
     })
 }
 
 /// The usual limit of 1,024 is less than the reads that one query keeps in flight.
 pub fn allow_many_connections() {
-    let raised = getrlimit(Resource::RLIMIT_NOFILE)
-        .and_then(|(soft, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard.min(1 << 20).max(soft), hard));
+    let raised = getrlimit(Resource::RLIMIT_NOFILE).and_then(|(soft, hard)| {
+        setrlimit(Resource::RLIMIT_NOFILE, hard.min(1 << 20).max(soft), hard)
+    });
     if let Err(error) = raised {
         tracing::warn!(%error, "cannot raise the limit on open files; use `ulimit -n` if connections fail");
     }
@@ -53,7 +66,8 @@ pub fn open_files_max() -> u64 {
     getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft)
 }
 
-/// Sets the niceness of this thread, and of those that it starts. Only Linux keeps one for each thread.
+/// Sets the niceness of this thread, and of those that it starts. Only Linux keeps one for each
+/// thread.
 #[expect(unsafe_code, reason = "nix has no wrapper for setpriority")]
 pub fn lower_priority(niceness: i32) {
     if cfg!(target_os = "linux") && niceness > 0 {
@@ -69,7 +83,11 @@ mod tests {
     #[test]
     fn a_limit_may_stand_on_any_group_above() {
         let files: Vec<_> = limit_files("4:memory:/\n3:cpu:/x\n0::/pod\n").collect();
-        let expected = ["memory/memory.limit_in_bytes", "pod/memory.max", "memory.max"];
+        let expected = [
+            "memory/memory.limit_in_bytes",
+            "pod/memory.max",
+            "memory.max",
+        ];
         assert_eq!(files, expected.map(|file| format!("/sys/fs/cgroup/{file}")));
     }
 }

@@ -56,7 +56,12 @@ fn main() -> ExitCode {
         }
         Command::Client(command) => return command.run(),
         Command::Completion { shell } => {
-            clap_complete::generate(shell, &mut Command::command(), "stratum", &mut std::io::stdout());
+            clap_complete::generate(
+                shell,
+                &mut Command::command(),
+                "stratum",
+                &mut std::io::stdout(),
+            );
             Ok(())
         }
     };
@@ -66,7 +71,11 @@ fn main() -> ExitCode {
 fn start_logging(default_filter: &str) {
     let filter = EnvFilter::try_from_env("STRATUM_LOG").unwrap_or_else(|_| default_filter.into());
     let is_terminal = std::io::stderr().is_terminal();
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(is_terminal).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(is_terminal)
+        .init();
 }
 
 fn report(error: anyhow::Error) -> ExitCode {

@@ -1,6 +1,7 @@
 //! Settings in files that change while a node runs.
 //!
-//! The contents are polled, because Kubernetes swaps a link above a file and network file systems send no events.
+//! The contents are polled, because Kubernetes swaps a link above a file and network file systems
+//! send no events.
 
 use std::{fs, path::PathBuf, thread, time::Duration};
 
@@ -8,8 +9,8 @@ use anyhow::Context;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Applies the files now, and again after each change. Only the first failure is returned: after a later one, what
-/// was applied last stays in force.
+/// Applies the files now, and again after each change. Only the first failure is returned: after a
+/// later one, what was applied last stays in force.
 pub fn follow<const N: usize>(
     flag: &'static str,
     paths: [PathBuf; N],
@@ -27,20 +28,27 @@ pub fn follow<const N: usize>(
         loop {
             thread::sleep(POLL_INTERVAL);
             let seen = read(&paths);
-            // Only what has stood still: a file that is half written may be valid, and would lock clients out.
+            // Only what has stood still: a file that is half written may be valid, and would lock
+            // clients out.
             if seen == last_seen && seen != tried {
                 let outcome = apply(&seen);
                 is_failing.set(u8::from(outcome.is_err()));
                 match outcome {
                     Ok(()) => tracing::info!("reloaded {flag}"),
-                    Err(error) => tracing::error!("cannot reload {flag}, so the last good one stays: {error:#}"),
+                    Err(error) => tracing::error!(
+                        "cannot reload {flag}, so the last good one stays: {error:#}"
+                    ),
                 }
                 tried = seen.clone();
             }
             last_seen = seen;
         }
     };
-    thread::Builder::new().name("reload".into()).spawn(poll).map(drop).context("cannot start threads")
+    thread::Builder::new()
+        .name("reload".into())
+        .spawn(poll)
+        .map(drop)
+        .context("cannot start threads")
 }
 
 type Contents<const N: usize> = Result<[Vec<u8>; N], String>;

@@ -12,19 +12,22 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::{flags::STORE_DEFAULT, direct};
+use crate::{direct, flags::STORE_DEFAULT};
 
-/// Nodes hear of the change with their next heartbeat. Whoever goes on to load old records should find them accepted.
+/// Nodes hear of the change with their next heartbeat. Whoever goes on to load old records should
+/// find them accepted.
 const SPREAD_TIME: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Such as 30d or 12h. 1m is a minute
     duration: humantime::Duration,
-    /// The store, whether or not any node is running on it [default: STRATUM_STORE, or ./stratum-data]
+    /// The store, whether or not any node is running on it [default: STRATUM_STORE, or
+    /// ./stratum-data]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// Asks a running node instead, such as http://127.0.0.1:4318 [default, without --store: STRATUM_URL]
+    /// Asks a running node instead, such as http://127.0.0.1:4318 [default, without --store:
+    /// STRATUM_URL]
     #[arg(long, conflicts_with = "store")]
     url: Option<String>,
     /// For --url, if the node has keys: one with the scope admin
@@ -42,12 +45,19 @@ enum Way {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    // The change cannot be undone, so a STRATUM_URL left in the shell must not turn it away from the store that was typed.
-    let url = args.url.or_else(|| env::var("STRATUM_URL").ok().filter(|_| args.store.is_none()));
+    // The change cannot be undone, so a STRATUM_URL left in the shell must not turn it away from
+    // the store that was typed.
+    let url = args.url.or_else(|| {
+        env::var("STRATUM_URL")
+            .ok()
+            .filter(|_| args.store.is_none())
+    });
     let store = args.store.or_else(|| env::var("STRATUM_STORE").ok());
     let way = match url {
         Some(url) => Way::Node { url, key: args.key },
-        None => Way::Store { url: store.unwrap_or_else(|| STORE_DEFAULT.to_owned()) },
+        None => Way::Store {
+            url: store.unwrap_or_else(|| STORE_DEFAULT.to_owned()),
+        },
     };
     if !args.yes && io::stdin().is_terminal() {
         confirm(&way, *args.duration).await?;
@@ -56,24 +66,43 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .await
         .context("no answer; the retention may or may not have changed")??;
     tokio::time::sleep(SPREAD_TIME).await;
-    println!("The retention is now {}. Records that were too old before are still refused.", args.duration);
+    println!(
+        "The retention is now {}. Records that were too old before are still refused.",
+        args.duration
+    );
     Ok(())
 }
 
-/// It visits the store twice, since a visitor may be leading the catalog and must not wait for a person meanwhile.
+/// It visits the store twice, since a visitor may be leading the catalog and must not wait for a
+/// person meanwhile.
 async fn confirm(way: &Way, wanted: Duration) -> anyhow::Result<()> {
-    let current = timeout(direct::TIMEOUT, way.get()).await.context("no answer; the retention is unchanged")??;
+    let current = timeout(direct::TIMEOUT, way.get())
+        .await
+        .context("no answer; the retention is unchanged")??;
     let (Way::Node { url, .. } | Way::Store { url }) = way;
-    let Some(question) = question(url, current, wanted, Utc::now()) else { return Ok(()) };
+    let Some(question) = question(url, current, wanted, Utc::now()) else {
+        return Ok(());
+    };
     eprint!("{question}");
     let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-    ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "the retention is still {}", in_words(current));
+    ensure!(
+        matches!(&*answer.trim().to_lowercase(), "y" | "yes"),
+        "the retention is still {}",
+        in_words(current)
+    );
     Ok(())
 }
 
 /// `None` if nothing would be lost.
-fn question(place: &str, current: Duration, wanted: Duration, now: DateTime<Utc>) -> Option<String> {
-    let oldest_kept = now.checked_sub_signed(chrono::TimeDelta::from_std(wanted).ok()?)?.format("%F %T UTC");
+fn question(
+    place: &str,
+    current: Duration,
+    wanted: Duration,
+    now: DateTime<Utc>,
+) -> Option<String> {
+    let oldest_kept = now
+        .checked_sub_signed(chrono::TimeDelta::from_std(wanted).ok()?)?
+        .format("%F %T UTC");
     (wanted < current).then(|| {
         format!(
             "This shortens the retention of {place} from {} to {}.\n\
@@ -85,24 +114,40 @@ fn question(place: &str, current: Duration, wanted: Duration, now: DateTime<Utc>
     })
 }
 
-/// No unit is short, because `1m` is easily taken for a month. None is over a day, because months vary.
+/// No unit is short, because `1m` is easily taken for a month. None is over a day, because months
+/// vary.
 fn in_words(duration: Duration) -> String {
     let mut rest = duration.as_millis();
-    let units = [("day", 86_400_000), ("hour", 3_600_000), ("minute", 60_000), ("second", 1000), ("millisecond", 1)];
+    let units = [
+        ("day", 86_400_000),
+        ("hour", 3_600_000),
+        ("minute", 60_000),
+        ("second", 1000),
+        ("millisecond", 1),
+    ];
     let parts = units.into_iter().filter_map(|(unit, millis)| {
         let count = rest / millis;
         rest %= millis;
         (count > 0).then(|| format!("{count} {unit}{}", if count == 1 { "" } else { "s" }))
     });
-    parts.reduce(|larger, smaller| format!("{larger} {smaller}")).unwrap_or_else(|| "no time".to_owned())
+    parts
+        .reduce(|larger, smaller| format!("{larger} {smaller}"))
+        .unwrap_or_else(|| "no time".to_owned())
 }
 
 impl Way {
     async fn get(&self) -> anyhow::Result<Duration> {
         match self {
             Self::Node { url, key } => {
-                let answer: Value = send(url, request(Method::GET, url, key.as_deref())).await?.json().await?;
-                Ok(humantime::parse_duration(answer["retention"].as_str().context("the node named no retention")?)?)
+                let answer: Value = send(url, request(Method::GET, url, key.as_deref()))
+                    .await?
+                    .json()
+                    .await?;
+                Ok(humantime::parse_duration(
+                    answer["retention"]
+                        .as_str()
+                        .context("the node named no retention")?,
+                )?)
             }
             Self::Store { url } => {
                 let store = direct::open_existing(url).await?;
@@ -114,26 +159,43 @@ impl Way {
     async fn set(&self, retention: Duration) -> anyhow::Result<()> {
         match self {
             Self::Node { url, key } => {
-                let body = json!({ "retention": humantime::format_duration(retention).to_string() });
-                send(url, request(Method::PUT, url, key.as_deref()).json(&body)).await.map(drop)
+                let body =
+                    json!({ "retention": humantime::format_duration(retention).to_string() });
+                send(url, request(Method::PUT, url, key.as_deref()).json(&body))
+                    .await
+                    .map(drop)
             }
             Self::Store { url } => {
                 let store = direct::open_existing(url).await?;
-                direct::with_catalog(&store, async |catalog| catalog.set_retention(retention).await).await
+                direct::with_catalog(&store, async |catalog| {
+                    catalog.set_retention(retention).await
+                })
+                .await
             }
         }
     }
 }
 
 fn request(method: Method, url: &str, key: Option<&str>) -> reqwest::RequestBuilder {
-    let request = reqwest::Client::new().request(method, format!("{}/api/v1/retention", url.trim_end_matches('/')));
-    key.into_iter().fold(request, reqwest::RequestBuilder::bearer_auth)
+    let request = reqwest::Client::new().request(
+        method,
+        format!("{}/api/v1/retention", url.trim_end_matches('/')),
+    );
+    key.into_iter()
+        .fold(request, reqwest::RequestBuilder::bearer_auth)
 }
 
 async fn send(url: &str, request: reqwest::RequestBuilder) -> anyhow::Result<reqwest::Response> {
-    let response = request.send().await.with_context(|| format!("cannot reach a node at {url}"))?;
+    let response = request
+        .send()
+        .await
+        .with_context(|| format!("cannot reach a node at {url}"))?;
     if !response.status().is_success() {
-        bail!("{url} answered {}: {}", response.status(), response.text().await?);
+        bail!(
+            "{url} answered {}: {}",
+            response.status(),
+            response.text().await?
+        );
     }
     Ok(response)
 }
@@ -143,8 +205,14 @@ mod tests {
     use super::*;
 
     fn ask(current: &str, wanted: &str) -> Option<String> {
-        let [current, wanted] = [current, wanted].map(|text| humantime::parse_duration(text).unwrap());
-        question("./logs", current, wanted, "2027-03-10T12:00:00Z".parse().unwrap())
+        let [current, wanted] =
+            [current, wanted].map(|text| humantime::parse_duration(text).unwrap());
+        question(
+            "./logs",
+            current,
+            wanted,
+            "2027-03-10T12:00:00Z".parse().unwrap(),
+        )
     }
 
     #[test]
@@ -152,12 +220,19 @@ mod tests {
         for wanted in ["30d", "1M", "1000000years"] {
             assert_eq!(ask("30d", wanted), None, "{wanted}");
         }
-        for (wanted, words, oldest_kept) in
-            [("1m", "1 minute", "2027-03-10 11:59:00"), ("49h", "2 days 1 hour", "2027-03-08 11:00:00")]
-        {
+        for (wanted, words, oldest_kept) in [
+            ("1m", "1 minute", "2027-03-10 11:59:00"),
+            ("49h", "2 days 1 hour", "2027-03-08 11:00:00"),
+        ] {
             let question = ask("30d", wanted).unwrap();
-            assert!(question.contains(&format!("of ./logs from 30 days to {words}.")), "{question}");
-            assert!(question.contains(&format!("from before {oldest_kept} UTC")), "{question}");
+            assert!(
+                question.contains(&format!("of ./logs from 30 days to {words}.")),
+                "{question}"
+            );
+            assert!(
+                question.contains(&format!("from before {oldest_kept} UTC")),
+                "{question}"
+            );
         }
     }
 }

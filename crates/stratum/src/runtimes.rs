@@ -12,9 +12,11 @@ use crate::{
 
 /// Planning recurses once for each level of a query's nesting.
 const QUERY_STACK_BYTES: usize = 16 << 20;
-/// When writes alone could fill the processor, this leaves reads some 6% of it. Otherwise it changes nothing.
+/// When writes alone could fill the processor, this leaves reads some 6% of it. Otherwise it
+/// changes nothing.
 const NICENESS_BESIDE_WRITES: i32 = 10;
-/// On top of that. Large queries get a sixth of a core that a small one wants too, and about as much as a later merge.
+/// On top of that. Large queries get a sixth of a core that a small one wants too, and about as
+/// much as a later merge.
 const NICENESS_OF_LARGE_QUERIES: i32 = 7;
 
 pub struct Runtimes {
@@ -30,25 +32,36 @@ pub struct Background {
     pub queries: Handle,
     /// `None` if `--memory` has no room for a second set of threads.
     pub large_queries: Option<Handle>,
-    /// The requests of queries and merges to the bucket. Thousands may be queued at once, and among the queries' own
-    /// long work they would time out.
+    /// The requests of queries and merges to the bucket. Thousands may be queued at once, and among
+    /// the queries' own long work they would time out.
     pub transfers: Handle,
 }
 
 impl Runtimes {
     pub fn start(flags: &Flags, cores: usize, memory_bytes: u64) -> io::Result<Self> {
-        let niceness = if flags.has(Role::Ingest) { NICENESS_BESIDE_WRITES } else { 0 };
+        let niceness = if flags.has(Role::Ingest) {
+            NICENESS_BESIDE_WRITES
+        } else {
+            0
+        };
         let builder = |name, threads, niceness| {
             let mut builder = Builder::new_multi_thread();
-            builder.enable_all().thread_name(name).worker_threads(threads);
+            builder
+                .enable_all()
+                .thread_name(name)
+                .worker_threads(threads);
             builder.on_thread_start(move || machine::lower_priority(niceness));
             builder
         };
         let query_threads = if flags.has(Role::Query) { cores } else { 1 };
-        let for_queries =
-            |name, niceness| builder(name, query_threads, niceness).thread_stack_size(QUERY_STACK_BYTES).build();
+        let for_queries = |name, niceness| {
+            builder(name, query_threads, niceness)
+                .thread_stack_size(QUERY_STACK_BYTES)
+                .build()
+        };
         let has_room = affordable_cores(2 * cores, memory_bytes) == 2 * cores;
-        let large_queries = has_room.then(|| for_queries("large-query", niceness + NICENESS_OF_LARGE_QUERIES));
+        let large_queries =
+            has_room.then(|| for_queries("large-query", niceness + NICENESS_OF_LARGE_QUERIES));
         Ok(Self {
             // Two at least, so that one long poll cannot hold up a lease.
             io: builder("io", cores.max(2), 0).build()?,
@@ -61,13 +74,17 @@ impl Runtimes {
     pub fn background(&self) -> Background {
         Background {
             queries: self.queries.handle().clone(),
-            large_queries: self.large_queries.as_ref().map(|runtime| runtime.handle().clone()),
+            large_queries: self
+                .large_queries
+                .as_ref()
+                .map(|runtime| runtime.handle().clone()),
             transfers: self.transfers.handle().clone(),
         }
     }
 
-    /// Whatever still runs has been given up on, and ends with the process, all at once. Runtimes that were shut down would
-    /// cancel their tasks one by one, and a listener that was still up would report that to a client as a bug.
+    /// Whatever still runs has been given up on, and ends with the process, all at once. Runtimes
+    /// that were shut down would cancel their tasks one by one, and a listener that was still up
+    /// would report that to a client as a bug.
     pub fn abandon(self) {
         std::mem::forget(self);
     }
@@ -85,7 +102,13 @@ mod tests {
     fn abandoning_cancels_no_query_that_a_listener_waits_for() {
         let [io, queries, transfers] = [(); 3].map(|()| Runtime::new().unwrap());
         let query = queries.spawn(async { sleep(Duration::from_millis(200)).await });
-        Runtimes { io, queries, large_queries: None, transfers }.abandon();
+        Runtimes {
+            io,
+            queries,
+            large_queries: None,
+            transfers,
+        }
+        .abandon();
         Runtime::new().unwrap().block_on(query).unwrap();
     }
 }

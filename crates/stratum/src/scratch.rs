@@ -1,4 +1,5 @@
-//! A node's own folder for its cache and spills. It goes when the node exits or, after a crash, when the next starts.
+//! A node's own folder for its cache and spills. It goes when the node exits or, after a crash,
+//! when the next starts.
 
 use std::{
     fs::{self, File},
@@ -18,11 +19,18 @@ impl Scratch {
     pub fn create_in(parent: &Path) -> io::Result<Self> {
         fs::create_dir_all(parent)?;
         remove_abandoned(parent);
-        // Locked before it gets its name, so that a node starting beside this one never takes it for abandoned.
-        let unnamed = tempfile::Builder::new().prefix("").rand_bytes(12).tempdir_in(parent)?;
+        // Locked before it gets its name, so that a node starting beside this one never takes it
+        // for abandoned.
+        let unnamed = tempfile::Builder::new()
+            .prefix("")
+            .rand_bytes(12)
+            .tempdir_in(parent)?;
         let lock = File::open(&unnamed)?;
         lock.lock()?;
-        let path = parent.join(format!("{PREFIX}{}", unnamed.path().file_name().unwrap_or_default().display()));
+        let path = parent.join(format!(
+            "{PREFIX}{}",
+            unnamed.path().file_name().unwrap_or_default().display()
+        ));
         fs::rename(unnamed.keep(), &path)?;
         Ok(Self { path, _lock: lock })
     }
@@ -43,7 +51,10 @@ fn remove_abandoned(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         let is_scratch = entry.file_name().to_string_lossy().starts_with(PREFIX);
         let is_folder = entry.file_type().is_ok_and(|kind| kind.is_dir());
-        if is_scratch && is_folder && File::open(entry.path()).is_ok_and(|folder| folder.try_lock().is_ok()) {
+        if is_scratch
+            && is_folder
+            && File::open(entry.path()).is_ok_and(|folder| folder.try_lock().is_ok())
+        {
             // It may be another user's.
             let _ = fs::remove_dir_all(entry.path());
         }
@@ -57,7 +68,8 @@ mod tests {
     #[test]
     fn only_abandoned_folders_are_removed() {
         let parent = tempfile::tempdir().unwrap();
-        let [abandoned, foreign] = ["stratum-scratch-old", "notes"].map(|name| parent.path().join(name));
+        let [abandoned, foreign] =
+            ["stratum-scratch-old", "notes"].map(|name| parent.path().join(name));
         fs::create_dir_all(abandoned.join("spill")).unwrap();
         fs::create_dir(&foreign).unwrap();
         let nodes = [(); 2].map(|()| Scratch::create_in(parent.path()).unwrap());

@@ -1,4 +1,5 @@
-//! The life of a node: listen, reach the bucket, take up its roles, and leave without losing a request.
+//! The life of a node: listen, reach the bucket, take up its roles, and leave without losing a
+//! request.
 
 use std::{fmt::Display, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
@@ -31,16 +32,24 @@ use crate::{
 const FLUSH_TIME_MAX: Duration = Duration::from_secs(15);
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
-/// A slow read from the bucket stays under it, and a query that meets a paused node is late by no more.
+/// A slow read from the bucket stays under it, and a query that meets a paused node is late by no
+/// more.
 const PEER_TIMEOUT: Duration = Duration::from_millis(750);
 /// For a machine that does not tell its size.
 const MEMORY_BYTES_FALLBACK: u64 = 4 << 30;
 
 pub fn run(flags: Flags) -> anyhow::Result<()> {
     flags.check_exposure()?;
-    let half_the_machine = || machine::memory_bytes().map_or(MEMORY_BYTES_FALLBACK, |bytes| bytes / 2);
-    let memory_bytes = flags.memory.map_or_else(half_the_machine, |size| size.as_u64());
-    ensure!(memory_bytes >= MEMORY_BYTES_MIN, "--memory must be at least {}", ByteSize(MEMORY_BYTES_MIN));
+    let half_the_machine =
+        || machine::memory_bytes().map_or(MEMORY_BYTES_FALLBACK, |bytes| bytes / 2);
+    let memory_bytes = flags
+        .memory
+        .map_or_else(half_the_machine, |size| size.as_u64());
+    ensure!(
+        memory_bytes >= MEMORY_BYTES_MIN,
+        "--memory must be at least {}",
+        ByteSize(MEMORY_BYTES_MIN)
+    );
     machine::allow_many_connections();
     allocator::keep_under(memory_bytes).context("cannot start threads")?;
 
@@ -50,9 +59,17 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let cache_dir = flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
     let scratch = Scratch::create_in(&cache_dir)
         .inspect_err(|error| tracing::warn!(%error, "cannot write to {}; check --cache-dir", cache_dir.display()));
-    let scratch_dir = scratch.as_ref().map_or(cache_dir, |scratch| scratch.path().to_owned());
+    let scratch_dir = scratch
+        .as_ref()
+        .map_or(cache_dir, |scratch| scratch.path().to_owned());
 
-    let server = Server { flags, memory_bytes, cores, scratch_dir, background: runtimes.background() };
+    let server = Server {
+        flags,
+        memory_bytes,
+        cores,
+        scratch_dir,
+        background: runtimes.background(),
+    };
     let done = runtimes.io.block_on(server.live());
     runtimes.abandon();
     done
@@ -78,7 +95,10 @@ impl Server {
         let flags = &self.flags;
         let leaving = on_signal()?;
         let render_metrics = vitals::install()?;
-        let (gate, listening) = (access::gate(flags)?, access::listening(flags, self.memory_bytes)?);
+        let (gate, listening) = (
+            access::gate(flags)?,
+            access::listening(flags, self.memory_bytes)?,
+        );
         let (http, grpc) = (listen("--http", flags.http)?, listen("--grpc", flags.grpc)?);
         let peer = listen("--peer", flags.peer)?;
         let memory = ByteSize(self.memory_bytes);
@@ -88,13 +108,25 @@ impl Server {
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
         let routes = stratum_api::http_routes(node.clone()).merge(stratum_ui::routes());
         listeners.spawn(listening.clone().serve(http, routes, closing.clone()));
-        listeners.spawn(listening.serve(grpc, stratum_api::grpc_routes(node.clone()), closing.clone()));
+        listeners.spawn(listening.serve(
+            grpc,
+            stratum_api::grpc_routes(node.clone()),
+            closing.clone(),
+        ));
         listeners.close();
 
-        let Some(running) = leaving.run_until_cancelled(self.take_up_roles(&node, peer)).await.transpose()? else {
+        let Some(running) = leaving
+            .run_until_cancelled(self.take_up_roles(&node, peer))
+            .await
+            .transpose()?
+        else {
             return Ok(());
         };
-        if leaving.run_until_cancelled(running.catalog.ready()).await.is_some() {
+        if leaving
+            .run_until_cancelled(running.catalog.ready())
+            .await
+            .is_some()
+        {
             tracing::info!("ready");
         }
         leaving.cancelled().await;
@@ -107,7 +139,11 @@ impl Server {
         }
         closing.cancel();
         tokio::join!(
-            within(HANDOVER_TIME_MAX, "the catalog's handover", running.catalog.shutdown()),
+            within(
+                HANDOVER_TIME_MAX,
+                "the catalog's handover",
+                running.catalog.shutdown()
+            ),
             within(LAST_ANSWERS_TIME_MAX, "the last answers", listeners.wait()),
         );
         Ok(())
@@ -120,21 +156,44 @@ impl Server {
         tracing::info!(store = flags.store, "joining");
         outlast_outage(|| store.check(), StoreError::is_retryable).await?;
 
-        let advertise = flags.advertise.clone().unwrap_or(peer.local_addr()?.to_string());
+        let advertise = flags
+            .advertise
+            .clone()
+            .unwrap_or(peer.local_addr()?.to_string());
         if flags.advertise.is_none() && flags.peer.ip().is_unspecified() {
-            tracing::warn!("other machines cannot reach this node at {advertise}: pass --advertise HOST:PORT");
+            tracing::warn!(
+                "other machines cannot reach this node at {advertise}: pass --advertise HOST:PORT"
+            );
         }
-        let join = || Catalog::start(store.clone(), self.catalog_config(advertise.clone()), CancellationToken::new());
+        let join = || {
+            Catalog::start(
+                store.clone(),
+                self.catalog_config(advertise.clone()),
+                CancellationToken::new(),
+            )
+        };
         let catalog = outlast_outage(join, CatalogError::is_retryable).await?;
         let background_store = self.open_in_background()?;
         let mut peer_routes = catalog.peer_routes();
         let mut queries = None;
         if flags.has(Role::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
-            let for_remote_tasks = self.background.large_queries.as_ref().unwrap_or(&self.background.queries);
+            let for_remote_tasks = self
+                .background
+                .large_queries
+                .as_ref()
+                .unwrap_or(&self.background.queries);
             peer_routes = peer_routes.merge(engine.peer_routes(for_remote_tasks.clone()));
-            tokio::spawn(follow_query_nodes(catalog.clone(), advertise, engine.clone()));
-            queries = Some(Queries::new(engine, self.background.queries.clone(), shares.replies as usize));
+            tokio::spawn(follow_query_nodes(
+                catalog.clone(),
+                advertise,
+                engine.clone(),
+            ));
+            queries = Some(Queries::new(
+                engine,
+                self.background.queries.clone(),
+                shares.replies as usize,
+            ));
         }
         // Until the process ends, since a leader that is leaving still has peers to answer.
         tokio::spawn(catalog.peers().serve(peer, peer_routes));
@@ -147,24 +206,43 @@ impl Server {
             peak_memory_bytes: shares.ingest_peak as usize,
             cores: self.cores,
         };
-        let ingester = flags.has(Role::Ingest).then(|| Ingester::new(catalog.clone(), store, ingest));
+        let ingester = flags
+            .has(Role::Ingest)
+            .then(|| Ingester::new(catalog.clone(), store, ingest));
         let compaction = CancellationToken::new();
         if flags.has(Role::Compact) {
-            let compactor = Compactor::new(catalog.clone(), background_store, self.compact_config());
-            self.background.transfers.spawn(compactor.run(compaction.clone()));
+            let compactor =
+                Compactor::new(catalog.clone(), background_store, self.compact_config());
+            self.background
+                .transfers
+                .spawn(compactor.run(compaction.clone()));
         }
-        node.open(Parts { catalog: catalog.clone(), ingester: ingester.clone(), queries });
-        Ok(Running { catalog, ingester, compaction })
+        node.open(Parts {
+            catalog: catalog.clone(),
+            ingester: ingester.clone(),
+            queries,
+        });
+        Ok(Running {
+            catalog,
+            ingester,
+            compaction,
+        })
     }
 
     /// With connections of its own, since a connection is served by the runtime that opened it.
     fn open_in_background(&self) -> Result<Store, StoreError> {
         let _runtime = self.background.transfers.enter();
-        Store::open_keeping(&self.flags.store, affordable_idle_connections(self.memory_bytes))
+        Store::open_keeping(
+            &self.flags.store,
+            affordable_idle_connections(self.memory_bytes),
+        )
     }
 
     fn catalog_config(&self, advertise: String) -> stratum_catalog::Config {
-        let (flags, backlog) = (&self.flags, stratum_compact::ClusterBacklog::new(self.compact_config()));
+        let (flags, backlog) = (
+            &self.flags,
+            stratum_compact::ClusterBacklog::new(self.compact_config()),
+        );
         let roles = Role::EACH.into_iter().filter(|role| flags.has(*role));
         stratum_catalog::Config {
             advertise,
@@ -178,8 +256,12 @@ impl Server {
                 stale_limit: flags.stale_limit,
             },
             id_filter_bytes: Shares::of(self.memory_bytes, &flags.roles).id_filters,
-            merge_memory_bytes: flags.has(Role::Compact).then(|| self.compact_config().memory_bytes),
-            backlog: Arc::new(move |snapshot, now, memory_bytes| backlog.count(snapshot, now, memory_bytes)),
+            merge_memory_bytes: flags
+                .has(Role::Compact)
+                .then(|| self.compact_config().memory_bytes),
+            backlog: Arc::new(move |snapshot, now, memory_bytes| {
+                backlog.count(snapshot, now, memory_bytes)
+            }),
         }
     }
 
@@ -192,18 +274,29 @@ impl Server {
         }
     }
 
-    async fn engine(&self, catalog: &Catalog, store: &Store, shares: Shares) -> anyhow::Result<Engine> {
+    async fn engine(
+        &self,
+        catalog: &Catalog,
+        store: &Store,
+        shares: Shares,
+    ) -> anyhow::Result<Engine> {
         let dir = self.scratch_dir.clone();
-        // Partial results are small and save far more than their bytes, but a quarter is enough for them.
+        // Partial results are small and save far more than their bytes, but a quarter is enough for
+        // them.
         let results = self.flags.cache_size.as_u64().min(shares.cache) / 4;
         let cache = CacheConfig {
             dir: dir.clone(),
             bytes: self.flags.cache_size.as_u64() - results,
             memory_bytes_max: shares.cache - results,
         };
-        // The cache reads its disk on the runtime that opened it, which starts a thread for each read under way. Among
-        // the threads of writes those would be given rows to encode, and each would keep the allocator's pages for that.
-        let store = self.background.transfers.spawn(store.clone().with_cache(cache)).await??;
+        // The cache reads its disk on the runtime that opened it, which starts a thread for each
+        // read under way. Among the threads of writes those would be given rows to encode, and each
+        // would keep the allocator's pages for that.
+        let store = self
+            .background
+            .transfers
+            .spawn(store.clone().with_cache(cache))
+            .await??;
         let config = stratum_query::Config {
             memory_bytes: shares.query as usize,
             cores: self.cores,
@@ -224,8 +317,9 @@ async fn follow_query_nodes(catalog: Catalog, own: String, engine: Engine) {
     catalog.ready().await;
     loop {
         if let Ok(nodes) = catalog.nodes().await {
-            let others =
-                nodes.into_iter().filter(|node| node.address != own && node.roles.contains(&Role::Query.name()));
+            let others = nodes
+                .into_iter()
+                .filter(|node| node.address != own && node.roles.contains(&Role::Query.name()));
             engine.set_peers(&own, &others.map(|node| node.address).collect::<Vec<_>>());
         }
         sleep(Duration::from_millis(500)).await;
@@ -233,13 +327,18 @@ async fn follow_query_nodes(catalog: Catalog, own: String, engine: Engine) {
 }
 
 /// An outage passes, so it is waited out; a wrong setting does not.
-async fn outlast_outage<T, E: Display, F>(attempt: impl Fn() -> F, is_outage: fn(&E) -> bool) -> Result<T, E>
+async fn outlast_outage<T, E: Display, F>(
+    attempt: impl Fn() -> F,
+    is_outage: fn(&E) -> bool,
+) -> Result<T, E>
 where
     F: Future<Output = Result<T, E>>,
 {
     loop {
         match attempt().await {
-            Err(error) if is_outage(&error) => tracing::warn!(%error, "not ready; check --store and AWS_ENDPOINT_URL"),
+            Err(error) if is_outage(&error) => {
+                tracing::warn!(%error, "not ready; check --store and AWS_ENDPOINT_URL")
+            }
             done => return done,
         }
         sleep(Duration::from_secs(1)).await;
@@ -248,18 +347,29 @@ where
 
 fn listen(flag: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(4096)
     };
-    bind()
-        .map_err(|error| anyhow::anyhow!("cannot listen on {address}: {error}. Free it, or choose another with {flag}"))
+    bind().map_err(|error| {
+        anyhow::anyhow!(
+            "cannot listen on {address}: {error}. Free it, or choose another with {flag}"
+        )
+    })
 }
 
-/// The first SIGTERM or Ctrl-C cancels the token; the second ends the process, which is always safe.
+/// The first SIGTERM or Ctrl-C cancels the token; the second ends the process, which is always
+/// safe.
 fn on_signal() -> anyhow::Result<CancellationToken> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
     let token = CancellationToken::new();
     let leaving = token.clone();
     tokio::spawn(async move {

@@ -5,10 +5,12 @@ use crate::flags::Role;
 /// The program's code, its threads' stacks and an idle catalog.
 const BASE_BYTES: u64 = 64 << 20;
 pub const MEMORY_BYTES_MIN: u64 = 2 * BASE_BYTES;
-/// The rest is for what no budget counts: the catalog, connections, and pages that the allocator has yet to return.
+/// The rest is for what no budget counts: the catalog, connections, and pages that the allocator
+/// has yet to return.
 const BUDGETED_PERCENT: u64 = 65;
 
-/// The allocator keeps pages for each thread that has been busy, so many threads would outgrow a small `--memory`.
+/// The allocator keeps pages for each thread that has been busy, so many threads would outgrow a
+/// small `--memory`.
 const BYTES_PER_CORE: u64 = 256 << 20;
 
 /// How many of `cores` a node can keep busy. Two always fit.
@@ -16,7 +18,8 @@ pub fn affordable_cores(cores: usize, memory_bytes: u64) -> usize {
     cores.min((memory_bytes / BYTES_PER_CORE).max(2) as usize)
 }
 
-/// An idle connection to the bucket keeps the buffer of its largest reply, some 400 KiB, and a scan may leave a thousand.
+/// An idle connection to the bucket keeps the buffer of its largest reply, some 400 KiB, and a scan
+/// may leave a thousand.
 const BYTES_PER_IDLE_CONNECTION: u64 = 8 << 20;
 /// Of `--memory`, what a node needs too badly to spend any on them.
 const TIGHT_BYTES: u64 = 512 << 20;
@@ -35,19 +38,38 @@ pub struct Shares {
     pub replies: u64,
     pub cache: u64,
     pub compact: u64,
-    /// Only a leader uses it, and only as request ids pile up. Beside other roles it comes out of what is not budgeted.
+    /// Only a leader uses it, and only as request ids pile up. Beside other roles it comes out of
+    /// what is not budgeted.
     pub id_filters: u64,
 }
 
 impl Shares {
     pub fn of(memory_bytes: u64, roles: &[Role]) -> Self {
-        let weights = [(Role::Ingest, 6), (Role::Query, 6), (Role::Query, 1), (Role::Query, 3), (Role::Compact, 6)];
+        let weights = [
+            (Role::Ingest, 6),
+            (Role::Query, 6),
+            (Role::Query, 1),
+            (Role::Query, 3),
+            (Role::Compact, 6),
+        ];
         let weights = weights.map(|(role, weight)| if role.is_among(roles) { weight } else { 0 });
         let budgeted = memory_bytes.saturating_sub(BASE_BYTES) / 100 * BUDGETED_PERCENT;
         let unit = budgeted / weights.iter().sum::<u64>().max(1);
         let [ingest, query, replies, cache, compact] = weights.map(|weight| weight * unit);
-        let id_filters = if weights == [0; 5] { budgeted } else { memory_bytes / 8 };
-        Self { ingest, ingest_peak: budgeted, query, replies, cache, compact, id_filters }
+        let id_filters = if weights == [0; 5] {
+            budgeted
+        } else {
+            memory_bytes / 8
+        };
+        Self {
+            ingest,
+            ingest_peak: budgeted,
+            query,
+            replies,
+            cache,
+            compact,
+            id_filters,
+        }
     }
 }
 
@@ -58,8 +80,18 @@ mod tests {
     #[test]
     fn roles_divide_what_is_budgeted() {
         let check = |roles: &[Role], mebibytes| {
-            let Shares { ingest, query, replies, cache, compact, .. } = Shares::of(8 << 30, roles);
-            assert_eq!([ingest, query, replies, cache, compact].map(|bytes| bytes >> 20), mebibytes);
+            let Shares {
+                ingest,
+                query,
+                replies,
+                cache,
+                compact,
+                ..
+            } = Shares::of(8 << 30, roles);
+            assert_eq!(
+                [ingest, query, replies, cache, compact].map(|bytes| bytes >> 20),
+                mebibytes
+            );
         };
         check(&[Role::All], [1440, 1440, 240, 720, 1440]);
         check(&[Role::Ingest, Role::Catalog], [5283, 0, 0, 0, 0]);

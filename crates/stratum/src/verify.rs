@@ -11,7 +11,7 @@ use stratum_model::{Entry, Kind, Signal, TimeRange};
 use stratum_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 
-use crate::{flags::STORE_DEFAULT, direct};
+use crate::{direct, flags::STORE_DEFAULT};
 
 const FILES_AT_ONCE_MAX: usize = 32;
 const BYTES_AT_ONCE_MAX: u32 = 512 << 20;
@@ -21,7 +21,8 @@ pub struct Args {
     /// The store, whether or not any node is running on it
     #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
     store: String,
-    /// Drops damaged indexes and rollups, for a compactor to build again. Data files are never touched
+    /// Drops damaged indexes and rollups, for a compactor to build again. Data files are never
+    /// touched
     #[arg(long)]
     repair: bool,
 }
@@ -34,20 +35,32 @@ struct Damage {
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let store = direct::open_existing(&args.store).await?;
-    let current = async || direct::with_catalog(&store, async |catalog| catalog.snapshot(None).await).await;
+    let current =
+        async || direct::with_catalog(&store, async |catalog| catalog.snapshot(None).await).await;
     let snapshot = current().await?;
     let files = live_files(&snapshot);
     let mut damages = find_damage(&store, &files).await?;
     let bytes = ByteSize(files.iter().map(|file| file.bytes).sum());
-    let [data, indexes, rollups] = Kind::ALL.map(|kind| files.iter().filter(|file| file.object.kind == kind).count());
-    println!("Snapshot {}: {data} data files, {indexes} indexes and {rollups} rollups, {bytes}.", snapshot.version());
+    let [data, indexes, rollups] =
+        Kind::ALL.map(|kind| files.iter().filter(|file| file.object.kind == kind).count());
+    println!(
+        "Snapshot {}: {data} data files, {indexes} indexes and {rollups} rollups, {bytes}.",
+        snapshot.version()
+    );
 
     if !damages.is_empty() {
         // A long check outlives its snapshot, whose replaced files are then rightly deleted.
-        let still_live: HashSet<_> = live_files(&current().await?).iter().map(|file| file.object.clone()).collect();
-        let replaced = damages.extract_if(.., |damage| !still_live.contains(&damage.file.object)).count();
+        let still_live: HashSet<_> = live_files(&current().await?)
+            .iter()
+            .map(|file| file.object.clone())
+            .collect();
+        let replaced = damages
+            .extract_if(.., |damage| !still_live.contains(&damage.file.object))
+            .count();
         if replaced > 0 {
-            println!("{replaced} were replaced meanwhile. What replaced them has not been checked.");
+            println!(
+                "{replaced} were replaced meanwhile. What replaced them has not been checked."
+            );
         }
     }
     let mut left = 0;
@@ -56,7 +69,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         if file.object.kind == Kind::Data {
             let TimeRange { min, max } = file.times.hull();
             let [from, to] = [min, max].map(chrono::DateTime::from_timestamp_nanos);
-            println!("  It holds {} rows of {:?}, from {from} to {to}.", file.rows, file.signal);
+            println!(
+                "  It holds {} rows of {:?}, from {from} to {to}.",
+                file.rows, file.signal
+            );
             left += 1;
         } else if args.repair {
             direct::with_catalog(&store, async |catalog| catalog.uncover(file).await).await?;
@@ -67,31 +83,54 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     ensure!(left == 0, "damaged or missing files: {left}");
-    println!("No damage{}.", if damages.is_empty() { "" } else { " is left" });
+    println!(
+        "No damage{}.",
+        if damages.is_empty() { "" } else { " is left" }
+    );
     Ok(())
 }
 
 fn live_files(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
-    let streams = snapshot.tenants().flat_map(|tenant| Signal::ALL.map(|signal| (tenant, signal)));
-    let file_index = streams.flat_map(|(tenant, signal)| Kind::ALL.map(|kind| (tenant, signal, kind)));
-    file_index.flat_map(|(tenant, signal, kind)| snapshot.entries(tenant, signal, kind, TimeRange::ALL)).collect()
+    let streams = snapshot
+        .tenants()
+        .flat_map(|tenant| Signal::ALL.map(|signal| (tenant, signal)));
+    let file_index =
+        streams.flat_map(|(tenant, signal)| Kind::ALL.map(|kind| (tenant, signal, kind)));
+    file_index
+        .flat_map(|(tenant, signal, kind)| snapshot.entries(tenant, signal, kind, TimeRange::ALL))
+        .collect()
 }
 
 /// An outage, or a file of a newer release, says nothing about damage and ends the search.
 async fn find_damage(store: &Store, files: &[Arc<Entry>]) -> anyhow::Result<Vec<Damage>> {
     let memory = Semaphore::new(BYTES_AT_ONCE_MAX as usize);
     let check = async |file: &Arc<Entry>| {
-        let _held = memory.acquire_many(file.bytes.min(BYTES_AT_ONCE_MAX.into()) as u32).await?;
-        let problem = match store.get(&file.object, file.bytes).await.map(|bytes| stratum_format::verify(file, &bytes))
+        let _held = memory
+            .acquire_many(file.bytes.min(BYTES_AT_ONCE_MAX.into()) as u32)
+            .await?;
+        let problem = match store
+            .get(&file.object, file.bytes)
+            .await
+            .map(|bytes| stratum_format::verify(file, &bytes))
         {
             Ok(Ok(())) => return anyhow::Ok(None),
-            Ok(Err(FormatError::Damaged { object, reason })) => format!("{object} is damaged: {reason}"),
+            Ok(Err(FormatError::Damaged { object, reason })) => {
+                format!("{object} is damaged: {reason}")
+            }
             Err(error @ (StoreError::Missing(_) | StoreError::Damaged(_))) => error.to_string(),
             Ok(Err(error)) => return Err(error.into()),
             Err(error) => return Err(error.into()),
         };
-        Ok(Some(Damage { file: file.clone(), problem }))
+        Ok(Some(Damage {
+            file: file.clone(),
+            problem,
+        }))
     };
-    let outcomes = stream::iter(files).map(check).buffer_unordered(FILES_AT_ONCE_MAX);
-    outcomes.try_filter_map(async |damage| Ok(damage)).try_collect().await
+    let outcomes = stream::iter(files)
+        .map(check)
+        .buffer_unordered(FILES_AT_ONCE_MAX);
+    outcomes
+        .try_filter_map(async |damage| Ok(damage))
+        .try_collect()
+        .await
 }

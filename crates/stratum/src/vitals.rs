@@ -1,4 +1,5 @@
-//! `/metrics`. Each part records its own; here is what the alerts in `deploy/alerts.yaml` need besides.
+//! `/metrics`. Each part records its own; here is what the alerts in `deploy/alerts.yaml` need
+//! besides.
 
 use std::time::Duration;
 
@@ -6,14 +7,19 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use stratum_catalog::Catalog;
 use tokio::time::sleep;
 
-const SECONDS_BUCKETS: &[f64] = &[0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 5.0, 10.0, 30.0, 300.0];
+const SECONDS_BUCKETS: &[f64] = &[
+    0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 5.0, 10.0, 30.0, 300.0,
+];
 /// Prometheus sees no increase in a counter that first appears at 1, so these start at 0.
-const RARE_EVENTS: [&str; 2] = ["stratum_catalog_terms_total", "stratum_store_checksum_mismatches_total"];
+const RARE_EVENTS: [&str; 2] = [
+    "stratum_catalog_terms_total",
+    "stratum_store_checksum_mismatches_total",
+];
 
 /// Returns what renders `/metrics`.
 pub fn install() -> anyhow::Result<impl Fn() -> String + use<>> {
-    let builder =
-        PrometheusBuilder::new().set_buckets_for_metric(Matcher::Suffix("_seconds".into()), SECONDS_BUCKETS)?;
+    let builder = PrometheusBuilder::new()
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), SECONDS_BUCKETS)?;
     let metrics = builder.install_recorder()?;
     for name in RARE_EVENTS {
         metrics::counter!(name).increment(0);

@@ -7,19 +7,29 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS};
+use http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
+};
 
 type Files = &'static [(&'static str, &'static [u8])];
 
 const BUILT: Files = include!(concat!(env!("OUT_DIR"), "/files.rs"));
 const INDEX: &str = "index.html";
 /// The paths that `web/src/url/route.ts` tells apart.
-const VIEWS: [&str; 7] = ["/", "/logs", "/spans", "/services", "/sql", "/trace", "/trace/{id}"];
+const VIEWS: [&str; 7] = [
+    "/",
+    "/logs",
+    "/spans",
+    "/services",
+    "/sql",
+    "/trace",
+    "/trace/{id}",
+];
 const LEFT_OUT: &str = "Stratum is running, but was built without its web UI. Every API works.\n\
     To get the web UI, install Node.js 20.19 or newer, run `make build` and start the server again.\n";
 
-/// Logs hold whatever an attacker sent. So nothing is inline, nothing comes from or goes to another origin, and
-/// Trusted Types make the browser refuse every way of turning a string into markup.
+/// Logs hold whatever an attacker sent. So nothing is inline, nothing comes from or goes to another
+/// origin, and Trusted Types make the browser refuse every way of turning a string into markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
@@ -71,24 +81,57 @@ mod tests {
     const PAGE: Files = &[("index.html", b"<html>"), ("app-1f.js", b"run()")];
 
     async fn fetch(files: Files, path: &str) -> Response {
-        routes_of(files).oneshot(Request::get(path).body(Body::empty()).unwrap()).await.unwrap()
+        routes_of(files)
+            .oneshot(Request::get(path).body(Body::empty()).unwrap())
+            .await
+            .unwrap()
     }
 
     async fn check(files: Files, path: &str, content_type: &str, caching: &str, body: &str) {
         let response = fetch(files, path).await;
         assert_eq!(response.status(), StatusCode::OK);
-        assert!(response.headers()[CONTENT_TYPE].to_str().unwrap().starts_with(content_type));
-        assert!(response.headers()[CACHE_CONTROL].to_str().unwrap().ends_with(caching));
+        assert!(
+            response.headers()[CONTENT_TYPE]
+                .to_str()
+                .unwrap()
+                .starts_with(content_type)
+        );
+        assert!(
+            response.headers()[CACHE_CONTROL]
+                .to_str()
+                .unwrap()
+                .ends_with(caching)
+        );
         assert_eq!(response.headers()[CONTENT_SECURITY_POLICY], POLICY);
-        assert_eq!(to_bytes(response.into_body(), usize::MAX).await.unwrap(), body);
+        assert_eq!(
+            to_bytes(response.into_body(), usize::MAX).await.unwrap(),
+            body
+        );
     }
 
     #[tokio::test]
     async fn views_get_the_page_and_assets_their_bytes() {
         check(PAGE, "/", "text/html", "no-cache", "<html>").await;
-        check(PAGE, "/trace/4bf9?span=1", "text/html", "no-cache", "<html>").await;
-        check(PAGE, "/assets/app-1f.js", "text/javascript", "immutable", "run()").await;
-        assert_eq!(fetch(PAGE, "/assets/app-00.js").await.status(), StatusCode::NOT_FOUND);
+        check(
+            PAGE,
+            "/trace/4bf9?span=1",
+            "text/html",
+            "no-cache",
+            "<html>",
+        )
+        .await;
+        check(
+            PAGE,
+            "/assets/app-1f.js",
+            "text/javascript",
+            "immutable",
+            "run()",
+        )
+        .await;
+        assert_eq!(
+            fetch(PAGE, "/assets/app-00.js").await.status(),
+            StatusCode::NOT_FOUND
+        );
     }
 
     #[tokio::test]

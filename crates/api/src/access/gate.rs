@@ -56,7 +56,10 @@ impl Gate {
         (Self(Mode::Keys(keyed.clone())), move |keys| {
             let mut keyed = keyed.lock();
             keyed.keys = keys;
-            keyed.usage.values().for_each(|usage| usage.forgive_writes());
+            keyed
+                .usage
+                .values()
+                .for_each(|usage| usage.forgive_writes());
         })
     }
 
@@ -68,28 +71,58 @@ impl Gate {
             Mode::Anyone => {}
         }
         browser::check_origin(headers)?;
-        Ok(Grant { tenant: Tenant::default(), is_admin: true, has_key: false, allowance: Allowance::default() })
+        Ok(Grant {
+            tenant: Tenant::default(),
+            is_admin: true,
+            has_key: false,
+            allowance: Allowance::default(),
+        })
     }
 }
 
 impl Keyed {
     fn admit(&mut self, secret: &[u8], scopes: &[Scope]) -> Result<Grant, Failure> {
-        let key = self.keys.find(secret).ok_or_else(|| unauthorized("this key is not known, or has been revoked"))?;
+        let key = self
+            .keys
+            .find(secret)
+            .ok_or_else(|| unauthorized("this key is not known, or has been revoked"))?;
         if !scopes.iter().any(|scope| key.scopes.contains(scope)) {
-            let wanted = scopes.iter().map(Scope::to_string).collect::<Vec<_>>().join(" or ");
-            return Err(Failure::new(StatusCode::FORBIDDEN, format!("this needs a key with the scope {wanted}")));
+            let wanted = scopes
+                .iter()
+                .map(Scope::to_string)
+                .collect::<Vec<_>>()
+                .join(" or ");
+            return Err(Failure::new(
+                StatusCode::FORBIDDEN,
+                format!("this needs a key with the scope {wanted}"),
+            ));
         }
         let (tenant, is_admin) = (key.tenant.clone(), key.scopes.contains(&Scope::Admin));
         let usage = self.usage.entry(tenant.clone()).or_default().clone();
-        let allowance = Allowance { limits: self.keys.limits(&tenant), usage };
-        Ok(Grant { tenant, is_admin, has_key: true, allowance })
+        let allowance = Allowance {
+            limits: self.keys.limits(&tenant),
+            usage,
+        };
+        Ok(Grant {
+            tenant,
+            is_admin,
+            has_key: true,
+            allowance,
+        })
     }
 }
 
 fn bearer(headers: &HeaderMap) -> Result<&[u8], Failure> {
-    match headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked("bearer ".len())) {
-        Some((scheme, secret)) if scheme.eq_ignore_ascii_case(b"bearer ") => Ok(secret.trim_ascii()),
-        _ => Err(unauthorized("this node needs a key, in the header Authorization: Bearer KEY")),
+    match headers
+        .get(AUTHORIZATION)
+        .and_then(|value| value.as_bytes().split_at_checked("bearer ".len()))
+    {
+        Some((scheme, secret)) if scheme.eq_ignore_ascii_case(b"bearer ") => {
+            Ok(secret.trim_ascii())
+        }
+        _ => Err(unauthorized(
+            "this node needs a key, in the header Authorization: Bearer KEY",
+        )),
     }
 }
 

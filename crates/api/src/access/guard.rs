@@ -27,14 +27,24 @@ pub struct Guard {
     pub refuse: fn(Failure, &str, &HeaderMap) -> Response,
 }
 
-pub async fn check(State(guard): State<Guard>, route: MatchedPath, mut request: Request, next: Next) -> Response {
+pub async fn check(
+    State(guard): State<Guard>,
+    route: MatchedPath,
+    mut request: Request,
+    next: Next,
+) -> Response {
     match admit(&guard.gate, route.as_str(), &mut request) {
         Ok(None) => next.run(request).await,
-        Ok(Some(query)) => next.run(request).await.map(|body| hold_while_streaming(body, query)),
+        Ok(Some(query)) => next
+            .run(request)
+            .await
+            .map(|body| hold_while_streaming(body, query)),
         Err(failure) => {
             let mut response = (guard.refuse)(failure, route.as_str(), request.headers());
             if response.status() == StatusCode::UNAUTHORIZED {
-                response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+                response
+                    .headers_mut()
+                    .insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
             }
             let (head, body) = request.into_parts();
             discard(&head.extensions, body.into_data_stream()).await;
@@ -49,7 +59,9 @@ fn admit(gate: &Gate, route: &str, request: &mut Request) -> Result<Option<Runni
         return Ok(None);
     }
     let grant = gate.admit(request.headers(), need.scopes())?;
-    let query = (need == Need::Query).then(|| grant.allowance.admit_query()).transpose()?;
+    let query = (need == Need::Query)
+        .then(|| grant.allowance.admit_query())
+        .transpose()?;
     // What a handler never sees, it cannot log or pass on.
     request.headers_mut().remove(AUTHORIZATION);
     request.extensions_mut().insert(grant);

@@ -1,4 +1,5 @@
-//! The file of keys. It holds only their hashes: a key is 256 random bits, so a fast hash without salt is enough.
+//! The file of keys. It holds only their hashes: a key is 256 random bits, so a fast hash without
+//! salt is enough.
 
 use std::{collections::HashMap, fmt, str::FromStr};
 
@@ -47,12 +48,22 @@ impl Key {
         // The prefix lets scanners find a key that has leaked.
         let secret = format!("stratum_{}", hex::encode(rand::random::<[u8; 32]>()));
         let sha256 = hex::encode(Sha256::digest(&secret));
-        (secret, Self { sha256, tenant, scopes })
+        (
+            secret,
+            Self {
+                sha256,
+                tenant,
+                scopes,
+            },
+        )
     }
 
     pub fn to_toml(&self) -> String {
         let scopes: Vec<_> = self.scopes.iter().map(Scope::to_string).collect();
-        format!("[[key]]\nsha256 = \"{}\"\ntenant = \"{}\"\nscopes = {scopes:?}\n", self.sha256, self.tenant)
+        format!(
+            "[[key]]\nsha256 = \"{}\"\ntenant = \"{}\"\nscopes = {scopes:?}\n",
+            self.sha256, self.tenant
+        )
     }
 }
 
@@ -96,8 +107,16 @@ impl FromStr for Keys {
             limits: HashMap<Tenant, Limits>,
         }
         let file: File = toml::from_str(text).map_err(|error| {
-            let line = text.bytes().take(error.span().unwrap_or_default().start).filter(|&byte| byte == b'\n').count();
-            InvalidKeys(format!("line {}: {}", line + 1, without_keys(error.message())))
+            let line = text
+                .bytes()
+                .take(error.span().unwrap_or_default().start)
+                .filter(|&byte| byte == b'\n')
+                .count();
+            InvalidKeys(format!(
+                "line {}: {}",
+                line + 1,
+                without_keys(error.message())
+            ))
         })?;
         let mut by_hash = HashMap::new();
         for (number, key) in (1..).zip(file.key) {
@@ -107,16 +126,23 @@ impl FromStr for Keys {
                 invalid("sha256 must be 64 hex digits, the hash of the key; `stratum key new` writes it")
             })?;
             if by_hash.insert(hash, key).is_some() {
-                return Err(invalid("an earlier one has the same sha256; remove one of them"));
+                return Err(invalid(
+                    "an earlier one has the same sha256; remove one of them",
+                ));
             }
         }
-        Ok(Self { by_hash, limits: file.limits })
+        Ok(Self {
+            by_hash,
+            limits: file.limits,
+        })
     }
 }
 
 /// The parser's messages name the value that they object to.
 fn without_keys(message: &str) -> String {
-    let words = message.split_whitespace().map(|word| if word.len() > 32 { "[hidden]" } else { word });
+    let words = message
+        .split_whitespace()
+        .map(|word| if word.len() > 32 { "[hidden]" } else { word });
     words.collect::<Vec<_>>().join(" ")
 }
 
@@ -128,17 +154,31 @@ mod tests {
     fn a_mistake_is_placed_but_not_quoted() {
         let (secret, key) = Key::generate(Tenant::default(), vec![Scope::Read]);
         let good = key.to_toml();
-        assert!(good.parse::<Keys>().unwrap().find(secret.as_bytes()).is_some());
+        assert!(
+            good.parse::<Keys>()
+                .unwrap()
+                .find(secret.as_bytes())
+                .is_some()
+        );
         let check = |text: String, expected: &str| {
             let error = text.parse::<Keys>().err().unwrap().to_string();
-            assert!(error.contains(expected) && !error.contains(&secret), "{error}");
+            assert!(
+                error.contains(expected) && !error.contains(&secret),
+                "{error}"
+            );
         };
-        check(good.replace(&key.sha256, &secret), "number 1: sha256 must be");
+        check(
+            good.replace(&key.sha256, &secret),
+            "number 1: sha256 must be",
+        );
         check(good.replace("read", &secret), "line 4: unknown variant");
         check(good.replace("default", &secret), "line 3");
         check(format!("{good}{secret}"), "line 5");
         check(good.replace("[[key]]", "[[keys]]"), "unknown field `keys`");
         check(good.repeat(2), "number 2: an earlier one");
-        check(format!("{good}[limits.default]\nqueries = 1"), "line 6: unknown field `queries`");
+        check(
+            format!("{good}[limits.default]\nqueries = 1"),
+            "line 6: unknown field `queries`",
+        );
     }
 }

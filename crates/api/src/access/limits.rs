@@ -34,7 +34,9 @@ fn size<'de, D: Deserializer<'de>>(text: D) -> Result<Option<NonZero<u64>>, D::E
         toml::Value::String(text) => text.parse().ok().map(|ByteSize(bytes)| bytes),
         _ => None,
     };
-    size.and_then(NonZero::new).map(Some).ok_or_else(|| Error::custom("expected a size above zero, like \"10MiB\""))
+    size.and_then(NonZero::new)
+        .map(Some)
+        .ok_or_else(|| Error::custom("expected a size above zero, like \"10MiB\""))
 }
 
 /// Outlives a reload of the limits.
@@ -53,9 +55,14 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    /// A request is let in on credit, because its size is not known yet. So one of any size gets in sooner or later.
+    /// A request is let in on credit, because its size is not known yet. So one of any size gets in
+    /// sooner or later.
     pub fn admit_write(&self, now: Instant) -> Result<(), Failure> {
-        match self.limits.write_bytes_per_second.zip(*self.usage.paid_off_at.lock()) {
+        match self
+            .limits
+            .write_bytes_per_second
+            .zip(*self.usage.paid_off_at.lock())
+        {
             Some((rate, paid_off_at)) if paid_off_at > now + BURST => {
                 Err(over("write_bytes_per_second", ByteSize(rate.get())))
             }
@@ -64,16 +71,25 @@ impl Allowance {
     }
 
     pub fn charge_write(&self, bytes: usize, now: Instant) {
-        let Some(rate) = self.limits.write_bytes_per_second else { return };
+        let Some(rate) = self.limits.write_bytes_per_second else {
+            return;
+        };
         let mut paid_off_at = self.usage.paid_off_at.lock();
         let from = paid_off_at.unwrap_or(now).max(now);
         *paid_off_at = Some(from + Duration::from_secs_f64(bytes as f64 / rate.get() as f64));
     }
 
     pub(super) fn admit_query(&self) -> Result<RunningQuery, Failure> {
-        let most = self.limits.concurrent_queries.map_or(usize::MAX, NonZero::get);
-        let admitted = self.usage.queries.fetch_update(Relaxed, Relaxed, |count| (count < most).then_some(count + 1));
-        admitted.map(|_| RunningQuery(self.usage.clone())).map_err(|_| over("concurrent_queries", most))
+        let most = self
+            .limits
+            .concurrent_queries
+            .map_or(usize::MAX, NonZero::get);
+        let admitted = self.usage.queries.fetch_update(Relaxed, Relaxed, |count| {
+            (count < most).then_some(count + 1)
+        });
+        admitted
+            .map(|_| RunningQuery(self.usage.clone()))
+            .map_err(|_| over("concurrent_queries", most))
     }
 }
 
@@ -86,7 +102,10 @@ impl Usage {
 
 fn over(limit: &'static str, value: impl std::fmt::Display) -> Failure {
     metrics::counter!("stratum_tenant_limit_refusals_total", "limit" => limit).increment(1);
-    Failure::new(StatusCode::TOO_MANY_REQUESTS, format!("this tenant is at its limit, {limit} = {value}: try again"))
+    Failure::new(
+        StatusCode::TOO_MANY_REQUESTS,
+        format!("this tenant is at its limit, {limit} = {value}: try again"),
+    )
 }
 
 pub(super) struct RunningQuery(Arc<Usage>);
@@ -104,16 +123,30 @@ mod tests {
     /// The kilobytes that get in during 100 s, when a request is offered every 10 ms.
     fn kilobytes_admitted(request_bytes: usize) -> usize {
         let limits = toml::from_str("write_bytes_per_second = '10kB'").unwrap();
-        let (allowance, start) = (Allowance { limits, ..Allowance::default() }, Instant::now());
+        let (allowance, start) = (
+            Allowance {
+                limits,
+                ..Allowance::default()
+            },
+            Instant::now(),
+        );
         let offers = (0..10_000).map(|tick| start + Duration::from_millis(tick * 10));
         let admitted = offers.filter(|&now| allowance.admit_write(now).is_ok());
-        admitted.map(|now| allowance.charge_write(request_bytes, now)).count() * request_bytes / 1000
+        admitted
+            .map(|now| allowance.charge_write(request_bytes, now))
+            .count()
+            * request_bytes
+            / 1000
     }
 
     #[test]
     fn the_rate_holds_whatever_the_size_of_requests() {
         assert_eq!(kilobytes_admitted(50), 500, "under the limit");
         assert_eq!(kilobytes_admitted(1000), 1010, "the rate, and one burst");
-        assert_eq!(kilobytes_admitted(300_000), 1200, "the rate, and the last on credit");
+        assert_eq!(
+            kilobytes_admitted(300_000),
+            1200,
+            "the rate, and the last on credit"
+        );
     }
 }

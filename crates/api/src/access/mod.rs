@@ -1,7 +1,7 @@
 //! Who is asking, and whether they may.
 //!
-//! Invariant: every handler that touches data takes a [`Caller`], which only the `guard` provides, and no other code
-//! names a tenant. So a route that was left outside the guard refuses everyone.
+//! Invariant: every handler that touches data takes a [`Caller`], which only the `guard` provides,
+//! and no other code names a tenant. So a route that was left outside the guard refuses everyone.
 
 mod browser;
 mod gate;
@@ -27,7 +27,9 @@ impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = Failure;
 
     async fn from_request_parts(request: &mut Parts, state: &S) -> Result<Self, Failure> {
-        Ok(Self(Grant::from_request_parts(request, state).await?.tenant))
+        Ok(Self(
+            Grant::from_request_parts(request, state).await?.tenant,
+        ))
     }
 }
 
@@ -35,7 +37,12 @@ impl<S: Sync> FromRequestParts<S> for Grant {
     type Rejection = Failure;
 
     async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Failure> {
-        let unguarded = || Failure::new(StatusCode::FORBIDDEN, "this route checks no keys, which is a bug in Stratum");
+        let unguarded = || {
+            Failure::new(
+                StatusCode::FORBIDDEN,
+                "this route checks no keys, which is a bug in Stratum",
+            )
+        };
         request.extensions.get().cloned().ok_or_else(unguarded)
     }
 }

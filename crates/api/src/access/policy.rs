@@ -1,4 +1,5 @@
-//! What each route needs. One that is not listed needs `read` if it is a GET, and otherwise `admin`.
+//! What each route needs. One that is not listed needs `read` if it is a GET, and otherwise
+//! `admin`.
 
 use http::Method;
 
@@ -22,7 +23,12 @@ pub fn need(method: &Method, route: &str) -> Need {
         "/v1/logs" | "/v1/traces" => Need::AnyOf(&[Write]),
         _ if route.starts_with("/opentelemetry.proto.collector.") => Need::AnyOf(&[Write]),
         "/api/v1/sql" => Need::Query,
-        _ if route.starts_with("/api/v1/search") || route.starts_with("/arrow.flight.") || is_get => Need::Query,
+        _ if route.starts_with("/api/v1/search")
+            || route.starts_with("/arrow.flight.")
+            || is_get =>
+        {
+            Need::Query
+        }
         _ => Need::AnyOf(&[Admin]),
     }
 }

@@ -36,11 +36,19 @@ pub fn answer(command: Command) -> Option<Result<RecordBatch>> {
         Command::CommandGetTables(command) => {
             let mut tables = command.into_builder();
             let appended = Signal::ALL.into_iter().try_for_each(|signal| {
-                tables.append(CATALOG, SCHEMA, signal.name(), TABLE_TYPE, &portable::schema(&table_schema(signal)))
+                tables.append(
+                    CATALOG,
+                    SCHEMA,
+                    signal.name(),
+                    TABLE_TYPE,
+                    &portable::schema(&table_schema(signal)),
+                )
             });
             appended.and_then(|()| tables.build())
         }
-        Command::CommandGetSqlInfo(command) => server().build().and_then(|info| command.into_builder(&info).build()),
+        Command::CommandGetSqlInfo(command) => server()
+            .build()
+            .and_then(|info| command.into_builder(&info).build()),
         _ => return None,
     })
 }
@@ -53,7 +61,10 @@ fn server() -> SqlInfoDataBuilder {
     info.append(SqlInfo::FlightSqlServerReadOnly, true);
     info.append(SqlInfo::FlightSqlServerSql, true);
     info.append(SqlInfo::FlightSqlServerSubstrait, false);
-    info.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    info.append(
+        SqlInfo::FlightSqlServerTransaction,
+        SqlSupportedTransaction::None as i32,
+    );
     info.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
     info
 }

@@ -1,7 +1,7 @@
 //! Arrow Flight SQL, for notebooks and BI tools, and for answers too large for JSON.
 //!
-//! Nothing is kept between calls: a ticket or a prepared statement's handle is the SQL itself. So each call may go to
-//! another node, and each is checked against its own caller.
+//! Nothing is kept between calls: a ticket or a prepared statement's handle is the SQL itself. So
+//! each call may go to another node, and each is checked against its own caller.
 
 mod metadata;
 mod portable;
@@ -22,6 +22,7 @@ use crate::{Node, access::Caller};
 const REQUEST_BYTES_MAX: usize = 512 << 10;
 
 pub async fn call(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
-    let service = FlightServiceServer::new(Session { node, tenant }).max_decoding_message_size(REQUEST_BYTES_MAX);
+    let service = FlightServiceServer::new(Session { node, tenant })
+        .max_decoding_message_size(REQUEST_BYTES_MAX);
     service.oneshot(request).await.into_response()
 }

@@ -1,15 +1,18 @@
 //! Flight's calls, as Flight SQL uses them.
 //!
-//! A command serves as its own ticket, so `GetFlightInfo` and `DoGet` read the same message. The library's
-//! `FlightSqlService` would split that into two methods for each kind of command.
+//! A command serves as its own ticket, so `GetFlightInfo` and `DoGet` read the same message. The
+//! library's `FlightSqlService` would split that into two methods for each kind of command.
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef, ipc::writer::IpcWriteOptions};
 use arrow_flight::{
-    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, HandshakeRequest,
-    HandshakeResponse, PollInfo, PutResult, SchemaAsIpc, SchemaResult, Ticket,
+    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
+    HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaAsIpc, SchemaResult, Ticket,
     encode::FlightDataEncoderBuilder,
     flight_service_server::FlightService,
-    sql::{ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command, ProstMessageExt},
+    sql::{
+        ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command,
+        ProstMessageExt,
+    },
 };
 use futures::{
     StreamExt, TryStreamExt,
@@ -39,9 +42,10 @@ impl Wanted {
     fn decode(bytes: &[u8]) -> Result<Self, Status> {
         match Command::try_from(Any::decode(bytes).map_err(invalid)?).map_err(invalid)? {
             Command::CommandStatementQuery(command) => Ok(Self::Rows { sql: command.query }),
-            Command::CommandPreparedStatementQuery(command) => {
-                Ok(Self::Rows { sql: String::from_utf8(command.prepared_statement_handle.into()).map_err(invalid)? })
-            }
+            Command::CommandPreparedStatementQuery(command) => Ok(Self::Rows {
+                sql: String::from_utf8(command.prepared_statement_handle.into())
+                    .map_err(invalid)?,
+            }),
             other => {
                 let unknown = unsupported(other.type_url());
                 Ok(Self::Metadata(metadata::answer(other).ok_or(unknown)??))
@@ -53,21 +57,32 @@ impl Wanted {
 impl Session {
     async fn schema(&self, wanted: Wanted) -> Result<SchemaRef, Status> {
         match wanted {
-            Wanted::Rows { sql } => Ok(statement::describe(&self.node, self.tenant.clone(), sql).await?),
+            Wanted::Rows { sql } => {
+                Ok(statement::describe(&self.node, self.tenant.clone(), sql).await?)
+            }
             Wanted::Metadata(batch) => Ok(batch.schema()),
         }
     }
 
     async fn encoded_schema(&self, wanted: Wanted) -> Result<SchemaResult, Status> {
         let schema = self.schema(wanted).await?;
-        SchemaAsIpc::new(&schema, &IpcWriteOptions::default()).try_into().map_err(invalid)
+        SchemaAsIpc::new(&schema, &IpcWriteOptions::default())
+            .try_into()
+            .map_err(invalid)
     }
 
     async fn prepare(&self, body: &[u8]) -> Result<arrow_flight::Result, Status> {
-        let request = Any::decode(body).map_err(invalid)?.unpack().map_err(invalid)?;
-        let ActionCreatePreparedStatementRequest { query, .. } = request.ok_or_else(|| invalid("it has no SQL"))?;
+        let request = Any::decode(body)
+            .map_err(invalid)?
+            .unpack()
+            .map_err(invalid)?;
+        let ActionCreatePreparedStatementRequest { query, .. } =
+            request.ok_or_else(|| invalid("it has no SQL"))?;
         let prepared = ActionCreatePreparedStatementResult {
-            dataset_schema: self.encoded_schema(Wanted::Rows { sql: query.clone() }).await?.schema,
+            dataset_schema: self
+                .encoded_schema(Wanted::Rows { sql: query.clone() })
+                .await?
+                .schema,
             prepared_statement_handle: query.into(),
             ..Default::default()
         };
@@ -85,25 +100,41 @@ impl FlightService for Session {
     type DoActionStream = Replies<arrow_flight::Result>;
     type ListActionsStream = Replies<ActionType>;
 
-    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> FlightResult<FlightInfo> {
+    async fn get_flight_info(
+        &self,
+        request: Request<FlightDescriptor>,
+    ) -> FlightResult<FlightInfo> {
         let descriptor = request.into_inner();
         let schema = self.schema(Wanted::decode(&descriptor.cmd)?).await?;
         let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
-        let info = FlightInfo::new().try_with_schema(&schema).map_err(invalid)?;
-        Ok(info.with_endpoint(endpoint).with_descriptor(descriptor).into())
+        let info = FlightInfo::new()
+            .try_with_schema(&schema)
+            .map_err(invalid)?;
+        Ok(info
+            .with_endpoint(endpoint)
+            .with_descriptor(descriptor)
+            .into())
     }
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> FlightResult<SchemaResult> {
-        Ok(self.encoded_schema(Wanted::decode(&request.get_ref().cmd)?).await?.into())
+        Ok(self
+            .encoded_schema(Wanted::decode(&request.get_ref().cmd)?)
+            .await?
+            .into())
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> FlightResult<Self::DoGetStream> {
-        Ok(Response::new(match Wanted::decode(&request.get_ref().ticket)? {
-            Wanted::Rows { sql } => statement::run(self.node.clone(), self.tenant.clone(), sql).err_into().boxed(),
-            Wanted::Metadata(batch) => {
-                FlightDataEncoderBuilder::new().build(stream::iter([Ok(batch)])).err_into().boxed()
-            }
-        }))
+        Ok(Response::new(
+            match Wanted::decode(&request.get_ref().ticket)? {
+                Wanted::Rows { sql } => statement::run(self.node.clone(), self.tenant.clone(), sql)
+                    .err_into()
+                    .boxed(),
+                Wanted::Metadata(batch) => FlightDataEncoderBuilder::new()
+                    .build(stream::iter([Ok(batch)]))
+                    .err_into()
+                    .boxed(),
+            },
+        ))
     }
 
     async fn do_action(&self, request: Request<Action>) -> FlightResult<Self::DoActionStream> {
@@ -116,15 +147,23 @@ impl FlightService for Session {
         Ok(stream::iter(result.map(Ok)).boxed().into())
     }
 
-    async fn handshake(&self, _: Request<Streaming<HandshakeRequest>>) -> FlightResult<Self::HandshakeStream> {
-        Err(unsupported("logging in: send `authorization: Bearer KEY` with each call"))
+    async fn handshake(
+        &self,
+        _: Request<Streaming<HandshakeRequest>>,
+    ) -> FlightResult<Self::HandshakeStream> {
+        Err(unsupported(
+            "logging in: send `authorization: Bearer KEY` with each call",
+        ))
     }
 
     async fn do_put(&self, _: Request<Streaming<FlightData>>) -> FlightResult<Self::DoPutStream> {
         Err(unsupported("writes or bound parameters"))
     }
 
-    async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> FlightResult<Self::DoExchangeStream> {
+    async fn do_exchange(
+        &self,
+        _: Request<Streaming<FlightData>>,
+    ) -> FlightResult<Self::DoExchangeStream> {
         Err(unsupported("DoExchange"))
     }
 

@@ -1,6 +1,7 @@
 //! Runs SQL no faster than the client reads its answer.
 //!
-//! Invariant: the stream ends without an error only after the engine has said that every row was sent.
+//! Invariant: the stream ends without an error only after the engine has said that every row was
+//! sent.
 
 use arrow::datatypes::SchemaRef;
 use arrow_flight::{FlightData, encode::FlightDataEncoderBuilder, error::FlightError};
@@ -19,26 +20,39 @@ const SMALL_BYTES_MAX: usize = 1 << 20;
 pub async fn describe(node: &Node, tenant: Tenant, sql: String) -> Result<SchemaRef, Failure> {
     node.query_within(node.timeout_max()?, async move |queries| {
         let schema = |batches: Batches| ready(Ok(portable::schema(&batches.schema)));
-        Ok(queries.engine.stream_sql(&tenant, &sql, schema).await?.value)
+        Ok(queries
+            .engine
+            .stream_sql(&tenant, &sql, schema)
+            .await?
+            .value)
     })
     .await
 }
 
 /// Dropping the stream stops the query.
-pub fn run(node: Node, tenant: Tenant, sql: String) -> impl Stream<Item = Result<FlightData, Failure>> {
+pub fn run(
+    node: Node,
+    tenant: Tenant,
+    sql: String,
+) -> impl Stream<Item = Result<FlightData, Failure>> {
     // One message waits while the next is made.
     let (sender, mut receiver) = mpsc::channel(1);
     let outcome = async move {
         node.query_within(node.timeout_max()?, async move |queries| {
             Ok(queries
                 .engine
-                .stream_sql(&tenant, &sql, |batches| send(batches, sender, &queries.large_streams))
+                .stream_sql(&tenant, &sql, |batches| {
+                    send(batches, sender, &queries.large_streams)
+                })
                 .await?)
         })
         .await
     };
     let messages = stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
-    stream::select(messages, stream::once(outcome).filter_map(|outcome| ready(outcome.err().map(Err))))
+    stream::select(
+        messages,
+        stream::once(outcome).filter_map(|outcome| ready(outcome.err().map(Err))),
+    )
 }
 
 async fn send(
@@ -48,23 +62,34 @@ async fn send(
 ) -> Result<(), QueryError> {
     let schema = portable::schema(&schema);
     // The encoder would cut a batch into equal numbers of rows, whatever their sizes.
-    let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone()).with_max_flight_data_size(usize::MAX);
+    let encoder = FlightDataEncoderBuilder::new()
+        .with_schema(schema.clone())
+        .with_max_flight_data_size(usize::MAX);
     let pieces = stream
         .map_err(|error| FlightError::ExternalError(error.into()))
         .map_ok(move |batch| stream::iter(portable::pieces(batch, schema.clone())).err_into())
         .try_flatten();
     let mut messages = encoder.build(pieces).map_err(|error| match &error {
-        FlightError::ExternalError(ours) if let Some(ours) = ours.downcast_ref::<QueryError>() => ours.clone(),
+        FlightError::ExternalError(ours) if let Some(ours) = ours.downcast_ref::<QueryError>() => {
+            ours.clone()
+        }
         other => QueryError::Invalid(format!("cannot send this result over Flight: {other}")),
     });
     let (mut bytes, mut place) = (0, None);
     while let Some(message) = messages.try_next().await? {
         bytes += message.data_body.len();
         if bytes > SMALL_BYTES_MAX && place.is_none() {
-            let busy = |_| QueryError::Overloaded("too many large results are being streamed: try again".to_owned());
+            let busy = |_| {
+                QueryError::Overloaded(
+                    "too many large results are being streamed: try again".to_owned(),
+                )
+            };
             place = Some(large_streams.try_acquire().map_err(busy)?);
         }
-        sender.send(message).await.map_err(|_| QueryError::Unavailable("the client has gone".to_owned()))?;
+        sender
+            .send(message)
+            .await
+            .map_err(|_| QueryError::Unavailable("the client has gone".to_owned()))?;
     }
     Ok(())
 }
@@ -80,14 +105,23 @@ mod tests {
 
     #[test]
     fn the_deadline_is_kept_though_the_threads_for_queries_never_run() {
-        let [io, starved] = [(); 2].map(|()| Builder::new_current_thread().enable_all().build().unwrap());
+        let [io, starved] =
+            [(); 2].map(|()| Builder::new_current_thread().enable_all().build().unwrap());
         io.block_on(async {
             let store = Store::in_memory();
-            let node = node_that_queries_on(starved.handle().clone(), Catalog::for_tests(store.clone()).await, store);
+            let node = node_that_queries_on(
+                starved.handle().clone(),
+                Catalog::for_tests(store.clone()).await,
+                store,
+            );
             tokio::time::pause();
             let described = describe(&node, Tenant::default(), "SELECT 1".to_owned());
-            let streamed = run(node.clone(), Tenant::default(), "SELECT 1".to_owned()).try_collect::<Vec<_>>();
-            let both = timeout(2 * node.timeout_max().unwrap(), futures::future::join(described, streamed));
+            let streamed =
+                run(node.clone(), Tenant::default(), "SELECT 1".to_owned()).try_collect::<Vec<_>>();
+            let both = timeout(
+                2 * node.timeout_max().unwrap(),
+                futures::future::join(described, streamed),
+            );
             let late = Failure::from(QueryError::Deadline);
             assert_eq!(both.await, Ok((Err(late.clone()), Err(late))));
         });

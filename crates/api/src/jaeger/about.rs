@@ -14,7 +14,10 @@ use crate::openapi::Operation;
 type Traces = Envelope<Vec<JaegerTrace<Vec<JaegerSpan<'static>>>>>;
 
 #[derive(schemars::JsonSchema)]
-#[expect(dead_code, reason = "the reply is written piece by piece, and never held as this")]
+#[expect(
+    dead_code,
+    reason = "the reply is written piece by piece, and never held as this"
+)]
 struct OtlpTraces {
     /// OTLP's `TracesData`, in its JSON form.
     result: Map<String, Value>,
@@ -25,18 +28,31 @@ const KIND: &str = "Only those of this kind, such as `server`.";
 const DURATION: &str = "Such as `1.5s` or `200ms`.";
 const LIMIT: &str = "How many traces, at most. The default is 100.";
 
-fn answers<'o, 's, T: schemars::JsonSchema>(it: &'o mut Operation<'s>, summary: &str) -> &'o mut Operation<'s> {
+fn answers<'o, 's, T: schemars::JsonSchema>(
+    it: &'o mut Operation<'s>,
+    summary: &str,
+) -> &'o mut Operation<'s> {
     it.summary(summary)
         .gives::<T>()
-        .gives_header::<u64>("Stratum-Snapshot", "The version of the store that was read.")
+        .gives_header::<u64>(
+            "Stratum-Snapshot",
+            "The version of the store that was read.",
+        )
         .gives_header::<u64>("Stratum-Requests", "Requests to the bucket.")
         .gives_header::<u64>("Stratum-Bytes-Read", "Bytes from the bucket.")
-        .gives_header::<bool>("Stratum-Stale", "Present if the node could not confirm that its snapshot is the newest.")
+        .gives_header::<bool>(
+            "Stratum-Stale",
+            "Present if the node could not confirm that its snapshot is the newest.",
+        )
         .fails_with::<JaegerFailureBody>()
 }
 
 fn by_id(it: &mut Operation) {
-    it.in_path("id", "4bf92f3577b34da6a3ce929d0e0e4736", "Up to 32 hex digits.");
+    it.in_path(
+        "id",
+        "4bf92f3577b34da6a3ce929d0e0e4736",
+        "Up to 32 hex digits.",
+    );
 }
 
 pub fn services(it: &mut Operation) {
@@ -44,7 +60,8 @@ pub fn services(it: &mut Operation) {
 }
 
 pub fn operation_names(it: &mut Operation) {
-    answers::<Envelope<Vec<String>>>(it, "The names of a service's spans").in_path("service", "checkout", SERVICE);
+    answers::<Envelope<Vec<String>>>(it, "The names of a service's spans")
+        .in_path("service", "checkout", SERVICE);
 }
 
 pub fn operations(it: &mut Operation) {
@@ -54,18 +71,27 @@ pub fn operations(it: &mut Operation) {
 }
 
 pub fn search(it: &mut Operation) {
-    answers::<Traces>(it, "The newest traces in which one span meets every condition")
-        .optional::<String>("service", SERVICE)
-        .optional::<String>("operation", "The span's name.")
-        .optional::<Vec<String>>("tag", "`key:value`, of the span or its resource. `error:true` means status ERROR.")
-        .optional::<String>("tags", "The same, as one JSON object.")
-        .optional::<i64>("start", "The earliest start, in microseconds since 1970.")
-        .optional::<i64>("end", "The latest start, in microseconds since 1970.")
-        .optional::<String>("lookback", "How far back to look if there is no `start`. The default is `2d`.")
-        .optional::<String>("minDuration", DURATION)
-        .optional::<String>("maxDuration", DURATION)
-        .optional::<usize>("limit", LIMIT)
-        .optional::<Vec<String>>("traceID", "Up to 32 traces by id, in place of a search.");
+    answers::<Traces>(
+        it,
+        "The newest traces in which one span meets every condition",
+    )
+    .optional::<String>("service", SERVICE)
+    .optional::<String>("operation", "The span's name.")
+    .optional::<Vec<String>>(
+        "tag",
+        "`key:value`, of the span or its resource. `error:true` means status ERROR.",
+    )
+    .optional::<String>("tags", "The same, as one JSON object.")
+    .optional::<i64>("start", "The earliest start, in microseconds since 1970.")
+    .optional::<i64>("end", "The latest start, in microseconds since 1970.")
+    .optional::<String>(
+        "lookback",
+        "How far back to look if there is no `start`. The default is `2d`.",
+    )
+    .optional::<String>("minDuration", DURATION)
+    .optional::<String>("maxDuration", DURATION)
+    .optional::<usize>("limit", LIMIT)
+    .optional::<Vec<String>>("traceID", "Up to 32 traces by id, in place of a search.");
 }
 
 pub fn trace(it: &mut Operation) {
@@ -90,16 +116,30 @@ pub fn operations_v3(it: &mut Operation) {
 }
 
 pub fn search_v3(it: &mut Operation) {
-    answers::<OtlpTraces>(it, "The newest traces in which one span meets every condition, as OTLP")
-        .required("query.start_time_min", "2020-01-01T00:00:00Z", "The earliest start.")
-        .required("query.start_time_max", "2200-01-01T00:00:00Z", "The latest start.")
-        .optional::<String>("query.service_name", SERVICE)
-        .optional::<String>("query.operation_name", "The span's name.")
-        .optional::<String>("query.duration_min", DURATION)
-        .optional::<String>("query.duration_max", DURATION)
-        .optional::<usize>("query.num_traces", LIMIT);
+    answers::<OtlpTraces>(
+        it,
+        "The newest traces in which one span meets every condition, as OTLP",
+    )
+    .required(
+        "query.start_time_min",
+        "2020-01-01T00:00:00Z",
+        "The earliest start.",
+    )
+    .required(
+        "query.start_time_max",
+        "2200-01-01T00:00:00Z",
+        "The latest start.",
+    )
+    .optional::<String>("query.service_name", SERVICE)
+    .optional::<String>("query.operation_name", "The span's name.")
+    .optional::<String>("query.duration_min", DURATION)
+    .optional::<String>("query.duration_max", DURATION)
+    .optional::<usize>("query.num_traces", LIMIT);
 }
 
 pub fn trace_v3(it: &mut Operation) {
-    by_id(answers::<OtlpTraces>(it, "A whole trace as OTLP, with every field as it was sent"));
+    by_id(answers::<OtlpTraces>(
+        it,
+        "A whole trace as OTLP, with every field as it was sent",
+    ));
 }

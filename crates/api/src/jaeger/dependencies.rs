@@ -21,22 +21,39 @@ pub struct Dependency<'t> {
     call_count: i64,
 }
 
-pub async fn dependencies(State(node): State<Node>, Caller(tenant): Caller, RawQuery(text): RawQuery) -> JaegerResult {
+pub async fn dependencies(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    RawQuery(text): RawQuery,
+) -> JaegerResult {
     let parameters = Parameters::parse(text.as_deref());
     let catalog = node.catalog()?.clone();
     let query = async move |queries: Queries| {
         let sql = sql(parameters.dependency_range(|| Ok(catalog.clock()?.now))?);
-        let request = SqlRequest { sql, timeout: TIMEOUT_DEFAULT, allow_partial: false, snapshot: None };
+        let request = SqlRequest {
+            sql,
+            timeout: TIMEOUT_DEFAULT,
+            allow_partial: false,
+            snapshot: None,
+        };
         let answer = queries.engine.sql(&tenant, request).await?;
-        let is_wanted =
-            |one: &Dependency| parameters.get("service").is_none_or(|name| [one.parent, one.child].contains(&name));
-        respond(&queries, &answer, &Envelope::new(rows(&answer.value).filter(is_wanted).collect::<Vec<_>>(), 0))
+        let is_wanted = |one: &Dependency| {
+            parameters
+                .get("service")
+                .is_none_or(|name| [one.parent, one.child].contains(&name))
+        };
+        respond(
+            &queries,
+            &answer,
+            &Envelope::new(rows(&answer.value).filter(is_wanted).collect::<Vec<_>>(), 0),
+        )
     };
     Ok(node.query(query).await?)
 }
 
 fn sql(TimeRange { min, max }: TimeRange) -> String {
-    let spans = format!("spans WHERE time BETWEEN to_timestamp_nanos({min}) AND to_timestamp_nanos({max})");
+    let spans =
+        format!("spans WHERE time BETWEEN to_timestamp_nanos({min}) AND to_timestamp_nanos({max})");
     format!(
         "SELECT parent.service, child.service, count(*)
          FROM (SELECT DISTINCT trace_id, span_id, service FROM {spans}) parent
@@ -49,7 +66,12 @@ fn sql(TimeRange { min, max }: TimeRange) -> String {
 fn rows(table: &Table) -> impl Iterator<Item = Dependency<'_>> {
     table.batches.iter().flat_map(|batch| {
         let [parents, children] = [0, 1].map(|column| batch.column(column).as_string_view());
-        let counts = batch.column(2).as_primitive::<Int64Type>().values().iter().enumerate();
+        let counts = batch
+            .column(2)
+            .as_primitive::<Int64Type>()
+            .values()
+            .iter()
+            .enumerate();
         counts.map(|(row, &call_count)| Dependency {
             parent: parents.value(row),
             child: children.value(row),

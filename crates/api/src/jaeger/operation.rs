@@ -13,10 +13,20 @@ pub struct Operation<'t> {
 }
 
 pub fn kind_name(kind: SpanKind) -> String {
-    if kind == SpanKind::Unspecified { String::new() } else { kind.name().to_ascii_lowercase() }
+    if kind == SpanKind::Unspecified {
+        String::new()
+    } else {
+        kind.name().to_ascii_lowercase()
+    }
 }
 
-pub fn operations_of<'t>(all: &'t [(String, SpanKind)], kind: Option<&str>) -> impl Iterator<Item = Operation<'t>> {
-    let all = all.iter().map(|(name, kind)| Operation { name, span_kind: kind_name(*kind) });
+pub fn operations_of<'t>(
+    all: &'t [(String, SpanKind)],
+    kind: Option<&str>,
+) -> impl Iterator<Item = Operation<'t>> {
+    let all = all.iter().map(|(name, kind)| Operation {
+        name,
+        span_kind: kind_name(*kind),
+    });
     all.filter(move |operation| kind.is_none_or(|kind| kind == operation.span_kind))
 }

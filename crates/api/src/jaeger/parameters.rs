@@ -30,26 +30,48 @@ impl Parameters {
     }
 
     pub fn required(&self, name: &'static str) -> Result<&str, Failure> {
-        self.get(name).ok_or_else(|| Failure::invalid(format!("parameter '{name}' is required")))
+        self.get(name)
+            .ok_or_else(|| Failure::invalid(format!("parameter '{name}' is required")))
     }
 
     pub fn trace_ids(&self) -> Result<Vec<TraceId>, Failure> {
         if self.all("traceID").count() > TRACE_IDS_MAX {
-            return Err(Failure::invalid(format!("ask for at most {TRACE_IDS_MAX} traces by id at once")));
+            return Err(Failure::invalid(format!(
+                "ask for at most {TRACE_IDS_MAX} traces by id at once"
+            )));
         }
         self.all("traceID").map(parse_trace_id).collect()
     }
 
     /// `now` is asked only if neither end of the range is given.
-    pub fn search(&self, now: impl FnOnce() -> Result<Nanos, Failure>) -> Result<TraceSearch, Failure> {
-        let names = ["service", "operation", "minDuration", "maxDuration", "limit"];
-        Ok(TraceSearch { tags: self.tags()?, ..self.search_by(names, self.range(now)?)? })
+    pub fn search(
+        &self,
+        now: impl FnOnce() -> Result<Nanos, Failure>,
+    ) -> Result<TraceSearch, Failure> {
+        let names = [
+            "service",
+            "operation",
+            "minDuration",
+            "maxDuration",
+            "limit",
+        ];
+        Ok(TraceSearch {
+            tags: self.tags()?,
+            ..self.search_by(names, self.range(now)?)?
+        })
     }
 
     pub fn search_v3(&self) -> Result<TraceSearch, Failure> {
         let time = |name| {
-            let time: DateTime<Utc> = self.required(name)?.parse().map_err(|error| malformed(name, error))?;
-            let extreme = if time.timestamp() < 0 { Nanos::MIN } else { Nanos::MAX };
+            let time: DateTime<Utc> = self
+                .required(name)?
+                .parse()
+                .map_err(|error| malformed(name, error))?;
+            let extreme = if time.timestamp() < 0 {
+                Nanos::MIN
+            } else {
+                Nanos::MAX
+            };
             Ok::<_, Failure>(time.timestamp_nanos_opt().unwrap_or(extreme))
         };
         let names = [
@@ -59,24 +81,47 @@ impl Parameters {
             "query.duration_max",
             "query.num_traces",
         ];
-        self.search_by(names, TimeRange { min: time("query.start_time_min")?, max: time("query.start_time_max")? })
+        self.search_by(
+            names,
+            TimeRange {
+                min: time("query.start_time_min")?,
+                max: time("query.start_time_max")?,
+            },
+        )
     }
 
     /// `endTs` and `lookback` are milliseconds.
-    pub fn dependency_range(&self, now: impl FnOnce() -> Result<Nanos, Failure>) -> Result<TimeRange, Failure> {
-        let (end, lookback) = (self.nanos("endTs", 1_000_000)?, self.nanos("lookback", 1_000_000)?);
-        let min = end.map_or_else(now, Ok)?.saturating_sub(lookback.unwrap_or(DEPENDENCY_LOOKBACK_DEFAULT));
-        Ok(TimeRange { min: min.max(0), max: end.unwrap_or(Nanos::MAX).max(0) })
+    pub fn dependency_range(
+        &self,
+        now: impl FnOnce() -> Result<Nanos, Failure>,
+    ) -> Result<TimeRange, Failure> {
+        let (end, lookback) = (
+            self.nanos("endTs", 1_000_000)?,
+            self.nanos("lookback", 1_000_000)?,
+        );
+        let min = end
+            .map_or_else(now, Ok)?
+            .saturating_sub(lookback.unwrap_or(DEPENDENCY_LOOKBACK_DEFAULT));
+        Ok(TimeRange {
+            min: min.max(0),
+            max: end.unwrap_or(Nanos::MAX).max(0),
+        })
     }
 
     /// What the two versions of the search have in common, under other names.
-    fn search_by(&self, names: [&'static str; 5], start: TimeRange) -> Result<TraceSearch, Failure> {
+    fn search_by(
+        &self,
+        names: [&'static str; 5],
+        start: TimeRange,
+    ) -> Result<TraceSearch, Failure> {
         let [service, operation, min, max, limit] = names;
         // As in Jaeger, a bound or a limit of zero is none.
-        let [duration_min_ns, duration_max_ns] =
-            [self.duration(min)?, self.duration(max)?].map(|bound| bound.filter(|&nanos| nanos > 0));
+        let [duration_min_ns, duration_max_ns] = [self.duration(min)?, self.duration(max)?]
+            .map(|bound| bound.filter(|&nanos| nanos > 0));
         if duration_max_ns.is_some_and(|max| duration_min_ns > Some(max)) {
-            return Err(Failure::invalid(format!("'{max}' should be greater than '{min}'")));
+            return Err(Failure::invalid(format!(
+                "'{max}' should be greater than '{min}'"
+            )));
         }
         Ok(TraceSearch {
             service: self.get(service).map(str::to_owned),
@@ -85,7 +130,10 @@ impl Parameters {
             start,
             duration_min_ns,
             duration_max_ns,
-            limit: self.parsed(limit)?.filter(|&limit| limit > 0).unwrap_or(LIMIT_DEFAULT),
+            limit: self
+                .parsed(limit)?
+                .filter(|&limit| limit > 0)
+                .unwrap_or(LIMIT_DEFAULT),
         })
     }
 
@@ -94,44 +142,66 @@ impl Parameters {
         let (start, end) = (self.nanos("start", 1000)?, self.nanos("end", 1000)?);
         let min = match start {
             Some(start) => start,
-            None => end.map_or_else(now, Ok)?.saturating_sub(self.duration("lookback")?.unwrap_or(LOOKBACK_DEFAULT)),
+            None => end
+                .map_or_else(now, Ok)?
+                .saturating_sub(self.duration("lookback")?.unwrap_or(LOOKBACK_DEFAULT)),
         };
-        Ok(TimeRange { min, max: end.map_or(Nanos::MAX, |end| end.saturating_add(999)) })
+        Ok(TimeRange {
+            min,
+            max: end.map_or(Nanos::MAX, |end| end.saturating_add(999)),
+        })
     }
 
     /// From any number of `tag=key:value` and `tags={"key":"value"}`.
     fn tags(&self) -> Result<Vec<(String, String)>, Failure> {
         let mut tags = Vec::new();
         for tag in self.all("tag") {
-            let (key, value) = tag.split_once(':').ok_or_else(|| malformed("tag", "expecting key:value"))?;
+            let (key, value) = tag
+                .split_once(':')
+                .ok_or_else(|| malformed("tag", "expecting key:value"))?;
             tags.push((key.to_owned(), value.to_owned()));
         }
         for json in self.all("tags") {
             let object: BTreeMap<String, serde_json::Value> =
                 serde_json::from_str(json).map_err(|error| malformed("tags", error))?;
-            let text = |value: serde_json::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+            let text = |value: serde_json::Value| {
+                value
+                    .as_str()
+                    .map_or_else(|| value.to_string(), str::to_owned)
+            };
             tags.extend(object.into_iter().map(|(key, value)| (key, text(value))));
         }
         if tags.len() > TAGS_MAX {
-            return Err(Failure::invalid(format!("search by at most {TAGS_MAX} tags")));
+            return Err(Failure::invalid(format!(
+                "search by at most {TAGS_MAX} tags"
+            )));
         }
         Ok(tags)
     }
 
     fn nanos(&self, name: &'static str, unit: Nanos) -> Result<Option<Nanos>, Failure> {
-        Ok(self.parsed::<i64>(name)?.map(|count| count.saturating_mul(unit)))
+        Ok(self
+            .parsed::<i64>(name)?
+            .map(|count| count.saturating_mul(unit)))
     }
 
     fn duration(&self, name: &'static str) -> Result<Option<Nanos>, Failure> {
-        Ok(self.parsed::<humantime::Duration>(name)?.map(|duration| stratum_model::nanos(*duration)))
+        Ok(self
+            .parsed::<humantime::Duration>(name)?
+            .map(|duration| stratum_model::nanos(*duration)))
     }
 
     fn parsed<T: FromStr<Err: Display>>(&self, name: &'static str) -> Result<Option<T>, Failure> {
-        self.get(name).map(|text| text.parse().map_err(|error| malformed(name, error))).transpose()
+        self.get(name)
+            .map(|text| text.parse().map_err(|error| malformed(name, error)))
+            .transpose()
     }
 
     fn all(&self, name: &'static str) -> impl Iterator<Item = &str> {
-        self.0.iter().filter(move |(key, _)| key == name).map(|(_, value)| value.as_str())
+        self.0
+            .iter()
+            .filter(move |(key, _)| key == name)
+            .map(|(_, value)| value.as_str())
     }
 }
 
@@ -159,7 +229,8 @@ mod tests {
 
     #[test]
     fn ranges() {
-        let check = |query, min, max| assert_eq!(search(query).unwrap().start, TimeRange { min, max });
+        let check =
+            |query, min, max| assert_eq!(search(query).unwrap().start, TimeRange { min, max });
         check("", 8 * DAY, Nanos::MAX);
         check("lookback=1h", 10 * DAY - HOUR, Nanos::MAX);
         check("start=1&end=2&lookback=custom", 1000, 2999);
@@ -168,7 +239,14 @@ mod tests {
 
     #[test]
     fn durations_read_as_in_go() {
-        let check = |text, nanos| assert_eq!(search(&format!("minDuration={text}")).unwrap().duration_min_ns, nanos);
+        let check = |text, nanos| {
+            assert_eq!(
+                search(&format!("minDuration={text}"))
+                    .unwrap()
+                    .duration_min_ns,
+                nanos
+            )
+        };
         check("", None);
         check("0", None);
         check("1.5s", Some(1_500_000_000));
@@ -179,18 +257,35 @@ mod tests {
 
     #[test]
     fn tags_come_in_two_forms() {
-        let tags = search(r#"tag=url:http://a&tags={"error":"true","n":5}"#).unwrap().tags;
-        assert_eq!(tags, [("url", "http://a"), ("error", "true"), ("n", "5")].map(|(k, v)| (k.into(), v.into())));
+        let tags = search(r#"tag=url:http://a&tags={"error":"true","n":5}"#)
+            .unwrap()
+            .tags;
+        assert_eq!(
+            tags,
+            [("url", "http://a"), ("error", "true"), ("n", "5")].map(|(k, v)| (k.into(), v.into()))
+        );
     }
 
     #[test]
     fn nonsense_is_refused() {
-        for query in
-            ["tag=x", "tags=[", "limit=-1", "start=today", "minDuration=2s&maxDuration=1s", &"tag=a:b&".repeat(65)]
-        {
-            assert_eq!(search(query).err().map(|failure| failure.status.as_u16()), Some(400), "{query}");
+        for query in [
+            "tag=x",
+            "tags=[",
+            "limit=-1",
+            "start=today",
+            "minDuration=2s&maxDuration=1s",
+            &"tag=a:b&".repeat(65),
+        ] {
+            assert_eq!(
+                search(query).err().map(|failure| failure.status.as_u16()),
+                Some(400),
+                "{query}"
+            );
         }
         assert!(parse_trace_id(&"1".repeat(33)).is_err() && parse_trace_id("+1").is_err());
-        assert_eq!(parse_trace_id("aB").unwrap().to_string(), format!("{:032x}", 0xab));
+        assert_eq!(
+            parse_trace_id("aB").unwrap().to_string(),
+            format!("{:032x}", 0xab)
+        );
     }
 }

@@ -42,12 +42,25 @@ struct JaegerError {
 
 impl<T> Envelope<T> {
     pub fn new(data: T, total: usize) -> Self {
-        Self { data, total, limit: 0, offset: 0, errors: None }
+        Self {
+            data,
+            total,
+            limit: 0,
+            offset: 0,
+            errors: None,
+        }
     }
 
     pub fn lacking(self, unknown: impl Iterator<Item = TraceId>) -> Self {
-        let error = |id| JaegerError { code: None, msg: NOT_FOUND.to_owned(), trace_id: Some(short_hex(id)) };
-        Self { errors: Some(Vec::from_iter(unknown.map(error))).filter(|errors| !errors.is_empty()), ..self }
+        let error = |id| JaegerError {
+            code: None,
+            msg: NOT_FOUND.to_owned(),
+            trace_id: Some(short_hex(id)),
+        };
+        Self {
+            errors: Some(Vec::from_iter(unknown.map(error))).filter(|errors| !errors.is_empty()),
+            ..self
+        }
     }
 }
 
@@ -72,18 +85,35 @@ impl From<Failure> for JaegerFailure {
 impl IntoResponse for JaegerFailure {
     fn into_response(self) -> Response {
         let Self(failure) = self;
-        let error = JaegerError { code: Some(failure.status.as_u16()), msg: failure.message.clone(), trace_id: None };
-        let jaegers = Envelope { errors: Some(vec![error]), ..Envelope::new((), 0) };
-        failure.respond_with(Json(JaegerFailureBody { jaegers, ours: failure.body() }))
+        let error = JaegerError {
+            code: Some(failure.status.as_u16()),
+            msg: failure.message.clone(),
+            trace_id: None,
+        };
+        let jaegers = Envelope {
+            errors: Some(vec![error]),
+            ..Envelope::new((), 0)
+        };
+        failure.respond_with(Json(JaegerFailureBody {
+            jaegers,
+            ours: failure.body(),
+        }))
     }
 }
 
-pub fn respond<T>(queries: &Queries, answer: &Answer<T>, body: &impl Serialize) -> Result<Response, Failure> {
+pub fn respond<T>(
+    queries: &Queries,
+    answer: &Answer<T>,
+    body: &impl Serialize,
+) -> Result<Response, Failure> {
     Ok(with_costs(answer, queries.replies.respond(body)?))
 }
 
 pub fn not_found<T>(answer: &Answer<T>) -> Response {
-    with_costs(answer, JaegerFailure(Failure::new(StatusCode::NOT_FOUND, NOT_FOUND)).into_response())
+    with_costs(
+        answer,
+        JaegerFailure(Failure::new(StatusCode::NOT_FOUND, NOT_FOUND)).into_response(),
+    )
 }
 
 fn with_costs<T>(answer: &Answer<T>, mut response: Response) -> Response {

@@ -1,4 +1,5 @@
-//! A trace as Jaeger shows OTLP spans: kind, status and scope become tags, events logs, and links references.
+//! A trace as Jaeger shows OTLP spans: kind, status and scope become tags, events logs, and links
+//! references.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -9,7 +10,8 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 use stratum_model::{
-    Attributes, Event, Nanos, Origin, Span, SpanId, SpanStatus, TraceId, UNKNOWN_SERVICE, Value, attribute,
+    Attributes, Event, Nanos, Origin, Span, SpanId, SpanStatus, TraceId, UNKNOWN_SERVICE, Value,
+    attribute,
 };
 use stratum_query::Trace;
 
@@ -88,31 +90,55 @@ struct Tag<'t> {
 
 pub fn trace(trace: &Trace) -> impl Serialize {
     let mut processes = Distinct::default();
-    let positions: Vec<_> = trace.spans.iter().map(|(origin, _)| processes.position(origin, process)).collect();
+    let positions: Vec<_> = trace
+        .spans
+        .iter()
+        .map(|(origin, _)| processes.position(origin, process))
+        .collect();
     let processes = (0..).map(process_id).zip(processes.into_values()).collect();
     let spans = Seq(move || {
         // Of spans that share an id, the first keeps it.
-        let by_id: HashMap<_, _> = trace.spans.iter().rev().map(|(_, own)| (own.span_id, own)).collect();
+        let by_id: HashMap<_, _> = trace
+            .spans
+            .iter()
+            .rev()
+            .map(|(_, own)| (own.span_id, own))
+            .collect();
         trace
             .spans
             .iter()
             .zip(positions.clone())
             .map(move |((origin, own), position)| span(origin, own, position, &by_id))
     });
-    JaegerTrace { trace_id: short_hex(trace.id), spans, processes, warnings: () }
+    JaegerTrace {
+        trace_id: short_hex(trace.id),
+        spans,
+        processes,
+        warnings: (),
+    }
 }
 
 fn process(origin: &Origin) -> Json {
-    let service = attribute(&origin.resource, "service.name").map(Value::to_text).filter(|name| !name.is_empty());
+    let service = attribute(&origin.resource, "service.name")
+        .map(Value::to_text)
+        .filter(|name| !name.is_empty());
     let tags = sorted(tags(&origin.resource).filter(|tag| tag.key != "service.name"));
-    json!(Process { service_name: service.as_deref().unwrap_or(UNKNOWN_SERVICE), tags })
+    json!(Process {
+        service_name: service.as_deref().unwrap_or(UNKNOWN_SERVICE),
+        tags
+    })
 }
 
 fn process_id(position: usize) -> String {
     format!("p{}", position + 1)
 }
 
-fn span<'t>(origin: &'t Origin, span: &'t Span, process: usize, by_id: &HashMap<SpanId, &Span>) -> JaegerSpan<'t> {
+fn span<'t>(
+    origin: &'t Origin,
+    span: &'t Span,
+    process: usize,
+    by_id: &HashMap<SpanId, &Span>,
+) -> JaegerSpan<'t> {
     let text = |key, text: &str| (!text.is_empty()).then(|| tag(key, &text.into()));
     let fields = [
         text("otel.scope.name", &origin.scope_name),
@@ -124,10 +150,15 @@ fn span<'t>(origin: &'t Origin, span: &'t Span, process: usize, by_id: &HashMap<
         text("w3c.tracestate", &span.trace_state),
     ];
     let references = references(span);
-    let parent = references.first().filter(|first| first.trace == span.trace_id).map(|first| first.span);
+    let parent = references
+        .first()
+        .filter(|first| first.trace == span.trace_id)
+        .map(|first| first.span);
     let kin = match parent {
         _ if !ptr::eq(by_id[&span.span_id], span) => Kin::Namesake,
-        Some(parent) => by_id.get(&parent).map_or(Kin::Orphan { parent }, |parent| Kin::Child { parent }),
+        Some(parent) => by_id
+            .get(&parent)
+            .map_or(Kin::Orphan { parent }, |parent| Kin::Child { parent }),
         None => Kin::Root,
     };
     JaegerSpan {
@@ -144,7 +175,8 @@ fn span<'t>(origin: &'t Origin, span: &'t Span, process: usize, by_id: &HashMap<
     }
 }
 
-/// A link to the parent only says what kind of reference that is. Jaeger's page draws a span under its first reference.
+/// A link to the parent only says what kind of reference that is. Jaeger's page draws a span under
+/// its first reference.
 fn references(own: &Span) -> Vec<Reference> {
     const CHILD_OF: &str = "CHILD_OF";
     let reference = |kind, trace, span: SpanId| Reference {
@@ -154,11 +186,17 @@ fn references(own: &Span) -> Vec<Reference> {
         trace,
         span,
     };
-    let mut references = Vec::from_iter(own.parent_span_id.map(|parent| reference(CHILD_OF, own.trace_id, parent)));
+    let mut references = Vec::from_iter(
+        own.parent_span_id
+            .map(|parent| reference(CHILD_OF, own.trace_id, parent)),
+    );
     for link in &own.links {
-        let Some(trace) = TraceId::from_bytes(&link.trace_id) else { continue };
+        let Some(trace) = TraceId::from_bytes(&link.trace_id) else {
+            continue;
+        };
         let span = SpanId::from_bytes(&link.span_id).unwrap_or(SpanId([0; 8]));
-        let is_child = attribute(&link.attributes, "opentracing.ref_type") == Some(&"child_of".into());
+        let is_child =
+            attribute(&link.attributes, "opentracing.ref_type") == Some(&"child_of".into());
         let kind = if is_child { CHILD_OF } else { "FOLLOWS_FROM" };
         if (trace, Some(span)) == (own.trace_id, own.parent_span_id) {
             references[0].kind = kind;
@@ -178,10 +216,14 @@ fn log<'t>(event: &'t Event) -> JaegerLog<'t> {
     let name = is_named.then(|| tag("event", &event.name.as_ref().into()));
     let mut fields = sorted(name.into_iter().chain(tags(&event.attributes)));
     fields.sort_by_key(|field| (field.key, field.r#type) != ("event", "string"));
-    JaegerLog { timestamp: micros(event.time), fields }
+    JaegerLog {
+        timestamp: micros(event.time),
+        fields,
+    }
 }
 
-/// A key can come twice, from an attribute and from a field of the span. Jaeger then puts text first.
+/// A key can come twice, from an attribute and from a field of the span. Jaeger then puts text
+/// first.
 fn sorted<'t>(tags: impl Iterator<Item = Tag<'t>>) -> Vec<Tag<'t>> {
     fn order<'a>(tag: &'a Tag) -> (&'a str, bool, Option<&'a str>) {
         (tag.key, tag.r#type != "string", tag.value.as_str())
@@ -198,12 +240,19 @@ fn tags<'t>(attributes: &'t Attributes) -> impl Iterator<Item = Tag<'t>> {
 fn tag<'t>(key: &'t str, value: &Value) -> Tag<'t> {
     let (r#type, exact) = match *value {
         Value::Bool(flag) => ("bool", Some(json!(flag))),
-        Value::Int(number) => ("int64", (number.unsigned_abs() <= JAVASCRIPT_INTEGER_MAX).then(|| json!(number))),
+        Value::Int(number) => (
+            "int64",
+            (number.unsigned_abs() <= JAVASCRIPT_INTEGER_MAX).then(|| json!(number)),
+        ),
         Value::Double(number) => ("float64", number.is_finite().then(|| json!(number))),
         Value::Bytes(_) => ("binary", None),
         Value::Empty | Value::Text(_) | Value::Array(_) | Value::Map(_) => ("string", None),
     };
-    Tag { key, r#type, value: exact.unwrap_or_else(|| value.to_text().into()) }
+    Tag {
+        key,
+        r#type,
+        value: exact.unwrap_or_else(|| value.to_text().into()),
+    }
 }
 
 fn micros(nanos: Nanos) -> i64 {

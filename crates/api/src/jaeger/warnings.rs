@@ -1,5 +1,5 @@
-//! What Jaeger says of a span that does not fit into its trace, in Jaeger's words. Like Jaeger by default, we point
-//! out skewed clocks and do not correct them.
+//! What Jaeger says of a span that does not fit into its trace, in Jaeger's words. Like Jaeger by
+//! default, we point out skewed clocks and do not correct them.
 
 use std::fmt::Write;
 
@@ -24,14 +24,18 @@ pub fn warning(span: &Span, kin: Kin) -> Option<String> {
         Kin::Namesake => Some(format!("duplicate span IDs; {SKIPPED}")),
         Kin::Orphan { parent } => Some(format!("invalid parent span IDs={parent}; {SKIPPED}")),
         Kin::Child { parent } => {
-            let delta = Some(skew(span, parent)).filter(|delta| *delta != 0).map(go_duration)?;
-            Some(format!("clock skew adjustment disabled; not applying calculated delta of {delta}"))
+            let delta = Some(skew(span, parent))
+                .filter(|delta| *delta != 0)
+                .map(go_duration)?;
+            Some(format!(
+                "clock skew adjustment disabled; not applying calculated delta of {delta}"
+            ))
         }
     }
 }
 
-/// How far `child` would have to move, in nanoseconds: to the middle of its parent if it fits there, else so that it
-/// starts no sooner.
+/// How far `child` would have to move, in nanoseconds: to the middle of its parent if it fits
+/// there, else so that it starts no sooner.
 fn skew(child: &Span, parent: &Span) -> i128 {
     let offset = i128::from(child.start) - i128::from(parent.start);
     match i128::from(parent.duration_ns) - i128::from(child.duration_ns) {
@@ -44,7 +48,10 @@ fn skew(child: &Span, parent: &Span) -> i128 {
 /// Such as `-1.5ms` or `1h0m3.25s`.
 fn go_duration(signed: i128) -> String {
     const MINUTE: u128 = 60_000_000_000;
-    let (nanos, mut text) = (signed.unsigned_abs(), String::from(if signed < 0 { "-" } else { "" }));
+    let (nanos, mut text) = (
+        signed.unsigned_abs(),
+        String::from(if signed < 0 { "-" } else { "" }),
+    );
     for (unit, count) in [('h', nanos / MINUTE / 60), ('m', nanos / MINUTE % 60)] {
         if count > 0 || nanos >= 60 * MINUTE {
             write!(text, "{count}{unit}").expect("writing to memory");

@@ -1,5 +1,5 @@
-//! The OpenAPI description. A route is added to the router and to the description in one call, and the schemas come
-//! from the types that its handler reads and writes.
+//! The OpenAPI description. A route is added to the router and to the description in one call, and
+//! the schemas come from the types that its handler reads and writes.
 //!
 //! Tested by `every_route_is_described`, and end to end by holding real answers against it.
 
@@ -35,7 +35,12 @@ impl DescribedRouter {
         self.route(Method::GET, path, handler, about)
     }
 
-    pub fn post<T: 'static>(self, path: &str, handler: impl Handler<T, Node>, about: About) -> Self {
+    pub fn post<T: 'static>(
+        self,
+        path: &str,
+        handler: impl Handler<T, Node>,
+        about: About,
+    ) -> Self {
         self.route(Method::POST, path, handler, about)
     }
 
@@ -46,7 +51,8 @@ impl DescribedRouter {
     /// The routes, and one more that serves their description.
     pub fn finish(mut self) -> Router<Node> {
         self.describe(&Method::GET, PATH, |it| {
-            it.summary("This description").gives::<serde_json::Map<String, Value>>();
+            it.summary("This description")
+                .gives::<serde_json::Map<String, Value>>();
         });
         let bearer = json!({ "type": "http", "scheme": "bearer", "description": "Only for a node that has --keys." });
         let document = json!({
@@ -56,18 +62,32 @@ impl DescribedRouter {
             "components": { "schemas": self.schemas.into_named(), "securitySchemes": { "key": bearer } },
         });
         let document = Bytes::from(format!("{document:#}\n"));
-        self.router.route(PATH, get(async || ([(CONTENT_TYPE, "application/json")], document)))
+        self.router.route(
+            PATH,
+            get(async || ([(CONTENT_TYPE, "application/json")], document)),
+        )
     }
 
-    fn route<T: 'static>(mut self, method: Method, path: &str, handler: impl Handler<T, Node>, about: About) -> Self {
+    fn route<T: 'static>(
+        mut self,
+        method: Method,
+        path: &str,
+        handler: impl Handler<T, Node>,
+        about: About,
+    ) -> Self {
         self.describe(&method, path, about);
         let method = MethodFilter::try_from(method).expect("it is GET, POST or PUT");
-        Self { router: self.router.route(path, on(method, handler)), ..self }
+        Self {
+            router: self.router.route(path, on(method, handler)),
+            ..self
+        }
     }
 
     fn describe(&mut self, method: &Method, path: &str, about: About) {
         let name = method.as_str().to_lowercase();
-        let words = path.split(|letter: char| !letter.is_alphanumeric()).filter(|word| !["", "api"].contains(word));
+        let words = path
+            .split(|letter: char| !letter.is_alphanumeric())
+            .filter(|word| !["", "api"].contains(word));
         let id = words.fold(name.clone(), |id, word| id + "_" + word);
         let mut operation = Operation::new(id, &mut self.schemas);
         about(&mut operation);

@@ -15,9 +15,16 @@ pub(super) struct Schemas {
 
 impl Default for Schemas {
     fn default() -> Self {
-        let settings = SchemaSettings::draft2020_12().with(|it| it.definitions_path = "/components/schemas".into());
-        let requests = settings.clone().for_deserialize().with(|it| it.inline_subschemas = true);
-        Self { requests: requests.into(), replies: settings.for_serialize().into() }
+        let settings = SchemaSettings::draft2020_12()
+            .with(|it| it.definitions_path = "/components/schemas".into());
+        let requests = settings
+            .clone()
+            .for_deserialize()
+            .with(|it| it.inline_subschemas = true);
+        Self {
+            requests: requests.into(),
+            replies: settings.for_serialize().into(),
+        }
     }
 }
 
@@ -34,14 +41,20 @@ pub struct Operation<'s> {
 
 impl<'s> Operation<'s> {
     pub(super) fn new(id: String, schemas: &'s mut Schemas) -> Self {
-        let mut operation = Self { json: json!({ "operationId": id, "parameters": [] }), schemas };
+        let mut operation = Self {
+            json: json!({ "operationId": id, "parameters": [] }),
+            schemas,
+        };
         operation.fails_with::<FailureBody>();
         operation
     }
 
     /// One of `scopes` is enough, and none means that no key is needed.
     pub(super) fn finish(mut self, scopes: &[Scope]) -> Value {
-        self.json["security"] = scopes.iter().map(|scope| json!({ "key": [scope.to_string()] })).collect();
+        self.json["security"] = scopes
+            .iter()
+            .map(|scope| json!({ "key": [scope.to_string()] }))
+            .collect();
         self.json
     }
 
@@ -51,11 +64,17 @@ impl<'s> Operation<'s> {
     }
 
     pub fn in_path(&mut self, name: &str, example: &str, text: &str) -> &mut Self {
-        self.parameter::<String>(json!({ "name": name, "in": "path", "required": true, "example": example }), text)
+        self.parameter::<String>(
+            json!({ "name": name, "in": "path", "required": true, "example": example }),
+            text,
+        )
     }
 
     pub fn required(&mut self, name: &str, example: &str, text: &str) -> &mut Self {
-        self.parameter::<String>(json!({ "name": name, "in": "query", "required": true, "example": example }), text)
+        self.parameter::<String>(
+            json!({ "name": name, "in": "query", "required": true, "example": example }),
+            text,
+        )
     }
 
     pub fn optional<T: JsonSchema>(&mut self, name: &str, text: &str) -> &mut Self {
@@ -86,7 +105,8 @@ impl<'s> Operation<'s> {
 
     /// Follows [`Self::gives`].
     pub fn gives_header<T: JsonSchema>(&mut self, name: &str, text: &str) -> &mut Self {
-        let header = json!({ "description": text, "schema": T::json_schema(&mut self.schemas.replies) });
+        let header =
+            json!({ "description": text, "schema": T::json_schema(&mut self.schemas.replies) });
         self.json["responses"]["200"]["headers"][name] = header;
         self
     }
@@ -101,10 +121,13 @@ impl<'s> Operation<'s> {
         self
     }
 
-    /// Says that the request, and with it every reply, may be in another form than JSON. It comes last.
+    /// Says that the request, and with it every reply, may be in another form than JSON. It comes
+    /// last.
     pub fn or_as(&mut self, media_type: &str) -> &mut Self {
         for message in ["/requestBody", "/responses/200", "/responses/default"] {
-            self.json.pointer_mut(message).expect("it is described already")["content"][media_type] = json!({});
+            self.json
+                .pointer_mut(message)
+                .expect("it is described already")["content"][media_type] = json!({});
         }
         self
     }
@@ -112,7 +135,10 @@ impl<'s> Operation<'s> {
     fn parameter<T: JsonSchema>(&mut self, mut parameter: Value, text: &str) -> &mut Self {
         parameter["description"] = text.into();
         parameter["schema"] = T::json_schema(&mut self.schemas.requests).into();
-        self.json["parameters"].as_array_mut().expect("it began as one").push(parameter);
+        self.json["parameters"]
+            .as_array_mut()
+            .expect("it began as one")
+            .push(parameter);
         self
     }
 }

@@ -1,4 +1,5 @@
-//! Undoes gzip and zstd, asking for memory before using it, and stopping at the limit however small the input.
+//! Undoes gzip and zstd, asking for memory before using it, and stopping at the limit however small
+//! the input.
 
 use std::io::Read;
 
@@ -31,12 +32,24 @@ impl Compression {
     }
 
     /// Calls `hold` with the size that the output is about to reach.
-    pub fn undo(self, input: Bytes, hold: impl FnMut(usize) -> Result<(), WriteError>) -> Result<Bytes, WriteError> {
+    pub fn undo(
+        self,
+        input: Bytes,
+        hold: impl FnMut(usize) -> Result<(), WriteError>,
+    ) -> Result<Bytes, WriteError> {
         match self {
             Self::None if input.len() > REQUEST_BYTES_MAX => Err(over_the_limit()),
             Self::None => Ok(input),
-            Self::Gzip => read_all(flate2::bufread::MultiGzDecoder::new(&*input), input.len(), hold),
-            Self::Zstd => read_all(zstd::Decoder::with_buffer(&*input).map_err(corrupt)?, input.len(), hold),
+            Self::Gzip => read_all(
+                flate2::bufread::MultiGzDecoder::new(&*input),
+                input.len(),
+                hold,
+            ),
+            Self::Zstd => read_all(
+                zstd::Decoder::with_buffer(&*input).map_err(corrupt)?,
+                input.len(),
+                hold,
+            ),
         }
     }
 }
@@ -53,7 +66,10 @@ fn read_all(
         step = step.min(REQUEST_BYTES_MAX + 1 - output.len());
         hold(output.len() + step)?;
         output.reserve_exact(step);
-        let read = (&mut reader).take(step as u64).read_to_end(&mut output).map_err(corrupt)?;
+        let read = (&mut reader)
+            .take(step as u64)
+            .read_to_end(&mut output)
+            .map_err(corrupt)?;
         if output.len() > REQUEST_BYTES_MAX {
             return Err(over_the_limit());
         }
@@ -78,7 +94,9 @@ mod tests {
             Compression::None => out.extend(bytes),
             Compression::Zstd => out = zstd::encode_all(bytes, 1).unwrap(),
             Compression::Gzip => {
-                flate2::read::GzEncoder::new(bytes, flate2::Compression::fast()).read_to_end(&mut out).unwrap();
+                flate2::read::GzEncoder::new(bytes, flate2::Compression::fast())
+                    .read_to_end(&mut out)
+                    .unwrap();
             }
         }
         out.into()
@@ -88,8 +106,18 @@ mod tests {
     fn the_limit_is_exact_and_bounds_the_memory() {
         let zeros = vec![0; REQUEST_BYTES_MAX + 1];
         for compression in [Compression::None, Compression::Gzip, Compression::Zstd] {
-            let hold = |bytes| if bytes <= zeros.len() { Ok(()) } else { panic!("asked for {bytes} bytes") };
-            let undo = |bytes| compression.undo(compress(compression, bytes), hold).map(|output| output.len());
+            let hold = |bytes| {
+                if bytes <= zeros.len() {
+                    Ok(())
+                } else {
+                    panic!("asked for {bytes} bytes")
+                }
+            };
+            let undo = |bytes| {
+                compression
+                    .undo(compress(compression, bytes), hold)
+                    .map(|output| output.len())
+            };
             assert_eq!(undo(&zeros[1..]), Ok(REQUEST_BYTES_MAX));
             assert_eq!(undo(&zeros), Err(over_the_limit()));
         }

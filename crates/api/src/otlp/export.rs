@@ -1,4 +1,5 @@
-//! What an export is over either transport: admit, read, decode, store, and tell of the records left out.
+//! What an export is over either transport: admit, read, decode, store, and tell of the records
+//! left out.
 
 use std::time::{Duration, Instant};
 
@@ -6,7 +7,9 @@ use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::Bytes;
 use futures::StreamExt;
 use http::{Extensions, HeaderMap, StatusCode};
-use opentelemetry_proto::tonic::collector::logs::v1::{ExportLogsPartialSuccess, ExportLogsServiceResponse};
+use opentelemetry_proto::tonic::collector::logs::v1::{
+    ExportLogsPartialSuccess, ExportLogsServiceResponse,
+};
 use prost::Message;
 use stratum_ingest::{Ack, Envelope, Intake, Reservation, WriteError};
 use stratum_model::{Signal, Tenant};
@@ -35,30 +38,46 @@ pub enum Encoding {
 pub struct Packing {
     pub encoding: Encoding,
     pub compression: Compression,
-    /// Takes the transport's framing off, which may say that this message is not compressed after all.
+    /// Takes the transport's framing off, which may say that this message is not compressed after
+    /// all.
     pub unframe: fn(Bytes, Compression) -> Result<(Bytes, Compression), WriteError>,
 }
 
 impl Packing {
     /// About how many times its body's size a request holds once it is decoded.
     fn growth(&self) -> usize {
-        if self.compression == Compression::None { 4 } else { 20 }
+        if self.compression == Compression::None {
+            4
+        } else {
+            20
+        }
     }
 }
 
 pub fn envelope(tenant: Tenant, signal: Signal, headers: &HeaderMap) -> Envelope {
     let key = headers.get("idempotency-key").filter(|key| !key.is_empty());
-    Envelope { tenant, signal, idempotency_key: key.map(|key| Bytes::copy_from_slice(key.as_bytes())) }
+    Envelope {
+        tenant,
+        signal,
+        idempotency_key: key.map(|key| Bytes::copy_from_slice(key.as_bytes())),
+    }
 }
 
 /// The text of a header; empty if it is absent.
 pub fn header<'h>(headers: &'h HeaderMap, name: &str) -> &'h str {
-    headers.get(name).map_or("", |value| value.to_str().unwrap_or("?"))
+    headers
+        .get(name)
+        .map_or("", |value| value.to_str().unwrap_or("?"))
 }
 
 pub fn compression(headers: &HeaderMap, header_name: &str) -> Result<Compression, Failure> {
     let name = header(headers, header_name);
-    let unknown = || Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("use gzip or zstd, not {name}"));
+    let unknown = || {
+        Failure::new(
+            StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            format!("use gzip or zstd, not {name}"),
+        )
+    };
     Compression::from_name(name).ok_or_else(unknown)
 }
 
@@ -79,8 +98,13 @@ pub async fn export(
         }
         allowance.admit_write(Instant::now())?;
         let mut memory = ingester.admit()?;
-        let reading = timeout(BODY_TIME_MAX, read(&mut body, claimed_bytes, packing.growth(), &mut memory));
-        let bytes = reading.await.map_err(|_| WriteError::unavailable("the body did not arrive in time"))??;
+        let reading = timeout(
+            BODY_TIME_MAX,
+            read(&mut body, claimed_bytes, packing.growth(), &mut memory),
+        );
+        let bytes = reading
+            .await
+            .map_err(|_| WriteError::unavailable("the body did not arrive in time"))??;
         Ok::<_, Failure>((packing, ingester, memory, bytes))
     };
     let (packing, ingester, memory, bytes) = match received.await {
@@ -91,7 +115,11 @@ pub async fn export(
         }
     };
     let signal = envelope.signal;
-    Ok(ingester.write(memory, envelope, move |intake| decode(signal, packing, bytes, &allowance, intake)).await?)
+    Ok(ingester
+        .write(memory, envelope, move |intake| {
+            decode(signal, packing, bytes, &allowance, intake)
+        })
+        .await?)
 }
 
 async fn read(
@@ -102,14 +130,16 @@ async fn read(
 ) -> Result<Bytes, WriteError> {
     let mut bytes = Vec::new();
     while let Some(chunk) = body.next().await {
-        let chunk = chunk.map_err(|error| WriteError::unavailable(format!("the body was cut short: {error}")))?;
+        let chunk = chunk
+            .map_err(|error| WriteError::unavailable(format!("the body was cut short: {error}")))?;
         let length = bytes.len() + chunk.len();
         if length > BODY_BYTES_MAX {
             return Err(over_the_limit());
         }
         memory.expect(length * growth);
         memory.resize(length).await?;
-        // Room is set aside only as far as it is charged: one byte written makes a whole huge page resident.
+        // Room is set aside only as far as it is charged: one byte written makes a whole huge page
+        // resident.
         if length > bytes.capacity() && length as u64 <= claimed_bytes {
             bytes.reserve_exact((length * growth).min(claimed_bytes as usize) - bytes.len());
         }

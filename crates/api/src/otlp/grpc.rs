@@ -1,7 +1,8 @@
 //! OTLP/gRPC. A unary call is one message behind five bytes, and a status in the trailers.
 //!
-//! tonic's server would read and decompress a whole message, on an async thread, before admission could refuse it or
-//! charge its memory. So the framing is done here, and a call takes the same way as a request over HTTP.
+//! tonic's server would read and decompress a whole message, on an async thread, before admission
+//! could refuse it or charge its memory. So the framing is done here, and a call takes the same way
+//! as a request over HTTP.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -32,32 +33,53 @@ use crate::{
 pub async fn call(
     State(node): State<Node>,
     Extension(signal): Extension<Signal>,
-    Grant { tenant, allowance, .. }: Grant,
+    Grant {
+        tenant, allowance, ..
+    }: Grant,
     request: Request,
 ) -> Response {
     let (head, body) = request.into_parts();
     let compression = export::compression(&head.headers, "grpc-encoding");
-    let packing = compression.map(|compression| Packing { encoding: Encoding::Protobuf, compression, unframe });
+    let packing = compression.map(|compression| Packing {
+        encoding: Encoding::Protobuf,
+        compression,
+        unframe,
+    });
     let envelope = export::envelope(tenant, signal, &head.headers);
     let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
     let mut response = answer.map_or_else(refuse, |ack| reply(&export::protobuf_response(ack)));
-    response.headers_mut().insert("grpc-accept-encoding", HeaderValue::from_static("gzip,zstd,identity"));
+    response.headers_mut().insert(
+        "grpc-accept-encoding",
+        HeaderValue::from_static("gzip,zstd,identity"),
+    );
     response
 }
 
 fn unframe(mut body: Bytes, announced: Compression) -> Result<(Bytes, Compression), WriteError> {
-    match (body.try_get_u8(), body.try_get_u32().map(|length| length as usize == body.len())) {
+    match (
+        body.try_get_u8(),
+        body.try_get_u32()
+            .map(|length| length as usize == body.len()),
+    ) {
         (Ok(0), Ok(true)) => Ok((body, Compression::None)),
         (Ok(1), Ok(true)) if announced != Compression::None => Ok((body, announced)),
-        _ => Err(WriteError::Malformed("it is not exactly one gRPC message".into())),
+        _ => Err(WriteError::Malformed(
+            "it is not exactly one gRPC message".into(),
+        )),
     }
 }
 
 fn reply(message: &[u8]) -> Response {
     let framed = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
-    let trailers = HeaderMap::from_iter([(tonic::Status::GRPC_STATUS, HeaderValue::from_static("0"))]);
-    let frames = [Frame::data(Bytes::from(framed)), Frame::trailers(trailers)].map(Ok::<_, Infallible>);
-    ([(CONTENT_TYPE, "application/grpc")], Body::new(StreamBody::new(futures::stream::iter(frames)))).into_response()
+    let trailers =
+        HeaderMap::from_iter([(tonic::Status::GRPC_STATUS, HeaderValue::from_static("0"))]);
+    let frames =
+        [Frame::data(Bytes::from(framed)), Frame::trailers(trailers)].map(Ok::<_, Infallible>);
+    (
+        [(CONTENT_TYPE, "application/grpc")],
+        Body::new(StreamBody::new(futures::stream::iter(frames))),
+    )
+        .into_response()
 }
 
 pub fn refuse(failure: Failure) -> Response {
@@ -65,7 +87,9 @@ pub fn refuse(failure: Failure) -> Response {
     if failure.retryable {
         details.set_retry_info(Some(Duration::from_secs(RETRY_AFTER_SECONDS.into())));
     }
-    let mut response = tonic::Status::with_error_details(export::code(&failure), failure.message, details).into_http();
+    let mut response =
+        tonic::Status::with_error_details(export::code(&failure), failure.message, details)
+            .into_http();
     response.extensions_mut().insert(failure.status);
     response
 }

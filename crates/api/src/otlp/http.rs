@@ -35,18 +35,28 @@ struct OtlpFailure {
 }
 
 pub fn about_logs(it: &mut Operation) {
-    let record = json!({ "severityText": "ERROR", "body": { "stringValue": "timeout from the bank" } });
+    let record =
+        json!({ "severityText": "ERROR", "body": { "stringValue": "timeout from the bank" } });
     let example = json!({ "resourceLogs": [{ "scopeLogs": [{ "logRecords": [record] }] }] });
-    about(it.summary("Stores logs: OTLP's `ExportLogsServiceRequest`"), example);
+    about(
+        it.summary("Stores logs: OTLP's `ExportLogsServiceRequest`"),
+        example,
+    );
 }
 
 pub fn about_spans(it: &mut Operation) {
-    about(it.summary("Stores spans: OTLP's `ExportTraceServiceRequest`"), json!({ "resourceSpans": [] }));
+    about(
+        it.summary("Stores spans: OTLP's `ExportTraceServiceRequest`"),
+        json!({ "resourceSpans": [] }),
+    );
 }
 
 fn about(it: &mut Operation, example: Value) {
     it.header("Content-Encoding", "`gzip` or `zstd`.")
-        .header("Idempotency-Key", "Tells equal requests apart, and lets one without timestamps be known as a retry.")
+        .header(
+            "Idempotency-Key",
+            "Tells equal requests apart, and lets one without timestamps be known as a retry.",
+        )
         .takes::<Map<String, Value>>(example)
         .gives::<Exported>()
         .fails_with::<OtlpFailure>()
@@ -56,26 +66,37 @@ fn about(it: &mut Operation, example: Value) {
 pub async fn handle(
     State(node): State<Node>,
     Extension(signal): Extension<Signal>,
-    Grant { tenant, allowance, .. }: Grant,
+    Grant {
+        tenant, allowance, ..
+    }: Grant,
     request: Request,
 ) -> Response {
     let (head, body) = request.into_parts();
     let encoding = encoding(&head.headers);
     let packing = encoding.clone().and_then(|encoding| {
         let compression = export::compression(&head.headers, "content-encoding")?;
-        Ok(Packing { encoding, compression, unframe: |body, compression| Ok((body, compression)) })
+        Ok(Packing {
+            encoding,
+            compression,
+            unframe: |body, compression| Ok((body, compression)),
+        })
     });
     let envelope = export::envelope(tenant, signal, &head.headers);
     let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
     match (answer, encoding.unwrap_or(Encoding::Json)) {
-        (Ok(ack), Encoding::Protobuf) => ([(CONTENT_TYPE, PROTOBUF)], export::protobuf_response(ack)).into_response(),
+        (Ok(ack), Encoding::Protobuf) => {
+            ([(CONTENT_TYPE, PROTOBUF)], export::protobuf_response(ack)).into_response()
+        }
         (Ok(ack), Encoding::Json) => Json(json_response(signal, ack)).into_response(),
         (Err(failure), _) => refuse(failure, &head.headers),
     }
 }
 
 fn encoding(headers: &HeaderMap) -> Result<Encoding, Failure> {
-    let media_type = export::header(headers, "content-type").split(';').next().unwrap_or_default();
+    let media_type = export::header(headers, "content-type")
+        .split(';')
+        .next()
+        .unwrap_or_default();
     match media_type.trim().to_ascii_lowercase().as_str() {
         PROTOBUF | "application/protobuf" => Ok(Encoding::Protobuf),
         "application/json" => Ok(Encoding::Json),
@@ -93,7 +114,9 @@ fn json_response(signal: Signal, ack: Ack) -> Exported {
         Signal::Spans => "rejectedSpans",
     };
     let partial = || json!({ counted: rejections.total().to_string(), "errorMessage": rejections.to_string() });
-    Exported { partial_success: (rejections.total() > 0).then(partial) }
+    Exported {
+        partial_success: (rejections.total() > 0).then(partial),
+    }
 }
 
 pub fn refuse(failure: Failure, headers: &HeaderMap) -> Response {
@@ -101,7 +124,11 @@ pub fn refuse(failure: Failure, headers: &HeaderMap) -> Response {
     match encoding(headers).unwrap_or(Encoding::Json) {
         Encoding::Json => failure.respond_with(Json(OtlpFailure { code, message })),
         Encoding::Protobuf => {
-            let status = tonic_types::Status { code, message, details: Vec::new() };
+            let status = tonic_types::Status {
+                code,
+                message,
+                details: Vec::new(),
+            };
             failure.respond_with(([(CONTENT_TYPE, PROTOBUF)], status.encode_to_vec()))
         }
     }

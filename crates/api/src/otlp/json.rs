@@ -1,7 +1,9 @@
-//! Turns OTLP/JSON into protobuf in one pass, so that one decoder serves both and no tree is ever built.
+//! Turns OTLP/JSON into protobuf in one pass, so that one decoder serves both and no tree is ever
+//! built.
 //!
-//! As OTLP specifies: ids are hex in either case, integers are numbers or strings, enums are numbers, `null` is absent,
-//! and unknown fields are ignored. Beyond it, as the Collector does: enums may be names, and field names snake_case.
+//! As OTLP specifies: ids are hex in either case, integers are numbers or strings, enums are
+//! numbers, `null` is absent, and unknown fields are ignored. Beyond it, as the Collector does:
+//! enums may be names, and field names snake_case.
 
 use std::fmt;
 
@@ -10,13 +12,16 @@ use base64::{
     engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
 };
 use prost::encoding::{WireType, encode_key, encode_varint};
-use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor};
+use serde::de::{
+    self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor,
+};
 use stratum_ingest::WriteError;
 use stratum_model::Signal;
 
 use super::schema::{self, Schema, Type};
 
-/// Names and quotes take more room than keys and lengths, except in bare lists of long strings or objects.
+/// Names and quotes take more room than keys and lengths, except in bare lists of long strings or
+/// objects.
 pub fn protobuf_bytes_max(json_bytes: usize) -> usize {
     json_bytes + json_bytes / 16
 }
@@ -24,10 +29,15 @@ pub fn protobuf_bytes_max(json_bytes: usize) -> usize {
 pub fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Vec<u8>, WriteError> {
     let mut out = Vec::with_capacity(json.len() / 2);
     let mut parser = serde_json::Deserializer::from_slice(json);
-    let request = MessageBody { schema: schema::request(signal), out: &mut out };
+    let request = MessageBody {
+        schema: schema::request(signal),
+        out: &mut out,
+    };
     let parsed = parser.deserialize_map(request).and_then(|()| parser.end());
     // The parser quotes the text that it did not expect, however long.
-    parsed.map_err(|error| WriteError::Malformed(format!("not OTLP/JSON: {:.300}", error.to_string())))?;
+    parsed.map_err(|error| {
+        WriteError::Malformed(format!("not OTLP/JSON: {:.300}", error.to_string()))
+    })?;
     Ok(out)
 }
 
@@ -47,7 +57,11 @@ impl<'de> Visitor<'de> for MessageBody<'_> {
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
         while let Some(known) = map.next_key_seed(FieldName(self.schema))? {
             match known {
-                Some((number, kind)) => map.next_value_seed(FieldValue { number, kind, out: self.out })?,
+                Some((number, kind)) => map.next_value_seed(FieldValue {
+                    number,
+                    kind,
+                    out: self.out,
+                })?,
                 None => map.next_value::<IgnoredAny>().map(drop)?,
             }
         }
@@ -76,13 +90,18 @@ impl Visitor<'_> for FieldName {
     fn visit_bytes<E>(self, key: &[u8]) -> Result<Self::Value, E> {
         let is_in_snake_case = |name: &str| {
             let snake = name.bytes().flat_map(|byte| {
-                byte.is_ascii_uppercase().then_some(b'_').into_iter().chain([byte.to_ascii_lowercase()])
+                byte.is_ascii_uppercase()
+                    .then_some(b'_')
+                    .into_iter()
+                    .chain([byte.to_ascii_lowercase()])
             });
             snake.eq(key.iter().copied())
         };
         let fields = || self.0.0.iter();
         let field = fields().find(|field| field.0.as_bytes() == key);
-        Ok(field.or_else(|| fields().find(|field| is_in_snake_case(field.0))).map(|field| (field.1, &field.2)))
+        Ok(field
+            .or_else(|| fields().find(|field| is_in_snake_case(field.0)))
+            .map(|field| (field.1, &field.2)))
     }
 }
 
@@ -113,8 +132,12 @@ impl FieldValue<'_> {
     fn put_integer<E: de::Error>(self, integer: i128) -> Result<(), E> {
         let fits = |min: i128, max: i128| (min..=max).contains(&integer);
         match self.kind {
-            Type::Int64 if fits(i64::MIN.into(), i64::MAX.into()) => self.put_varint(integer as u64),
-            Type::Enum(_) if fits(i32::MIN.into(), i32::MAX.into()) => self.put_varint(integer as u64),
+            Type::Int64 if fits(i64::MIN.into(), i64::MAX.into()) => {
+                self.put_varint(integer as u64)
+            }
+            Type::Enum(_) if fits(i32::MIN.into(), i32::MAX.into()) => {
+                self.put_varint(integer as u64)
+            }
             Type::Uint32 if fits(0, u32::MAX.into()) => self.put_varint(integer as u64),
             Type::Fixed32 if fits(0, u32::MAX.into()) => {
                 self.put_fixed(WireType::ThirtyTwoBit, &(integer as u32).to_le_bytes());
@@ -123,7 +146,12 @@ impl FieldValue<'_> {
                 self.put_fixed(WireType::SixtyFourBit, &(integer as u64).to_le_bytes());
             }
             Type::Double => return self.visit_f64(integer as f64),
-            _ => return Err(E::invalid_value(Unexpected::Other(&integer.to_string()), &self)),
+            _ => {
+                return Err(E::invalid_value(
+                    Unexpected::Other(&integer.to_string()),
+                    &self,
+                ));
+            }
         }
         Ok(())
     }
@@ -207,22 +235,40 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
             _ if let Ok(number) = text.parse() => self.visit_f64(number),
             // A name that a later OTLP may add is as harmless as an unknown field.
             Type::Enum(number_of) => self.put_integer(number_of(text).unwrap_or(0).into()),
-            _ => Err(E::invalid_value(Unexpected::Str(&text[..text.floor_char_boundary(64)]), &self)),
+            _ => Err(E::invalid_value(
+                Unexpected::Str(&text[..text.floor_char_boundary(64)]),
+                &self,
+            )),
         }
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
-        let Type::Repeated(kind) = self.kind else { return Err(de::Error::invalid_type(Unexpected::Seq, &self)) };
-        while items.next_element_seed(FieldValue { number: self.number, kind, out: self.out })?.is_some() {}
+        let Type::Repeated(kind) = self.kind else {
+            return Err(de::Error::invalid_type(Unexpected::Seq, &self));
+        };
+        while items
+            .next_element_seed(FieldValue {
+                number: self.number,
+                kind,
+                out: self.out,
+            })?
+            .is_some()
+        {}
         Ok(())
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<(), A::Error> {
-        let Type::Message(schema) = self.kind else { return Err(de::Error::invalid_type(Unexpected::Map, &self)) };
+        let Type::Message(schema) = self.kind else {
+            return Err(de::Error::invalid_type(Unexpected::Map, &self));
+        };
         encode_key(self.number, WireType::LengthDelimited, self.out);
         let start = self.out.len();
         self.out.extend([0; LENGTH_BYTES]);
-        MessageBody { schema, out: self.out }.visit_map(map)?;
+        MessageBody {
+            schema,
+            out: self.out,
+        }
+        .visit_map(map)?;
         fill_in_length(self.out, start);
         Ok(())
     }
@@ -231,14 +277,20 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
 /// Enough for 256 MiB.
 const LENGTH_BYTES: usize = 4;
 
-/// A long message keeps a padded length, which is valid protobuf, since moving it at every level could take minutes.
+/// A long message keeps a padded length, which is valid protobuf, since moving it at every level
+/// could take minutes.
 fn fill_in_length(out: &mut Vec<u8>, start: usize) {
     let length = out.len() - start - LENGTH_BYTES;
     if length < 0x80 {
         out[start] = length as u8;
         out.drain(start + 1..start + LENGTH_BYTES);
     } else {
-        let padded = [length | 0x80, length >> 7 | 0x80, length >> 14 | 0x80, length >> 21];
+        let padded = [
+            length | 0x80,
+            length >> 7 | 0x80,
+            length >> 14 | 0x80,
+            length >> 21,
+        ];
         out[start..start + LENGTH_BYTES].copy_from_slice(&padded.map(|byte| byte as u8));
     }
 }
@@ -247,7 +299,9 @@ fn fill_in_length(out: &mut Vec<u8>, start: usize) {
 fn decode_base64(text: &str) -> Option<Vec<u8>> {
     const LENIENT: GeneralPurposeConfig =
         GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent);
-    static ENGINES: [GeneralPurpose; 2] =
-        [GeneralPurpose::new(&alphabet::STANDARD, LENIENT), GeneralPurpose::new(&alphabet::URL_SAFE, LENIENT)];
+    static ENGINES: [GeneralPurpose; 2] = [
+        GeneralPurpose::new(&alphabet::STANDARD, LENIENT),
+        GeneralPurpose::new(&alphabet::URL_SAFE, LENIENT),
+    ];
     ENGINES.iter().find_map(|engine| engine.decode(text).ok())
 }

@@ -1,4 +1,5 @@
-//! OTLP. A request passes through `http` or `grpc`, then `export`, `compression`, perhaps `json`, and `protobuf`.
+//! OTLP. A request passes through `http` or `grpc`, then `export`, `compression`, perhaps `json`,
+//! and `protobuf`.
 
 mod compression;
 mod export;

@@ -1,23 +1,23 @@
 //! Decodes an OTLP export request one record at a time, borrowing its text.
 //!
-//! Generated code would first build the whole request as a tree, a hundred times the size of its bytes at worst. This
-//! holds one record. It answers to prost in `tests.rs`: fields come in any order, unknown ones are skipped,
-//! and a message that occurs twice is merged.
+//! Generated code would first build the whole request as a tree, a hundred times the size of its
+//! bytes at worst. This holds one record. It answers to prost in `tests.rs`: fields come in any
+//! order, unknown ones are skipped, and a message that occurs twice is merged.
 
 use std::mem::take;
 
 use stratum_ingest::WriteError;
 use stratum_model::{
-    Attributes, EntityRef, Event, Link, Log, Nanos, Origin, Rejection, Signal, Span, SpanId, SpanKind, SpanStatus,
-    TraceId, Value,
+    Attributes, EntityRef, Event, Link, Log, Nanos, Origin, Rejection, Signal, Span, SpanId,
+    SpanKind, SpanStatus, TraceId, Value,
 };
 
 use super::wire::{Fields, Malformed};
 
 /// As protobuf, with its resource and scope, which are stored with every record.
 pub const RECORD_BYTES_MAX: usize = 1 << 20;
-/// Of all the records of a request, measured in the same way. A large resource over a million empty records would
-/// otherwise be a terabyte of work.
+/// Of all the records of a request, measured in the same way. A large resource over a million empty
+/// records would otherwise be a terabyte of work.
 const EXPANDED_BYTES_MAX: usize = 2 << 30;
 
 pub enum Decoded<'r, 'a> {
@@ -35,8 +35,16 @@ pub fn decode<'a>(
     sink: impl FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>,
 ) -> Result<(), WriteError> {
     let (origin, attributes) = Default::default();
-    let mut decoder = Decoder { signal, sink, origin, attributes, expanded_bytes: 0 };
-    each_message(request, 1, |resource_group| decoder.resource_group(resource_group))
+    let mut decoder = Decoder {
+        signal,
+        sink,
+        origin,
+        attributes,
+        expanded_bytes: 0,
+    };
+    each_message(request, 1, |resource_group| {
+        decoder.resource_group(resource_group)
+    })
 }
 
 struct Decoder<'a, Sink> {
@@ -48,8 +56,9 @@ struct Decoder<'a, Sink> {
     expanded_bytes: usize,
 }
 
-// `ResourceLogs`, `ResourceSpans`, `ScopeLogs` and `ScopeSpans` are all groups of one shape: a header in field 1, members
-// in field 2 and a schema URL in field 3. The header may come last, so each group is walked twice.
+// `ResourceLogs`, `ResourceSpans`, `ScopeLogs` and `ScopeSpans` are all groups of one shape: a
+// header in field 1, members in field 2 and a schema URL in field 3. The header may come last, so
+// each group is walked twice.
 impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sink> {
     fn resource_group(&mut self, group: &'a [u8]) -> Result<(), WriteError> {
         let origin = &mut self.origin;
@@ -64,7 +73,11 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
     fn scope_group(&mut self, group: &'a [u8], resource_bytes: usize) -> Result<(), WriteError> {
         let origin = &mut self.origin;
         origin.scope_attributes.clear();
-        (origin.scope_name, origin.scope_version, origin.scope_dropped_attributes) = Default::default();
+        (
+            origin.scope_name,
+            origin.scope_version,
+            origin.scope_dropped_attributes,
+        ) = Default::default();
         let (scope_bytes, schema_url) = read_header(group, |scope| merge_scope(scope, origin))?;
         origin.scope_schema_url = schema_url;
         (self.sink)(Decoded::NewOrigin)?;
@@ -75,7 +88,9 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
             }
             self.expanded_bytes += bytes;
             if self.expanded_bytes > EXPANDED_BYTES_MAX {
-                return Err(WriteError::TooLarge("its records, each with its resource, are over 2 GiB".into()));
+                return Err(WriteError::TooLarge(
+                    "its records, each with its resource, are over 2 GiB".into(),
+                ));
             }
             self.record(record)
         })
@@ -86,16 +101,26 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
         let attributes = take(&mut self.attributes);
         self.attributes = match self.signal {
             Signal::Logs => {
-                let mut log = Log { attributes, ..Log::default() };
+                let mut log = Log {
+                    attributes,
+                    ..Log::default()
+                };
                 read_log(record, &mut log)?;
                 (self.sink)(Decoded::Log(&self.origin, &mut log))?;
                 log.attributes
             }
             Signal::Spans => {
-                let mut span = Span { attributes, ..Span::new(TraceId([0; 16]), SpanId([0; 8])) };
+                let mut span = Span {
+                    attributes,
+                    ..Span::new(TraceId([0; 16]), SpanId([0; 8]))
+                };
                 let valid = read_span(record, &mut span)?;
                 let rejected = Decoded::Rejected(Rejection::InvalidIds);
-                (self.sink)(if valid { Decoded::Span(&self.origin, &span) } else { rejected })?;
+                (self.sink)(if valid {
+                    Decoded::Span(&self.origin, &span)
+                } else {
+                    rejected
+                })?;
                 span.attributes
             }
         };
@@ -227,7 +252,9 @@ fn read_span<'a>(message: &'a [u8], span: &mut Span<'a>) -> Result<bool, Malform
         16 => span.flags = field.fixed32()?,
     });
     span.duration_ns = end.wrapping_sub(span.start);
-    let Some(ids) = trace_id.zip(span_id) else { return Ok(false) };
+    let Some(ids) = trace_id.zip(span_id) else {
+        return Ok(false);
+    };
     (span.trace_id, span.span_id) = ids;
     Ok(true)
 }
@@ -256,7 +283,11 @@ fn read_link(message: &[u8]) -> Result<Link<'_>, Malformed> {
     Ok(link)
 }
 
-fn push_attribute<'a>(message: &'a [u8], attributes: &mut Attributes<'a>, depth: usize) -> Result<(), Malformed> {
+fn push_attribute<'a>(
+    message: &'a [u8],
+    attributes: &mut Attributes<'a>,
+    depth: usize,
+) -> Result<(), Malformed> {
     let (mut key, mut value) = Default::default();
     match_fields!(message, |field| {
         1 => key = field.text()?,
@@ -266,7 +297,11 @@ fn push_attribute<'a>(message: &'a [u8], attributes: &mut Attributes<'a>, depth:
     Ok(())
 }
 
-fn merge_value<'a>(message: &'a [u8], value: &mut Value<'a>, depth: usize) -> Result<(), Malformed> {
+fn merge_value<'a>(
+    message: &'a [u8],
+    value: &mut Value<'a>,
+    depth: usize,
+) -> Result<(), Malformed> {
     if depth >= Value::DEPTH_MAX {
         return Err(Malformed("a value is nested over 100 deep"));
     }

@@ -1,4 +1,5 @@
-//! OTLP's messages as a table of JSON names, field numbers and types, from which JSON is turned into protobuf.
+//! OTLP's messages as a table of JSON names, field numbers and types, from which JSON is turned
+//! into protobuf.
 
 use opentelemetry_proto::tonic::{
     logs::v1::SeverityNumber,
@@ -6,7 +7,9 @@ use opentelemetry_proto::tonic::{
 };
 use stratum_model::Signal;
 
-use self::Type::{Base64, Bool, Double, Enum, Fixed32, Fixed64, Hex, Int64, Message, Repeated, Text, Uint32};
+use self::Type::{
+    Base64, Bool, Double, Enum, Fixed32, Fixed64, Hex, Int64, Message, Repeated, Text, Uint32,
+};
 
 pub enum Type {
     Text,
@@ -41,12 +44,19 @@ static RESOURCE_LOGS: Schema = Schema(&[
     ("schemaUrl", 3, Text),
 ]);
 
-static SCOPE_LOGS: Schema =
-    Schema(&[("scope", 1, Message(&SCOPE)), ("logRecords", 2, Repeated(&Message(&LOG))), ("schemaUrl", 3, Text)]);
+static SCOPE_LOGS: Schema = Schema(&[
+    ("scope", 1, Message(&SCOPE)),
+    ("logRecords", 2, Repeated(&Message(&LOG))),
+    ("schemaUrl", 3, Text),
+]);
 
 static LOG: Schema = Schema(&[
     ("timeUnixNano", 1, Fixed64),
-    ("severityNumber", 2, Enum(|name| SeverityNumber::from_str_name(name).map(i32::from))),
+    (
+        "severityNumber",
+        2,
+        Enum(|name| SeverityNumber::from_str_name(name).map(i32::from)),
+    ),
     ("severityText", 3, Text),
     ("body", 5, Message(&VALUE)),
     ("attributes", 6, Repeated(&ATTRIBUTE)),
@@ -66,8 +76,11 @@ static RESOURCE_SPANS: Schema = Schema(&[
     ("schemaUrl", 3, Text),
 ]);
 
-static SCOPE_SPANS: Schema =
-    Schema(&[("scope", 1, Message(&SCOPE)), ("spans", 2, Repeated(&Message(&SPAN))), ("schemaUrl", 3, Text)]);
+static SCOPE_SPANS: Schema = Schema(&[
+    ("scope", 1, Message(&SCOPE)),
+    ("spans", 2, Repeated(&Message(&SPAN))),
+    ("schemaUrl", 3, Text),
+]);
 
 static SPAN: Schema = Schema(&[
     ("traceId", 1, Hex),
@@ -75,7 +88,11 @@ static SPAN: Schema = Schema(&[
     ("traceState", 3, Text),
     ("parentSpanId", 4, Hex),
     ("name", 5, Text),
-    ("kind", 6, Enum(|name| SpanKind::from_str_name(name).map(i32::from))),
+    (
+        "kind",
+        6,
+        Enum(|name| SpanKind::from_str_name(name).map(i32::from)),
+    ),
     ("startTimeUnixNano", 7, Fixed64),
     ("endTimeUnixNano", 8, Fixed64),
     ("attributes", 9, Repeated(&ATTRIBUTE)),
@@ -104,8 +121,14 @@ static LINK: Schema = Schema(&[
     ("flags", 6, Fixed32),
 ]);
 
-static STATUS: Schema =
-    Schema(&[("message", 2, Text), ("code", 3, Enum(|name| StatusCode::from_str_name(name).map(i32::from)))]);
+static STATUS: Schema = Schema(&[
+    ("message", 2, Text),
+    (
+        "code",
+        3,
+        Enum(|name| StatusCode::from_str_name(name).map(i32::from)),
+    ),
+]);
 
 static RESOURCE: Schema = Schema(&[
     ("attributes", 1, Repeated(&ATTRIBUTE)),
@@ -134,7 +157,15 @@ static VALUE: Schema = Schema(&[
     ("boolValue", 2, Bool),
     ("intValue", 3, Int64),
     ("doubleValue", 4, Double),
-    ("arrayValue", 5, Message(&Schema(&[("values", 1, Repeated(&Message(&VALUE)))]))),
-    ("kvlistValue", 6, Message(&Schema(&[("values", 1, Repeated(&ATTRIBUTE))]))),
+    (
+        "arrayValue",
+        5,
+        Message(&Schema(&[("values", 1, Repeated(&Message(&VALUE)))])),
+    ),
+    (
+        "kvlistValue",
+        6,
+        Message(&Schema(&[("values", 1, Repeated(&ATTRIBUTE))])),
+    ),
     ("bytesValue", 7, Base64),
 ]);

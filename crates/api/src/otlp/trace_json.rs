@@ -1,4 +1,5 @@
-//! Writes spans back as OTLP/JSON. As in protobuf's JSON, a field that has its default value is left out.
+//! Writes spans back as OTLP/JSON. As in protobuf's JSON, a field that has its default value is
+//! left out.
 
 use serde::{Serialize, Serializer, ser::SerializeMap};
 use serde_json::{Value as Json, json};
@@ -11,7 +12,10 @@ use crate::{
 
 /// A `TracesData` message, written one span at a time.
 pub fn traces_data(spans: &[StoredSpan]) -> impl Serialize {
-    Field("resourceSpans", Seq(move || group(spans.iter().collect(), resource).map(ResourceSpans)))
+    Field(
+        "resourceSpans",
+        Seq(move || group(spans.iter().collect(), resource).map(ResourceSpans)),
+    )
 }
 
 /// Some spans, and the JSON of the resource or scope that they share.
@@ -21,7 +25,10 @@ struct Group<'t> {
 }
 
 /// In order of first appearance.
-fn group<'t>(spans: Vec<&'t StoredSpan>, header: fn(&Origin) -> Json) -> impl Iterator<Item = Group<'t>> {
+fn group<'t>(
+    spans: Vec<&'t StoredSpan>,
+    header: fn(&Origin) -> Json,
+) -> impl Iterator<Item = Group<'t>> {
     let mut groups = Vec::new();
     let mut positions = Distinct::default();
     for member in spans {
@@ -29,7 +36,11 @@ fn group<'t>(spans: Vec<&'t StoredSpan>, header: fn(&Origin) -> Json) -> impl It
         groups.resize_with(groups.len().max(position + 1), Vec::new);
         groups[position].push(member);
     }
-    positions.into_values().into_iter().zip(groups).map(|(header, members)| Group { header, members })
+    positions
+        .into_values()
+        .into_iter()
+        .zip(groups)
+        .map(|(header, members)| Group { header, members })
 }
 
 struct ResourceSpans<'t>(Group<'t>);
@@ -45,13 +56,27 @@ struct ScopeSpans<'t>(Group<'t>);
 
 impl Serialize for ScopeSpans<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        with_members(&self.0.header, "spans", Seq(|| self.0.members.iter().map(|member| span(&member.1))), serializer)
+        with_members(
+            &self.0.header,
+            "spans",
+            Seq(|| self.0.members.iter().map(|member| span(&member.1))),
+            serializer,
+        )
     }
 }
 
-fn with_members<S: Serializer>(header: &Json, key: &str, members: impl Serialize, out: S) -> Result<S::Ok, S::Error> {
+fn with_members<S: Serializer>(
+    header: &Json,
+    key: &str,
+    members: impl Serialize,
+    out: S,
+) -> Result<S::Ok, S::Error> {
     let mut map = out.serialize_map(None)?;
-    header.as_object().into_iter().flatten().try_for_each(|(key, value)| map.serialize_entry(key, value))?;
+    header
+        .as_object()
+        .into_iter()
+        .flatten()
+        .try_for_each(|(key, value)| map.serialize_entry(key, value))?;
     map.serialize_entry(key, &members)?;
     map.end()
 }
@@ -67,10 +92,16 @@ fn resource(origin: &Origin) -> Json {
     });
     let resource = message([
         ("attributes", attributes(&origin.resource)),
-        ("droppedAttributesCount", json!(origin.resource_dropped_attributes)),
+        (
+            "droppedAttributesCount",
+            json!(origin.resource_dropped_attributes),
+        ),
         ("entityRefs", entities.collect()),
     ]);
-    message([("resource", resource), ("schemaUrl", json!(origin.resource_schema_url))])
+    message([
+        ("resource", resource),
+        ("schemaUrl", json!(origin.resource_schema_url)),
+    ])
 }
 
 fn scope(origin: &Origin) -> Json {
@@ -78,9 +109,15 @@ fn scope(origin: &Origin) -> Json {
         ("name", json!(origin.scope_name)),
         ("version", json!(origin.scope_version)),
         ("attributes", attributes(&origin.scope_attributes)),
-        ("droppedAttributesCount", json!(origin.scope_dropped_attributes)),
+        (
+            "droppedAttributesCount",
+            json!(origin.scope_dropped_attributes),
+        ),
     ]);
-    message([("scope", scope), ("schemaUrl", json!(origin.scope_schema_url))])
+    message([
+        ("scope", scope),
+        ("schemaUrl", json!(origin.scope_schema_url)),
+    ])
 }
 
 fn span(span: &Span) -> Json {
@@ -88,19 +125,31 @@ fn span(span: &Span) -> Json {
         ("traceId", json!(span.trace_id.to_string())),
         ("spanId", json!(span.span_id.to_string())),
         ("traceState", json!(span.trace_state)),
-        ("parentSpanId", json!(span.parent_span_id.map(|id| id.to_string()))),
+        (
+            "parentSpanId",
+            json!(span.parent_span_id.map(|id| id.to_string())),
+        ),
         ("flags", json!(span.flags)),
         ("name", json!(span.name)),
         ("kind", json!(span.kind as i32)),
         ("startTimeUnixNano", time(span.start)),
-        ("endTimeUnixNano", time(span.start.wrapping_add(span.duration_ns))),
+        (
+            "endTimeUnixNano",
+            time(span.start.wrapping_add(span.duration_ns)),
+        ),
         ("attributes", attributes(&span.attributes)),
         ("droppedAttributesCount", json!(span.dropped_attributes)),
         ("events", span.events.iter().map(event).collect()),
         ("droppedEventsCount", json!(span.dropped_events)),
         ("links", span.links.iter().map(link).collect()),
         ("droppedLinksCount", json!(span.dropped_links)),
-        ("status", message([("message", json!(span.status_message)), ("code", json!(span.status as i32))])),
+        (
+            "status",
+            message([
+                ("message", json!(span.status_message)),
+                ("code", json!(span.status as i32)),
+            ]),
+        ),
     ])
 }
 
@@ -129,7 +178,10 @@ fn time(time: Nanos) -> Json {
 }
 
 fn attributes(attributes: &Attributes) -> Json {
-    attributes.iter().map(|(key, any)| object([("key", json!(key)), ("value", value(any))])).collect()
+    attributes
+        .iter()
+        .map(|(key, any)| object([("key", json!(key)), ("value", value(any))]))
+        .collect()
 }
 
 fn value(any: &Value) -> Json {
@@ -141,13 +193,17 @@ fn value(any: &Value) -> Json {
         Value::Double(number) if number.is_finite() => ("doubleValue", json!(number)),
         Value::Double(_) => ("doubleValue", json!(any.to_text())),
         Value::Bytes(_) => ("bytesValue", json!(any.to_text())),
-        Value::Array(items) => ("arrayValue", message([("values", items.iter().map(value).collect())])),
+        Value::Array(items) => (
+            "arrayValue",
+            message([("values", items.iter().map(value).collect())]),
+        ),
         Value::Map(entries) => ("kvlistValue", message([("values", attributes(entries))])),
     }])
 }
 
 fn message<const N: usize>(fields: [(&str, Json); N]) -> Json {
-    let is_default = |value: &Json| value.is_null() || value == "" || value == 0 || value == &json!([]);
+    let is_default =
+        |value: &Json| value.is_null() || value == "" || value == 0 || value == &json!([]);
     object(fields.into_iter().filter(|(_, value)| !is_default(value)))
 }
 

@@ -31,7 +31,11 @@ pub enum Field<'a> {
 
 impl<'a> Field<'a> {
     pub fn varint(self) -> Result<u64, Malformed> {
-        if let Self::Varint(number) = self { Ok(number) } else { Err(WRONG_TYPE) }
+        if let Self::Varint(number) = self {
+            Ok(number)
+        } else {
+            Err(WRONG_TYPE)
+        }
     }
 
     pub fn uint32(self) -> Result<u32, Malformed> {
@@ -39,19 +43,31 @@ impl<'a> Field<'a> {
     }
 
     pub fn fixed64(self) -> Result<u64, Malformed> {
-        if let Self::Fixed64(number) = self { Ok(number) } else { Err(WRONG_TYPE) }
+        if let Self::Fixed64(number) = self {
+            Ok(number)
+        } else {
+            Err(WRONG_TYPE)
+        }
     }
 
     pub fn fixed32(self) -> Result<u32, Malformed> {
-        if let Self::Fixed32(number) = self { Ok(number) } else { Err(WRONG_TYPE) }
+        if let Self::Fixed32(number) = self {
+            Ok(number)
+        } else {
+            Err(WRONG_TYPE)
+        }
     }
 
     pub fn bytes(self) -> Result<&'a [u8], Malformed> {
-        if let Self::Bytes(bytes) = self { Ok(bytes) } else { Err(WRONG_TYPE) }
+        if let Self::Bytes(bytes) = self {
+            Ok(bytes)
+        } else {
+            Err(WRONG_TYPE)
+        }
     }
 
-    /// Bytes that are not UTF-8 become U+FFFD. Collectors pass on what they read from files, and one bad byte must not
-    /// cost the thousands of records around it.
+    /// Bytes that are not UTF-8 become U+FFFD. Collectors pass on what they read from files, and
+    /// one bad byte must not cost the thousands of records around it.
     #[inline]
     pub fn text(self) -> Result<Cow<'a, str>, Malformed> {
         let bytes = self.bytes()?;
@@ -104,7 +120,8 @@ impl<'a> Fields<'a> {
                 self.0 = rest;
                 Ok(u64::from(*byte))
             }
-            _ => prost::encoding::decode_varint(&mut self.0).map_err(|_| Malformed("a varint is invalid")),
+            _ => prost::encoding::decode_varint(&mut self.0)
+                .map_err(|_| Malformed("a varint is invalid")),
         }
     }
 
@@ -119,8 +136,12 @@ impl<'a> Fields<'a> {
         loop {
             match self.field()? {
                 (number, Field::GroupEnd) if number == group => return Ok(()),
-                (number, Field::GroupStart) if depth < GROUP_DEPTH_MAX => self.skip_group(number, depth + 1)?,
-                (_, Field::GroupStart | Field::GroupEnd) => return Err(Malformed("groups are badly nested")),
+                (number, Field::GroupStart) if depth < GROUP_DEPTH_MAX => {
+                    self.skip_group(number, depth + 1)?
+                }
+                (_, Field::GroupStart | Field::GroupEnd) => {
+                    return Err(Malformed("groups are badly nested"));
+                }
                 _ => {}
             }
         }

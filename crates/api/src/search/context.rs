@@ -1,6 +1,7 @@
 //! What every search request and answer has, and the running of its SQL.
 //!
-//! Invariant: however many statements an answer takes, they read one snapshot and share one deadline.
+//! Invariant: however many statements an answer takes, they read one snapshot and share one
+//! deadline.
 
 use std::time::Duration;
 
@@ -25,7 +26,8 @@ use crate::{Node, Queries, body::read_json, failure::Failure, openapi::Operation
 
 #[derive(Deserialize, JsonSchema)]
 struct Request<T> {
-    /// In the search language, such as `service:checkout level:error "card declined"`. Empty matches everything.
+    /// In the search language, such as `service:checkout level:error "card declined"`. Empty
+    /// matches everything.
     #[serde(default)]
     query: String,
     /// `logs`, the default, or `spans`.
@@ -90,11 +92,18 @@ pub struct SearchContext {
 }
 
 /// Describes a route by the particulars of its request and of its reply.
-pub fn about<Asked: JsonSchema, Given: JsonSchema>(it: &mut Operation, summary: &str, example: Value) {
-    it.summary(summary).takes::<Request<Asked>>(example).gives::<SearchReply<Given>>();
+pub fn about<Asked: JsonSchema, Given: JsonSchema>(
+    it: &mut Operation,
+    summary: &str,
+    example: Value,
+) {
+    it.summary(summary)
+        .takes::<Request<Asked>>(example)
+        .gives::<SearchReply<Given>>();
 }
 
-/// Reads a request with its `particulars`, and has `answer` answer it unless its query has a mistake.
+/// Reads a request with its `particulars`, and has `answer` answer it unless its query has a
+/// mistake.
 pub async fn handle<T, F>(
     node: Node,
     tenant: Tenant,
@@ -109,19 +118,42 @@ where
     let catalog = node.catalog()?.clone();
     let timeout = node.timeout(request.timeout_ms)? + request.particulars.wait();
     node.query_within(timeout, async move |queries| {
-        let signal = Signal::ALL.into_iter().find(|it| it.name() == request.signal.as_deref().unwrap_or("logs"));
+        let signal = Signal::ALL
+            .into_iter()
+            .find(|it| it.name() == request.signal.as_deref().unwrap_or("logs"));
         let signal = signal.ok_or_else(|| Failure::invalid("`signal` is \"logs\" or \"spans\""))?;
         let search = match Search::compile(signal, &request.query) {
             Ok(search) => search,
             Err(mistake) => return Ok(point_at(mistake)),
         };
-        let (started, now) = (Instant::now(), queries.engine.now().await?.timestamp_nanos_opt().unwrap_or_default());
-        let end = request.to.as_ref().and_then(|to| parse_time(to, now)).unwrap_or(now);
+        let (started, now) = (
+            Instant::now(),
+            queries
+                .engine
+                .now()
+                .await?
+                .timestamp_nanos_opt()
+                .unwrap_or_default(),
+        );
+        let end = request
+            .to
+            .as_ref()
+            .and_then(|to| parse_time(to, now))
+            .unwrap_or(now);
         // Whoever has a trace's id should not need its time too.
-        let from = if search.trace_id().is_some() { catalog.clock()?.oldest_accepted } else { end - HOUR };
+        let from = if search.trace_id().is_some() {
+            catalog.clock()?.oldest_accepted
+        } else {
+            end - HOUR
+        };
         let context = SearchContext {
             search,
-            times: read_range(&request.from, &request.to, TimeRange::since(from.max(0)), now)?,
+            times: read_range(
+                &request.from,
+                &request.to,
+                TimeRange::since(from.max(0)),
+                now,
+            )?,
             snapshot: request.snapshot,
             arrived_after: None,
             allow_partial: request.allow_partial.unwrap_or(false),
@@ -156,12 +188,22 @@ fn read_range(
 ) -> Result<TimeRange, Failure> {
     let read = |text: &String| {
         let advice = "write one such as 2027-01-01T04:00:00Z, now or now-15m";
-        parse_time(text, now).ok_or_else(|| Failure::invalid(format!("{text:?} is not a time: {advice}")))
+        parse_time(text, now)
+            .ok_or_else(|| Failure::invalid(format!("{text:?} is not a time: {advice}")))
     };
-    let (from, to) = (from.as_ref().map(read).transpose()?, to.as_ref().map(read).transpose()?);
-    let times = TimeRange { min: from.unwrap_or(default.min), max: to.map_or(default.max, |to| to - 1) };
+    let (from, to) = (
+        from.as_ref().map(read).transpose()?,
+        to.as_ref().map(read).transpose()?,
+    );
+    let times = TimeRange {
+        min: from.unwrap_or(default.min),
+        max: to.map_or(default.max, |to| to - 1),
+    };
     if times.is_empty() {
-        return Err(Failure::invalid(format!("the range ends before its start, {}", format_time(times.min))));
+        return Err(Failure::invalid(format!(
+            "the range ends before its start, {}",
+            format_time(times.min)
+        )));
     }
     Ok(times)
 }
@@ -191,15 +233,28 @@ impl SearchContext {
     /// All at once, so it must follow an [`Self::ask`], which settles the snapshot.
     pub async fn ask_all(&mut self, statements: Vec<String>) -> Result<Vec<RecordBatch>, Failure> {
         let answers = try_join_all(statements.into_iter().map(|sql| self.run(sql))).await?;
-        answers.into_iter().map(|answer| self.account_for(answer)).collect()
+        answers
+            .into_iter()
+            .map(|answer| self.account_for(answer))
+            .collect()
     }
 
     async fn run(&self, sql: String) -> Result<Answer<Table>, QueryError> {
         let timeout = self.deadline.saturating_duration_since(Instant::now());
-        let request = SqlRequest { sql, timeout, allow_partial: self.allow_partial, snapshot: self.snapshot };
+        let request = SqlRequest {
+            sql,
+            timeout,
+            allow_partial: self.allow_partial,
+            snapshot: self.snapshot,
+        };
         match self.arrived_after {
             None => self.queries.engine.sql(&self.tenant, request).await,
-            Some(after) => self.queries.engine.sql_on_arrivals(&self.tenant, request, after).await,
+            Some(after) => {
+                self.queries
+                    .engine
+                    .sql_on_arrivals(&self.tenant, request, after)
+                    .await
+            }
         }
     }
 

@@ -60,7 +60,11 @@ struct ValuesReply<'t> {
 }
 
 pub fn about_histogram(it: &mut Operation) {
-    about::<HistogramRequest, HistogramReply>(it, "Exact counts over time", json!({ "from": "now-15m" }));
+    about::<HistogramRequest, HistogramReply>(
+        it,
+        "Exact counts over time",
+        json!({ "from": "now-15m" }),
+    );
 }
 
 pub fn about_values(it: &mut Operation) {
@@ -71,16 +75,35 @@ pub fn about_values(it: &mut Operation) {
     );
 }
 
-pub async fn histogram(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut context: SearchContext, request: HistogramRequest| {
-        context.end_now_unless_told();
-        let times = context.times;
-        let steps = Steps::covering(times, request.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
-        let buckets = count_by_step(&mut context, times, steps).await?;
-        let total: u64 = buckets.values().flat_map(BTreeMap::values).sum();
-        let buckets = buckets.into_iter().map(|(start, counts)| Bucket { time: format_time(start), counts }).collect();
-        context.respond(HistogramReply { step_ms: steps.milliseconds(), total, buckets })
-    })
+pub async fn histogram(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    body: Body,
+) -> Result<Response, Failure> {
+    handle(
+        node,
+        tenant,
+        body,
+        async |mut context: SearchContext, request: HistogramRequest| {
+            context.end_now_unless_told();
+            let times = context.times;
+            let steps = Steps::covering(times, request.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
+            let buckets = count_by_step(&mut context, times, steps).await?;
+            let total: u64 = buckets.values().flat_map(BTreeMap::values).sum();
+            let buckets = buckets
+                .into_iter()
+                .map(|(start, counts)| Bucket {
+                    time: format_time(start),
+                    counts,
+                })
+                .collect();
+            context.respond(HistogramReply {
+                step_ms: steps.milliseconds(),
+                total,
+                buckets,
+            })
+        },
+    )
     .await
 }
 
@@ -90,26 +113,75 @@ pub(super) async fn count_by_step(
     times: TimeRange,
     steps: Steps,
 ) -> Result<BTreeMap<Nanos, BTreeMap<String, u64>>, Failure> {
-    let table = context.ask(context.search.histogram_sql(times, steps)).await?;
+    let table = context
+        .ask(context.search.histogram_sql(times, steps))
+        .await?;
     let starts = cast_to(table.column(0), DataType::Int64)?;
-    let (series, counts) = (cast_to(table.column(1), DataType::Utf8View)?, cast_to(table.column(2), DataType::UInt64)?);
-    let mut buckets: BTreeMap<_, _> = steps.starts().map(|start| (start, BTreeMap::new())).collect();
-    let counts = series.as_string_view().iter().zip(counts.as_primitive::<UInt64Type>().values());
-    for (&start, (series, &count)) in starts.as_primitive::<Int64Type>().values().iter().zip(counts) {
-        buckets.entry(start).or_default().insert(series.unwrap_or("NONE").to_owned(), count);
+    let (series, counts) = (
+        cast_to(table.column(1), DataType::Utf8View)?,
+        cast_to(table.column(2), DataType::UInt64)?,
+    );
+    let mut buckets: BTreeMap<_, _> = steps
+        .starts()
+        .map(|start| (start, BTreeMap::new()))
+        .collect();
+    let counts = series
+        .as_string_view()
+        .iter()
+        .zip(counts.as_primitive::<UInt64Type>().values());
+    for (&start, (series, &count)) in starts
+        .as_primitive::<Int64Type>()
+        .values()
+        .iter()
+        .zip(counts)
+    {
+        buckets
+            .entry(start)
+            .or_default()
+            .insert(series.unwrap_or("NONE").to_owned(), count);
     }
     Ok(buckets)
 }
 
-pub async fn values(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut context: SearchContext, request: ValuesRequest| {
-        let (prefix, limit) = (request.prefix.unwrap_or_default(), request.limit.unwrap_or(10).min(VALUES_MAX));
-        let table = context.ask(context.search.values_sql(context.times, &request.field, &prefix, limit + 1)).await?;
-        let (texts, counts) =
-            (cast_to(table.column(0), DataType::Utf8View)?, cast_to(table.column(1), DataType::UInt64)?);
-        let values = texts.as_string_view().iter().flatten().zip(counts.as_primitive::<UInt64Type>().values());
-        let values: Vec<_> = values.take(limit).map(|(value, &count)| ValueCount { value, count }).collect();
-        context.respond(ValuesReply { values, more: table.num_rows() > limit })
-    })
+pub async fn values(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    body: Body,
+) -> Result<Response, Failure> {
+    handle(
+        node,
+        tenant,
+        body,
+        async |mut context: SearchContext, request: ValuesRequest| {
+            let (prefix, limit) = (
+                request.prefix.unwrap_or_default(),
+                request.limit.unwrap_or(10).min(VALUES_MAX),
+            );
+            let table = context
+                .ask(
+                    context
+                        .search
+                        .values_sql(context.times, &request.field, &prefix, limit + 1),
+                )
+                .await?;
+            let (texts, counts) = (
+                cast_to(table.column(0), DataType::Utf8View)?,
+                cast_to(table.column(1), DataType::UInt64)?,
+            );
+            let values = texts
+                .as_string_view()
+                .iter()
+                .flatten()
+                .zip(counts.as_primitive::<UInt64Type>().values());
+            let values: Vec<_> = values
+                .take(limit)
+                .map(|(value, &count)| ValueCount { value, count })
+                .collect();
+            context.respond(ValuesReply {
+                values,
+                more: table.num_rows() > limit,
+            })
+        },
+    )
     .await
 }

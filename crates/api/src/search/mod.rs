@@ -1,4 +1,5 @@
-//! `POST /api/v1/search` and the routes below it. Each compiles its query to SQL, and asks that of one snapshot.
+//! `POST /api/v1/search` and the routes below it. Each compiles its query to SQL, and asks that of
+//! one snapshot.
 
 mod context;
 pub mod counts;

@@ -67,7 +67,11 @@ struct RowsReply<'t> {
 }
 
 pub fn about_page(it: &mut Operation) {
-    about::<PageRequest, RowsReply>(it, "A page of the matching rows", json!({ "query": "timeout", "limit": 20 }));
+    about::<PageRequest, RowsReply>(
+        it,
+        "A page of the matching rows",
+        json!({ "query": "timeout", "limit": 20 }),
+    );
 }
 
 pub fn about_tail(it: &mut Operation) {
@@ -75,50 +79,99 @@ pub fn about_tail(it: &mut Operation) {
     about::<TailRequest, RowsReply>(it, summary, json!({ "query": "timeout", "wait_ms": 100 }));
 }
 
-pub async fn page(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut context: SearchContext, request: PageRequest| {
-        let cursor = request.cursor.map(|cursor| cursor.parse()).transpose().map_err(Failure::invalid)?;
-        let (limit, order) = (request.limit.unwrap_or(100), request.order.unwrap_or_default());
-        let (rows, next) = read_page(&mut context, cursor, order, limit).await?;
-        let next = next.map(|next| next.to_string());
-        context.respond(RowsReply { rows: Cells(&StructArray::from(rows)), next, behind: None })
-    })
+pub async fn page(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    body: Body,
+) -> Result<Response, Failure> {
+    handle(
+        node,
+        tenant,
+        body,
+        async |mut context: SearchContext, request: PageRequest| {
+            let cursor = request
+                .cursor
+                .map(|cursor| cursor.parse())
+                .transpose()
+                .map_err(Failure::invalid)?;
+            let (limit, order) = (
+                request.limit.unwrap_or(100),
+                request.order.unwrap_or_default(),
+            );
+            let (rows, next) = read_page(&mut context, cursor, order, limit).await?;
+            let next = next.map(|next| next.to_string());
+            context.respond(RowsReply {
+                rows: Cells(&StructArray::from(rows)),
+                next,
+                behind: None,
+            })
+        },
+    )
     .await
 }
 
-/// A long poll, not a stream: the node keeps nothing, so a tail goes on through any other node, and a slow reader
-/// holds no memory.
-pub async fn tail(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut context: SearchContext, request: TailRequest| {
-        let wait_until = Instant::now() + request.wait();
-        let (mut changes, limit) = (context.catalog.changes(), request.limit.unwrap_or(1000));
-        let mut cursor = match (request.cursor, request.after) {
-            (Some(cursor), _) => cursor.parse().map_err(Failure::invalid)?,
-            (None, Some(after)) => TailCursor { after, within: None },
-            (None, None) => {
-                let current = context.catalog.snapshot(None).await.map_err(QueryError::from)?;
-                TailCursor { after: current.version(), within: None }
-            }
-        };
-        // The cursor would pass the rows that a partial answer left out.
-        context.allow_partial = false;
-        loop {
-            (context.times, context.snapshot, context.arrived_after) = (TimeRange::ALL, None, Some(cursor.after));
-            changes.mark_unchanged();
-            let (rows, within) = read_page(&mut context, cursor.within, Order::Oldest, limit).await?;
-            let finished = context.snapshot.filter(|_| within.is_none());
-            cursor = TailCursor { after: finished.unwrap_or(cursor.after), within };
-            let news = async {
-                sleep(PAUSE).await;
-                changes.changed().await
+/// A long poll, not a stream: the node keeps nothing, so a tail goes on through any other node, and
+/// a slow reader holds no memory.
+pub async fn tail(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    body: Body,
+) -> Result<Response, Failure> {
+    handle(
+        node,
+        tenant,
+        body,
+        async |mut context: SearchContext, request: TailRequest| {
+            let wait_until = Instant::now() + request.wait();
+            let (mut changes, limit) = (context.catalog.changes(), request.limit.unwrap_or(1000));
+            let mut cursor = match (request.cursor, request.after) {
+                (Some(cursor), _) => cursor.parse().map_err(Failure::invalid)?,
+                (None, Some(after)) => TailCursor {
+                    after,
+                    within: None,
+                },
+                (None, None) => {
+                    let current = context
+                        .catalog
+                        .snapshot(None)
+                        .await
+                        .map_err(QueryError::from)?;
+                    TailCursor {
+                        after: current.version(),
+                        within: None,
+                    }
+                }
             };
-            if rows.num_rows() > 0 || !matches!(timeout_at(wait_until, news).await, Ok(Ok(()))) {
-                let (next, behind) = (Some(cursor.to_string()), Some(within.is_some()));
-                context.times = TimeRange::ALL;
-                return context.respond(RowsReply { rows: Cells(&StructArray::from(rows)), next, behind });
+            // The cursor would pass the rows that a partial answer left out.
+            context.allow_partial = false;
+            loop {
+                (context.times, context.snapshot, context.arrived_after) =
+                    (TimeRange::ALL, None, Some(cursor.after));
+                changes.mark_unchanged();
+                let (rows, within) =
+                    read_page(&mut context, cursor.within, Order::Oldest, limit).await?;
+                let finished = context.snapshot.filter(|_| within.is_none());
+                cursor = TailCursor {
+                    after: finished.unwrap_or(cursor.after),
+                    within,
+                };
+                let news = async {
+                    sleep(PAUSE).await;
+                    changes.changed().await
+                };
+                if rows.num_rows() > 0 || !matches!(timeout_at(wait_until, news).await, Ok(Ok(())))
+                {
+                    let (next, behind) = (Some(cursor.to_string()), Some(within.is_some()));
+                    context.times = TimeRange::ALL;
+                    return context.respond(RowsReply {
+                        rows: Cells(&StructArray::from(rows)),
+                        next,
+                        behind,
+                    });
+                }
             }
-        }
-    })
+        },
+    )
     .await
 }
 
@@ -130,16 +183,33 @@ async fn read_page(
     limit: usize,
 ) -> Result<(RecordBatch, Option<Cursor>), Failure> {
     if !(1..=ROWS_MAX).contains(&limit) {
-        return Err(Failure::invalid(format!("`limit` is from 1 to {ROWS_MAX}; follow `next` for more")));
+        return Err(Failure::invalid(format!(
+            "`limit` is from 1 to {ROWS_MAX}; follow `next` for more"
+        )));
     }
     if let Some(cursor) = cursor {
         (context.snapshot, context.times) = (Some(cursor.snapshot), cursor.times);
     }
     let (times, skip) = (context.times, cursor.map_or(0, |cursor| cursor.skip));
-    let found = context.ask(context.search.page_sql(times, order, skip, limit + 1)).await?;
+    let found = context
+        .ask(context.search.page_sql(times, order, skip, limit + 1))
+        .await?;
     let rows = found.slice(0, found.num_rows().min(limit));
-    let next = context.snapshot.filter(|_| found.num_rows() > limit).map(|snapshot| {
-        Cursor { snapshot, times, skip }.after(rows.column(0).as_primitive::<TimestampNanosecondType>().values(), order)
-    });
+    let next = context
+        .snapshot
+        .filter(|_| found.num_rows() > limit)
+        .map(|snapshot| {
+            Cursor {
+                snapshot,
+                times,
+                skip,
+            }
+            .after(
+                rows.column(0)
+                    .as_primitive::<TimestampNanosecondType>()
+                    .values(),
+                order,
+            )
+        });
     Ok((rows, next))
 }

@@ -1,5 +1,5 @@
-//! The answers that look at every field, and so at only some of the rows: which fields there are, and what is
-//! different about a stretch of time. Both say when they sampled.
+//! The answers that look at every field, and so at only some of the rows: which fields there are,
+//! and what is different about a stretch of time. Both say when they sampled.
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, RecordBatch},
@@ -18,11 +18,13 @@ use super::{
 };
 use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
 
-/// A key that one row in 200 has is then missed less than once in 100 times, if such rows come at random.
+/// A key that one row in 200 has is then missed less than once in 100 times, if such rows come at
+/// random.
 const FIELDS_ROWS: usize = 1000;
 /// Of the selection, and as many of the baseline.
 const DIFFERENCE_ROWS: u64 = 5000;
-/// Rows that are drawn lie up to 50 apart. Neighbours share a trace or a host, which would pass for a difference.
+/// Rows that are drawn lie up to 50 apart. Neighbours share a trace or a host, which would pass for
+/// a difference.
 const SHARE_MIN: f64 = 0.02;
 /// Each slice of a range is one query.
 const SLICES_MAX: usize = 12;
@@ -36,7 +38,8 @@ impl Particulars for FieldsRequest {}
 
 #[derive(Deserialize, JsonSchema)]
 struct DifferenceRequest {
-    /// With `around_to`, the range of the baseline. The default reaches three times the selection to each side.
+    /// With `around_to`, the range of the baseline. The default reaches three times the selection
+    /// to each side.
     around_from: Option<String>,
     around_to: Option<String>,
 }
@@ -78,53 +81,111 @@ pub fn about_difference(it: &mut Operation) {
     about::<DifferenceRequest, DifferenceReply>(it, summary, json!({ "from": "now-5m" }));
 }
 
-pub async fn fields(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut context: SearchContext, FieldsRequest {}| {
-        let found = context.ask(context.search.sample_sql(context.times, 1.0, FIELDS_ROWS + 1)).await?;
-        let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
-        let (fields, sampled) = (sample.tally(context.search.signal()).summaries(), found.num_rows() > FIELDS_ROWS);
-        context.respond(FieldsReply { fields, rows: sample.rows, sampled })
-    })
+pub async fn fields(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    body: Body,
+) -> Result<Response, Failure> {
+    handle(
+        node,
+        tenant,
+        body,
+        async |mut context: SearchContext, FieldsRequest {}| {
+            let found = context
+                .ask(
+                    context
+                        .search
+                        .sample_sql(context.times, 1.0, FIELDS_ROWS + 1),
+                )
+                .await?;
+            let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
+            let (fields, sampled) = (
+                sample.tally(context.search.signal()).summaries(),
+                found.num_rows() > FIELDS_ROWS,
+            );
+            context.respond(FieldsReply {
+                fields,
+                rows: sample.rows,
+                sampled,
+            })
+        },
+    )
     .await
 }
 
-pub async fn difference(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
-    handle(node, tenant, body, async |mut context: SearchContext, request: DifferenceRequest| {
-        context.end_now_unless_told();
-        let (selected, signal) = (context.times, context.search.signal());
-        let reach = (selected.max - selected.min + 1).saturating_mul(REACH_DEFAULT);
-        let around = TimeRange { min: (selected.min - reach).max(0), max: selected.max.saturating_add(reach) };
-        let around = context.other_range(&request.around_from, &request.around_to, around)?;
-        let sides = [TimeRange::until(selected.min - 1), TimeRange::since(selected.max + 1)];
+pub async fn difference(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    body: Body,
+) -> Result<Response, Failure> {
+    handle(
+        node,
+        tenant,
+        body,
+        async |mut context: SearchContext, request: DifferenceRequest| {
+            context.end_now_unless_told();
+            let (selected, signal) = (context.times, context.search.signal());
+            let reach = (selected.max - selected.min + 1).saturating_mul(REACH_DEFAULT);
+            let around = TimeRange {
+                min: (selected.min - reach).max(0),
+                max: selected.max.saturating_add(reach),
+            };
+            let around = context.other_range(&request.around_from, &request.around_to, around)?;
+            let sides = [
+                TimeRange::until(selected.min - 1),
+                TimeRange::since(selected.max + 1),
+            ];
 
-        let (selection, selection_total) = draw(&mut context, &[selected]).await?;
-        let (baseline, baseline_total) = draw(&mut context, &sides.map(|side| side.intersection(around))).await?;
-        context.respond(DifferenceReply {
-            differences: selection.tally(signal).differences(&baseline.tally(signal)),
-            selection: Coverage { total: selection_total, rows: selection.rows },
-            baseline: Coverage { total: baseline_total, rows: baseline.rows },
-            sampled: ((selection.rows + baseline.rows) as u64) < selection_total + baseline_total,
-        })
-    })
+            let (selection, selection_total) = draw(&mut context, &[selected]).await?;
+            let (baseline, baseline_total) =
+                draw(&mut context, &sides.map(|side| side.intersection(around))).await?;
+            context.respond(DifferenceReply {
+                differences: selection.tally(signal).differences(&baseline.tally(signal)),
+                selection: Coverage {
+                    total: selection_total,
+                    rows: selection.rows,
+                },
+                baseline: Coverage {
+                    total: baseline_total,
+                    rows: baseline.rows,
+                },
+                sampled: ((selection.rows + baseline.rows) as u64)
+                    < selection_total + baseline_total,
+            })
+        },
+    )
     .await
 }
 
-/// Rows from each slice of time, in proportion to how many it has, and the number of all rows. Only the end of a large
-/// slice is drawn from, which bounds the rows that are read.
+/// Rows from each slice of time, in proportion to how many it has, and the number of all rows. Only
+/// the end of a large slice is drawn from, which bounds the rows that are read.
 async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<(Sample, u64), Failure> {
     let mut slices = Vec::new();
     for &times in ranges.iter().filter(|times| !times.is_empty()) {
         let steps = Steps::covering(times, SLICES_MAX);
         for (start, counts) in count_by_step(context, times, steps).await? {
-            slices.push((TimeRange::window(start, steps.length).intersection(times), counts.values().sum::<u64>()));
+            slices.push((
+                TimeRange::window(start, steps.length).intersection(times),
+                counts.values().sum::<u64>(),
+            ));
         }
     }
     let total = slices.iter().map(|(_, count)| count).sum();
     let share = (DIFFERENCE_ROWS as f64 / total as f64).max(SHARE_MIN);
-    let statements = slices.into_iter().filter(|&(_, count)| count > 0).map(|(times, count)| {
-        context.search.sample_sql(times, share, (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize)
-    });
-    Ok((Sample::of(&context.ask_all(statements.collect()).await?)?, total))
+    let statements = slices
+        .into_iter()
+        .filter(|&(_, count)| count > 0)
+        .map(|(times, count)| {
+            context.search.sample_sql(
+                times,
+                share,
+                (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize,
+            )
+        });
+    Ok((
+        Sample::of(&context.ask_all(statements.collect()).await?)?,
+        total,
+    ))
 }
 
 /// Rows, as the texts that a [`Tally`] borrows.
@@ -136,14 +197,24 @@ struct Sample {
 
 impl Sample {
     fn of(tables: &[RecordBatch]) -> Result<Self, Failure> {
-        let mut sample = Self { rows: 0, columns: Vec::new(), maps: Vec::new() };
+        let mut sample = Self {
+            rows: 0,
+            columns: Vec::new(),
+            maps: Vec::new(),
+        };
         for table in tables {
             sample.rows += table.num_rows();
             for (field, column) in table.schema_ref().fields().iter().zip(table.columns()) {
                 match field.name().as_str() {
-                    "attributes" => sample.maps.push((Source::Attributes, keys_and_values(column.as_map())?)),
-                    "resource" => sample.maps.push((Source::Resource, keys_and_values(column.as_map())?)),
-                    name => sample.columns.push((name.to_owned(), cast_to(column, DataType::Utf8View)?)),
+                    "attributes" => sample
+                        .maps
+                        .push((Source::Attributes, keys_and_values(column.as_map())?)),
+                    "resource" => sample
+                        .maps
+                        .push((Source::Resource, keys_and_values(column.as_map())?)),
+                    name => sample
+                        .columns
+                        .push((name.to_owned(), cast_to(column, DataType::Utf8View)?)),
                 }
             }
         }
@@ -153,11 +224,17 @@ impl Sample {
     fn tally(&self, signal: Signal) -> Tally<'_> {
         let mut tally = Tally::new(signal, self.rows);
         for (name, values) in &self.columns {
-            values.as_string_view().iter().flatten().for_each(|value| tally.add(Source::Column, name, value));
+            values
+                .as_string_view()
+                .iter()
+                .flatten()
+                .for_each(|value| tally.add(Source::Column, name, value));
         }
         for (source, [keys, values]) in &self.maps {
             let entries = keys.as_string_view().iter().zip(values.as_string_view());
-            entries.filter_map(|(key, value)| key.zip(value)).for_each(|(key, value)| tally.add(*source, key, value));
+            entries
+                .filter_map(|(key, value)| key.zip(value))
+                .for_each(|(key, value)| tally.add(*source, key, value));
         }
         tally
     }

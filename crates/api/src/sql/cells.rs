@@ -1,13 +1,17 @@
 //! Arrow values as JSON.
 //!
-//! Integers and decimals are exact numbers; NaN and the infinities are text; times are RFC 3339 in UTC with nine
-//! decimals; bytes are base64; lists are arrays; maps and structs are objects; anything else is text as SQL shows it.
+//! Integers and decimals are exact numbers; NaN and the infinities are text; times are RFC 3339 in
+//! UTC with nine decimals; bytes are base64; lists are arrays; maps and structs are objects;
+//! anything else is text as SQL shows it.
 
 use arrow::{
-    array::{Array, AsArray, RecordBatch, downcast_dictionary_array, downcast_integer_array, downcast_run_array},
+    array::{
+        Array, AsArray, RecordBatch, downcast_dictionary_array, downcast_integer_array,
+        downcast_run_array,
+    },
     datatypes::{
-        DataType, Float16Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType, TimestampMillisecondType,
-        TimestampNanosecondType, TimestampSecondType,
+        DataType, Float16Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType,
+        TimestampMillisecondType, TimestampNanosecondType, TimestampSecondType,
     },
     util::display::array_value_to_string,
 };
@@ -51,8 +55,9 @@ pub struct Rows<'t>(pub &'t [RecordBatch]);
 impl Serialize for Rows<'_> {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         out.collect_seq(self.0.iter().flat_map(|batch| {
-            (0..batch.num_rows())
-                .map(move |row| Seq(move || batch.columns().iter().map(move |column| Cell(column, row))))
+            (0..batch.num_rows()).map(move |row| {
+                Seq(move || batch.columns().iter().map(move |column| Cell(column, row)))
+            })
         }))
     }
 }
@@ -122,7 +127,10 @@ impl Serialize for Cell<'_> {
     }
 }
 
-fn float<S: Serializer>(number: impl Into<f64> + Serialize + Copy, out: S) -> Result<S::Ok, S::Error> {
+fn float<S: Serializer>(
+    number: impl Into<f64> + Serialize + Copy,
+    out: S,
+) -> Result<S::Ok, S::Error> {
     if number.into().is_finite() {
         number.serialize(out)
     } else {
@@ -135,7 +143,9 @@ fn decimal<S: Serializer>(digits: String, out: S) -> Result<S::Ok, S::Error> {
     if digits.bytes().all(|digit| digit == b'0') {
         return out.serialize_u8(0);
     }
-    RawValue::from_string(digits).map_err(S::Error::custom)?.serialize(out)
+    RawValue::from_string(digits)
+        .map_err(S::Error::custom)?
+        .serialize(out)
 }
 
 fn base64<S: Serializer>(bytes: &[u8], out: S) -> Result<S::Ok, S::Error> {
@@ -144,10 +154,18 @@ fn base64<S: Serializer>(bytes: &[u8], out: S) -> Result<S::Ok, S::Error> {
 
 fn timestamp(array: &dyn Array, row: usize, unit: TimeUnit) -> Option<DateTime<chrono::Utc>> {
     let time = match unit {
-        TimeUnit::Second => array.as_primitive::<TimestampSecondType>().value_as_datetime(row),
-        TimeUnit::Millisecond => array.as_primitive::<TimestampMillisecondType>().value_as_datetime(row),
-        TimeUnit::Microsecond => array.as_primitive::<TimestampMicrosecondType>().value_as_datetime(row),
-        TimeUnit::Nanosecond => array.as_primitive::<TimestampNanosecondType>().value_as_datetime(row),
+        TimeUnit::Second => array
+            .as_primitive::<TimestampSecondType>()
+            .value_as_datetime(row),
+        TimeUnit::Millisecond => array
+            .as_primitive::<TimestampMillisecondType>()
+            .value_as_datetime(row),
+        TimeUnit::Microsecond => array
+            .as_primitive::<TimestampMicrosecondType>()
+            .value_as_datetime(row),
+        TimeUnit::Nanosecond => array
+            .as_primitive::<TimestampNanosecondType>()
+            .value_as_datetime(row),
     };
     time.map(|time| time.and_utc())
 }
@@ -182,36 +200,78 @@ mod tests {
     #[test]
     fn scalars() {
         check(NullArray::new(1), "null", "[null]");
-        check(BooleanArray::from(vec![Some(true), None]), "boolean", "[true,null]");
-        check(UInt64Array::from(vec![u64::MAX]), "integer", "[18446744073709551615]");
+        check(
+            BooleanArray::from(vec![Some(true), None]),
+            "boolean",
+            "[true,null]",
+        );
+        check(
+            UInt64Array::from(vec![u64::MAX]),
+            "integer",
+            "[18446744073709551615]",
+        );
         check(Float32Array::from(vec![0.1]), "float", "[0.1]");
-        check(Float64Array::from(vec![1.0, f64::NAN, f64::NEG_INFINITY]), "float", r#"[1.0,"NaN","-Infinity"]"#);
-        let decimals = |scale| Decimal128Array::from(vec![-5, 0]).with_precision_and_scale(30, scale).unwrap();
+        check(
+            Float64Array::from(vec![1.0, f64::NAN, f64::NEG_INFINITY]),
+            "float",
+            r#"[1.0,"NaN","-Infinity"]"#,
+        );
+        let decimals = |scale| {
+            Decimal128Array::from(vec![-5, 0])
+                .with_precision_and_scale(30, scale)
+                .unwrap()
+        };
         check(decimals(2), "decimal", "[-0.05,0.00]");
         check(decimals(-2), "decimal", "[-500,0]");
         check(StringViewArray::from(vec!["a\"\n"]), "text", r#"["a\"\n"]"#);
         check(LargeStringArray::from(vec!["a"]), "text", r#"["a"]"#);
         check(BinaryArray::from(vec![&b"hi"[..]]), "binary", r#"["aGk="]"#);
         check(Date32Array::from(vec![1]), "date", r#"["1970-01-02"]"#);
-        check(DurationSecondArray::from(vec![90]), "interval", r#"["PT90S"]"#);
+        check(
+            DurationSecondArray::from(vec![90]),
+            "interval",
+            r#"["PT90S"]"#,
+        );
     }
 
     #[test]
     fn times_are_utc_with_nine_decimals() {
-        check(TimestampNanosecondArray::from(vec![-1]), "timestamp", r#"["1969-12-31T23:59:59.999999999Z"]"#);
+        check(
+            TimestampNanosecondArray::from(vec![-1]),
+            "timestamp",
+            r#"["1969-12-31T23:59:59.999999999Z"]"#,
+        );
         let elsewhere = TimestampSecondArray::from(vec![60]).with_timezone("+02:00");
-        check(elsewhere, "timestamp", r#"["1970-01-01T00:01:00.000000000Z"]"#);
+        check(
+            elsewhere,
+            "timestamp",
+            r#"["1970-01-01T00:01:00.000000000Z"]"#,
+        );
     }
 
     #[test]
     fn containers() {
-        check(DictionaryArray::<Int8Type>::from_iter([Some("a"), None, Some("a")]), "text", r#"["a",null,"a"]"#);
-        check(RunArray::<Int32Type>::from_iter(["a", "a", "b"]).slice(1, 2), "text", r#"["a","b"]"#);
-        let lists = ListArray::from_iter_primitive::<Int32Type, _, _>([Some(vec![Some(1), None]), None]);
+        check(
+            DictionaryArray::<Int8Type>::from_iter([Some("a"), None, Some("a")]),
+            "text",
+            r#"["a",null,"a"]"#,
+        );
+        check(
+            RunArray::<Int32Type>::from_iter(["a", "a", "b"]).slice(1, 2),
+            "text",
+            r#"["a","b"]"#,
+        );
+        let lists =
+            ListArray::from_iter_primitive::<Int32Type, _, _>([Some(vec![Some(1), None]), None]);
         check(lists, "list", "[[1,null],null]");
         let numbers: ArrayRef = Arc::new(Int64Array::from(vec![1, 2]));
-        let maps = MapArray::new_from_strings(["a", "b"].into_iter(), &numbers, &[0, 0, 2]).unwrap();
+        let maps =
+            MapArray::new_from_strings(["a", "b"].into_iter(), &numbers, &[0, 0, 2]).unwrap();
         check(maps, "map", r#"[{},{"a":1,"b":2}]"#);
-        check(StructArray::try_from(vec![("n", numbers)]).unwrap(), "struct", r#"[{"n":1},{"n":2}]"#);
+        check(
+            StructArray::try_from(vec![("n", numbers)]).unwrap(),
+            "struct",
+            r#"[{"n":1},{"n":2}]"#,
+        );
     }
 }

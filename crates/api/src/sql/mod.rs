@@ -18,8 +18,8 @@ struct Request {
     sql: String,
     /// The default is 30 seconds. The store's --query-timeout-max caps it.
     timeout_ms: Option<u64>,
-    /// Answer without the files that the bucket cannot deliver, and say so, rather than fail. A query that is only slow
-    /// still fails at its deadline.
+    /// Answer without the files that the bucket cannot deliver, and say so, rather than fail. A
+    /// query that is only slow still fails at its deadline.
     allow_partial: Option<bool>,
     /// Reads the `snapshot` of an earlier answer again.
     #[schemars(with = "Option<u64>")]
@@ -68,10 +68,16 @@ struct Coverage {
 
 pub fn about(it: &mut Operation) {
     let example = json!({ "sql": "SELECT service, count(*) FROM logs WHERE has_token(body, 'timeout') GROUP BY 1" });
-    it.summary("Runs SQL on the tables `logs` and `spans`").takes::<Request>(example).gives::<SqlReply>();
+    it.summary("Runs SQL on the tables `logs` and `spans`")
+        .takes::<Request>(example)
+        .gives::<SqlReply>();
 }
 
-pub async fn run(State(node): State<Node>, Caller(tenant): Caller, body: Body) -> Result<Response, Failure> {
+pub async fn run(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    body: Body,
+) -> Result<Response, Failure> {
     let request: Request = read_json(body).await?;
     let request = SqlRequest {
         sql: request.sql,
@@ -90,7 +96,10 @@ fn reply(answer: &Answer<Table>) -> SqlReply<'_> {
     let fields = answer.value.schema.fields();
     SqlReply {
         columns: fields.iter().map(|field| field.name().as_str()).collect(),
-        types: fields.iter().map(|field| cells::type_name(field.data_type())).collect(),
+        types: fields
+            .iter()
+            .map(|field| cells::type_name(field.data_type()))
+            .collect(),
         rows: cells::Rows(&answer.value.batches),
         snapshot: answer.snapshot,
         partial: answer.partial,
@@ -101,8 +110,19 @@ fn reply(answer: &Answer<Table>) -> SqlReply<'_> {
 
 impl From<&Stats> for Costs {
     fn from(stats: &Stats) -> Self {
-        let Stats { elapsed, files_total, files_read, bytes_total, bytes_read, requests, coverage } = *stats;
-        let coverage = coverage.map(|it| Coverage { rows_searched: it.rows_searched, rows_left: it.rows_left });
+        let Stats {
+            elapsed,
+            files_total,
+            files_read,
+            bytes_total,
+            bytes_read,
+            requests,
+            coverage,
+        } = *stats;
+        let coverage = coverage.map(|it| Coverage {
+            rows_searched: it.rows_searched,
+            rows_left: it.rows_left,
+        });
         Self {
             elapsed_ms: elapsed.as_millis() as u64,
             files_total,

@@ -24,11 +24,19 @@ impl Catalog {
         let (link, released) = (self.link.clone(), self.stop.child_token());
         let id = link.around.host.random();
         let request = Request::Claim { id, entries };
-        let Ok(Reply::Done(true)) = link.call(&request, TIMEOUT).await else { return None };
+        let Ok(Reply::Done(true)) = link.call(&request, TIMEOUT).await else {
+            return None;
+        };
 
-        let claim = Claim { _release_on_drop: released.clone().drop_guard() };
+        let claim = Claim {
+            _release_on_drop: released.clone().drop_guard(),
+        };
         self.link.around.host.spawn(Box::pin(async move {
-            while released.run_until_cancelled(sleep(CLAIM_LIFETIME / 4)).await.is_some() {
+            while released
+                .run_until_cancelled(sleep(CLAIM_LIFETIME / 4))
+                .await
+                .is_some()
+            {
                 link.call(&request, TIMEOUT).await.ok();
             }
             link.call(&Request::Release { id }, TIMEOUT).await.ok();

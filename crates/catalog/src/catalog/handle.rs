@@ -36,15 +36,27 @@ pub struct Clock {
 }
 
 impl Catalog {
-    /// Joins the store's cluster, creating it if need be, and returns before a leader is found. `cancel` does what
-    /// [`Catalog::shutdown`] does, so writers must have drained by then.
+    /// Joins the store's cluster, creating it if need be, and returns before a leader is found.
+    /// `cancel` does what [`Catalog::shutdown`] does, so writers must have drained by then.
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
-        let bucket = Arc::new(StoreBucket { store, id_filter_bytes: config.id_filter_bytes });
-        let ClusterManifest { secret, settings, .. } = ClusterManifest::load(&*bucket, config.new_store).await?;
-        // The catalog keeps its connections to itself, so that no commit waits on one that a query opened.
+        let bucket = Arc::new(StoreBucket {
+            store,
+            id_filter_bytes: config.id_filter_bytes,
+        });
+        let ClusterManifest {
+            secret, settings, ..
+        } = ClusterManifest::load(&*bucket, config.new_store).await?;
+        // The catalog keeps its connections to itself, so that no commit waits on one that a query
+        // opened.
         let (peers, own_peers) = (Peers::new(&secret), Peers::new(&secret));
         let host = Arc::new(Process::new(own_peers));
-        let around = Surroundings { host, bucket, replica: Arc::default(), config: Arc::new(config), settings };
+        let around = Surroundings {
+            host,
+            bucket,
+            replica: Arc::default(),
+            config: Arc::new(config),
+            settings,
+        };
         Ok(Self::start_in(around, peers, &cancel))
     }
 
@@ -58,10 +70,24 @@ impl Catalog {
 
     pub(crate) fn start_in(around: Surroundings, peers: Peers, cancel: &CancellationToken) -> Self {
         let (host, link) = (around.host.clone(), Arc::new(Link::new(around)));
-        let catalog = Self { link, peers, stop: cancel.child_token(), stopped: CancellationToken::new() };
+        let catalog = Self {
+            link,
+            peers,
+            stop: cancel.child_token(),
+            stopped: CancellationToken::new(),
+        };
         let Self { link, stop, .. } = catalog.clone();
-        host.spawn(Box::pin(async move { stop.run_until_cancelled(node::follow(&link)).await.unwrap_or_default() }));
-        let Self { link, stop, stopped, .. } = catalog.clone();
+        host.spawn(Box::pin(async move {
+            stop.run_until_cancelled(node::follow(&link))
+                .await
+                .unwrap_or_default()
+        }));
+        let Self {
+            link,
+            stop,
+            stopped,
+            ..
+        } = catalog.clone();
         host.spawn(Box::pin(async move {
             let _on_exit = stopped.drop_guard();
             node::stand_by(link, stop).await;
@@ -69,7 +95,8 @@ impl Catalog {
         catalog
     }
 
-    /// Leaves the cluster. A leader hands over first, which takes under two seconds whatever the bucket does.
+    /// Leaves the cluster. A leader hands over first, which takes under two seconds whatever the
+    /// bucket does.
     pub async fn shutdown(&self) {
         self.stop.cancel();
         self.stopped.cancelled().await;
@@ -85,46 +112,96 @@ impl Catalog {
         system::routes(self.link.clone())
     }
 
-    /// Whether the node has found a leader and, if it holds the files, has loaded them. Once true, it stays so.
+    /// Whether the node has found a leader and, if it holds the files, has loaded them. Once true,
+    /// it stays so.
     pub fn is_ready(&self) -> bool {
         self.link.contact.read(|contact| self.suffices(contact))
     }
 
     pub async fn ready(&self) {
-        self.link.contact.wait_until(|contact| self.suffices(contact)).await;
+        self.link
+            .contact
+            .wait_until(|contact| self.suffices(contact))
+            .await;
     }
 
     fn suffices(&self, contact: &Contact) -> bool {
-        if self.link.holds_files() { contact.confirmed.is_some() } else { contact.latest.is_some() }
+        if self.link.holds_files() {
+            contact.confirmed.is_some()
+        } else {
+            contact.latest.is_some()
+        }
     }
 
     /// The store's own, whatever this node was started with.
     pub fn settings(&self) -> Settings {
         let created = self.link.around.settings;
-        Settings { retention: self.latest().map_or(created.retention, |heard| heard.heartbeat.retention), ..created }
+        Settings {
+            retention: self
+                .latest()
+                .map_or(created.retention, |heard| heard.heartbeat.retention),
+            ..created
+        }
     }
 
     pub fn clock(&self) -> Result<Clock> {
-        let Heard { heartbeat, answered, .. } = self.latest()?;
-        let now = heartbeat.now.saturating_add(nanos(self.link.around.host.since(answered)));
-        Ok(Clock { now, oldest_accepted: now.saturating_sub(nanos(heartbeat.retention)).max(heartbeat.expired_before) })
+        let Heard {
+            heartbeat,
+            answered,
+            ..
+        } = self.latest()?;
+        let now = heartbeat
+            .now
+            .saturating_add(nanos(self.link.around.host.since(answered)));
+        Ok(Clock {
+            now,
+            oldest_accepted: now
+                .saturating_sub(nanos(heartbeat.retention))
+                .max(heartbeat.expired_before),
+        })
     }
 
-    /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current one is the last
-    /// that it confirmed, marked as stale. Past the stale limit it waits for the leader, unless that is an outage by now.
+    /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current
+    /// one is the last that it confirmed, marked as stale. Past the stale limit it waits for the
+    /// leader, unless that is an outage by now.
     pub async fn snapshot(&self, at: Option<Version>) -> Result<Snapshot> {
-        node::snapshot(&self.link, Wanted { at, ..Wanted::default() }, &self.stop).await
+        node::snapshot(
+            &self.link,
+            Wanted {
+                at,
+                ..Wanted::default()
+            },
+            &self.stop,
+        )
+        .await
     }
 
     /// The current snapshot. Where [`Catalog::snapshot`] would be stale, this waits.
     pub async fn fresh_snapshot(&self) -> Result<Snapshot> {
-        node::snapshot(&self.link, Wanted { never_stale: true, ..Wanted::default() }, &self.stop).await
+        node::snapshot(
+            &self.link,
+            Wanted {
+                never_stale: true,
+                ..Wanted::default()
+            },
+            &self.stop,
+        )
+        .await
     }
 
-    /// As [`Catalog::snapshot`], but with only the rows that were stored after the version `after`, in the files that
-    /// they arrived in. Those last as long as `after` itself can be read.
+    /// As [`Catalog::snapshot`], but with only the rows that were stored after the version `after`,
+    /// in the files that they arrived in. Those last as long as `after` itself can be read.
     pub async fn arrivals(&self, after: Version, at: Option<Version>) -> Result<Snapshot> {
-        node::snapshot(&self.link, Wanted { at, after: Some(after), never_stale: false }, &self.stop).await
+        node::snapshot(
+            &self.link,
+            Wanted {
+                at,
+                after: Some(after),
+                never_stale: false,
+            },
+            &self.stop,
+        )
+        .await
     }
 
     /// Changes whenever this node learns of a newer version's files.
@@ -133,7 +210,10 @@ impl Catalog {
     }
 
     pub(super) fn latest(&self) -> Result<Heard> {
-        self.link.contact.read(|contact| contact.latest).ok_or_else(|| CatalogError::unavailable("no leader found yet"))
+        self.link
+            .contact
+            .read(|contact| contact.latest)
+            .ok_or_else(|| CatalogError::unavailable("no leader found yet"))
     }
 }
 

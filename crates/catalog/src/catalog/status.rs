@@ -16,7 +16,8 @@ use crate::{
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// If the leader cannot be asked, it and the other nodes are left out, and the numbers are the last that were heard.
+/// If the leader cannot be asked, it and the other nodes are left out, and the numbers are the last
+/// that were heard.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
     /// Its advertised address.
@@ -32,16 +33,30 @@ impl Catalog {
     /// How long ago this node last knew itself to be current. About a second while all is well.
     pub fn snapshot_age(&self) -> Option<Duration> {
         let link = &self.link;
-        let heard = link.contact.read(|contact| if link.holds_files() { contact.confirmed } else { contact.latest })?;
+        let heard = link.contact.read(|contact| {
+            if link.holds_files() {
+                contact.confirmed
+            } else {
+                contact.latest
+            }
+        })?;
         Some(link.around.host.since(heard.answered))
     }
 
     pub async fn totals_of(&self, tenant: &Tenant) -> Result<Totals> {
         if self.link.holds_files() {
             // Whoever asks for the status wants to hear of trouble, not to wait it out.
-            return Ok(within(2 * TIMEOUT, "asking the leader", self.snapshot(None)).await?.totals(tenant));
+            return Ok(
+                within(2 * TIMEOUT, "asking the leader", self.snapshot(None))
+                    .await?
+                    .totals(tenant),
+            );
         }
-        match self.link.call(&Request::Totals(tenant.clone()), TIMEOUT).await? {
+        match self
+            .link
+            .call(&Request::Totals(tenant.clone()), TIMEOUT)
+            .await?
+        {
             Reply::Totals(totals) => Ok(totals),
             _ => Err(Link::misunderstood()),
         }
@@ -49,7 +64,16 @@ impl Catalog {
 
     /// Those that the leader has heard from in the last few seconds.
     pub async fn nodes(&self) -> Result<Vec<Node>> {
-        match self.link.call(&Request::Status { with_backlog: false }, TIMEOUT).await? {
+        match self
+            .link
+            .call(
+                &Request::Status {
+                    with_backlog: false,
+                },
+                TIMEOUT,
+            )
+            .await?
+        {
             Reply::Status { nodes, .. } => Ok(nodes),
             _ => Err(Link::misunderstood()),
         }
@@ -57,21 +81,45 @@ impl Catalog {
 
     pub async fn status(&self) -> Status {
         let (link, around) = (&self.link, &self.link.around);
-        let mut status = Status { nodes: vec![link.node()], ..Status::default() };
+        let mut status = Status {
+            nodes: vec![link.node()],
+            ..Status::default()
+        };
         let asked = around.host.now();
-        let reply = link.call(&Request::Status { with_backlog: !link.holds_files() }, TIMEOUT).await;
-        if let Ok(Reply::Status { heartbeat, leader, nodes, backlog, claimed }) = reply {
+        let reply = link
+            .call(
+                &Request::Status {
+                    with_backlog: !link.holds_files(),
+                },
+                TIMEOUT,
+            )
+            .await;
+        if let Ok(Reply::Status {
+            heartbeat,
+            leader,
+            nodes,
+            backlog,
+            claimed,
+        }) = reply
+        {
             link.hear(heartbeat, asked);
             // A merge may be under way that the policy would no longer start.
-            (status.leader, status.nodes, status.backlog) = (Some(leader), nodes, backlog.unwrap_or(0).max(claimed));
+            (status.leader, status.nodes, status.backlog) =
+                (Some(leader), nodes, backlog.unwrap_or(0).max(claimed));
         }
-        let (Ok(heard), Ok(clock)) = (self.latest(), self.clock()) else { return status };
+        let (Ok(heard), Ok(clock)) = (self.latest(), self.clock()) else {
+            return status;
+        };
         (status.version, status.totals) = (heard.heartbeat.version, heard.heartbeat.totals);
         if link.holds_files() {
             let caught_up = timeout(TIMEOUT, around.replica.reached(status.version)).await;
             let state = caught_up.ok().or_else(|| around.replica.get());
             let planned = state.map_or(0, |state| {
-                (around.config.backlog)(&state.snapshot(), clock.now, least_merge_memory(&status.nodes))
+                (around.config.backlog)(
+                    &state.snapshot(),
+                    clock.now,
+                    least_merge_memory(&status.nodes),
+                )
             });
             status.backlog = status.backlog.max(planned);
         }

@@ -1,21 +1,33 @@
 //! The catalog on the real SlateDB, with real HTTP between nodes. Faults are the simulation's job.
-#![expect(clippy::disallowed_methods, reason = "these tests run in the real world")]
+#![expect(
+    clippy::disallowed_methods,
+    reason = "these tests run in the real world"
+)]
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
 use object_store::ObjectStoreExt;
-use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, Part, Receipt, RequestId, Signal, Tenant, TimeRange, Version};
+use stratum_model::{
+    DAY, Entry, HOUR, Kind, Nanos, Part, Receipt, RequestId, Signal, Tenant, TimeRange, Version,
+};
 use stratum_store::Store;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Catalog, CatalogError, CommitOutcome, Config, Settings, Snapshot, SwapOutcome, Totals};
+use crate::{
+    Catalog, CatalogError, CommitOutcome, Config, Settings, Snapshot, SwapOutcome, Totals,
+};
 
 async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let config = Config { advertise: listener.local_addr().unwrap().to_string(), ..config };
-    let catalog = Catalog::start(store.clone(), config, CancellationToken::new()).await.unwrap();
+    let config = Config {
+        advertise: listener.local_addr().unwrap().to_string(),
+        ..config
+    };
+    let catalog = Catalog::start(store.clone(), config, CancellationToken::new())
+        .await
+        .unwrap();
     tokio::spawn(catalog.peers().serve(listener, catalog.peer_routes()));
     catalog.ready().await;
     catalog
@@ -37,15 +49,27 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
 }
 
 fn request(number: u8) -> Receipt {
-    RequestId { newest: None, hash: [number; 16] }.into()
+    RequestId {
+        newest: None,
+        hash: [number; 16],
+    }
+    .into()
 }
 
 async fn commit(catalog: &Catalog, entry: &Entry, requests: &[u8]) -> CommitOutcome {
-    catalog.commit(entry.clone(), requests.iter().copied().map(request).collect()).await.unwrap()
+    catalog
+        .commit(
+            entry.clone(),
+            requests.iter().copied().map(request).collect(),
+        )
+        .await
+        .unwrap()
 }
 
 fn listed(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
-    snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL).collect()
+    snapshot
+        .entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL)
+        .collect()
 }
 
 async fn live(catalog: &Catalog) -> Vec<Arc<Entry>> {
@@ -58,7 +82,9 @@ async fn eventually(holds: impl AsyncFn() -> bool) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    tokio::time::timeout(Duration::from_hours(1), wait).await.expect("it never came true");
+    tokio::time::timeout(Duration::from_hours(1), wait)
+        .await
+        .expect("it never came true");
 }
 
 #[tokio::test]
@@ -68,14 +94,32 @@ async fn a_request_is_stored_once_and_an_operation_has_one_outcome() {
     let outcome = commit(&catalog, &first, &[1, 2]).await;
     assert!(matches!(outcome, CommitOutcome::Committed(_)));
     assert_eq!(commit(&catalog, &first, &[1, 2]).await, outcome);
-    assert_eq!(commit(&catalog, &second, &[2, 3, 1]).await, CommitOutcome::AlreadyStored(vec![request(2), request(1)]));
+    assert_eq!(
+        commit(&catalog, &second, &[2, 3, 1]).await,
+        CommitOutcome::AlreadyStored(vec![request(2), request(1)])
+    );
 
     let racers: Vec<_> = (0..20).map(|_| entry(&catalog, 0)).collect();
     let outcomes = join_all(racers.iter().map(|entry| commit(&catalog, entry, &[3]))).await;
-    assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, CommitOutcome::Committed(_))).count(), 1);
-    assert_eq!(catalog.status().await.totals, Totals { files: 2, bytes: 200, rows: 20 });
+    assert_eq!(
+        outcomes
+            .iter()
+            .filter(|outcome| matches!(outcome, CommitOutcome::Committed(_)))
+            .count(),
+        1
+    );
+    assert_eq!(
+        catalog.status().await.totals,
+        Totals {
+            files: 2,
+            bytes: 200,
+            rows: 20
+        }
+    );
 
-    let repeated = catalog.commit(entry(&catalog, 0), vec![request(9); 2]).await;
+    let repeated = catalog
+        .commit(entry(&catalog, 0), vec![request(9); 2])
+        .await;
     assert!(matches!(repeated, Err(CatalogError::Invalid(_))));
 }
 
@@ -84,9 +128,20 @@ async fn a_swap_needs_every_input_live_and_equal() {
     let catalog = Catalog::for_tests(Store::in_memory()).await;
     commit(&catalog, &entry(&catalog, 0), &[]).await;
     let before = live(&catalog).await;
-    let redescribed = Entry { merges: 1, ..Entry::clone(&before[0]) };
-    assert_eq!(catalog.swap(before.clone(), vec![redescribed.clone()]).await, Ok(SwapOutcome::Swapped));
-    assert_eq!(catalog.swap(before.clone(), vec![entry(&catalog, 0)]).await, Ok(SwapOutcome::InputsGone));
+    let redescribed = Entry {
+        merges: 1,
+        ..Entry::clone(&before[0])
+    };
+    assert_eq!(
+        catalog
+            .swap(before.clone(), vec![redescribed.clone()])
+            .await,
+        Ok(SwapOutcome::Swapped)
+    );
+    assert_eq!(
+        catalog.swap(before.clone(), vec![entry(&catalog, 0)]).await,
+        Ok(SwapOutcome::InputsGone)
+    );
     assert_eq!(live(&catalog).await, [Arc::new(redescribed)]);
     assert!(catalog.claim(before).await.is_none());
 }
@@ -94,29 +149,76 @@ async fn a_swap_needs_every_input_live_and_equal() {
 #[tokio::test]
 async fn arrivals_are_the_commits_between_two_versions_even_once_merged() {
     let catalog = Catalog::for_tests(Store::in_memory()).await;
-    let (entries, mut versions) = ([0, DAY, 0].map(|age| Arc::new(entry(&catalog, age))), Vec::new());
+    let (entries, mut versions) = (
+        [0, DAY, 0].map(|age| Arc::new(entry(&catalog, age))),
+        Vec::new(),
+    );
     for entry in &entries {
         commit(&catalog, entry, &[]).await;
         versions.push(catalog.snapshot(None).await.unwrap().version());
     }
-    catalog.swap(entries.to_vec(), vec![Entry { merges: 1, ..entry(&catalog, 0) }]).await.unwrap();
-    let arrivals = async |after, at| catalog.arrivals(after, at).await.map(|snapshot| listed(&snapshot));
-    assert_eq!(arrivals(versions[0], Some(versions[1])).await.unwrap(), entries[1..2]);
+    catalog
+        .swap(
+            entries.to_vec(),
+            vec![Entry {
+                merges: 1,
+                ..entry(&catalog, 0)
+            }],
+        )
+        .await
+        .unwrap();
+    let arrivals = async |after, at| {
+        catalog
+            .arrivals(after, at)
+            .await
+            .map(|snapshot| listed(&snapshot))
+    };
+    assert_eq!(
+        arrivals(versions[0], Some(versions[1])).await.unwrap(),
+        entries[1..2]
+    );
     assert_eq!(arrivals(versions[1], None).await.unwrap(), entries[2..]);
     assert_eq!(arrivals(versions[2], None).await.unwrap(), []);
-    assert_eq!(arrivals(Version(u64::MAX), None).await, Err(CatalogError::UnknownVersion(Version(u64::MAX))));
+    assert_eq!(
+        arrivals(Version(u64::MAX), None).await,
+        Err(CatalogError::UnknownVersion(Version(u64::MAX)))
+    );
 }
 
 #[tokio::test]
 async fn refuses_commits_until_compaction_catches_up() {
     let catalog = Catalog::for_tests(Store::in_memory()).await;
-    catalog.swap(Vec::new(), (1..200_000).map(|_| entry(&catalog, 0)).collect()).await.unwrap();
-    assert!(matches!(commit(&catalog, &entry(&catalog, 0), &[1]).await, CommitOutcome::Committed(_)));
-    assert_eq!(commit(&catalog, &entry(&catalog, 0), &[2]).await, CommitOutcome::Backlogged);
+    catalog
+        .swap(
+            Vec::new(),
+            (1..200_000).map(|_| entry(&catalog, 0)).collect(),
+        )
+        .await
+        .unwrap();
+    assert!(matches!(
+        commit(&catalog, &entry(&catalog, 0), &[1]).await,
+        CommitOutcome::Committed(_)
+    ));
+    assert_eq!(
+        commit(&catalog, &entry(&catalog, 0), &[2]).await,
+        CommitOutcome::Backlogged
+    );
     let inputs = live(&catalog).await[..2].to_vec();
     assert!(catalog.is_backlogged());
-    catalog.swap(inputs, vec![Entry { merges: 1, ..entry(&catalog, 0) }]).await.unwrap();
-    assert!(matches!(commit(&catalog, &entry(&catalog, 0), &[2]).await, CommitOutcome::Committed(_)));
+    catalog
+        .swap(
+            inputs,
+            vec![Entry {
+                merges: 1,
+                ..entry(&catalog, 0)
+            }],
+        )
+        .await
+        .unwrap();
+    assert!(matches!(
+        commit(&catalog, &entry(&catalog, 0), &[2]).await,
+        CommitOutcome::Committed(_)
+    ));
 }
 
 #[tokio::test(start_paused = true)]
@@ -128,7 +230,11 @@ async fn a_claim_lasts_while_it_is_held() {
     tokio::time::sleep(Duration::from_secs(30)).await;
     assert!(catalog.claim(entries.clone()).await.is_none());
     assert_eq!(catalog.claimed().await, [entries[0].object.clone()].into());
-    assert_eq!(catalog.status().await.backlog, 1, "a running merge counts, though this policy would start none");
+    assert_eq!(
+        catalog.status().await.backlog,
+        1,
+        "a running merge counts, though this policy would start none"
+    );
     drop(claim);
     eventually(async || catalog.claimed().await.is_empty()).await;
     assert_eq!(catalog.status().await.backlog, 0);
@@ -138,25 +244,48 @@ async fn a_claim_lasts_while_it_is_held() {
 async fn check_handover(store: Store) {
     let first = join(&store, Config::default()).await;
     let second = join(&store, Config::default()).await;
-    let ingester = join(&store, Config { may_lead: false, holds_files: false, ..Config::default() }).await;
+    let ingester = join(
+        &store,
+        Config {
+            may_lead: false,
+            holds_files: false,
+            ..Config::default()
+        },
+    )
+    .await;
     for number in 0..40 {
         commit(&ingester, &entry(&ingester, 0), &[number]).await;
     }
     let old = second.snapshot(None).await.unwrap();
     assert_eq!((old.totals_of_all().files, old.is_stale()), (40, false));
-    assert_eq!(second.swap(listed(&old), vec![entry(&second, 0)]).await, Ok(SwapOutcome::Swapped));
+    assert_eq!(
+        second.swap(listed(&old), vec![entry(&second, 0)]).await,
+        Ok(SwapOutcome::Swapped)
+    );
     let status = ingester.status().await;
     assert_eq!((status.nodes.len(), status.totals.files), (3, 1));
-    assert!(matches!(ingester.snapshot(None).await, Err(CatalogError::Invalid(_))));
+    assert!(matches!(
+        ingester.snapshot(None).await,
+        Err(CatalogError::Invalid(_))
+    ));
 
     first.shutdown().await;
-    assert_eq!(commit(&ingester, &entry(&ingester, 0), &[7]).await, CommitOutcome::AlreadyStored(vec![request(7)]));
+    assert_eq!(
+        commit(&ingester, &entry(&ingester, 0), &[7]).await,
+        CommitOutcome::AlreadyStored(vec![request(7)])
+    );
     assert_ne!(ingester.status().await.leader, status.leader);
     second.shutdown().await;
     let third = join(&store, Config::default()).await;
-    assert_eq!(listed(&third.snapshot(Some(old.version())).await.unwrap()), listed(&old));
+    assert_eq!(
+        listed(&third.snapshot(Some(old.version())).await.unwrap()),
+        listed(&old)
+    );
     assert_eq!(live(&third).await.len(), 1);
-    assert_eq!(third.snapshot(Some(Version(9999))).await.unwrap_err(), CatalogError::UnknownVersion(Version(9999)));
+    assert_eq!(
+        third.snapshot(Some(Version(9999))).await.unwrap_err(),
+        CatalogError::UnknownVersion(Version(9999))
+    );
     third.shutdown().await;
 }
 
@@ -177,41 +306,85 @@ async fn a_shorter_retention_expires_files_and_their_requests() {
     let (old, recent) = (entry(&catalog, 2 * DAY), entry(&catalog, HOUR));
     commit(&catalog, &old, &[1]).await;
     commit(&catalog, &recent, &[2]).await;
-    catalog.set_retention(Duration::from_hours(24)).await.unwrap();
+    catalog
+        .set_retention(Duration::from_hours(24))
+        .await
+        .unwrap();
     assert_eq!(catalog.settings().retention, Duration::from_hours(24));
     assert_eq!(live(&catalog).await, [Arc::new(recent)]);
-    assert!(matches!(commit(&catalog, &entry(&catalog, 0), &[1]).await, CommitOutcome::Committed(_)));
-    assert!(matches!(commit(&catalog, &entry(&catalog, 0), &[2]).await, CommitOutcome::AlreadyStored(_)));
+    assert!(matches!(
+        commit(&catalog, &entry(&catalog, 0), &[1]).await,
+        CommitOutcome::Committed(_)
+    ));
+    assert!(matches!(
+        commit(&catalog, &entry(&catalog, 0), &[2]).await,
+        CommitOutcome::AlreadyStored(_)
+    ));
 }
 
 #[tokio::test(start_paused = true)]
 async fn collects_replaced_and_orphaned_objects_but_no_others() {
     let store = Store::in_memory();
     let second = Duration::from_secs(1);
-    let new_store =
-        Settings { snapshot_lifetime: second, query_timeout_max: second, stale_limit: second, ..Settings::default() };
-    let catalog = join(&store, Config { new_store, ..Config::default() }).await;
+    let new_store = Settings {
+        snapshot_lifetime: second,
+        query_timeout_max: second,
+        stale_limit: second,
+        ..Settings::default()
+    };
+    let catalog = join(
+        &store,
+        Config {
+            new_store,
+            ..Config::default()
+        },
+    )
+    .await;
     let [replaced, kept, orphan, late] = [(); 4].map(|()| entry(&catalog, 0));
     for entry in [&replaced, &kept, &orphan] {
         store.put(&entry.object, "rows".into()).await.unwrap();
     }
     commit(&catalog, &replaced, &[]).await;
     let old = catalog.snapshot(None).await.unwrap();
-    catalog.swap(listed(&old), vec![kept.clone()]).await.unwrap();
+    catalog
+        .swap(listed(&old), vec![kept.clone()])
+        .await
+        .unwrap();
 
-    let only_kept = async || store.list(Kind::Data).try_collect::<Vec<_>>().await.unwrap() == [kept.object.clone()];
+    let only_kept = async || {
+        store
+            .list(Kind::Data)
+            .try_collect::<Vec<_>>()
+            .await
+            .unwrap()
+            == [kept.object.clone()]
+    };
     eventually(only_kept).await;
-    assert_eq!(catalog.snapshot(Some(old.version())).await.unwrap_err(), CatalogError::Expired(old.version()));
+    assert_eq!(
+        catalog.snapshot(Some(old.version())).await.unwrap_err(),
+        CatalogError::Expired(old.version())
+    );
     store.put(&late.object, "rows".into()).await.unwrap();
-    assert_eq!(commit(&catalog, &late, &[]).await, CommitOutcome::BelowFloor);
+    assert_eq!(
+        commit(&catalog, &late, &[]).await,
+        CommitOutcome::BelowFloor
+    );
     eventually(only_kept).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn does_not_take_the_data_of_a_lost_catalog_for_orphans() {
-    let (elsewhere, store) = (Catalog::for_tests(Store::in_memory()).await, Store::in_memory());
-    store.put(&entry(&elsewhere, 0).object, "rows".into()).await.unwrap();
-    let catalog = Catalog::start(store, Config::default(), CancellationToken::new()).await.unwrap();
+    let (elsewhere, store) = (
+        Catalog::for_tests(Store::in_memory()).await,
+        Store::in_memory(),
+    );
+    store
+        .put(&entry(&elsewhere, 0).object, "rows".into())
+        .await
+        .unwrap();
+    let catalog = Catalog::start(store, Config::default(), CancellationToken::new())
+        .await
+        .unwrap();
     tokio::time::sleep(Duration::from_secs(10)).await;
     assert!(!catalog.is_ready());
 }
@@ -219,13 +392,30 @@ async fn does_not_take_the_data_of_a_lost_catalog_for_orphans() {
 #[tokio::test]
 async fn refuses_a_store_that_is_too_new() {
     let store = Store::in_memory();
-    store.raw().put(&"cluster/charter.json".into(), r#"{"format": 1000}"#.into()).await.unwrap();
-    let refusal = Catalog::start(store, Config::default(), CancellationToken::new()).await.unwrap_err();
+    store
+        .raw()
+        .put(&"cluster/charter.json".into(), r#"{"format": 1000}"#.into())
+        .await
+        .unwrap();
+    let refusal = Catalog::start(store, Config::default(), CancellationToken::new())
+        .await
+        .unwrap_err();
     assert!(refusal.to_string().contains("upgrade Stratum"), "{refusal}");
 }
 
 #[tokio::test]
 async fn peers_need_the_secret() {
-    let leader = join(&Store::in_memory(), Config::default()).await.status().await.leader.unwrap();
-    assert!(stratum_net::Peers::new("guess").post(&leader, "/peer/catalog/v1").send().await.is_err());
+    let leader = join(&Store::in_memory(), Config::default())
+        .await
+        .status()
+        .await
+        .leader
+        .unwrap();
+    assert!(
+        stratum_net::Peers::new("guess")
+            .post(&leader, "/peer/catalog/v1")
+            .send()
+            .await
+            .is_err()
+    );
 }

@@ -12,8 +12,9 @@ const ATTEMPTS_MAX: usize = 10;
 impl Catalog {
     /// Does nothing unless `damaged`, an index or a rollup, is live.
     ///
-    /// Merged indexes no longer say which files they came from, so the smallest thing that can be rebuilt is all that
-    /// covers one day of one signal. Queries scan that day until the compactors have covered it again.
+    /// Merged indexes no longer say which files they came from, so the smallest thing that can be
+    /// rebuilt is all that covers one day of one signal. Queries scan that day until the compactors
+    /// have covered it again.
     pub async fn uncover(&self, damaged: &Entry) -> Result<()> {
         let day = TimeRange::window(damaged.times.hull().min, DAY);
         for _ in 0..ATTEMPTS_MAX {
@@ -23,8 +24,18 @@ impl Catalog {
                 break;
             }
             let covered: Vec<Arc<Entry>> = of_day(Kind::Data).filter(|file| file.covered).collect();
-            let uncovered = covered.iter().map(|file| Entry { covered: false, ..Entry::clone(file) }).collect();
-            let all = covered.into_iter().chain(of_day(Kind::Index)).chain(of_day(Kind::Rollup)).collect();
+            let uncovered = covered
+                .iter()
+                .map(|file| Entry {
+                    covered: false,
+                    ..Entry::clone(file)
+                })
+                .collect();
+            let all = covered
+                .into_iter()
+                .chain(of_day(Kind::Index))
+                .chain(of_day(Kind::Rollup))
+                .collect();
             if self.swap(all, uncovered).await? == SwapOutcome::Swapped {
                 tracing::warn!(object = %damaged.object, "it is missing or damaged, so its day will be indexed again");
                 metrics::counter!("stratum_catalog_days_uncovered_total").increment(1);

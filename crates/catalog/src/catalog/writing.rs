@@ -1,7 +1,8 @@
-//! Changing the catalog. Each operation is sent until some leader gives its outcome, or the deadline passes.
+//! Changing the catalog. Each operation is sent until some leader gives its outcome, or the
+//! deadline passes.
 //!
-//! An outcome is final for the objects that it names: to try again, upload under new names. An error means that the
-//! outcome is unknown, and the operation may yet be applied.
+//! An outcome is final for the objects that it names: to try again, upload under new names. An
+//! error means that the outcome is unknown, and the operation may yet be applied.
 
 use std::{collections::HashSet, hash::Hash, sync::Arc, time::Duration};
 
@@ -16,7 +17,8 @@ use crate::{
 
 /// Outlasts a takeover several times over.
 const DEADLINE: Duration = Duration::from_secs(20);
-/// In case a request or its reply is lost without a sign. A change of leader ends an attempt sooner.
+/// In case a request or its reply is lost without a sign. A change of leader ends an attempt
+/// sooner.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Proof that a file is durably in the catalog. Only [`Catalog::commit`] makes one.
@@ -32,7 +34,8 @@ impl Committed {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CommitOutcome {
     Committed(Committed),
-    /// These requests are durably stored in other files. This one was refused: rebuild it without them.
+    /// These requests are durably stored in other files. This one was refused: rebuild it without
+    /// them.
     AlreadyStored(Vec<Receipt>),
     /// The object was named so long ago that it may have been collected.
     BelowFloor,
@@ -50,24 +53,45 @@ pub enum SwapOutcome {
 }
 
 impl Catalog {
-    /// Name an object just before its upload. It must be committed within the collection delay, or ten seconds if that
-    /// is longer.
+    /// Name an object just before its upload. It must be committed within the collection delay, or
+    /// ten seconds if that is longer.
     pub fn new_object(&self, tenant: &Tenant, kind: Kind) -> Result<ObjectName> {
         let OperationId { began, unique } = self.new_id()?;
-        Ok(ObjectName { tenant: tenant.clone(), kind, began, unique })
+        Ok(ObjectName {
+            tenant: tenant.clone(),
+            kind,
+            began,
+            unique,
+        })
     }
 
     /// Whether commits were being refused a moment ago, so that an upload would be wasted.
     pub fn is_backlogged(&self) -> bool {
-        self.latest().is_ok_and(|heard| heard.heartbeat.is_backlogged)
+        self.latest()
+            .is_ok_and(|heard| heard.heartbeat.is_backlogged)
     }
 
     /// Adds an uploaded file, unless any of the requests in it is stored already.
     pub async fn commit(&self, entry: Entry, requests: Vec<Receipt>) -> Result<CommitOutcome> {
         require(!entry.times.ranges().is_empty(), "an entry has no times")?;
-        require(are_distinct(requests.iter().map(|request| request.id)), "a request is in one commit twice")?;
-        let id = OperationId { began: entry.object.began, unique: entry.object.unique };
-        match self.apply(id, Change::Commit { entry: Arc::new(entry), requests }).await? {
+        require(
+            are_distinct(requests.iter().map(|request| request.id)),
+            "a request is in one commit twice",
+        )?;
+        let id = OperationId {
+            began: entry.object.began,
+            unique: entry.object.unique,
+        };
+        match self
+            .apply(
+                id,
+                Change::Commit {
+                    entry: Arc::new(entry),
+                    requests,
+                },
+            )
+            .await?
+        {
             Outcome::Applied(version) => Ok(CommitOutcome::Committed(Committed(version))),
             Outcome::AlreadyStored(requests) => Ok(CommitOutcome::AlreadyStored(requests)),
             Outcome::BelowFloor => Ok(CommitOutcome::BelowFloor),
@@ -76,26 +100,48 @@ impl Catalog {
         }
     }
 
-    /// Replaces entries in one step, if each of `remove` equals a live one. Either list may be empty. An added entry
-    /// names a new object, or that of a removed entry to describe it anew.
+    /// Replaces entries in one step, if each of `remove` equals a live one. Either list may be
+    /// empty. An added entry names a new object, or that of a removed entry to describe it anew.
     pub async fn swap(&self, remove: Vec<Arc<Entry>>, add: Vec<Entry>) -> Result<SwapOutcome> {
-        require(add.iter().all(|entry| !entry.times.ranges().is_empty()), "an entry has no times")?;
-        require(are_distinct(remove.iter().map(|entry| &entry.object)), "a swap removes an object twice")?;
-        require(are_distinct(add.iter().map(|entry| &entry.object)), "a swap adds an object twice")?;
+        require(
+            add.iter().all(|entry| !entry.times.ranges().is_empty()),
+            "an entry has no times",
+        )?;
+        require(
+            are_distinct(remove.iter().map(|entry| &entry.object)),
+            "a swap removes an object twice",
+        )?;
+        require(
+            are_distinct(add.iter().map(|entry| &entry.object)),
+            "a swap adds an object twice",
+        )?;
         let add = add.into_iter().map(Arc::new).collect();
-        match self.apply(self.new_id()?, Change::Swap { remove, add }).await? {
+        match self
+            .apply(self.new_id()?, Change::Swap { remove, add })
+            .await?
+        {
             Outcome::Applied(_) => Ok(SwapOutcome::Swapped),
             Outcome::InputsGone => Ok(SwapOutcome::InputsGone),
             Outcome::BelowFloor => Ok(SwapOutcome::BelowFloor),
-            Outcome::AlreadyStored(_) | Outcome::Backlogged | Outcome::Forgotten => Err(Link::misunderstood()),
+            Outcome::AlreadyStored(_) | Outcome::Backlogged | Outcome::Forgotten => {
+                Err(Link::misunderstood())
+            }
         }
     }
 
     /// A shorter retention expires rows at once. A longer one brings none back.
     pub async fn set_retention(&self, retention: Duration) -> Result<()> {
-        require(!retention.is_zero(), "a retention of zero would keep nothing")?;
-        let Outcome::Applied(_) = self.apply(self.new_id()?, Change::SetRetention(retention)).await? else {
-            return Err(CatalogError::unavailable("this node has been out of touch with the leader"));
+        require(
+            !retention.is_zero(),
+            "a retention of zero would keep nothing",
+        )?;
+        let Outcome::Applied(_) = self
+            .apply(self.new_id()?, Change::SetRetention(retention))
+            .await?
+        else {
+            return Err(CatalogError::unavailable(
+                "this node has been out of touch with the leader",
+            ));
         };
         // So that this node's settings show it at once; the others follow within a heartbeat.
         self.link.heartbeat(ATTEMPT_TIMEOUT).await.ok();
@@ -103,22 +149,34 @@ impl Catalog {
     }
 
     fn new_id(&self) -> Result<OperationId> {
-        Ok(OperationId { began: self.latest()?.heartbeat.version, unique: self.link.around.host.random() })
+        Ok(OperationId {
+            began: self.latest()?.heartbeat.version,
+            unique: self.link.around.host.random(),
+        })
     }
 
     async fn apply(&self, id: OperationId, change: Change) -> Result<Outcome> {
         let host = &self.link.around.host;
-        let (request, began) = (Request::Apply(Arc::new(Operation { id, change })), host.now());
+        let (request, began) = (
+            Request::Apply(Arc::new(Operation { id, change })),
+            host.now(),
+        );
         let mut is_first_attempt = true;
         loop {
             match self.link.call(&request, ATTEMPT_TIMEOUT).await {
-                Ok(Reply::Outcome(Outcome::Forgotten)) if is_first_attempt => return Ok(Outcome::BelowFloor),
+                Ok(Reply::Outcome(Outcome::Forgotten)) if is_first_attempt => {
+                    return Ok(Outcome::BelowFloor);
+                }
                 Ok(Reply::Outcome(Outcome::Forgotten)) => {
-                    return Err(CatalogError::unavailable("the outcome of an earlier attempt is no longer known"));
+                    return Err(CatalogError::unavailable(
+                        "the outcome of an earlier attempt is no longer known",
+                    ));
                 }
                 Ok(Reply::Outcome(outcome)) => return Ok(outcome),
                 Ok(_) => return Err(Link::misunderstood()),
-                Err(error) if host.since(began) >= DEADLINE || self.stop.is_cancelled() => return Err(error),
+                Err(error) if host.since(began) >= DEADLINE || self.stop.is_cancelled() => {
+                    return Err(error);
+                }
                 Err(_) => self.link.pause().await,
             }
             is_first_attempt = false;
@@ -127,7 +185,11 @@ impl Catalog {
 }
 
 fn require(condition: bool, otherwise: &str) -> Result<()> {
-    if condition { Ok(()) } else { Err(CatalogError::Invalid(otherwise.into())) }
+    if condition {
+        Ok(())
+    } else {
+        Err(CatalogError::Invalid(otherwise.into()))
+    }
 }
 
 fn are_distinct<T: Eq + Hash>(items: impl IntoIterator<Item = T>) -> bool {

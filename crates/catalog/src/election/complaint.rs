@@ -1,7 +1,9 @@
-//! Deposes a leader that reaches the bucket, and so keeps its lease, but that no other node reaches.
+//! Deposes a leader that reaches the bucket, and so keeps its lease, but that no other node
+//! reaches.
 //!
-//! Nodes that would lead keep rewriting one object while they are out of touch. A leader that hears from nobody, and
-//! sees that object change, resigns. A leader with any company stays, so one node that is cut off disturbs nothing.
+//! Nodes that would lead keep rewriting one object while they are out of touch. A leader that hears
+//! from nobody, and sees that object change, resigns. A leader with any company stays, so one node
+//! that is cut off disturbs nothing.
 
 use std::time::Duration;
 
@@ -28,8 +30,12 @@ pub async fn hear_complaint(bucket: &dyn Bucket, leader: &Leader) {
         sleep(CHECK_PERIOD).await;
         if leader.time_alone() < CHECK_PERIOD {
             before = None;
-        } else if let Ok(complaint) = within(REQUEST_TIMEOUT, "reading complaints", bucket.read(PATH)).await {
-            if before.is_some_and(|before| before != complaint) && leader.time_alone() >= CHECK_PERIOD {
+        } else if let Ok(complaint) =
+            within(REQUEST_TIMEOUT, "reading complaints", bucket.read(PATH)).await
+        {
+            if before.is_some_and(|before| before != complaint)
+                && leader.time_alone() >= CHECK_PERIOD
+            {
                 return;
             }
             before = Some(complaint);

@@ -1,5 +1,6 @@
-//! A file lock, for a store that is a folder. The kernel frees it the moment its holder dies, so nobody waits out a
-//! lease and an idle leader writes nothing. The price: a leader that is paused keeps the lead.
+//! A file lock, for a store that is a folder. The kernel frees it the moment its holder dies, so
+//! nobody waits out a lease and an idle leader writes nothing. The price: a leader that is paused
+//! keeps the lead.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -27,7 +28,12 @@ pub struct Lock {
 
 impl Lock {
     pub fn new(host: Arc<dyn Host>, folder: &Path, address: String) -> Self {
-        Self { host, path: folder.join("cluster/leader.lock"), address, held: None }
+        Self {
+            host,
+            path: folder.join("cluster/leader.lock"),
+            address,
+            held: None,
+        }
     }
 
     /// Blocks, but only on a few bytes that need no sync.
@@ -42,7 +48,11 @@ impl Lock {
             Some(Err(TryLockError::Error(error))) => Err(error),
             Some(Err(TryLockError::WouldBlock)) | None => {
                 let address = fs::read_to_string(&self.path)?;
-                Ok(if address.is_empty() { Found::Nobody } else { Found::Holder(address) })
+                Ok(if address.is_empty() {
+                    Found::Nobody
+                } else {
+                    Found::Holder(address)
+                })
             }
         }
     }
@@ -51,7 +61,8 @@ impl Lock {
 #[async_trait]
 impl Elector for Lock {
     async fn look(&mut self, wanted: bool) -> Result<Found> {
-        self.try_take(wanted).map_err(|error| CatalogError::Unavailable(format!("{}: {error}", self.path.display())))
+        self.try_take(wanted)
+            .map_err(|error| CatalogError::Unavailable(format!("{}: {error}", self.path.display())))
     }
 
     async fn keep(&mut self, _: &Leadership) {

@@ -1,4 +1,5 @@
-//! Which objects the compactors are working on. Only advice, lost with the leader: a swap checks its inputs itself.
+//! Which objects the compactors are working on. Only advice, lost with the leader: a swap checks
+//! its inputs itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,10 +19,20 @@ struct Claim {
 impl Claims {
     /// Takes or renews a claim on all of `objects`, unless another has any of them.
     pub fn take(&mut self, id: u64, objects: BTreeSet<ObjectName>, now: Instant) -> bool {
-        self.0.retain(|&other, claim| other != id && claim.lapses > now);
-        let is_free = self.0.values().all(|claim| claim.objects.is_disjoint(&objects));
+        self.0
+            .retain(|&other, claim| other != id && claim.lapses > now);
+        let is_free = self
+            .0
+            .values()
+            .all(|claim| claim.objects.is_disjoint(&objects));
         if is_free {
-            self.0.insert(id, Claim { objects, lapses: now + CLAIM_LIFETIME });
+            self.0.insert(
+                id,
+                Claim {
+                    objects,
+                    lapses: now + CLAIM_LIFETIME,
+                },
+            );
         }
         is_free
     }
@@ -31,6 +42,10 @@ impl Claims {
     }
 
     pub fn claimed(&self, now: Instant) -> Vec<ObjectName> {
-        self.0.values().filter(|claim| claim.lapses > now).flat_map(|claim| claim.objects.iter().cloned()).collect()
+        self.0
+            .values()
+            .filter(|claim| claim.lapses > now)
+            .flat_map(|claim| claim.objects.iter().cloned())
+            .collect()
     }
 }

@@ -1,4 +1,5 @@
-//! The two clocks that a leader keeps for the cluster: the bucket's time for expiry, and uptime for the floors.
+//! The two clocks that a leader keeps for the cluster: the bucket's time for expiry, and uptime for
+//! the floors.
 
 use std::{sync::Arc, time::Duration};
 
@@ -31,7 +32,13 @@ pub struct Clocks {
 
 impl Clocks {
     pub fn new(host: Arc<dyn Host>, uptime_at_start: Duration, reading: Reading) -> Self {
-        Self { uptime_at_start, started: host.now(), latest: reading.into(), best: reading.into(), host }
+        Self {
+            uptime_at_start,
+            started: host.now(),
+            latest: reading.into(),
+            best: reading.into(),
+            host,
+        }
     }
 
     pub fn uptime(&self) -> Duration {
@@ -40,17 +47,24 @@ impl Clocks {
 
     pub fn bucket_now(&self) -> Nanos {
         let best = *self.best.lock();
-        best.time.saturating_add(nanos(self.host.since(best.arrived)))
+        best.time
+            .saturating_add(nanos(self.host.since(best.arrived)))
     }
 
-    /// Stands still when readings stop, so that this node's clock cannot run on and expire rows early.
+    /// Stands still when readings stop, so that this node's clock cannot run on and expire rows
+    /// early.
     pub fn time_for_expiry(&self) -> Nanos {
         let latest = *self.latest.lock();
-        latest.time.saturating_add(nanos(self.host.since(latest.arrived).min(READING_PERIOD)))
+        latest
+            .time
+            .saturating_add(nanos(self.host.since(latest.arrived).min(READING_PERIOD)))
     }
 
     pub fn adjust(&self, time: Nanos) {
-        let reading = Reading { time, arrived: self.host.now() };
+        let reading = Reading {
+            time,
+            arrived: self.host.now(),
+        };
         *self.latest.lock() = reading;
         if !(0..READING_LAG_MAX).contains(&self.bucket_now().saturating_sub(time)) {
             *self.best.lock() = reading;

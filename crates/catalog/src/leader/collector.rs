@@ -1,10 +1,12 @@
 //! Deletes the objects that nobody can reach: replaced, expired and never committed ones alike.
 //!
-//! Invariant: an object goes only when no readable snapshot lists it and no operation can still add it. Age alone
-//! proves neither: an ingester may pause for hours before its upload, or between upload and commit.
+//! Invariant: an object goes only when no readable snapshot lists it and no operation can still add
+//! it. Age alone proves neither: an ingester may pause for hours before its upload, or between
+//! upload and commit.
 //!
-//! Both facts stay true once they are, so any durable state will do as proof, and a deposed leader does no harm. It
-//! lists the bucket and keeps no notes, so there is nothing that a crash or a late upload could slip past.
+//! Both facts stay true once they are, so any durable state will do as proof, and a deposed leader
+//! does no harm. It lists the bucket and keeps no notes, so there is nothing that a crash or a late
+//! upload could slip past.
 
 use std::collections::HashSet;
 
@@ -30,8 +32,13 @@ pub async fn sweep(bucket: &dyn Bucket, state: State) -> Result<()> {
     }
     drop(state);
 
-    let is_garbage = |object: &ObjectName| ready(object.began < commit_floor && !retained.contains(&key(object)));
-    let mut garbage = bucket.objects().try_filter(is_garbage).try_chunks(DELETE_OBJECTS_MAX);
+    let is_garbage = |object: &ObjectName| {
+        ready(object.began < commit_floor && !retained.contains(&key(object)))
+    };
+    let mut garbage = bucket
+        .objects()
+        .try_filter(is_garbage)
+        .try_chunks(DELETE_OBJECTS_MAX);
     while let Some(objects) = garbage.try_next().await.map_err(|failed| failed.1)? {
         bucket.delete(&objects).await?;
         metrics::counter!("stratum_catalog_objects_deleted_total").increment(objects.len() as u64);

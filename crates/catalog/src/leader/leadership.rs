@@ -17,12 +17,21 @@ pub struct Leadership {
 
 impl Leadership {
     pub fn new(host: Arc<dyn Host>, valid_until: Option<Instant>) -> Self {
-        Self { host, valid_until: Mutex::new(valid_until), ended: CancellationToken::new() }
+        Self {
+            host,
+            valid_until: Mutex::new(valid_until),
+            ended: CancellationToken::new(),
+        }
     }
 
-    /// True means that nobody else has led since the leadership began. One that has lapsed may yet be extended.
+    /// True means that nobody else has led since the leadership began. One that has lapsed may yet
+    /// be extended.
     pub fn is_valid(&self) -> bool {
-        !self.ended.is_cancelled() && self.valid_until.lock().is_none_or(|until| self.host.now() < until)
+        !self.ended.is_cancelled()
+            && self
+                .valid_until
+                .lock()
+                .is_none_or(|until| self.host.now() < until)
     }
 
     pub fn extend(&self, until: Instant) {

@@ -1,4 +1,5 @@
-//! The leader. An operation passes through `service`, `intake`, `sequencer` and `transaction`, in that order.
+//! The leader. An operation passes through `service`, `intake`, `sequencer` and `transaction`, in
+//! that order.
 
 mod claims;
 mod clocks;

@@ -1,4 +1,5 @@
-//! How the catalog lies in the ledger. Values are postcard; changing any of this needs a new format version.
+//! How the catalog lies in the ledger. Values are postcard; changing any of this needs a new format
+//! version.
 //!
 //! | key | value |
 //! |---|---|
@@ -7,9 +8,9 @@
 //! | `i`, tenant, newest stated time, hash | the time of the newest row that was committed with this request, and its rejections |
 //! | `o`, began, unique | an operation's outcome |
 //!
-//! Ids and outcomes are never deleted one by one, which would double the writes: the ledger drops the obsolete ones
-//! as it compacts. So an id's lifetime need not follow from its key, and requests with no time, an absurd one, or
-//! rows stamped on arrival need no case of their own.
+//! Ids and outcomes are never deleted one by one, which would double the writes: the ledger drops
+//! the obsolete ones as it compacts. So an id's lifetime need not follow from its key, and requests
+//! with no time, an absurd one, or rows stamped on arrival need no case of their own.
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -27,13 +28,29 @@ pub const HEAD_KEY: Bytes = Bytes::from_static(b"h");
 pub const FIRST_LOOKED_UP_KEY: Bytes = Bytes::from_static(b"i");
 
 pub fn record_key(position: Position) -> Bytes {
-    [&b"e"[..], &position.version.0.to_be_bytes(), &position.id.to_be_bytes()].concat().into()
+    [
+        &b"e"[..],
+        &position.version.0.to_be_bytes(),
+        &position.id.to_be_bytes(),
+    ]
+    .concat()
+    .into()
 }
 
 /// Fresh requests lie together, at the end, so looking them up touches few and recent tables.
 pub fn request_key(tenant: &Tenant, request: &RequestId) -> Bytes {
-    let in_order = request.newest.map_or(0, |newest| newest.abs_diff(Nanos::MIN));
-    [b"i", tenant.as_str().as_bytes(), b"/", &in_order.to_be_bytes(), &request.hash].concat().into()
+    let in_order = request
+        .newest
+        .map_or(0, |newest| newest.abs_diff(Nanos::MIN));
+    [
+        b"i",
+        tenant.as_str().as_bytes(),
+        b"/",
+        &in_order.to_be_bytes(),
+        &request.hash,
+    ]
+    .concat()
+    .into()
 }
 
 /// A request that the ledger holds.
@@ -49,26 +66,42 @@ impl StoredRequest {
     }
 
     pub fn decode(id: RequestId, value: &[u8]) -> Result<Self> {
-        decode(value).map(|(newest_row, rejections)| Self { receipt: Receipt { id, rejections }, newest_row })
+        decode(value).map(|(newest_row, rejections)| Self {
+            receipt: Receipt { id, rejections },
+            newest_row,
+        })
     }
 }
 
 pub fn outcome_key(operation: OperationId) -> Bytes {
-    [&b"o"[..], &operation.began.0.to_be_bytes(), &operation.unique.to_be_bytes()].concat().into()
+    [
+        &b"o"[..],
+        &operation.began.0.to_be_bytes(),
+        &operation.unique.to_be_bytes(),
+    ]
+    .concat()
+    .into()
 }
 
 pub fn is_obsolete(key: &[u8], value: &[u8], horizon: Horizon) -> bool {
     match key.split_first() {
-        Some((b'i', _)) => decode(value).is_ok_and(|newest_row: Nanos| newest_row < horizon.expired_before),
-        Some((b'o', id)) => id.first_chunk().is_some_and(|began| u64::from_be_bytes(*began) < horizon.commit_floor.0),
+        Some((b'i', _)) => {
+            decode(value).is_ok_and(|newest_row: Nanos| newest_row < horizon.expired_before)
+        }
+        Some((b'o', id)) => id
+            .first_chunk()
+            .is_some_and(|began| u64::from_be_bytes(*began) < horizon.commit_floor.0),
         _ => false,
     }
 }
 
 pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data always encodes").into()
+    postcard::to_stdvec(value)
+        .expect("plain data always encodes")
+        .into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| CatalogError::damaged("a row under catalog/", error))
+    postcard::from_bytes(bytes)
+        .map_err(|error| CatalogError::damaged("a row under catalog/", error))
 }

@@ -1,6 +1,8 @@
-//! The only writer of the ledger. Whatever arrives during one write goes into the next, as one version.
+//! The only writer of the ledger. Whatever arrives during one write goes into the next, as one
+//! version.
 //!
-//! Invariant: a version is durable before it is published, and published before any of its outcomes is told.
+//! Invariant: a version is durable before it is published, and published before any of its outcomes
+//! is told.
 
 use std::{sync::Arc, time::Duration};
 
@@ -37,40 +39,64 @@ impl Sequencer {
     pub async fn run(mut self, mut queue: mpsc::Receiver<Prepared>) -> Result<()> {
         loop {
             let mut group = Vec::new();
-            timeout(self.idle_time(), queue.recv_many(&mut group, GROUP_OPERATIONS_MAX)).await.ok();
+            timeout(
+                self.idle_time(),
+                queue.recv_many(&mut group, GROUP_OPERATIONS_MAX),
+            )
+            .await
+            .ok();
             self.step(group).await?;
         }
     }
 
     fn idle_time(&self) -> Duration {
         let head = self.state.head();
-        let period = Settings { retention: head.retention, ..self.settings }.tick_period();
+        let period = Settings {
+            retention: head.retention,
+            ..self.settings
+        }
+        .tick_period();
         let next_tick = head.timeline.last_tick().unwrap_or_default() + period;
-        let idle =
-            if self.has_more_to_expire { Duration::ZERO } else { next_tick.saturating_sub(self.clocks.uptime()) };
+        let idle = if self.has_more_to_expire {
+            Duration::ZERO
+        } else {
+            next_tick.saturating_sub(self.clocks.uptime())
+        };
         idle + Duration::from_millis(1)
     }
 
     pub async fn step(&mut self, group: Vec<Prepared>) -> Result<()> {
-        // A node that was paused on its way to leading may have opened the ledger after its successor did. Fencing does
-        // not stop that node's writes; this does.
+        // A node that was paused on its way to leading may have opened the ledger after its
+        // successor did. Fencing does not stop that node's writes; this does.
         while !self.leadership.is_valid() {
             sleep(LAPSE_PAUSE).await;
         }
         let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
-        let outcomes: Vec<_> = group.iter().map(|it| transaction.decide(&it.operation, &it.stored)).collect();
+        let outcomes: Vec<_> = group
+            .iter()
+            .map(|it| transaction.decide(&it.operation, &it.stored))
+            .collect();
         transaction.tick_if_due(self.clocks.time_for_expiry(), &self.settings);
         self.has_more_to_expire = transaction.expire(self.has_more_to_expire);
 
         if let Some((state, batch)) = transaction.finish() {
-            within(WRITE_TIMEOUT, "writing the catalog", self.ledger.write(batch)).await?;
+            within(
+                WRITE_TIMEOUT,
+                "writing the catalog",
+                self.ledger.write(batch),
+            )
+            .await?;
             self.state = state;
             metrics::counter!("stratum_catalog_writes_total").increment(1);
             metrics::counter!("stratum_catalog_operations_total").increment(group.len() as u64);
-            metrics::gauge!("stratum_catalog_uncompacted_files").set(self.state.file_index().uncompacted as f64);
+            metrics::gauge!("stratum_catalog_uncompacted_files")
+                .set(self.state.file_index().uncompacted as f64);
         }
         let head = self.state.head();
-        self.ledger.forget(Horizon { expired_before: head.expired_before(), commit_floor: head.timeline.commit_floor });
+        self.ledger.forget(Horizon {
+            expired_before: head.expired_before(),
+            commit_floor: head.timeline.commit_floor,
+        });
         self.replica.advance(self.state.clone());
         for (prepared, outcome) in group.into_iter().zip(outcomes) {
             prepared.outcome.send(outcome).ok();

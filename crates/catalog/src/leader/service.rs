@@ -1,7 +1,8 @@
 //! Answers the requests of nodes, its own among them.
 //!
-//! Invariant: a reply leaves only if the leadership is valid *after* the reply was made. Nobody else has led up to then, so
-//! no other leader has answered a commit that this reply misses, and any later one will find what this one wrote.
+//! Invariant: a reply leaves only if the leadership is valid *after* the reply was made. Nobody
+//! else has led up to then, so no other leader has answered a commit that this reply misses, and
+//! any later one will find what this one wrote.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::{
-    claims::Claims, clocks::Clocks, intake::Intake, leadership::Leadership, membership::Membership, transaction,
+    claims::Claims, clocks::Clocks, intake::Intake, leadership::Leadership, membership::Membership,
+    transaction,
 };
 use crate::{
     config::Config,
@@ -19,7 +21,8 @@ use crate::{
     world::{Bucket, Host},
 };
 
-/// Some three megabytes, and a few milliseconds of the leader's time. Tests page through small catalogs too.
+/// Some three megabytes, and a few milliseconds of the leader's time. Tests page through small
+/// catalogs too.
 const PAGE_RECORDS_MAX: usize = if cfg!(test) { 16 } else { 20_000 };
 
 /// What a node has whether or not it leads.
@@ -43,17 +46,38 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub(super) fn new(around: Surroundings, leadership: Arc<Leadership>, clocks: Arc<Clocks>, intake: Intake) -> Self {
-        let membership = Mutex::new(Membership::new(around.config.advertise.clone(), around.host.now()));
-        Self { around, leadership, clocks, intake, claims: Mutex::default(), membership }
+    pub(super) fn new(
+        around: Surroundings,
+        leadership: Arc<Leadership>,
+        clocks: Arc<Clocks>,
+        intake: Intake,
+    ) -> Self {
+        let membership = Mutex::new(Membership::new(
+            around.config.advertise.clone(),
+            around.host.now(),
+        ));
+        Self {
+            around,
+            leadership,
+            clocks,
+            intake,
+            claims: Mutex::default(),
+            membership,
+        }
     }
 
     pub async fn answer(&self, request: Request) -> Reply {
         if !self.leadership.is_valid() {
             return Reply::NotLeader;
         }
-        let reply = self.leadership.ended.run_until_cancelled(self.make_reply(request)).await;
-        reply.filter(|_| self.leadership.is_valid()).unwrap_or(Reply::NotLeader)
+        let reply = self
+            .leadership
+            .ended
+            .run_until_cancelled(self.make_reply(request))
+            .await;
+        reply
+            .filter(|_| self.leadership.is_valid())
+            .unwrap_or(Reply::NotLeader)
     }
 
     /// How long since any other node was in touch.
@@ -64,13 +88,19 @@ impl Leader {
     async fn make_reply(&self, request: Request) -> Reply {
         let now = self.around.host.now();
         match request {
-            Request::Apply(operation) => self.intake.apply(operation).await.unwrap_or_else(|error| {
-                tracing::warn!(%error, "could not read the catalog; giving up the lead");
-                self.leadership.ended.cancel();
-                Reply::NotLeader
-            }),
+            Request::Apply(operation) => {
+                self.intake.apply(operation).await.unwrap_or_else(|error| {
+                    tracing::warn!(%error, "could not read the catalog; giving up the lead");
+                    self.leadership.ended.cancel();
+                    Reply::NotLeader
+                })
+            }
             Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),
-            Request::Follow { node, cursor, in_touch } => {
+            Request::Follow {
+                node,
+                cursor,
+                in_touch,
+            } => {
                 self.membership.lock().hear(node, in_touch, now);
                 if in_touch {
                     timeout(FOLLOW_HOLD, self.news_for(cursor)).await.ok();
@@ -85,14 +115,26 @@ impl Leader {
                 let (state, config) = (self.state(), &self.around.config);
                 let heartbeat = self.heartbeat(&state);
 
-                let (nodes, claimed) = (self.membership.lock().nodes(now), self.claims.lock().claimed(now).len());
-                let backlog = with_backlog
-                    .then(|| (config.backlog)(&state.snapshot(), heartbeat.now, least_merge_memory(&nodes)));
-                Reply::Status { heartbeat, leader: config.advertise.clone(), nodes, backlog, claimed }
+                let (nodes, claimed) = (
+                    self.membership.lock().nodes(now),
+                    self.claims.lock().claimed(now).len(),
+                );
+                let backlog = with_backlog.then(|| {
+                    (config.backlog)(&state.snapshot(), heartbeat.now, least_merge_memory(&nodes))
+                });
+                Reply::Status {
+                    heartbeat,
+                    leader: config.advertise.clone(),
+                    nodes,
+                    backlog,
+                    claimed,
+                }
             }
             Request::Claim { id, entries } => {
                 let state = self.state();
-                let are_live = entries.iter().all(|entry| state.file_index().find(entry).is_some());
+                let are_live = entries
+                    .iter()
+                    .all(|entry| state.file_index().find(entry).is_some());
                 let objects = entries.iter().map(|entry| entry.object.clone()).collect();
                 Reply::Done(are_live && self.claims.lock().take(id, objects, now))
             }
@@ -110,7 +152,10 @@ impl Leader {
     }
 
     fn state(&self) -> State {
-        self.around.replica.get().expect("a leader publishes its state before it answers")
+        self.around
+            .replica
+            .get()
+            .expect("a leader publishes its state before it answers")
     }
 
     fn heartbeat(&self, state: &State) -> Heartbeat {

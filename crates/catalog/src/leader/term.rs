@@ -1,4 +1,5 @@
-//! A leader's life: it opens the ledger, recovers, and then writes, collects and keeps time until its leadership ends.
+//! A leader's life: it opens the ledger, recovers, and then writes, collects and keeps time until
+//! its leadership ends.
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,19 +20,43 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Enough to read ten million entries from scratch.
 const RECOVERY_TIMEOUT: Duration = Duration::from_mins(3);
 
-/// Leads until the leadership ends or the ledger fails, which ends it. Calls `announce` once it can answer.
-pub async fn lead(around: Surroundings, leadership: Arc<Leadership>, announce: impl FnOnce(Arc<Leader>)) -> Result<()> {
+/// Leads until the leadership ends or the ledger fails, which ends it. Calls `announce` once it can
+/// answer.
+pub async fn lead(
+    around: Surroundings,
+    leadership: Arc<Leadership>,
+    announce: impl FnOnce(Arc<Leader>),
+) -> Result<()> {
     let _end_on_exit = leadership.ended.clone().drop_guard();
     let open = within(OPEN_TIMEOUT, "opening the catalog", async {
-        let reading = Reading { time: around.bucket.now().await?, arrived: around.host.now() };
+        let reading = Reading {
+            time: around.bucket.now().await?,
+            arrived: around.host.now(),
+        };
         Ok((around.bucket.open_ledger(reading.time).await?, reading))
     });
-    let Some((ledger, reading)) = leadership.ended.run_until_cancelled(open).await.transpose()? else { return Ok(()) };
+    let Some((ledger, reading)) = leadership
+        .ended
+        .run_until_cancelled(open)
+        .await
+        .transpose()?
+    else {
+        return Ok(());
+    };
 
     let serve = async {
-        let recovery = recover(&*around.bucket, &*ledger, around.replica.get(), &around.settings);
+        let recovery = recover(
+            &*around.bucket,
+            &*ledger,
+            around.replica.get(),
+            &around.settings,
+        );
         let state = within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
-        let clocks = Arc::new(Clocks::new(around.host.clone(), state.head().uptime, reading));
+        let clocks = Arc::new(Clocks::new(
+            around.host.clone(),
+            state.head().uptime,
+            reading,
+        ));
         let mut sequencer = Sequencer {
             state,
             ledger: ledger.clone(),
@@ -45,12 +70,23 @@ pub async fn lead(around: Surroundings, leadership: Arc<Leadership>, announce: i
         sequencer.step(Vec::new()).await?;
 
         let (intake, queue) = Intake::new(ledger.clone());
-        announce(Arc::new(Leader::new(around.clone(), leadership.clone(), clocks.clone(), intake)));
+        announce(Arc::new(Leader::new(
+            around.clone(),
+            leadership.clone(),
+            clocks.clone(),
+            intake,
+        )));
         let (ended, chores) = (leadership.ended.clone(), do_chores(around.clone(), clocks));
-        around.host.spawn(Box::pin(async move { ended.run_until_cancelled(chores).await.unwrap_or_default() }));
+        around.host.spawn(Box::pin(async move {
+            ended.run_until_cancelled(chores).await.unwrap_or_default()
+        }));
         sequencer.run(queue).await
     };
-    let result = leadership.ended.run_until_cancelled(serve).await.unwrap_or(Ok(()));
+    let result = leadership
+        .ended
+        .run_until_cancelled(serve)
+        .await
+        .unwrap_or(Ok(()));
     leadership.ended.cancel();
     ledger.close().await;
     result
@@ -67,7 +103,8 @@ async fn do_chores(around: Surroundings, clocks: Arc<Clocks>) {
         }
     };
     let collect = async {
-        // The first sweep comes soon, or leaders that each last less than a period would never collect.
+        // The first sweep comes soon, or leaders that each last less than a period would never
+        // collect.
         sleep(around.settings.sweep_period() / 8).await;
         while let Some(state) = around.replica.get() {
             if let Err(error) = collector::sweep(&*around.bucket, state).await {

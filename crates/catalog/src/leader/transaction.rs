@@ -1,4 +1,5 @@
-//! Makes the next version: decides each operation of a group, and says what to write. No I/O, no clocks.
+//! Makes the next version: decides each operation of a group, and says what to write. No I/O, no
+//! clocks.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -12,8 +13,8 @@ use crate::{
     world::Batch,
 };
 
-/// Beyond this, commits are refused until compaction catches up. It is a hundred megabytes on each node, and ten times
-/// what 500 ingesters flush in ten minutes at 30 s intervals.
+/// Beyond this, commits are refused until compaction catches up. It is a hundred megabytes on each
+/// node, and ten times what 500 ingesters flush in ten minutes at 30 s intervals.
 const UNCOMPACTED_FILES_MAX: u64 = 200_000;
 /// Keeps a shortened retention from holding up the commits of one group for long.
 const EXPIRIES_PER_VERSION_MAX: usize = 4096;
@@ -32,15 +33,24 @@ pub struct Transaction {
 
 impl Transaction {
     pub fn begin(state: State, uptime: Duration) -> Self {
-        let head = Head { version: Version(state.version().0 + 1), uptime, ..Head::clone(state.head()) };
-        Self { state, head, batch: Batch::new(), ticked: false }
+        let head = Head {
+            version: Version(state.version().0 + 1),
+            uptime,
+            ..Head::clone(state.head())
+        };
+        Self {
+            state,
+            head,
+            batch: Batch::new(),
+            ticked: false,
+        }
     }
 
-    /// The caller has found no earlier outcome, has found `stored` among the operation's request ids, and has kept all
-    /// others from writing either since.
+    /// The caller has found no earlier outcome, has found `stored` among the operation's request
+    /// ids, and has kept all others from writing either since.
     ///
-    /// Refusals are kept like successes. Otherwise a delayed copy of a refused operation could succeed after its sender
-    /// had moved on.
+    /// Refusals are kept like successes. Otherwise a delayed copy of a refused operation could
+    /// succeed after its sender had moved on.
     pub fn decide(&mut self, operation: &Operation, stored: &[StoredRequest]) -> Outcome {
         if operation.id.began < self.head.timeline.commit_floor {
             return Outcome::Forgotten;
@@ -54,14 +64,26 @@ impl Transaction {
             }
         };
         let outcome = applied.err().unwrap_or(Outcome::Applied(self.head.version));
-        self.batch.insert(rows::outcome_key(operation.id), Some(rows::encode(&outcome)));
+        self.batch.insert(
+            rows::outcome_key(operation.id),
+            Some(rows::encode(&outcome)),
+        );
         outcome
     }
 
-    fn commit(&mut self, entry: &Arc<Entry>, requests: &[Receipt], stored: &[StoredRequest]) -> Result<(), Outcome> {
+    fn commit(
+        &mut self,
+        entry: &Arc<Entry>,
+        requests: &[Receipt],
+        stored: &[StoredRequest],
+    ) -> Result<(), Outcome> {
         // The ledger drops obsolete ids at a time of its choosing, which must make no difference.
         let expired_before = self.head.expired_before();
-        let stored: Vec<_> = stored.iter().filter(|it| it.newest_row >= expired_before).map(|it| it.receipt).collect();
+        let stored: Vec<_> = stored
+            .iter()
+            .filter(|it| it.newest_row >= expired_before)
+            .map(|it| it.receipt)
+            .collect();
         if !stored.is_empty() {
             return Err(Outcome::AlreadyStored(stored));
         }
@@ -70,20 +92,33 @@ impl Transaction {
         }
         let newest_row = entry.times.hull().max;
         for &receipt in requests {
-            let value = StoredRequest { receipt, newest_row }.encode();
-            self.batch.insert(rows::request_key(&entry.object.tenant, &receipt.id), Some(value));
+            let value = StoredRequest {
+                receipt,
+                newest_row,
+            }
+            .encode();
+            self.batch.insert(
+                rows::request_key(&entry.object.tenant, &receipt.id),
+                Some(value),
+            );
         }
         self.add(entry);
         Ok(())
     }
 
     fn swap(&mut self, remove: &[Arc<Entry>], add: &[Arc<Entry>]) -> Result<(), Outcome> {
-        let live: Option<Vec<_>> = remove.iter().map(|entry| self.state.file_index().find(entry)).collect();
+        let live: Option<Vec<_>> = remove
+            .iter()
+            .map(|entry| self.state.file_index().find(entry))
+            .collect();
         let live = live.ok_or(Outcome::InputsGone)?;
         // An object that is live is safe from the collector, however old its name.
         let removed: BTreeSet<_> = remove.iter().map(|entry| &entry.object).collect();
         let floor = self.head.timeline.commit_floor;
-        if add.iter().any(|entry| entry.object.began < floor && !removed.contains(&entry.object)) {
+        if add
+            .iter()
+            .any(|entry| entry.object.began < floor && !removed.contains(&entry.object))
+        {
             return Err(Outcome::BelowFloor);
         }
         for (added, entry) in live.into_iter().zip(remove) {
@@ -95,28 +130,52 @@ impl Transaction {
         Ok(())
     }
 
-    /// Advances the floors and the expiry, if a period has passed or the expiry lags: the retention was shortened, or
-    /// nobody led for a while. `now` is the bucket's time.
+    /// Advances the floors and the expiry, if a period has passed or the expiry lags: the retention
+    /// was shortened, or nobody led for a while. `now` is the bucket's time.
     pub fn tick_if_due(&mut self, now: Nanos, settings: &Settings) {
-        let Head { version, uptime, retention, .. } = self.head;
-        let settings = Settings { retention, ..*settings };
+        let Head {
+            version,
+            uptime,
+            retention,
+            ..
+        } = self.head;
+        let settings = Settings {
+            retention,
+            ..*settings
+        };
         let period = settings.tick_period();
         let expire_before = now.saturating_sub(nanos(retention));
-        let lags = expire_before.saturating_sub(self.head.expired_before()) > nanos(period).saturating_mul(2);
-        if lags || self.head.timeline.last_tick().is_none_or(|last| uptime >= last + period) {
-            self.head.timeline.tick(version, uptime, expire_before, &settings);
+        let lags = expire_before.saturating_sub(self.head.expired_before())
+            > nanos(period).saturating_mul(2);
+        if lags
+            || self
+                .head
+                .timeline
+                .last_tick()
+                .is_none_or(|last| uptime >= last + period)
+        {
+            self.head
+                .timeline
+                .tick(version, uptime, expire_before, &settings);
             self.ticked = true;
         }
     }
 
-    /// Removes entries whose rows have all expired, after a tick or if some were `left_over`. Returns whether some are.
+    /// Removes entries whose rows have all expired, after a tick or if some were `left_over`.
+    /// Returns whether some are.
     pub fn expire(&mut self, left_over: bool) -> bool {
         if !self.ticked && !left_over {
             return false;
         }
         let expired = TimeRange::until(self.head.expired_before().saturating_sub(1));
-        let touched = self.state.file_index().all().flat_map(|entry_set| entry_set.overlapping(expired));
-        let gone = touched.filter(|(_, entry)| expired.covers(entry.times.hull())).take(EXPIRIES_PER_VERSION_MAX);
+        let touched = self
+            .state
+            .file_index()
+            .all()
+            .flat_map(|entry_set| entry_set.overlapping(expired));
+        let gone = touched
+            .filter(|(_, entry)| expired.covers(entry.times.hull()))
+            .take(EXPIRIES_PER_VERSION_MAX);
         let gone: Vec<_> = gone.map(|(added, entry)| (added, entry.clone())).collect();
         let is_full = gone.len() == EXPIRIES_PER_VERSION_MAX;
         for (added, entry) in gone {
@@ -130,25 +189,43 @@ impl Transaction {
         if self.batch.is_empty() && !self.ticked {
             return None;
         }
-        self.batch.insert(rows::HEAD_KEY, Some(rows::encode(&self.head)));
+        self.batch
+            .insert(rows::HEAD_KEY, Some(rows::encode(&self.head)));
         let forgotten = self.state.seal(Arc::new(self.head));
-        self.batch.extend(forgotten.into_iter().map(|position| (rows::record_key(position), None)));
+        self.batch.extend(
+            forgotten
+                .into_iter()
+                .map(|position| (rows::record_key(position), None)),
+        );
         Some((self.state, self.batch))
     }
 
     fn add(&mut self, entry: &Arc<Entry>) {
         let id = self.head.next_entry;
         self.head.next_entry += 1;
-        self.write(Record { id, added: self.head.version, removed: None, entry: entry.clone() });
+        self.write(Record {
+            id,
+            added: self.head.version,
+            removed: None,
+            entry: entry.clone(),
+        });
     }
 
     fn remove(&mut self, added: Position, entry: Arc<Entry>) {
         self.batch.insert(rows::record_key(added), None);
-        self.write(Record { id: added.id, added: added.version, removed: Some(self.head.version), entry });
+        self.write(Record {
+            id: added.id,
+            added: added.version,
+            removed: Some(self.head.version),
+            entry,
+        });
     }
 
     fn write(&mut self, record: Record) {
-        self.batch.insert(rows::record_key(record.position()), Some(rows::encode(&record)));
+        self.batch.insert(
+            rows::record_key(record.position()),
+            Some(rows::encode(&record)),
+        );
         self.state.apply(record);
     }
 }

@@ -1,6 +1,7 @@
 //! Finds the leader whenever this node is out of touch, and takes the lead if it is free.
 //!
-//! A node that is in touch asks the bucket nothing, so the size of the cluster does not show in the bill.
+//! A node that is in touch asks the bucket nothing, so the size of the cluster does not show in the
+//! bill.
 
 use std::{sync::Arc, time::Duration};
 
@@ -30,9 +31,16 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Runs until `cancel`, and hands over first if it leads then.
 pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
     let around = &link.around;
-    let mut elector = election::elector(around.host.clone(), around.bucket.clone(), around.config.advertise.clone());
+    let mut elector = election::elector(
+        around.host.clone(),
+        around.bucket.clone(),
+        around.config.advertise.clone(),
+    );
     let mut rest = Duration::ZERO;
-    while let Some(leadership) = cancel.run_until_cancelled(win(&link, &mut *elector, rest)).await {
+    while let Some(leadership) = cancel
+        .run_until_cancelled(win(&link, &mut *elector, rest))
+        .await
+    {
         rest = hold(&link, &mut *elector, Arc::new(leadership), &cancel).await;
     }
 }
@@ -56,10 +64,17 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
                 }
             }
             Ok(Found::Nobody) => {}
-            Err(error) if error.is_retryable() => tracing::debug!(%error, "could not look for the catalog's leader"),
+            Err(error) if error.is_retryable() => {
+                tracing::debug!(%error, "could not look for the catalog's leader")
+            }
             Err(error) => tracing::error!(%error, "could not look for the catalog's leader"),
         }
-        sleep(host.about(if may_lead && !has_lasted { CANDIDATE_LOOK_PERIOD } else { LOOK_PERIOD })).await;
+        sleep(host.about(if may_lead && !has_lasted {
+            CANDIDATE_LOOK_PERIOD
+        } else {
+            LOOK_PERIOD
+        }))
+        .await;
     }
 }
 
@@ -79,7 +94,11 @@ async fn hold(
         drop(closing);
     }));
     let unreachable = async {
-        match link.local_leader().await.filter(|_| link.around.bucket.folder().is_none()) {
+        match link
+            .local_leader()
+            .await
+            .filter(|_| link.around.bucket.folder().is_none())
+        {
             Some(leader) => election::hear_complaint(&*link.around.bucket, &leader).await,
             None => std::future::pending().await,
         }
@@ -94,7 +113,12 @@ async fn hold(
     leadership.ended.cancel();
     tracing::info!(reason, "no longer leading the catalog");
     metrics::gauge!("stratum_catalog_leader").set(0);
-    timeout(HANDOVER_TIMEOUT, futures::future::join(elector.leave(), closed)).await.ok();
+    timeout(
+        HANDOVER_TIMEOUT,
+        futures::future::join(elector.leave(), closed),
+    )
+    .await
+    .ok();
     link.point_at(Target::Unknown);
     rest
 }

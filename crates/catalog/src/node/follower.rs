@@ -1,5 +1,5 @@
-//! Keeps one call to the leader open at all times. It is this node's heartbeat and its change feed, and when the leader
-//! dies its breaking is the first sign.
+//! Keeps one call to the leader open at all times. It is this node's heartbeat and its change feed,
+//! and when the leader dies its breaking is the first sign.
 
 use std::time::Duration;
 
@@ -23,7 +23,11 @@ pub async fn follow(link: &Link) {
         let was_under_way = catch_up.is_some();
         let mut catch_up = catch_up.or_else(|| wants_feed.then(|| CatchUp::from(replica.get())));
 
-        let request = Request::Follow { node: link.node(), cursor: catch_up.as_ref().map(CatchUp::cursor), in_touch };
+        let request = Request::Follow {
+            node: link.node(),
+            cursor: catch_up.as_ref().map(CatchUp::cursor),
+            in_touch,
+        };
         let asked = link.around.host.now();
         let reply = link.call(&request, TIMEOUT).await;
         in_touch = reply.is_ok();
@@ -32,7 +36,11 @@ pub async fn follow(link: &Link) {
             link.pause().await;
             continue;
         };
-        match catch_up.as_mut().zip(page).and_then(|(catch_up, page)| catch_up.read(page)) {
+        match catch_up
+            .as_mut()
+            .zip(page)
+            .and_then(|(catch_up, page)| catch_up.read(page))
+        {
             Some(state) => replica.advance(state),
             None => under_way = catch_up,
         }

@@ -14,7 +14,8 @@ use crate::{
 /// A leader that says nothing for this long may be paused or cut off.
 const SILENCE_MAX: Duration = FOLLOW_HOLD.saturating_add(Duration::from_millis(300));
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// How long a node that is about to lead keeps a peer's request waiting. That is quicker and cheaper than its retries.
+/// How long a node that is about to lead keeps a peer's request waiting. That is quicker and
+/// cheaper than its retries.
 const OPENING_HOLD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
@@ -52,7 +53,11 @@ pub struct Link {
 
 impl Link {
     pub fn new(around: Surroundings) -> Self {
-        Self { around, target: Watched::default(), contact: Watched::default() }
+        Self {
+            around,
+            target: Watched::default(),
+            contact: Watched::default(),
+        }
     }
 
     pub fn node(&self) -> Node {
@@ -69,7 +74,8 @@ impl Link {
     }
 
     pub fn leads(&self) -> bool {
-        self.target.read(|(target, _)| matches!(target, Target::Opening | Target::Local(_)))
+        self.target
+            .read(|(target, _)| matches!(target, Target::Opening | Target::Local(_)))
     }
 
     pub(super) fn point_at(&self, new: Target) {
@@ -115,12 +121,17 @@ impl Link {
             () = sleep(timeout) => Err(CatalogError::unavailable("the leader does not answer")),
         };
         let error = match result {
-            Ok(Reply::Overloaded) => return Err(CatalogError::unavailable("the leader is overloaded")),
-            Ok(Reply::NotLeader) => CatalogError::unavailable("the leader is changing, or cannot reach the bucket"),
+            Ok(Reply::Overloaded) => {
+                return Err(CatalogError::unavailable("the leader is overloaded"));
+            }
+            Ok(Reply::NotLeader) => {
+                CatalogError::unavailable("the leader is changing, or cannot reach the bucket")
+            }
             Ok(reply) => return Ok(reply),
             Err(error) => error,
         };
-        self.contact.update(|contact| *contact.failing_since.get_or_insert(self.around.host.now()));
+        self.contact
+            .update(|contact| *contact.failing_since.get_or_insert(self.around.host.now()));
         Err(error)
     }
 
@@ -128,7 +139,9 @@ impl Link {
     pub async fn pause(&self) {
         let changes = self.target.read(|target| target.1);
         let pause = self.around.host.about(RETRY_PAUSE);
-        timeout(pause, self.target.wait_until(|target| target.1 != changes)).await.ok();
+        timeout(pause, self.target.wait_until(|target| target.1 != changes))
+            .await
+            .ok();
     }
 
     pub async fn heartbeat(&self, timeout: Duration) -> Result<Heard> {
@@ -140,10 +153,17 @@ impl Link {
     }
 
     pub fn hear(&self, heartbeat: Heartbeat, asked: Instant) -> Heard {
-        let heard = Heard { heartbeat, asked, answered: self.around.host.now() };
+        let heard = Heard {
+            heartbeat,
+            asked,
+            answered: self.around.host.now(),
+        };
         self.contact.update(|contact| {
             contact.failing_since = None;
-            if contact.latest.is_none_or(|latest| latest.heartbeat.version <= heartbeat.version) {
+            if contact
+                .latest
+                .is_none_or(|latest| latest.heartbeat.version <= heartbeat.version)
+            {
                 contact.latest = Some(heard);
             }
         });
@@ -151,29 +171,49 @@ impl Link {
         heard
     }
 
-    /// Notes that the replica was current when `heard` was asked for, if it has caught up with that.
+    /// Notes that the replica was current when `heard` was asked for, if it has caught up with
+    /// that.
     pub(super) fn confirm(&self, heard: Heard) {
         if self.around.replica.version() >= Some(heard.heartbeat.version) {
             self.contact.update(|contact| {
-                contact.confirmed = contact.confirmed.filter(|known| known.asked > heard.asked).or(Some(heard));
+                contact.confirmed = contact
+                    .confirmed
+                    .filter(|known| known.asked > heard.asked)
+                    .or(Some(heard));
             });
         }
     }
 
     pub(super) fn is_out_of_touch(&self) -> bool {
-        let Contact { latest, failing_since, .. } = self.contact.read(|contact| *contact);
-        failing_since.is_some() || latest.is_none_or(|latest| self.around.host.since(latest.answered) >= SILENCE_MAX)
+        let Contact {
+            latest,
+            failing_since,
+            ..
+        } = self.contact.read(|contact| *contact);
+        failing_since.is_some()
+            || latest.is_none_or(|latest| self.around.host.since(latest.answered) >= SILENCE_MAX)
     }
 
     pub(super) async fn until_out_of_touch(&self) {
         while !self.is_out_of_touch() {
-            let silence = self.contact.read(|contact| contact.latest.map(|it| self.around.host.since(it.answered)));
-            let left = SILENCE_MAX.saturating_sub(silence.unwrap_or_default()) + Duration::from_millis(1);
-            timeout(left, self.contact.wait_until(|contact| contact.failing_since.is_some())).await.ok();
+            let silence = self
+                .contact
+                .read(|contact| contact.latest.map(|it| self.around.host.since(it.answered)));
+            let left =
+                SILENCE_MAX.saturating_sub(silence.unwrap_or_default()) + Duration::from_millis(1);
+            timeout(
+                left,
+                self.contact
+                    .wait_until(|contact| contact.failing_since.is_some()),
+            )
+            .await
+            .ok();
         }
     }
 
     pub fn misunderstood() -> CatalogError {
-        CatalogError::unavailable("the leader's reply does not fit the request: does it run another release?")
+        CatalogError::unavailable(
+            "the leader's reply does not fit the request: does it run another release?",
+        )
     }
 }

@@ -1,4 +1,5 @@
-//! What every node does: it follows the leader through a `link`, and looks for another once that goes quiet.
+//! What every node does: it follows the leader through a `link`, and looks for another once that
+//! goes quiet.
 
 mod candidate;
 mod follower;

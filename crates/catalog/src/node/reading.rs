@@ -1,10 +1,11 @@
 //! Gives a query its snapshot.
 //!
-//! Each query asks the leader for the current version itself. The answer is then newer than the query, costs one round
-//! trip, and needs no I/O on the leader. The files of that version have usually come down the feed already.
+//! Each query asks the leader for the current version itself. The answer is then newer than the
+//! query, costs one round trip, and needs no I/O on the leader. The files of that version have
+//! usually come down the feed already.
 //!
-//! A query that gets no prompt answer takes a stale snapshot if one will do. If none will, it waits for the next that
-//! this node confirms, because a slow leader and a lost one look alike at first.
+//! A query that gets no prompt answer takes a stale snapshot if one will do. If none will, it waits
+//! for the next that this node confirms, because a slow leader and a lost one look alike at first.
 
 use std::time::Duration;
 
@@ -19,12 +20,14 @@ use crate::{
     world::within,
 };
 
-/// A leader that is merely busy should not make answers stale, nor a paused one hold them up for long.
+/// A leader that is merely busy should not make answers stale, nor a paused one hold them up for
+/// long.
 const TIMEOUT: Duration = Duration::from_millis(800);
 /// Once a call has failed. A leader that is back answers well within it.
 const TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
-/// Calls that have failed for this long are an outage, which is refused at once. A takeover needs about a third of it.
+/// Calls that have failed for this long are an outage, which is refused at once. A takeover needs
+/// about a third of it.
 const OUTAGE_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Default)]
@@ -46,16 +49,30 @@ struct View {
 /// Once `stop` is cancelled this node follows no leader, so nothing more is waited for.
 pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> Result<Snapshot> {
     if !link.holds_files() {
-        return Err(CatalogError::Invalid("this node does not hold the list of files".into()));
+        return Err(CatalogError::Invalid(
+            "this node does not hold the list of files".into(),
+        ));
     }
     let (host, Wanted { at, after, .. }) = (&link.around.host, wanted);
     let began = host.now();
-    timeout(STARTUP_TIMEOUT, link.contact.wait_until(|contact| contact.confirmed.is_some())).await.ok();
+    timeout(
+        STARTUP_TIMEOUT,
+        link.contact
+            .wait_until(|contact| contact.confirmed.is_some()),
+    )
+    .await
+    .ok();
 
-    let View { state, heard, is_fresh } = match current(link).await {
+    let View {
+        state,
+        heard,
+        is_fresh,
+    } = match current(link).await {
         Ok(current) => current,
         Err(error) => {
-            let failing_for = link.contact.read(|contact| contact.failing_since.map(|since| host.since(since)));
+            let failing_for = link
+                .contact
+                .read(|contact| contact.failing_since.map(|since| host.since(since)));
             let timeout = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
             tokio::select! {
                 biased;
@@ -72,20 +89,37 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
         check_unexpired(link, &state, heard, version).await?;
     }
     let version = at.unwrap_or(state.version());
-    let snapshot = after.map_or_else(|| state.snapshot_at(version), |after| state.arrivals(after, version));
-    Ok(if at.is_none() && !is_fresh { snapshot.into_stale() } else { snapshot })
+    let snapshot = after.map_or_else(
+        || state.snapshot_at(version),
+        |after| state.arrivals(after, version),
+    );
+    Ok(if at.is_none() && !is_fresh {
+        snapshot.into_stale()
+    } else {
+        snapshot
+    })
 }
 
 async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<()> {
-    // The heartbeat was taken at some moment between the two, so this node knows the leader's uptime only that well.
+    // The heartbeat was taken at some moment between the two, so this node knows the leader's
+    // uptime only that well.
     let [may_have_expired, has_expired] = [heard.asked, heard.answered].map(|taken| {
-        let uptime = heard.heartbeat.uptime.saturating_add(link.around.host.since(taken));
-        version < state.head().timeline.oldest_readable(uptime, heard.heartbeat.version, &link.around.settings)
+        let uptime = heard
+            .heartbeat
+            .uptime
+            .saturating_add(link.around.host.since(taken));
+        version
+            < state.head().timeline.oldest_readable(
+                uptime,
+                heard.heartbeat.version,
+                &link.around.settings,
+            )
     });
     if !may_have_expired {
         return Ok(());
     }
-    // It can be neither read nor yet called expired, and after this long it has expired by either reckoning.
+    // It can be neither read nor yet called expired, and after this long it has expired by either
+    // reckoning.
     if !has_expired {
         sleep(heard.answered - heard.asked).await;
     }
@@ -94,19 +128,33 @@ async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Vers
 
 async fn current(link: &Link) -> Result<View> {
     let has_failed = link.contact.read(|contact| contact.failing_since.is_some());
-    let heard = link.heartbeat(if has_failed { TIMEOUT_AFTER_FAILURE } else { TIMEOUT }).await?;
+    let heard = link
+        .heartbeat(if has_failed {
+            TIMEOUT_AFTER_FAILURE
+        } else {
+            TIMEOUT
+        })
+        .await?;
     let caught_up = async { Ok(link.around.replica.reached(heard.heartbeat.version).await) };
     let state = within(TIMEOUT, "catching up with the leader", caught_up).await?;
     link.confirm(heard);
-    Ok(View { state, heard, is_fresh: true })
+    Ok(View {
+        state,
+        heard,
+        is_fresh: true,
+    })
 }
 
-/// The replica, if it was confirmed within the stale limit and will do for a query that `began` then. A heartbeat that
-/// anyone on this node asked for since is as good as the query's own.
+/// The replica, if it was confirmed within the stale limit and will do for a query that `began`
+/// then. A heartbeat that anyone on this node asked for since is as good as the query's own.
 fn good_enough(link: &Link, contact: &Contact, wanted: Wanted, began: Instant) -> Option<View> {
     let (heard, state) = (contact.confirmed?, link.around.replica.get()?);
     let is_fresh = heard.asked > began;
     let is_recent = link.around.host.since(heard.asked) < link.around.settings.stale_limit;
     let stale_will_do = !wanted.never_stale && wanted.at.max(wanted.after) <= Some(state.version());
-    (is_recent && (is_fresh || stale_will_do)).then_some(View { state, heard, is_fresh })
+    (is_recent && (is_fresh || stale_will_do)).then_some(View {
+        state,
+        heard,
+        is_fresh,
+    })
 }

@@ -27,20 +27,30 @@ pub struct SimulatedBucket {
 
 impl SimulatedBucket {
     pub fn new(universe: Arc<Universe>, node: usize) -> Self {
-        Self { universe, route: (Place::Node(node), Place::Bucket) }
+        Self {
+            universe,
+            route: (Place::Node(node), Place::Bucket),
+        }
     }
 
     pub async fn upload(&self, object: ObjectName, rows: Vec<Row>) -> Result<()> {
-        self.request(move |universe| universe.oracle.lock().uploaded(object, rows)).await
+        self.request(move |universe| universe.oracle.lock().uploaded(object, rows))
+            .await
     }
 
     pub async fn download(&self, object: ObjectName) -> Result<Option<Vec<Row>>> {
-        self.request(move |universe| universe.oracle.lock().objects.get(&object).cloned()).await
+        self.request(move |universe| universe.oracle.lock().objects.get(&object).cloned())
+            .await
     }
 
-    async fn request<T: Send + 'static>(&self, serve: impl FnOnce(&Universe) -> T + Send + 'static) -> Result<T> {
+    async fn request<T: Send + 'static>(
+        &self,
+        serve: impl FnOnce(&Universe) -> T + Send + 'static,
+    ) -> Result<T> {
         let universe = self.universe.clone();
-        self.universe.exchange(self.route, 5..60, async move { Ok(serve(&universe)) }).await
+        self.universe
+            .exchange(self.route, 5..60, async move { Ok(serve(&universe)) })
+            .await
     }
 }
 
@@ -52,13 +62,19 @@ fn tag(bytes: &Bytes) -> Tag {
 #[async_trait]
 impl Bucket for SimulatedBucket {
     async fn now(&self) -> Result<Nanos> {
-        self.request(|universe| universe.bucket_time() / SECOND * SECOND).await
+        self.request(|universe| universe.bucket_time() / SECOND * SECOND)
+            .await
     }
 
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
         let path = path.to_owned();
         self.request(move |universe| {
-            universe.stored.lock().control.get(&path).map(|it| (universe.garble(it.clone()), tag(it)))
+            universe
+                .stored
+                .lock()
+                .control
+                .get(&path)
+                .map(|it| (universe.garble(it.clone()), tag(it)))
         })
         .await
     }
@@ -82,7 +98,16 @@ impl Bucket for SimulatedBucket {
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
-        let list = self.request(|universe| universe.oracle.lock().objects.keys().cloned().map(Ok).collect::<Vec<_>>());
+        let list = self.request(|universe| {
+            universe
+                .oracle
+                .lock()
+                .objects
+                .keys()
+                .cloned()
+                .map(Ok)
+                .collect::<Vec<_>>()
+        });
         list.map_ok(stream::iter).try_flatten_stream().boxed()
     }
 
@@ -90,13 +115,18 @@ impl Bucket for SimulatedBucket {
         let objects = objects.to_vec();
         self.request(move |universe| {
             universe.note("deletion");
-            objects.iter().filter(|_| universe.is_judged()).for_each(|object| universe.oracle.lock().deleted(object));
+            objects
+                .iter()
+                .filter(|_| universe.is_judged())
+                .for_each(|object| universe.oracle.lock().deleted(object));
         })
         .await
     }
 
     async fn open_ledger(&self, _: Nanos) -> Result<Arc<dyn Ledger>> {
-        Ok(Arc::new(SimulatedLedger::open(self.universe.clone(), self.route).await?))
+        Ok(Arc::new(
+            SimulatedLedger::open(self.universe.clone(), self.route).await?,
+        ))
     }
 
     fn folder(&self) -> Option<&Path> {

@@ -47,7 +47,13 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(universe: Arc<Universe>, settings: Settings) -> Self {
-        Self { universe, settings, members: Arc::default(), listeners: Arc::default(), clients: Arc::default() }
+        Self {
+            universe,
+            settings,
+            members: Arc::default(),
+            listeners: Arc::default(),
+            clients: Arc::default(),
+        }
     }
 
     /// Kills the node's earlier process, if it has one.
@@ -55,20 +61,40 @@ impl Cluster {
         if let Some(earlier) = self.members.lock().remove(&node) {
             earlier.process.kill();
         }
-        let process = Arc::new(Process::new(self.universe.clone(), self.listeners.clone(), node));
+        let process = Arc::new(Process::new(
+            self.universe.clone(),
+            self.listeners.clone(),
+            node,
+        ));
         let bucket = Arc::new(SimulatedBucket::new(self.universe.clone(), node));
         let (may_lead, holds_files) = (role == Role::All, role != Role::Ingest);
         let around = Surroundings {
             host: process.clone(),
             bucket: bucket.clone(),
             replica: Arc::default(),
-            config: Arc::new(Config { advertise: node.to_string(), may_lead, holds_files, ..Config::default() }),
+            config: Arc::new(Config {
+                advertise: node.to_string(),
+                may_lead,
+                holds_files,
+                ..Config::default()
+            }),
             settings: self.settings,
         };
         let catalog = Catalog::start_in(around, UNUSED_PEERS.clone(), &CancellationToken::new());
-        self.listeners.lock().insert(node, Arc::downgrade(&catalog.link));
-        let worker = Worker { universe: self.universe.clone(), clients: self.clients.clone(), catalog, bucket };
-        let member = Member { role, process, worker };
+        self.listeners
+            .lock()
+            .insert(node, Arc::downgrade(&catalog.link));
+        let worker = Worker {
+            universe: self.universe.clone(),
+            clients: self.clients.clone(),
+            catalog,
+            bucket,
+        };
+        let member = Member {
+            role,
+            process,
+            worker,
+        };
         self.members.lock().insert(node, member.clone());
         member
     }
@@ -83,13 +109,22 @@ impl Cluster {
 
     /// Those that think so, dead and paused ones included.
     pub fn leaders(&self) -> Vec<usize> {
-        self.nodes().into_iter().filter(|&node| self.member(node).worker.catalog.link.leads()).collect()
+        self.nodes()
+            .into_iter()
+            .filter(|&node| self.member(node).worker.catalog.link.leads())
+            .collect()
     }
 
     /// Both directions between `place` and each other node.
     pub fn routes_to_nodes(&self, place: Place) -> Vec<(Place, Place)> {
-        let others = self.nodes().into_iter().map(Place::Node).filter(|&other| other != place);
-        others.flat_map(|other| [(place, other), (other, place)]).collect()
+        let others = self
+            .nodes()
+            .into_iter()
+            .map(Place::Node)
+            .filter(|&other| other != place);
+        others
+            .flat_map(|other| [(place, other), (other, place)])
+            .collect()
     }
 
     pub async fn cut_for(&self, routes: Vec<(Place, Place)>, length: Duration) {
@@ -97,19 +132,26 @@ impl Cluster {
         sleep(length).await;
         let cuts = &mut self.universe.network.lock().cuts;
         for route in routes {
-            cuts.iter().position(|&cut| cut == route).map(|at| cuts.swap_remove(at));
+            cuts.iter()
+                .position(|&cut| cut == route)
+                .map(|at| cuts.swap_remove(at));
         }
     }
 
-    /// Panics unless `node` gets a file committed, and a fresh snapshot if it holds files, within `limit`.
+    /// Panics unless `node` gets a file committed, and a fresh snapshot if it holds files, within
+    /// `limit`.
     pub async fn expect_service(&self, node: usize, limit: Duration) {
         let Member { role, worker, .. } = self.member(node);
         let serve = async {
-            while worker.ingest().await != Ok(true) || (role != Role::Ingest && worker.query().await != Ok(false)) {
+            while worker.ingest().await != Ok(true)
+                || (role != Role::Ingest && worker.query().await != Ok(false))
+            {
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        timeout(limit, serve).await.unwrap_or_else(|_| panic!("node {node} gave no service in {limit:?}"));
+        timeout(limit, serve)
+            .await
+            .unwrap_or_else(|_| panic!("node {node} gave no service in {limit:?}"));
     }
 }
 
@@ -123,9 +165,19 @@ impl Member {
     ) {
         let (worker, quiet) = (self.worker.clone(), quiet.clone());
         self.process.spawn(Box::pin(async move {
-            while quiet.run_until_cancelled(sleep(worker.universe.millis(1..pause_millis_max))).await.is_some() {
+            while quiet
+                .run_until_cancelled(sleep(worker.universe.millis(1..pause_millis_max)))
+                .await
+                .is_some()
+            {
                 let result = work(worker.clone()).await;
-                assert!(result.as_ref().err().is_none_or(|error| error.is_retryable()), "{result:?}");
+                assert!(
+                    result
+                        .as_ref()
+                        .err()
+                        .is_none_or(|error| error.is_retryable()),
+                    "{result:?}"
+                );
             }
         }));
     }
@@ -138,16 +190,32 @@ pub struct Run {
     pub failure: Option<String>,
 }
 
-/// Plays `story` in a universe of its own, on a clock that jumps ahead whenever every task is waiting.
-pub fn simulate<F: Future<Output = ()> + Send + 'static>(seed: u64, story: impl FnOnce(Arc<Universe>) -> F) -> Run {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    runtime.expect("a runtime needs only memory").block_on(async {
-        let universe = Universe::new(seed);
-        let story = universe.spawn(story(universe.clone()));
-        while !story.is_finished() && universe.panic.lock().is_none() {
-            sleep(Duration::from_secs(1)).await;
-        }
-        let (seen, failure) = (universe.seen.lock().iter().copied().collect(), universe.panic.lock().take());
-        Run { digest: universe.digest(), seen, failure }
-    })
+/// Plays `story` in a universe of its own, on a clock that jumps ahead whenever every task is
+/// waiting.
+pub fn simulate<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    story: impl FnOnce(Arc<Universe>) -> F,
+) -> Run {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build();
+    runtime
+        .expect("a runtime needs only memory")
+        .block_on(async {
+            let universe = Universe::new(seed);
+            let story = universe.spawn(story(universe.clone()));
+            while !story.is_finished() && universe.panic.lock().is_none() {
+                sleep(Duration::from_secs(1)).await;
+            }
+            let (seen, failure) = (
+                universe.seen.lock().iter().copied().collect(),
+                universe.panic.lock().take(),
+            );
+            Run {
+                digest: universe.digest(),
+                seen,
+                failure,
+            }
+        })
 }

@@ -1,4 +1,5 @@
-//! What the catalog assumes of a bucket and its ledger, checked against the simulated ones and the real ones alike.
+//! What the catalog assumes of a bucket and its ledger, checked against the simulated ones and the
+//! real ones alike.
 
 use std::time::Duration;
 
@@ -17,29 +18,69 @@ use crate::{
 };
 
 fn batch(rows: &[(&'static str, Option<&'static str>)]) -> Batch {
-    rows.iter().map(|&(key, value)| (key.into(), value.map(Bytes::from))).collect()
+    rows.iter()
+        .map(|&(key, value)| (key.into(), value.map(Bytes::from)))
+        .collect()
 }
 
 async fn scan(ledger: &dyn Ledger, first: &'static str) -> Vec<Bytes> {
-    ledger.scan(first.into()).await.unwrap().try_collect().await.unwrap()
+    ledger
+        .scan(first.into())
+        .await
+        .unwrap()
+        .try_collect()
+        .await
+        .unwrap()
 }
 
 async fn check_ledger(bucket: &dyn Bucket) {
     let now = bucket.now().await.unwrap();
     let first = bucket.open_ledger(now + 7 * DAY).await.unwrap();
-    first.write(batch(&[("a2", Some("two")), ("a1", Some("one")), ("b1", Some("other"))])).await.unwrap();
-    first.write(batch(&[("a1", None), ("a3", Some("three")), ("a0", Some("zero"))])).await.unwrap();
-    let head = rows::encode(&Head { version: Version(1), ..Default::default() });
-    first.write([(rows::HEAD_KEY, Some(head))].into()).await.unwrap();
+    first
+        .write(batch(&[
+            ("a2", Some("two")),
+            ("a1", Some("one")),
+            ("b1", Some("other")),
+        ]))
+        .await
+        .unwrap();
+    first
+        .write(batch(&[
+            ("a1", None),
+            ("a3", Some("three")),
+            ("a0", Some("zero")),
+        ]))
+        .await
+        .unwrap();
+    let head = rows::encode(&Head {
+        version: Version(1),
+        ..Default::default()
+    });
+    first
+        .write([(rows::HEAD_KEY, Some(head))].into())
+        .await
+        .unwrap();
     assert_eq!(first.get(&"a1".into()).await, Ok(None));
     assert_eq!(scan(&*first, "a1").await, ["two", "three"]);
 
     // Nothing was closed, and the clock has gone back a week.
     let second = bucket.open_ledger(now).await.unwrap();
     assert_eq!(scan(&*second, "a").await, ["zero", "two", "three"]);
-    second.write(batch(&[("a2", Some("second"))])).await.unwrap();
-    assert!(first.write(batch(&[("a2", Some("fenced")), ("a9", Some("fenced"))])).await.is_err());
-    assert_ne!(first.get(&"a9".into()).await, Ok(Some("fenced".into())), "read what is not durable");
+    second
+        .write(batch(&[("a2", Some("second"))]))
+        .await
+        .unwrap();
+    assert!(
+        first
+            .write(batch(&[("a2", Some("fenced")), ("a9", Some("fenced"))]))
+            .await
+            .is_err()
+    );
+    assert_ne!(
+        first.get(&"a9".into()).await,
+        Ok(Some("fenced".into())),
+        "read what is not durable"
+    );
     first.close().await;
     second.close().await;
 
@@ -50,17 +91,30 @@ async fn check_ledger(bucket: &dyn Bucket) {
 }
 
 async fn check_conditions(bucket: &dyn Bucket) {
-    let write = async |text: &'static str, condition| bucket.write("cluster/x", text.into(), condition).await.unwrap();
+    let write = async |text: &'static str, condition| {
+        bucket
+            .write("cluster/x", text.into(), condition)
+            .await
+            .unwrap()
+    };
     assert_eq!(bucket.read("cluster/x").await, Ok(None));
     let first = write("1", Condition::Absent).await.unwrap();
     assert_eq!(write("2", Condition::Absent).await, None);
-    let second = write("3", Condition::Unchanged(first.clone())).await.unwrap();
+    let second = write("3", Condition::Unchanged(first.clone()))
+        .await
+        .unwrap();
     assert_eq!(write("4", Condition::Unchanged(first)).await, None);
-    assert_eq!(bucket.read("cluster/x").await, Ok(Some(("3".into(), second))));
+    assert_eq!(
+        bucket.read("cluster/x").await,
+        Ok(Some(("3".into(), second)))
+    );
 }
 
 fn bucket_in(store: Store) -> StoreBucket {
-    StoreBucket { store, id_filter_bytes: 1 << 20 }
+    StoreBucket {
+        store,
+        id_filter_bytes: 1 << 20,
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -80,16 +134,38 @@ async fn a_real_bucket_keeps_it() {
 #[tokio::test(start_paused = true)]
 async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
     let bucket = bucket_in(Store::in_memory());
-    let ledger = bucket.open_ledger(bucket.now().await.unwrap()).await.unwrap();
-    ledger.forget(Horizon { expired_before: 100, commit_floor: Version(5) });
-    let id = |hash| rows::request_key(&Tenant::default(), &RequestId { newest: None, hash: [hash; 16] });
-    let outcome = |began| rows::outcome_key(OperationId { began: Version(began), unique: 0 });
+    let ledger = bucket
+        .open_ledger(bucket.now().await.unwrap())
+        .await
+        .unwrap();
+    ledger.forget(Horizon {
+        expired_before: 100,
+        commit_floor: Version(5),
+    });
+    let id = |hash| {
+        rows::request_key(
+            &Tenant::default(),
+            &RequestId {
+                newest: None,
+                hash: [hash; 16],
+            },
+        )
+    };
+    let outcome = |began| {
+        rows::outcome_key(OperationId {
+            began: Version(began),
+            unique: 0,
+        })
+    };
     let stored = [(id(0), 99), (id(1), 100), (outcome(4), 0), (outcome(5), 0)];
     let row = |(key, time): (Bytes, Nanos)| (key, Some(rows::encode(&time)));
     ledger.write(stored.clone().map(row).into()).await.unwrap();
     // Enough further tables to bring on a compaction.
     for _ in 0..1000 {
-        ledger.write([(id(2), 100), (outcome(6), 0)].map(row).into()).await.unwrap();
+        ledger
+            .write([(id(2), 100), (outcome(6), 0)].map(row).into())
+            .await
+            .unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     for ((key, _), is_kept) in stored.iter().zip([false, true, false, true]) {
@@ -100,5 +176,8 @@ async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
 #[tokio::test]
 async fn a_folder_keeps_it() {
     let folder = tempfile::tempdir().unwrap();
-    check_ledger(&bucket_in(Store::open(folder.path().to_str().unwrap()).unwrap())).await;
+    check_ledger(&bucket_in(
+        Store::open(folder.path().to_str().unwrap()).unwrap(),
+    ))
+    .await;
 }

@@ -1,4 +1,5 @@
-//! One random story: a cluster works through overlapping faults, must serve once they end, and must then clean up.
+//! One random story: a cluster works through overlapping faults, must serve once they end, and must
+//! then clean up.
 
 use std::{sync::Arc, time::Duration};
 
@@ -32,11 +33,19 @@ pub async fn story(universe: Arc<Universe>) {
         query_timeout_max: universe.millis(500..4000),
         stale_limit: universe.millis(500..5000),
     };
-    universe.network.lock().flakiness = universe.pick(&[0.0, 0.002, 0.01, 0.03]).unwrap_or_default();
+    universe.network.lock().flakiness =
+        universe.pick(&[0.0, 0.002, 0.01, 0.03]).unwrap_or_default();
     universe.oracle.lock().clocks_may_stop = universe.chance(0.2);
-    let (cluster, quiet) = (Cluster::new(universe.clone(), settings), CancellationToken::new());
+    let (cluster, quiet) = (
+        Cluster::new(universe.clone(), settings),
+        CancellationToken::new(),
+    );
     let mut roles = vec![Role::All; universe.roll(1..4) as usize];
-    roles.extend([Role::Query, Role::Ingest].into_iter().filter(|_| universe.chance(0.6)));
+    roles.extend(
+        [Role::Query, Role::Ingest]
+            .into_iter()
+            .filter(|_| universe.chance(0.6)),
+    );
     for (node, role) in roles.into_iter().enumerate() {
         put_to_work(cluster.start(node, role), &quiet);
     }
@@ -44,7 +53,13 @@ pub async fn story(universe: Arc<Universe>) {
     let faults = join_all((0..universe.roll(3..12)).map(|_| strike(&cluster, &quiet)));
     select(faults, Box::pin(watch_the_lease(&cluster))).await;
     universe.network.lock().flakiness = 0.0;
-    join_all(cluster.nodes().into_iter().map(|node| cluster.expect_service(node, RECOVERY))).await;
+    join_all(
+        cluster
+            .nodes()
+            .into_iter()
+            .map(|node| cluster.expect_service(node, RECOVERY)),
+    )
+    .await;
 
     quiet.cancel();
     let collection = settings.commit_window().mul_f64(1.5) + settings.sweep_period();
@@ -53,20 +68,35 @@ pub async fn story(universe: Arc<Universe>) {
 }
 
 fn random_retention(universe: &Universe) -> Duration {
-    if universe.chance(0.5) { universe.millis(10_000..40_000) } else { Duration::from_hours(24) }
+    if universe.chance(0.5) {
+        universe.millis(10_000..40_000)
+    } else {
+        Duration::from_hours(24)
+    }
 }
 
 fn put_to_work(member: Member, quiet: &CancellationToken) {
     for _ in 0..2 {
-        member.keep_doing(1500, quiet, |worker| async move { worker.ingest().await.map(drop) });
+        member.keep_doing(1500, quiet, |worker| async move {
+            worker.ingest().await.map(drop)
+        });
     }
     member.keep_doing(100_000, quiet, |worker| async move {
-        worker.catalog.set_retention(random_retention(&worker.universe)).await
+        worker
+            .catalog
+            .set_retention(random_retention(&worker.universe))
+            .await
     });
     if member.role != Role::Ingest {
         member.keep_doing(1500, quiet, |worker| async move { worker.compact().await });
-        member.keep_doing(800, quiet, |worker| async move { worker.query().await.map(drop) });
-        member.keep_doing(1500, quiet, |worker| async move { worker.query_again().await });
+        member.keep_doing(800, quiet, |worker| async move {
+            worker.query().await.map(drop)
+        });
+        member.keep_doing(
+            1500,
+            quiet,
+            |worker| async move { worker.query_again().await },
+        );
     }
 }
 
@@ -74,12 +104,33 @@ fn put_to_work(member: Member, quiet: &CancellationToken) {
 async fn watch_the_lease(cluster: &Cluster) {
     loop {
         sleep(Duration::from_millis(100)).await;
-        let lease = cluster.universe.stored.lock().control.get("cluster/lease.json").cloned();
-        let Some(lease) = lease.filter(|_| !cluster.universe.oracle.lock().clocks_may_stop) else { continue };
+        let lease = cluster
+            .universe
+            .stored
+            .lock()
+            .control
+            .get("cluster/lease.json")
+            .cloned();
+        let Some(lease) = lease.filter(|_| !cluster.universe.oracle.lock().clocks_may_stop) else {
+            continue;
+        };
         let holder = serde_json::from_slice::<serde_json::Value>(&lease).unwrap()["address"].take();
-        for node in cluster.leaders().into_iter().filter(|node| holder.as_str() != Some(&node.to_string())) {
-            let reply = cluster.member(node).worker.catalog.link.answer(Request::Heartbeat).now_or_never();
-            assert!(!matches!(reply, Some(Reply::Heartbeat(..))), "node {node} answers, but {holder} has the lease");
+        for node in cluster
+            .leaders()
+            .into_iter()
+            .filter(|node| holder.as_str() != Some(&node.to_string()))
+        {
+            let reply = cluster
+                .member(node)
+                .worker
+                .catalog
+                .link
+                .answer(Request::Heartbeat)
+                .now_or_never();
+            assert!(
+                !matches!(reply, Some(Reply::Heartbeat(..))),
+                "node {node} answers, but {holder} has the lease"
+            );
         }
     }
 }
@@ -89,22 +140,45 @@ async fn strike(cluster: &Cluster, quiet: &CancellationToken) {
     let universe = &cluster.universe;
     sleep(universe.millis(0..FAULTS_BEGIN_WITHIN_MILLIS)).await;
     // Some lie in wait for a takeover, and strike in the middle of it.
-    let (before, timeout) = (cluster.leaders(), if universe.chance(0.3) { 200 } else { 0 });
+    let (before, timeout) = (
+        cluster.leaders(),
+        if universe.chance(0.3) { 200 } else { 0 },
+    );
     let mut newcomer = None;
     for _ in 0..timeout {
         sleep(Duration::from_millis(40)).await;
-        newcomer = cluster.leaders().into_iter().find(|node| !before.contains(node));
+        newcomer = cluster
+            .leaders()
+            .into_iter()
+            .find(|node| !before.contains(node));
         if newcomer.is_some() {
             break;
         }
     }
-    let leader = newcomer.or_else(|| universe.pick(&cluster.leaders()).filter(|_| universe.chance(0.7)));
-    let node = leader.or_else(|| universe.pick(&cluster.nodes())).expect("there are nodes");
+    let leader = newcomer.or_else(|| {
+        universe
+            .pick(&cluster.leaders())
+            .filter(|_| universe.chance(0.7))
+    });
+    let node = leader
+        .or_else(|| universe.pick(&cluster.nodes()))
+        .expect("there are nodes");
     let (victim, place) = (cluster.member(node), Place::Node(node));
-    let length = universe.millis(1..if universe.chance(0.5) { 4000 } else { FAULT_MILLIS_MAX });
+    let length = universe.millis(
+        1..if universe.chance(0.5) {
+            4000
+        } else {
+            FAULT_MILLIS_MAX
+        },
+    );
     let restart = |node| put_to_work(cluster.start(node, cluster.member(node).role), quiet);
     let to_bucket = vec![(place, Place::Bucket), (Place::Bucket, place)];
-    let some_of = |routes: Vec<_>| routes.into_iter().filter(|_| universe.chance(0.5)).collect();
+    let some_of = |routes: Vec<_>| {
+        routes
+            .into_iter()
+            .filter(|_| universe.chance(0.5))
+            .collect()
+    };
 
     match universe.roll(0..12) {
         0 => {
@@ -113,13 +187,18 @@ async fn strike(cluster: &Cluster, quiet: &CancellationToken) {
             restart(node);
         }
         1 => {
-            cluster.nodes().into_iter().for_each(|node| cluster.member(node).process.kill());
+            cluster
+                .nodes()
+                .into_iter()
+                .for_each(|node| cluster.member(node).process.kill());
             sleep(length).await;
             cluster.nodes().into_iter().for_each(restart);
         }
         2 => {
             let catalog = victim.worker.catalog.clone();
-            victim.process.spawn(Box::pin(async move { catalog.shutdown().await }));
+            victim
+                .process
+                .spawn(Box::pin(async move { catalog.shutdown().await }));
             sleep(length).await;
             restart(node);
         }
@@ -129,12 +208,31 @@ async fn strike(cluster: &Cluster, quiet: &CancellationToken) {
             let clock_stood_still = universe.oracle.lock().clocks_may_stop;
             victim.process.resume(clock_stood_still);
         }
-        6 => cluster.cut_for(cluster.routes_to_nodes(place), length).await,
-        7 => cluster.cut_for(some_of(cluster.routes_to_nodes(place)), length).await,
+        6 => {
+            cluster
+                .cut_for(cluster.routes_to_nodes(place), length)
+                .await
+        }
+        7 => {
+            cluster
+                .cut_for(some_of(cluster.routes_to_nodes(place)), length)
+                .await
+        }
         8 => cluster.cut_for(to_bucket, length).await,
         9 => cluster.cut_for(vec![(Place::Bucket, place)], length).await,
-        10 => cluster.cut_for([to_bucket, some_of(cluster.routes_to_nodes(place))].concat(), length).await,
-        _ => cluster.cut_for(cluster.routes_to_nodes(Place::Bucket), length).await,
+        10 => {
+            cluster
+                .cut_for(
+                    [to_bucket, some_of(cluster.routes_to_nodes(place))].concat(),
+                    length,
+                )
+                .await
+        }
+        _ => {
+            cluster
+                .cut_for(cluster.routes_to_nodes(Place::Bucket), length)
+                .await
+        }
     }
     if cluster.leaders().len() > 1 {
         universe.note("two leaders");

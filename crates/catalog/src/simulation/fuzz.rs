@@ -1,5 +1,6 @@
-//! A cluster in which any cluster manifest, lease, row of the ledger or message between nodes may arrive garbled, as if its
-//! checksum had passed. No promise is checked. But no task may panic, since nothing would start it again.
+//! A cluster in which any cluster manifest, lease, row of the ledger or message between nodes may
+//! arrive garbled, as if its checksum had passed. No promise is checked. But no task may panic,
+//! since nothing would start it again.
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,16 +21,30 @@ const BYTES_MAX: usize = 32 << 20;
 
 /// Everything that a node asks of the catalog.
 async fn work(worker: &Worker) -> Result<()> {
-    let Worker { catalog, universe, .. } = worker;
-    let row = Row { request: 0, time: catalog.clock()?.now };
-    let id = RequestId { newest: None, hash: [universe.roll(0..20) as u8; 16] };
-    catalog.commit(worker.upload(vec![row], 0).await?, vec![id.into()]).await?;
+    let Worker {
+        catalog, universe, ..
+    } = worker;
+    let row = Row {
+        request: 0,
+        time: catalog.clock()?.now,
+    };
+    let id = RequestId {
+        newest: None,
+        hash: [universe.roll(0..20) as u8; 16],
+    };
+    catalog
+        .commit(worker.upload(vec![row], 0).await?, vec![id.into()])
+        .await?;
     catalog.status().await;
     let snapshot = catalog.snapshot(None).await?;
-    let entries: Vec<_> = snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL).collect();
+    let entries: Vec<_> = snapshot
+        .entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL)
+        .collect();
     if entries.len() > 3 {
         let _claim = catalog.claim(entries.clone()).await;
-        catalog.swap(entries, vec![worker.upload(vec![row], 1).await?]).await?;
+        catalog
+            .swap(entries, vec![worker.upload(vec![row], 1).await?])
+            .await?;
     }
     catalog.claimed().await;
     let earlier = Version(snapshot.version().0.saturating_sub(3));
@@ -38,10 +53,19 @@ async fn work(worker: &Worker) -> Result<()> {
 }
 
 async fn story(universe: Arc<Universe>) {
-    let (bucket, short) = (SimulatedBucket::new(universe.clone(), 0), Duration::from_secs(2));
-    let settings = Settings { snapshot_lifetime: short, query_timeout_max: short, ..Settings::default() };
+    let (bucket, short) = (
+        SimulatedBucket::new(universe.clone(), 0),
+        Duration::from_secs(2),
+    );
+    let settings = Settings {
+        snapshot_lifetime: short,
+        query_timeout_max: short,
+        ..Settings::default()
+    };
     ClusterManifest::load(&bucket, settings).await.ok();
-    let Ok(manifest) = ClusterManifest::load(&bucket, settings).await else { return };
+    let Ok(manifest) = ClusterManifest::load(&bucket, settings).await else {
+        return;
+    };
     let cluster = Cluster::new(universe.clone(), manifest.settings);
     // Started twice, so that a leader reads what the one before it wrote.
     for node in [0, 1, 2, 0, 1] {
@@ -64,10 +88,18 @@ fn fuzz_catalog() {
     stratum_fuzz::run(300, BYTES_MAX, |random| {
         let garbling = *[0.002, 0.02, 0.2, 0.9].choose(random).unwrap();
         let run = simulate(random.random(), |universe| {
-            universe.garbling.set(garbling).expect("the universe is new");
+            universe
+                .garbling
+                .set(garbling)
+                .expect("the universe is new");
             story(universe)
         });
-        assert_eq!(run.failure.as_deref().map(|failure| failure.split_once(": ").unwrap_or_default().1), None);
+        assert_eq!(
+            run.failure
+                .as_deref()
+                .map(|failure| failure.split_once(": ").unwrap_or_default().1),
+            None
+        );
         run.seen.contains(&"served")
     });
 }

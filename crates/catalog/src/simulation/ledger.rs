@@ -1,5 +1,5 @@
-//! Stands in for SlateDB, and is as unhelpful as its contract allows: once fenced it goes on serving its own old view,
-//! and it drops obsolete rows at random times.
+//! Stands in for SlateDB, and is as unhelpful as its contract allows: once fenced it goes on
+//! serving its own old view, and it drops obsolete rows at random times.
 
 use std::sync::Arc;
 
@@ -33,13 +33,20 @@ impl SimulatedLedger {
             let stored = &mut *opened.stored.lock();
             stored.ledger_epoch += 1;
             let (epoch, view) = (stored.ledger_epoch, Mutex::new(stored.ledger.clone()));
-            Ok(Self { universe: opened.clone(), route, epoch, view })
+            Ok(Self {
+                universe: opened.clone(),
+                route,
+                epoch,
+                view,
+            })
         };
         universe.exchange(route, 200..700, fence).await
     }
 
     async fn fetch(&self) -> Result<()> {
-        self.universe.exchange(self.route, 5..60, async { Ok(()) }).await
+        self.universe
+            .exchange(self.route, 5..60, async { Ok(()) })
+            .await
     }
 }
 
@@ -57,7 +64,11 @@ impl Ledger for SimulatedLedger {
         self.fetch().await?;
         let (view, family) = (self.view.lock(), first[0]);
         let rows = view.range(first..).take_while(|(key, _)| key[0] == family);
-        Ok(stream::iter(rows.map(|(_, value)| Ok(self.universe.garble(value.clone()))).collect::<Vec<_>>()).boxed())
+        Ok(stream::iter(
+            rows.map(|(_, value)| Ok(self.universe.garble(value.clone())))
+                .collect::<Vec<_>>(),
+        )
+        .boxed())
     }
 
     async fn write(&self, batch: Batch) -> Result<()> {
@@ -69,7 +80,10 @@ impl Ledger for SimulatedLedger {
                 return Err(CatalogError::unavailable("fenced"));
             }
             if universe.is_judged() {
-                universe.oracle.lock().became_durable(&batch, universe.bucket_time());
+                universe
+                    .oracle
+                    .lock()
+                    .became_durable(&batch, universe.bucket_time());
             }
             for (key, value) in batch {
                 match value {
@@ -89,7 +103,11 @@ impl Ledger for SimulatedLedger {
             return;
         }
         let (mut view, mut stored) = (self.view.lock(), self.universe.stored.lock());
-        for (key, _) in view.clone().iter().filter(|(key, value)| rows::is_obsolete(key, value, horizon)) {
+        for (key, _) in view
+            .clone()
+            .iter()
+            .filter(|(key, value)| rows::is_obsolete(key, value, horizon))
+        {
             view.remove(key);
             if stored.ledger_epoch == self.epoch {
                 stored.ledger.remove(key);

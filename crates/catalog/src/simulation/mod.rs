@@ -1,10 +1,15 @@
-//! Runs the real catalog, all but `system`, in a world where every delay and fault is drawn from one seed.
+//! Runs the real catalog, all but `system`, in a world where every delay and fault is drawn from
+//! one seed.
 //!
-//! SlateDB is not in it: its runs repeat only under compiler flags of its own. `ledger` stands in for it, and the two
-//! pass one suite in `contract`.
+//! SlateDB is not in it: its runs repeat only under compiler flags of its own. `ledger` stands in
+//! for it, and the two pass one suite in `contract`.
 //!
-//! `STRATUM_SIMULATION_SEEDS=0..100000` runs more seeds, and `STRATUM_SIMULATION_SEEDS=41..42` replays one.
-#![expect(clippy::disallowed_methods, reason = "Tokio's paused clock is this world's true time")]
+//! `STRATUM_SIMULATION_SEEDS=0..100000` runs more seeds, and `STRATUM_SIMULATION_SEEDS=41..42`
+//! replays one.
+#![expect(
+    clippy::disallowed_methods,
+    reason = "Tokio's paused clock is this world's true time"
+)]
 
 mod bucket;
 mod cluster;

@@ -1,4 +1,5 @@
-//! Knows the truth, from watching what reaches the bucket, and panics when it or anyone's answer breaks an invariant.
+//! Knows the truth, from watching what reaches the bucket, and panics when it or anyone's answer
+//! breaks an invariant.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -7,7 +8,9 @@ use std::{
 };
 
 use imbl::OrdMap;
-use stratum_model::{Entry, Kind, Nanos, ObjectName, SECOND, Signal, Tenant, TimeRange, Version, nanos};
+use stratum_model::{
+    Entry, Kind, Nanos, ObjectName, SECOND, Signal, Tenant, TimeRange, Version, nanos,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -35,7 +38,8 @@ struct Truth {
 
 #[derive(Default)]
 pub struct Oracle {
-    /// Whether some monotonic clock may stand still. Then reads are promised nothing that depends on time.
+    /// Whether some monotonic clock may stand still. Then reads are promised nothing that depends
+    /// on time.
     pub clocks_may_stop: bool,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
     versions: BTreeMap<Version, Truth>,
@@ -50,122 +54,252 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn uploaded(&mut self, object: ObjectName, rows: Vec<Row>) {
-        assert!(self.objects.insert(object, rows).is_none(), "a name was used twice");
+        assert!(
+            self.objects.insert(object, rows).is_none(),
+            "a name was used twice"
+        );
     }
 
     pub fn deleted(&mut self, object: &ObjectName) {
-        assert!(!self.live().contains_key(object), "deleted the live {object}");
-        let is_being_read = self.read_until.get(object).is_some_and(|&until| Instant::now() < until);
-        assert!(!is_being_read, "deleted {object} while a query may be reading it");
+        assert!(
+            !self.live().contains_key(object),
+            "deleted the live {object}"
+        );
+        let is_being_read = self
+            .read_until
+            .get(object)
+            .is_some_and(|&until| Instant::now() < until);
+        assert!(
+            !is_being_read,
+            "deleted {object} while a query may be reading it"
+        );
         self.objects.remove(object);
     }
 
-    /// Checks that the version this write makes holds each row exactly once, and has lost none but to expiry.
+    /// Checks that the version this write makes holds each row exactly once, and has lost none but
+    /// to expiry.
     pub fn became_durable(&mut self, batch: &Batch, now: Nanos) {
-        let Some(Some(head)) = batch.get(&rows::HEAD_KEY) else { return };
+        let Some(Some(head)) = batch.get(&rows::HEAD_KEY) else {
+            return;
+        };
         let head: Head = rows::decode(head).unwrap();
         let (version, expired_before) = (head.version, head.expired_before());
-        assert_eq!(version.0, self.versions.len() as u64 + 1, "versions must follow each other");
-        let expired_earlier = self.versions.values().next_back().map_or(Nanos::MIN, |last| last.expired_before);
+        assert_eq!(
+            version.0,
+            self.versions.len() as u64 + 1,
+            "versions must follow each other"
+        );
+        let expired_earlier = self
+            .versions
+            .values()
+            .next_back()
+            .map_or(Nanos::MIN, |last| last.expired_before);
         assert!(expired_before >= expired_earlier, "expired rows came back");
         let allowed = (now - nanos(head.retention) + 3 * SECOND).max(expired_earlier);
         assert!(expired_before <= allowed, "rows expired early");
 
-        let records = batch.iter().filter(|(key, _)| key[0] == b'e').filter_map(|(_, value)| value.as_ref());
+        let records = batch
+            .iter()
+            .filter(|(key, _)| key[0] == b'e')
+            .filter_map(|(_, value)| value.as_ref());
         let records: Vec<Record> = records.map(|value| rows::decode(value).unwrap()).collect();
         let unexpired = |objects: &BTreeMap<_, Vec<Row>>, object| -> Vec<Row> {
-            let rows = objects.get(object).unwrap_or_else(|| panic!("{version} lists the missing {object}"));
-            rows.iter().filter(|row| row.time >= expired_before).copied().collect()
+            let rows = objects
+                .get(object)
+                .unwrap_or_else(|| panic!("{version} lists the missing {object}"));
+            rows.iter()
+                .filter(|row| row.time >= expired_before)
+                .copied()
+                .collect()
         };
         let (mut live, mut moved) = (self.live(), HashSet::new());
-        for Record { entry, added, .. } in records.iter().filter(|record| record.removed.is_some()) {
+        for Record { entry, added, .. } in records.iter().filter(|record| record.removed.is_some())
+        {
             if *added < version {
-                assert_eq!(live.remove(&entry.object).as_ref(), Some(entry), "removed what was not live");
+                assert_eq!(
+                    live.remove(&entry.object).as_ref(),
+                    Some(entry),
+                    "removed what was not live"
+                );
                 moved.extend(unexpired(&self.objects, &entry.object));
             }
         }
-        for Record { entry, removed, .. } in records.iter().filter(|record| record.added == version) {
-            assert!(!self.refused.contains(&entry.object), "{} was refused, and now is added", entry.object);
+        for Record { entry, removed, .. } in records.iter().filter(|record| record.added == version)
+        {
+            assert!(
+                !self.refused.contains(&entry.object),
+                "{} was refused, and now is added",
+                entry.object
+            );
             self.ever_listed.insert(entry.object.clone());
             for row in &self.objects.get(&entry.object).cloned().unwrap_or_default() {
                 // A row that has expired on arrival counts as stored, and does not count twice.
                 if row.time < expired_before {
-                    self.stored.entry(row.request).or_insert((row.time, version));
+                    self.stored
+                        .entry(row.request)
+                        .or_insert((row.time, version));
                 }
             }
             if removed.is_some() {
                 continue;
             }
-            assert!(live.insert(entry.object.clone(), entry.clone()).is_none(), "{} is listed twice", entry.object);
-            for row in unexpired(&self.objects, &entry.object).into_iter().filter(|row| !moved.remove(row)) {
+            assert!(
+                live.insert(entry.object.clone(), entry.clone()).is_none(),
+                "{} is listed twice",
+                entry.object
+            );
+            for row in unexpired(&self.objects, &entry.object)
+                .into_iter()
+                .filter(|row| !moved.remove(row))
+            {
                 let earlier = self.stored.insert(row.request, (row.time, version));
-                assert!(earlier.is_none_or(|(time, _)| time < expired_before), "{version} holds {row:?} twice");
+                assert!(
+                    earlier.is_none_or(|(time, _)| time < expired_before),
+                    "{version} holds {row:?} twice"
+                );
             }
         }
         assert!(moved.is_empty(), "{version} lost {moved:?}");
-        self.versions.insert(version, Truth { live, expired_before, durable_at: Instant::now() });
+        self.versions.insert(
+            version,
+            Truth {
+                live,
+                expired_before,
+                durable_at: Instant::now(),
+            },
+        );
     }
 
     pub fn acknowledged(&mut self, request: u64) {
-        let (_, version) = *self.stored.get(&request).unwrap_or_else(|| panic!("acknowledged {request}, not stored"));
-        if self.acknowledged.last().is_none_or(|&(_, newest)| newest < version) {
+        let (_, version) = *self
+            .stored
+            .get(&request)
+            .unwrap_or_else(|| panic!("acknowledged {request}, not stored"));
+        if self
+            .acknowledged
+            .last()
+            .is_none_or(|&(_, newest)| newest < version)
+        {
             self.acknowledged.push((Instant::now(), version));
         }
     }
 
     /// A writer was told whether the new object that it uploaded was added.
     pub fn told(&mut self, object: &ObjectName, was_added: bool) {
-        assert_eq!(self.ever_listed.contains(object), was_added, "the outcome for {object} was untrue");
+        assert_eq!(
+            self.ever_listed.contains(object),
+            was_added,
+            "the outcome for {object} was untrue"
+        );
         if !was_added {
             self.refused.insert(object.clone());
         }
     }
 
-    /// A query that began at `asked` was given this snapshot, and may now read it until its timeout.
+    /// A query that began at `asked` was given this snapshot, and may now read it until its
+    /// timeout.
     pub fn read(&mut self, snapshot: &Snapshot, asked: Instant, settings: &Settings) {
         let version = snapshot.version();
-        let truth = self.versions.get(&version).unwrap_or_else(|| panic!("read {version}, which is not durable"));
-        let mut listed: Vec<_> =
-            snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL).collect();
+        let truth = self
+            .versions
+            .get(&version)
+            .unwrap_or_else(|| panic!("read {version}, which is not durable"));
+        let mut listed: Vec<_> = snapshot
+            .entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL)
+            .collect();
         listed.sort_by(|a, b| a.object.cmp(&b.object));
-        assert!(listed.iter().eq(truth.live.values()), "snapshot {version} lists the wrong files");
-        assert_eq!(snapshot.expired_before(), truth.expired_before, "snapshot {version} has the wrong expiry");
-        assert_eq!(snapshot.totals_of_all().rows, listed.iter().map(|entry| entry.rows).sum::<u64>());
+        assert!(
+            listed.iter().eq(truth.live.values()),
+            "snapshot {version} lists the wrong files"
+        );
+        assert_eq!(
+            snapshot.expired_before(),
+            truth.expired_before,
+            "snapshot {version} has the wrong expiry"
+        );
+        assert_eq!(
+            snapshot.totals_of_all().rows,
+            listed.iter().map(|entry| entry.rows).sum::<u64>()
+        );
 
         let deadline = asked + settings.query_timeout_max.div_f64(DRIFT);
         if Instant::now() < deadline && !self.clocks_may_stop {
             for entry in listed {
-                assert!(self.objects.contains_key(&entry.object), "snapshot {version} lists a deleted object");
-                let until = self.read_until.entry(entry.object.clone()).or_insert(deadline);
+                assert!(
+                    self.objects.contains_key(&entry.object),
+                    "snapshot {version} lists a deleted object"
+                );
+                let until = self
+                    .read_until
+                    .entry(entry.object.clone())
+                    .or_insert(deadline);
                 *until = deadline.max(*until);
             }
         }
     }
 
     pub fn check_freshness(&self, snapshot: &Snapshot, asked: Instant, settings: &Settings) {
-        let allowance = if snapshot.is_stale() { settings.stale_limit.mul_f64(DRIFT) } else { Duration::ZERO };
-        let due = self.acknowledged.iter().rfind(|(at, _)| *at + allowance < asked).map(|&(_, version)| version);
+        let allowance = if snapshot.is_stale() {
+            settings.stale_limit.mul_f64(DRIFT)
+        } else {
+            Duration::ZERO
+        };
+        let due = self
+            .acknowledged
+            .iter()
+            .rfind(|(at, _)| *at + allowance < asked)
+            .map(|&(_, version)| version);
         let is_fresh = Some(snapshot.version()) >= due;
-        assert!(is_fresh || self.clocks_may_stop, "{snapshot:?}, stale: {}, misses {due:?}", snapshot.is_stale());
+        assert!(
+            is_fresh || self.clocks_may_stop,
+            "{snapshot:?}, stale: {}, misses {due:?}",
+            snapshot.is_stale()
+        );
     }
 
     /// A query that began at `asked` was given a snapshot, which has now been refused as expired.
     pub fn check_expiry(&self, version: Version, asked: Instant, settings: &Settings) {
         let has_lasted = asked.elapsed().mul_f64(DRIFT) >= settings.snapshot_lifetime;
-        assert!(has_lasted || self.clocks_may_stop, "snapshot {version} expired after {:?}", asked.elapsed());
+        assert!(
+            has_lasted || self.clocks_may_stop,
+            "snapshot {version} expired after {:?}",
+            asked.elapsed()
+        );
     }
 
-    /// Every object must be listed by a version that was current within `delay`, and no expired file may be left.
+    /// Every object must be listed by a version that was current within `delay`, and no expired
+    /// file may be left.
     pub fn check_collected(&self, delay: Duration) {
-        let recent = self.versions.values().rev().take_while(|truth| truth.durable_at.elapsed() < delay);
+        let recent = self
+            .versions
+            .values()
+            .rev()
+            .take_while(|truth| truth.durable_at.elapsed() < delay);
         let needed: BTreeSet<_> = recent.flat_map(|truth| truth.live.keys()).collect();
-        let left: Vec<_> = self.objects.keys().filter(|object| !needed.contains(object)).collect();
+        let left: Vec<_> = self
+            .objects
+            .keys()
+            .filter(|object| !needed.contains(object))
+            .collect();
         assert!(left.is_empty(), "never collected {left:?}");
-        let last = self.versions.values().next_back().expect("something was written");
-        assert!(last.live.values().all(|entry| entry.times.hull().max >= last.expired_before), "kept an expired file");
+        let last = self
+            .versions
+            .values()
+            .next_back()
+            .expect("something was written");
+        assert!(
+            last.live
+                .values()
+                .all(|entry| entry.times.hull().max >= last.expired_before),
+            "kept an expired file"
+        );
     }
 
     fn live(&self) -> OrdMap<ObjectName, Arc<Entry>> {
-        self.versions.values().next_back().map(|last| last.live.clone()).unwrap_or_default()
+        self.versions
+            .values()
+            .next_back()
+            .map(|last| last.live.clone())
+            .unwrap_or_default()
     }
 }

@@ -47,8 +47,18 @@ struct Life {
 impl Process {
     pub fn new(universe: Arc<Universe>, listeners: Listeners, node: usize) -> Self {
         let started = Instant::now();
-        let clock = (started + universe.millis(0..3_000_000_000), universe.roll(970..1031) as f64 / 1000.0);
-        Self { universe, listeners, node, started, clock, life: Arc::default() }
+        let clock = (
+            started + universe.millis(0..3_000_000_000),
+            universe.roll(970..1031) as f64 / 1000.0,
+        );
+        Self {
+            universe,
+            listeners,
+            node,
+            started,
+            clock,
+            life: Arc::default(),
+        }
     }
 
     pub fn kill(&self) {
@@ -59,13 +69,18 @@ impl Process {
     }
 
     pub fn pause(&self) {
-        self.life.lock().pause.get_or_insert_with(|| (Instant::now(), Vec::new()));
+        self.life
+            .lock()
+            .pause
+            .get_or_insert_with(|| (Instant::now(), Vec::new()));
     }
 
     /// The clock of a stopped process keeps running; that of a suspended machine may not.
     pub fn resume(&self, clock_stood_still: bool) {
         let mut life = self.life.lock();
-        let Some((since, waiting)) = life.pause.take() else { return };
+        let Some((since, waiting)) = life.pause.take() else {
+            return;
+        };
         if clock_stood_still {
             life.time_unnoticed += since.elapsed();
         }
@@ -76,7 +91,8 @@ impl Process {
 #[async_trait]
 impl Host for Process {
     fn now(&self) -> Instant {
-        self.clock.0 + (self.started.elapsed() - self.life.lock().time_unnoticed).mul_f64(self.clock.1)
+        self.clock.0
+            + (self.started.elapsed() - self.life.lock().time_unnoticed).mul_f64(self.clock.1)
     }
 
     fn random(&self) -> u64 {
@@ -106,9 +122,13 @@ impl Host for Process {
             let link = listeners.lock().get(&peer).and_then(Weak::upgrade);
             let link = link.ok_or_else(|| CatalogError::unavailable("connection refused"))?;
             let (reply, replied) = oneshot::channel();
-            link.around.host.clone().spawn(Box::pin(async move { drop(reply.send(link.answer(request).await)) }));
+            link.around.host.clone().spawn(Box::pin(async move {
+                drop(reply.send(link.answer(request).await))
+            }));
             decode(&universe.garble(encode(&replied.await.map_err(CatalogError::unavailable)?)))
         };
-        self.universe.exchange((Place::Node(self.node), Place::Node(peer)), 0..3, serve).await
+        self.universe
+            .exchange((Place::Node(self.node), Place::Node(peer)), 0..3, serve)
+            .await
     }
 }

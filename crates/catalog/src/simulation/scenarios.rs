@@ -1,4 +1,5 @@
-//! How soon service returns after one fault. The times are simulated ones, so they repeat exactly on any machine.
+//! How soon service returns after one fault. The times are simulated ones, so they repeat exactly
+//! on any machine.
 
 use std::time::Duration;
 
@@ -24,7 +25,10 @@ fn check<F: Future<Output = ()> + Send + 'static>(seeds: u64, scenario: fn(Clust
     for seed in 0..seeds {
         let run = simulate(seed, async move |universe| {
             let cluster = Cluster::new(universe, Settings::default());
-            for (node, role) in [Role::All, Role::All, Role::Query, Role::Ingest].into_iter().enumerate() {
+            for (node, role) in [Role::All, Role::All, Role::Query, Role::Ingest]
+                .into_iter()
+                .enumerate()
+            {
                 cluster.start(node, role);
                 cluster.expect_service(node, seconds(5)).await;
             }
@@ -47,7 +51,9 @@ fn writes_resume_soon_after_the_leader_is_killed() {
 fn a_stopping_leader_hands_over() {
     check(50, |cluster| async move {
         let catalog = cluster.member(LEADER).worker.catalog;
-        cluster.universe.spawn(async move { catalog.shutdown().await });
+        cluster
+            .universe
+            .spawn(async move { catalog.shutdown().await });
         sleep(Duration::from_millis(1)).await;
         cluster.expect_service(INGEST, seconds(3)).await;
     });
@@ -77,7 +83,12 @@ fn a_read_that_cannot_be_stale_waits_out_a_takeover_but_not_an_outage() {
         cluster.member(STANDBY).process.kill();
         for timeout in [16, 1] {
             let asked = Instant::now();
-            assert!(worker.query_afresh().await.is_err_and(|error| error.is_retryable()));
+            assert!(
+                worker
+                    .query_afresh()
+                    .await
+                    .is_err_and(|error| error.is_retryable())
+            );
             assert!(asked.elapsed() < seconds(timeout));
         }
     });
@@ -90,11 +101,27 @@ fn a_read_that_must_wait_for_its_node_to_catch_up_misses_nothing() {
         let reads = async {
             sleep(seconds(1)).await;
             while writer.ingest().await != Ok(true) {}
-            let version = cluster.member(LEADER).worker.catalog.snapshot(None).await.unwrap().version();
-            let (fresh, named) = futures::join!(reader.query_afresh(), reader.catalog.snapshot(Some(version)));
-            assert_eq!((fresh, named.map(|snapshot| snapshot.version())), (Ok(()), Ok(version)));
+            let version = cluster
+                .member(LEADER)
+                .worker
+                .catalog
+                .snapshot(None)
+                .await
+                .unwrap()
+                .version();
+            let (fresh, named) = futures::join!(
+                reader.query_afresh(),
+                reader.catalog.snapshot(Some(version))
+            );
+            assert_eq!(
+                (fresh, named.map(|snapshot| snapshot.version())),
+                (Ok(()), Ok(version))
+            );
         };
-        futures::join!(cluster.cut_for(cluster.routes_to_nodes(Place::Node(QUERY)), seconds(7)), reads);
+        futures::join!(
+            cluster.cut_for(cluster.routes_to_nodes(Place::Node(QUERY)), seconds(7)),
+            reads
+        );
     });
 }
 
@@ -105,7 +132,13 @@ fn a_leader_that_no_peer_reaches_resigns() {
         cluster.expect_service(INGEST, seconds(25)).await;
         // It now complains in turn, but the new leader has company.
         sleep(seconds(60)).await;
-        assert_eq!((cluster.leaders(), cluster.universe.stored.lock().ledger_epoch), (vec![STANDBY], 2));
+        assert_eq!(
+            (
+                cluster.leaders(),
+                cluster.universe.stored.lock().ledger_epoch
+            ),
+            (vec![STANDBY], 2)
+        );
     });
 }
 
@@ -117,10 +150,27 @@ fn reads_stop_at_the_stale_limit_and_all_resumes_after_a_long_outage() {
             sleep(seconds(40)).await;
             assert_eq!(worker.query().await, Ok(true));
             sleep(seconds(10)).await;
-            assert!(worker.query().await.is_err_and(|error| error.is_retryable()));
+            assert!(
+                worker
+                    .query()
+                    .await
+                    .is_err_and(|error| error.is_retryable())
+            );
         };
-        futures::join!(reads, cluster.cut_for(cluster.routes_to_nodes(Place::Bucket), Duration::from_mins(10)));
-        join_all(cluster.nodes().into_iter().map(|node| cluster.expect_service(node, seconds(15)))).await;
+        futures::join!(
+            reads,
+            cluster.cut_for(
+                cluster.routes_to_nodes(Place::Bucket),
+                Duration::from_mins(10)
+            )
+        );
+        join_all(
+            cluster
+                .nodes()
+                .into_iter()
+                .map(|node| cluster.expect_service(node, seconds(15))),
+        )
+        .await;
     });
 }
 
@@ -133,7 +183,17 @@ fn five_hundred_idle_ingesters_ask_the_bucket_nothing() {
         sleep(seconds(3)).await;
         cluster.universe.network.lock().bucket_requests = 0;
         sleep(seconds(30)).await;
-        assert_eq!(cluster.member(INGEST).worker.catalog.status().await.nodes.len(), 504);
+        assert_eq!(
+            cluster
+                .member(INGEST)
+                .worker
+                .catalog
+                .status()
+                .await
+                .nodes
+                .len(),
+            504
+        );
         // The leader's renewals, and nothing else.
         assert!(cluster.universe.network.lock().bucket_requests < 60);
     });

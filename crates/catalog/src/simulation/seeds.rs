@@ -25,28 +25,51 @@ const EVENTS: [&str; 14] = [
 ];
 
 fn seeds() -> Range<u64> {
-    let Ok(range) = std::env::var("STRATUM_SIMULATION_SEEDS") else { return 0..1000 };
-    let bounds = range.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+    let Ok(range) = std::env::var("STRATUM_SIMULATION_SEEDS") else {
+        return 0..1000;
+    };
+    let bounds = range
+        .split_once("..")
+        .and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
     bounds.expect("STRATUM_SIMULATION_SEEDS looks like 0..1000")
 }
 
 #[test]
 fn the_invariants_hold_whatever_the_faults() {
-    let runs: Vec<_> = seeds().into_par_iter().map(|seed| (seed, simulate(seed, story))).collect();
-    let failures: Vec<_> = runs.iter().filter_map(|(seed, run)| Some((seed, run.failure.as_ref()?))).collect();
-    assert!(failures.is_empty(), "{} seeds failed, first: {:#?}", failures.len(), &failures[..failures.len().min(5)]);
+    let runs: Vec<_> = seeds()
+        .into_par_iter()
+        .map(|seed| (seed, simulate(seed, story)))
+        .collect();
+    let failures: Vec<_> = runs
+        .iter()
+        .filter_map(|(seed, run)| Some((seed, run.failure.as_ref()?)))
+        .collect();
+    assert!(
+        failures.is_empty(),
+        "{} seeds failed, first: {:#?}",
+        failures.len(),
+        &failures[..failures.len().min(5)]
+    );
 
     let mut runs_with = BTreeMap::new();
     for event in runs.iter().flat_map(|(_, run)| &run.seen) {
         *runs_with.entry(*event).or_insert(0) += 1;
     }
-    println!("runs, of {}, in which each thing happened: {runs_with:#?}", runs.len());
+    println!(
+        "runs, of {}, in which each thing happened: {runs_with:#?}",
+        runs.len()
+    );
     assert!(runs.len() < 1000 || runs_with.keys().eq(&EVENTS));
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let digests = || (0..50).into_par_iter().map(|seed| simulate(seed, story).digest).collect::<Vec<_>>();
+    let digests = || {
+        (0..50)
+            .into_par_iter()
+            .map(|seed| simulate(seed, story).digest)
+            .collect::<Vec<_>>()
+    };
     let first = digests();
     assert_eq!(first, digests());
     assert_ne!(first[0], first[1]);

@@ -1,4 +1,5 @@
-//! What all simulated nodes share: the dice, the true time, the bucket's contents and the state of the network.
+//! What all simulated nodes share: the dice, the true time, the bucket's contents and the state of
+//! the network.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -57,7 +58,8 @@ pub struct Universe {
     /// What happened at least once, to show that the runs reach the cases that matter.
     pub seen: Mutex<BTreeSet<&'static str>>,
     pub panic: Mutex<Option<String>>,
-    /// The chance that bytes are garbled as they are read. Where it is set, the oracle does not judge.
+    /// The chance that bytes are garbled as they are read. Where it is set, the oracle does not
+    /// judge.
     pub garbling: OnceLock<f64>,
 }
 
@@ -92,7 +94,11 @@ impl Universe {
     }
 
     pub fn garble(&self, bytes: Bytes) -> Bytes {
-        if !self.garbling.get().is_some_and(|&chance| self.chance(chance)) {
+        if !self
+            .garbling
+            .get()
+            .is_some_and(|&chance| self.chance(chance))
+        {
             return bytes;
         }
         let mut bytes = bytes.to_vec();
@@ -125,13 +131,21 @@ impl Universe {
         let universe = self.clone();
         let watched = AssertUnwindSafe(task).catch_unwind().map(move |result| {
             let Err(panic) = result else { return };
-            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-            universe.panic.lock().get_or_insert(format!("at {:?}: {}", universe.began.elapsed(), text.unwrap_or("")));
+            let text = panic
+                .downcast_ref::<String>()
+                .map(String::as_str)
+                .or(panic.downcast_ref::<&str>().copied());
+            universe.panic.lock().get_or_insert(format!(
+                "at {:?}: {}",
+                universe.began.elapsed(),
+                text.unwrap_or("")
+            ));
         });
         tokio::spawn(watched).abort_handle()
     }
 
-    /// One request and its reply. Once sent, the request takes its course whatever becomes of the sender.
+    /// One request and its reply. Once sent, the request takes its course whatever becomes of the
+    /// sender.
     pub async fn exchange<T: Send + 'static>(
         self: &Arc<Self>,
         (from, to): (Place, Place),
@@ -144,12 +158,17 @@ impl Universe {
             let round_trip = async {
                 universe.travel(from, to, one_way_millis.clone()).await?;
                 let result = serve.await;
-                universe.travel(to, from, one_way_millis).await.inspect_err(|_| universe.note("lost reply"))?;
+                universe
+                    .travel(to, from, one_way_millis)
+                    .await
+                    .inspect_err(|_| universe.note("lost reply"))?;
                 result
             };
             reply.send(round_trip.await).ok();
         });
-        replied.await.unwrap_or_else(|_| Err(CatalogError::unavailable("the run has failed")))
+        replied
+            .await
+            .unwrap_or_else(|_| Err(CatalogError::unavailable("the run has failed")))
     }
 
     async fn travel(&self, from: Place, to: Place, millis: Range<u64>) -> Result<()> {
@@ -161,6 +180,10 @@ impl Universe {
         // A loss is sometimes a reset, and sometimes silence until the connection times out.
         let is_slow = self.chance(if is_lost { 0.5 } else { flakiness });
         sleep(self.millis(if is_slow { 500..8000 } else { millis })).await;
-        if is_lost { Err(CatalogError::unavailable("lost")) } else { Ok(()) }
+        if is_lost {
+            Err(CatalogError::unavailable("lost"))
+        } else {
+            Ok(())
+        }
     }
 }

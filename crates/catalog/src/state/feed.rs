@@ -1,8 +1,8 @@
 //! How a node's copy of the state catches up with the leader's, a page at a time.
 //!
-//! The leader's state moves on between pages, and the leader may change. That is harmless, because a record only ever
-//! moves forward in the order, so the reader meets it again. It fails only if a removal was forgotten before the
-//! reader got there; then it starts over.
+//! The leader's state moves on between pages, and the leader may change. That is harmless, because
+//! a record only ever moves forward in the order, so the reader meets it again. It fails only if a
+//! removal was forgotten before the reader got there; then it starts over.
 
 use std::sync::Arc;
 
@@ -23,17 +23,32 @@ pub struct Cursor {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Page {
-    Records { records: Vec<Record>, head: Arc<Head>, is_last: bool },
+    Records {
+        records: Vec<Record>,
+        head: Arc<Head>,
+        is_last: bool,
+    },
     TooFarBehind,
 }
 
 impl Page {
     pub fn of(state: &State, cursor: Cursor, records_max: usize) -> Self {
-        if cursor.basis.is_some_and(|basis| basis < state.head().timeline.read_floor) {
+        if cursor
+            .basis
+            .is_some_and(|basis| basis < state.head().timeline.read_floor)
+        {
             return Self::TooFarBehind;
         }
-        let records: Vec<_> = state.records_from(cursor.next).take(records_max).cloned().collect();
-        Self::Records { is_last: records.len() < records_max, records, head: state.head().clone() }
+        let records: Vec<_> = state
+            .records_from(cursor.next)
+            .take(records_max)
+            .cloned()
+            .collect();
+        Self::Records {
+            is_last: records.len() < records_max,
+            records,
+            head: state.head().clone(),
+        }
     }
 }
 
@@ -47,7 +62,10 @@ impl CatchUp {
     pub fn from(known: Option<State>) -> Self {
         let basis = known.as_ref().map(State::version);
         let next = basis.map_or(Position::FIRST, Position::after);
-        Self { partial: known.unwrap_or_default(), cursor: Cursor { next, basis } }
+        Self {
+            partial: known.unwrap_or_default(),
+            cursor: Cursor { next, basis },
+        }
     }
 
     pub fn cursor(&self) -> Cursor {
@@ -56,13 +74,21 @@ impl CatchUp {
 
     /// The complete state, if this was the last page.
     pub fn read(&mut self, page: Page) -> Option<State> {
-        let Page::Records { records, head, is_last } = page else {
+        let Page::Records {
+            records,
+            head,
+            is_last,
+        } = page
+        else {
             *self = Self::from(None);
             return None;
         };
         self.cursor.basis.get_or_insert(head.version);
         for record in records {
-            self.cursor.next = Position { id: record.id + 1, ..record.position() };
+            self.cursor.next = Position {
+                id: record.id + 1,
+                ..record.position()
+            };
             self.partial.apply(record);
         }
         is_last.then(|| {

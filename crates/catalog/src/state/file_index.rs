@@ -1,4 +1,5 @@
-//! The live entries, arranged to be found by time. Clones share their memory, so a snapshot costs nothing to take.
+//! The live entries, arranged to be found by time. Clones share their memory, so a snapshot costs
+//! nothing to take.
 
 use std::{collections::BTreeMap, ops::Add, sync::Arc};
 
@@ -30,7 +31,11 @@ impl Add for Totals {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { files: self.files + other.files, bytes: self.bytes + other.bytes, rows: self.rows + other.rows }
+        Self {
+            files: self.files + other.files,
+            bytes: self.bytes + other.bytes,
+            rows: self.rows + other.rows,
+        }
     }
 }
 
@@ -44,7 +49,9 @@ pub struct Fingerprint {
 impl Fingerprint {
     fn count(&mut self, added: Position, sign: i64) {
         self.entries = self.entries.wrapping_add_signed(sign);
-        self.hashes = self.hashes.wrapping_add_signed(sign * i64::from(checksum(&added.id.to_le_bytes())));
+        self.hashes = self
+            .hashes
+            .wrapping_add_signed(sign * i64::from(checksum(&added.id.to_le_bytes())));
     }
 }
 
@@ -52,13 +59,18 @@ impl Add for Fingerprint {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { entries: self.entries + other.entries, hashes: self.hashes.wrapping_add(other.hashes) }
+        Self {
+            entries: self.entries + other.entries,
+            hashes: self.hashes.wrapping_add(other.hashes),
+        }
     }
 }
 
-/// The UTC day in which an entry starts. A data file has none until it is covered, for until then it may span many.
+/// The UTC day in which an entry starts. A data file has none until it is covered, for until then
+/// it may span many.
 pub fn day_of(entry: &Entry) -> Option<TimeRange> {
-    (entry.covered || entry.object.kind != Kind::Data).then(|| TimeRange::window(entry.times.hull().min, DAY))
+    (entry.covered || entry.object.kind != Kind::Data)
+        .then(|| TimeRange::window(entry.times.hull().min, DAY))
 }
 
 #[derive(Clone, Default)]
@@ -83,11 +95,12 @@ pub struct EntrySet {
     pub totals: Totals,
 }
 
-/// Entries of about one width lie together in order of their start. Those that overlap a range then start within one
-/// width before it, so a search is one short scan for each class.
+/// Entries of about one width lie together in order of their start. Those that overlap a range then
+/// start within one width before it, so a search is one short scan for each class.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Slot {
-    /// While no compactor runs these pile up, and a search for the others must not wade through them.
+    /// While no compactor runs these pile up, and a search for the others must not wade through
+    /// them.
     is_uncovered: bool,
     /// The entry is less than `2 << width_class` nanoseconds wide.
     width_class: u8,
@@ -123,8 +136,14 @@ impl FileIndex {
         self.by_tenant.values().flat_map(BTreeMap::values)
     }
 
-    pub fn of_tenant<'a>(&'a self, tenant: &Tenant) -> impl Iterator<Item = &'a EntrySet> + use<'a> {
-        self.by_tenant.get(tenant).into_iter().flat_map(BTreeMap::values)
+    pub fn of_tenant<'a>(
+        &'a self,
+        tenant: &Tenant,
+    ) -> impl Iterator<Item = &'a EntrySet> + use<'a> {
+        self.by_tenant
+            .get(tenant)
+            .into_iter()
+            .flat_map(BTreeMap::values)
     }
 
     pub fn get(&self, tenant: &Tenant, signal: Signal, kind: Kind) -> Option<&EntrySet> {
@@ -134,25 +153,41 @@ impl FileIndex {
     /// Where the live entry that equals `entry` was added.
     pub fn find(&self, entry: &Entry) -> Option<Position> {
         let entry_set = self.get(&entry.object.tenant, entry.signal, entry.object.kind)?;
-        let mut alike = entry_set.slots.range(Slot::of(entry, Position::FIRST)..=Slot::of(entry, Position::LAST));
-        alike.find(|(_, live)| ***live == *entry).map(|(slot, _)| slot.added)
+        let mut alike = entry_set
+            .slots
+            .range(Slot::of(entry, Position::FIRST)..=Slot::of(entry, Position::LAST));
+        alike
+            .find(|(_, live)| ***live == *entry)
+            .map(|(slot, _)| slot.added)
     }
 
     pub fn insert(&mut self, added: Position, entry: &Arc<Entry>) {
-        let file_index = self.by_tenant.entry(entry.object.tenant.clone()).or_default();
-        let entry_set = file_index.entry((entry.signal, entry.object.kind)).or_default();
+        let file_index = self
+            .by_tenant
+            .entry(entry.object.tenant.clone())
+            .or_default();
+        let entry_set = file_index
+            .entry((entry.signal, entry.object.kind))
+            .or_default();
         entry_set.insert(added, entry);
         self.count(entry, 1);
     }
 
     /// Does nothing if the entry is not here.
     pub fn remove(&mut self, added: Position, entry: &Entry) {
-        let Some(file_index) = self.by_tenant.get_mut(&entry.object.tenant) else { return };
-        let Some(entry_set) = file_index.get_mut(&(entry.signal, entry.object.kind)) else { return };
+        let Some(file_index) = self.by_tenant.get_mut(&entry.object.tenant) else {
+            return;
+        };
+        let Some(entry_set) = file_index.get_mut(&(entry.signal, entry.object.kind)) else {
+            return;
+        };
         if !entry_set.remove(added, entry) {
             return;
         }
-        if file_index.values().all(|entry_set| entry_set.slots.is_empty()) {
+        if file_index
+            .values()
+            .all(|entry_set| entry_set.slots.is_empty())
+        {
             self.by_tenant.remove(&entry.object.tenant);
         }
         self.count(entry, -1);
@@ -204,7 +239,8 @@ impl EntrySet {
     }
 
     pub fn overlapping(&self, times: TimeRange) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
-        self.overlapping_among(false, times).chain(self.overlapping_among(true, times))
+        self.overlapping_among(false, times)
+            .chain(self.overlapping_among(true, times))
     }
 
     pub fn overlapping_among(
@@ -212,13 +248,30 @@ impl EntrySet {
         is_uncovered: bool,
         times: TimeRange,
     ) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
-        let classes = (0..64).filter(move |class| self.width_classes >> class & 1 == 1 && !times.is_empty());
+        let classes =
+            (0..64).filter(move |class| self.width_classes >> class & 1 == 1 && !times.is_empty());
         let candidates = classes.flat_map(move |width_class: u8| {
-            let start = times.min.saturating_sub_unsigned(u64::MAX >> (63 - width_class));
-            let first = Slot { is_uncovered, width_class, start, unique: 0, added: Position::FIRST };
-            let last = Slot { is_uncovered, width_class, start: times.max, unique: u32::MAX, added: Position::LAST };
+            let start = times
+                .min
+                .saturating_sub_unsigned(u64::MAX >> (63 - width_class));
+            let first = Slot {
+                is_uncovered,
+                width_class,
+                start,
+                unique: 0,
+                added: Position::FIRST,
+            };
+            let last = Slot {
+                is_uncovered,
+                width_class,
+                start: times.max,
+                unique: u32::MAX,
+                added: Position::LAST,
+            };
             self.slots.range(first..=last)
         });
-        candidates.filter(move |(_, entry)| entry.times.overlaps(times)).map(|(slot, entry)| (slot.added, entry))
+        candidates
+            .filter(move |(_, entry)| entry.times.overlaps(times))
+            .map(|(slot, entry)| (slot.added, entry))
     }
 }

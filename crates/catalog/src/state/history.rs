@@ -1,7 +1,8 @@
 //! Every retained entry, in the order in which it last changed.
 //!
-//! That one order does the work of a change log too. Reading it from the start loads the catalog, reading it from a
-//! version catches up from that version, and undoing it back to a version gives that version's snapshot.
+//! That one order does the work of a change log too. Reading it from the start loads the catalog,
+//! reading it from a version catches up from that version, and undoing it back to a version gives
+//! that version's snapshot.
 
 use std::{sync::Arc, time::Duration};
 
@@ -61,19 +62,25 @@ impl State {
     /// Adds a record, or replaces a live one with its removal.
     pub fn apply(&mut self, record: Record) {
         if record.removed.is_none() {
-            self.file_index.insert(record.position_while_live(), &record.entry);
+            self.file_index
+                .insert(record.position_while_live(), &record.entry);
         } else if self.records.remove(&record.position_while_live()).is_some() {
-            self.file_index.remove(record.position_while_live(), &record.entry);
+            self.file_index
+                .remove(record.position_while_live(), &record.entry);
         }
         self.records.insert(record.position(), record);
     }
 
-    /// Completes a version whose records were applied. Forgets the removed records that no query can read any more,
-    /// and returns where they were.
+    /// Completes a version whose records were applied. Forgets the removed records that no query
+    /// can read any more, and returns where they were.
     pub fn seal(&mut self, head: Arc<Head>) -> Vec<Position> {
         let passed = self.records_from(Position::after(self.head.timeline.read_floor));
-        let passed = passed.take_while(|record| record.position().version <= head.timeline.read_floor);
-        let forgotten: Vec<_> = passed.filter(|record| record.removed.is_some()).map(Record::position).collect();
+        let passed =
+            passed.take_while(|record| record.position().version <= head.timeline.read_floor);
+        let forgotten: Vec<_> = passed
+            .filter(|record| record.removed.is_some())
+            .map(Record::position)
+            .collect();
         for position in &forgotten {
             self.records.remove(position);
         }
@@ -91,15 +98,22 @@ impl State {
         for record in self.records_from(Position::after(version)) {
             match record.removed {
                 None => file_index.remove(record.position_while_live(), &record.entry),
-                Some(_) if record.added <= version => file_index.insert(record.position_while_live(), &record.entry),
+                Some(_) if record.added <= version => {
+                    file_index.insert(record.position_while_live(), &record.entry)
+                }
                 Some(_) => {}
             }
         }
-        Snapshot { version, expired_before: self.head.timeline.expired_before(version), file_index, is_stale: false }
+        Snapshot {
+            version,
+            expired_before: self.head.timeline.expired_before(version),
+            file_index,
+            is_stale: false,
+        }
     }
 
-    /// The files that ingesters committed after `after`, up to `version`, whether or not they have been merged since.
-    /// Both must lie between the read floor and this state's own version.
+    /// The files that ingesters committed after `after`, up to `version`, whether or not they have
+    /// been merged since. Both must lie between the read floor and this state's own version.
     pub fn arrivals(&self, after: Version, version: Version) -> Snapshot {
         let mut file_index = FileIndex::default();
         for record in self.records_from(Position::after(after)) {
@@ -108,6 +122,11 @@ impl State {
                 file_index.insert(record.position_while_live(), &record.entry);
             }
         }
-        Snapshot { version, expired_before: self.head.timeline.expired_before(version), file_index, is_stale: false }
+        Snapshot {
+            version,
+            expired_before: self.head.timeline.expired_before(version),
+            file_index,
+            is_stale: false,
+        }
     }
 }

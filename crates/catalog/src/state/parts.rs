@@ -22,12 +22,16 @@ fn width_class(part: Part) -> u32 {
 
 impl Parts {
     pub fn insert(&mut self, added: Position, entry: &Arc<Entry>) {
-        self.slots.insert((width_class(entry.part), entry.part.min, added), entry.clone());
+        self.slots.insert(
+            (width_class(entry.part), entry.part.min, added),
+            entry.clone(),
+        );
         self.width_classes |= 1 << width_class(entry.part);
     }
 
     pub fn remove(&mut self, added: Position, entry: &Entry) {
-        self.slots.remove(&(width_class(entry.part), entry.part.min, added));
+        self.slots
+            .remove(&(width_class(entry.part), entry.part.min, added));
     }
 
     /// Each entry whose part contains any of `positions`, once. They must be in order.
@@ -37,9 +41,17 @@ impl Parts {
             // A part that started by the position before has been found there, or ended before it.
             let mut unseen = 0;
             for &position in positions.chunk_by(u32::eq).map(|same| &same[0]) {
-                let start = position.saturating_sub(u32::MAX >> (31 - class)).max(unseen);
-                let near = self.slots.range((class, start, Position::FIRST)..=(class, position, Position::LAST));
-                found.extend(near.map(|(_, entry)| entry).filter(|entry| entry.part.contains(position)).cloned());
+                let start = position
+                    .saturating_sub(u32::MAX >> (31 - class))
+                    .max(unseen);
+                let near = self
+                    .slots
+                    .range((class, start, Position::FIRST)..=(class, position, Position::LAST));
+                found.extend(
+                    near.map(|(_, entry)| entry)
+                        .filter(|entry| entry.part.contains(position))
+                        .cloned(),
+                );
                 unseen = position.saturating_add(1);
             }
         }

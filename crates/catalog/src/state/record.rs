@@ -23,21 +23,36 @@ pub struct Position {
 }
 
 impl Position {
-    pub const FIRST: Self = Self { version: Version(0), id: 0 };
-    pub const LAST: Self = Self { version: Version(u64::MAX), id: u64::MAX };
+    pub const FIRST: Self = Self {
+        version: Version(0),
+        id: 0,
+    };
+    pub const LAST: Self = Self {
+        version: Version(u64::MAX),
+        id: u64::MAX,
+    };
 
     /// Before every change that came after `version`.
     pub fn after(version: Version) -> Self {
-        Self { version: Version(version.0 + 1), id: 0 }
+        Self {
+            version: Version(version.0 + 1),
+            id: 0,
+        }
     }
 }
 
 impl Record {
     pub fn position(&self) -> Position {
-        Position { version: self.removed.unwrap_or(self.added), id: self.id }
+        Position {
+            version: self.removed.unwrap_or(self.added),
+            id: self.id,
+        }
     }
 
     pub fn position_while_live(&self) -> Position {
-        Position { version: self.added, id: self.id }
+        Position {
+            version: self.added,
+            id: self.id,
+        }
     }
 }

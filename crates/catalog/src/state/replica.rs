@@ -1,4 +1,5 @@
-//! The newest state that this node has, from the feed or from leading. It is always durable, and only moves forward.
+//! The newest state that this node has, from the feed or from leading. It is always durable, and
+//! only moves forward.
 
 use stratum_model::Version;
 use tokio::sync::watch;
@@ -37,7 +38,14 @@ impl Replica {
     }
 
     pub async fn reached(&self, version: Version) -> State {
-        self.state.wait(|state| state.as_ref().filter(|state| state.version() >= version).cloned()).await
+        self.state
+            .wait(|state| {
+                state
+                    .as_ref()
+                    .filter(|state| state.version() >= version)
+                    .cloned()
+            })
+            .await
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Version> {

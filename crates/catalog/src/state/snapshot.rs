@@ -9,7 +9,8 @@ use super::{
     record::Position,
 };
 
-/// Never changes, and is cheap to clone. Its objects exist for at least `query_timeout_max` after it was asked for.
+/// Never changes, and is cheap to clone. Its objects exist for at least `query_timeout_max` after
+/// it was asked for.
 #[derive(Clone)]
 pub struct Snapshot {
     pub(super) version: Version,
@@ -38,7 +39,8 @@ impl Snapshot {
         self.is_stale
     }
 
-    /// Rows before this time count as gone, though a file that also has newer ones still holds them.
+    /// Rows before this time count as gone, though a file that also has newer ones still holds
+    /// them.
     pub fn expired_before(&self) -> Nanos {
         self.expired_before
     }
@@ -53,11 +55,17 @@ impl Snapshot {
     }
 
     pub fn totals(&self, tenant: &Tenant) -> Totals {
-        self.file_index.of_tenant(tenant).map(|entry_set| entry_set.totals).fold(Totals::default(), Add::add)
+        self.file_index
+            .of_tenant(tenant)
+            .map(|entry_set| entry_set.totals)
+            .fold(Totals::default(), Add::add)
     }
 
     pub fn totals_of(&self, tenant: &Tenant, signal: Signal, kind: Kind) -> Totals {
-        self.file_index.get(tenant, signal, kind).map(|entry_set| entry_set.totals).unwrap_or_default()
+        self.file_index
+            .get(tenant, signal, kind)
+            .map(|entry_set| entry_set.totals)
+            .unwrap_or_default()
     }
 
     /// The entries whose times overlap `times`, in no particular order.
@@ -69,7 +77,10 @@ impl Snapshot {
         times: TimeRange,
     ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
         let entry_set = self.file_index.get(tenant, signal, kind);
-        entry_set.into_iter().flat_map(move |entry_set| entry_set.overlapping(times)).map(|(_, entry)| entry.clone())
+        entry_set
+            .into_iter()
+            .flat_map(move |entry_set| entry_set.overlapping(times))
+            .map(|(_, entry)| entry.clone())
     }
 
     /// As [`Self::entries`], without the data files that are not covered.
@@ -87,7 +98,8 @@ impl Snapshot {
             .map(|(_, entry)| entry.clone())
     }
 
-    /// Those of the data files in `times` that are not covered, in the order in which they were added.
+    /// Those of the data files in `times` that are not covered, in the order in which they were
+    /// added.
     pub fn uncovered<'a>(
         &'a self,
         tenant: &Tenant,
@@ -99,7 +111,9 @@ impl Snapshot {
             .get(tenant, signal, Kind::Data)
             .into_iter()
             .flat_map(|entry_set| entry_set.uncovered.values());
-        files.filter(move |file| file.times.overlaps(times)).cloned()
+        files
+            .filter(move |file| file.times.overlaps(times))
+            .cloned()
     }
 
     /// The data files that were added after `version` and are not covered, the last first.
@@ -117,35 +131,62 @@ impl Snapshot {
     }
 
     /// The indexes, of all times, whose parts contain any of `positions`. Those must be in order.
-    pub fn indexes_at(&self, tenant: &Tenant, signal: Signal, positions: &[u32]) -> Vec<Arc<Entry>> {
+    pub fn indexes_at(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+        positions: &[u32],
+    ) -> Vec<Arc<Entry>> {
         let entry_set = self.file_index.get(tenant, signal, Kind::Index);
-        entry_set.map(|entry_set| entry_set.parts.containing(positions)).unwrap_or_default()
+        entry_set
+            .map(|entry_set| entry_set.parts.containing(positions))
+            .unwrap_or_default()
     }
 
-    /// Every UTC day for which [`Self::of_day`] finds something, with the fingerprint of what it finds.
+    /// Every UTC day for which [`Self::of_day`] finds something, with the fingerprint of what it
+    /// finds.
     pub fn days(&self, tenant: &Tenant, signal: Signal) -> BTreeMap<TimeRange, Fingerprint> {
         let mut days = BTreeMap::new();
-        for entry_set in Kind::ALL.into_iter().filter_map(|kind| self.file_index.get(tenant, signal, kind)) {
+        for entry_set in Kind::ALL
+            .into_iter()
+            .filter_map(|kind| self.file_index.get(tenant, signal, kind))
+        {
             for (&day, &fingerprint) in &entry_set.days {
-                days.entry(day).and_modify(|sum| *sum = *sum + fingerprint).or_insert(fingerprint);
+                days.entry(day)
+                    .and_modify(|sum| *sum = *sum + fingerprint)
+                    .or_insert(fingerprint);
             }
         }
         days
     }
 
     /// The covered files, indexes and rollups that start in `day`.
-    pub fn of_day(&self, tenant: &Tenant, signal: Signal, day: TimeRange) -> impl Iterator<Item = Arc<Entry>> {
-        let entries = Kind::ALL.into_iter().flat_map(move |kind| self.covered(tenant, signal, kind, day));
+    pub fn of_day(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+        day: TimeRange,
+    ) -> impl Iterator<Item = Arc<Entry>> {
+        let entries = Kind::ALL
+            .into_iter()
+            .flat_map(move |kind| self.covered(tenant, signal, kind, day));
         entries.filter(move |entry| day_of(entry) == Some(day))
     }
 
     pub(crate) fn into_stale(self) -> Self {
-        Self { is_stale: true, ..self }
+        Self {
+            is_stale: true,
+            ..self
+        }
     }
 }
 
 impl fmt::Debug for Snapshot {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "Snapshot({}, {:?})", self.version, self.file_index.totals)
+        write!(
+            formatter,
+            "Snapshot({}, {:?})",
+            self.version, self.file_index.totals
+        )
     }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use stratum_model::{
-    DAY, Entry, Kind, Nanos, ObjectName, Part, SECOND, Signal, Tenant, TimeRange, TimeRanges, Version,
+    DAY, Entry, Kind, Nanos, ObjectName, Part, SECOND, Signal, Tenant, TimeRange, TimeRanges,
+    Version,
 };
 
 use super::{Position, Snapshot, file_index::FileIndex};
@@ -19,7 +20,12 @@ fn any_range() -> impl Strategy<Value = TimeRange> {
 
 fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
     Arc::new(Entry {
-        object: ObjectName { tenant: Tenant::default(), kind: Kind::Data, began: Version(0), unique },
+        object: ObjectName {
+            tenant: Tenant::default(),
+            kind: Kind::Data,
+            began: Version(0),
+            unique,
+        },
         signal: Signal::Logs,
         bytes: 1,
         rows: 1,
@@ -33,12 +39,18 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
 }
 
 fn any_part() -> impl Strategy<Value = Part> {
-    let part = |(min, width, shift): (u32, u32, u32)| Part { min, max: min.saturating_add(width >> shift) };
+    let part = |(min, width, shift): (u32, u32, u32)| Part {
+        min,
+        max: min.saturating_add(width >> shift),
+    };
     prop_oneof![1 => Just(Part::WHOLE), 9 => (any::<u32>(), any::<u32>(), 0..32_u32).prop_map(part)]
 }
 
 fn uniques(entries: impl IntoIterator<Item = Arc<Entry>>) -> Vec<u64> {
-    let mut uniques: Vec<_> = entries.into_iter().map(|entry| entry.object.unique).collect();
+    let mut uniques: Vec<_> = entries
+        .into_iter()
+        .map(|entry| entry.object.unique)
+        .collect();
     uniques.sort_unstable();
     uniques
 }

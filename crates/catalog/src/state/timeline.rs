@@ -1,7 +1,8 @@
 //! How old each version is, and the floors that follow from that.
 //!
-//! Ages are in *uptime*: the time for which leaders have run, by their monotonic clocks. It is stored with every write
-//! and stands still between leaders, so it never runs ahead of real time, whatever wall clocks do.
+//! Ages are in *uptime*: the time for which leaders have run, by their monotonic clocks. It is
+//! stored with every write and stands still between leaders, so it never runs ahead of real time,
+//! whatever wall clocks do.
 
 use std::time::Duration;
 
@@ -39,33 +40,65 @@ impl Timeline {
         mark.map_or(Nanos::MIN, |mark| mark.expired_before)
     }
 
-    /// The oldest version on which a query may start at `uptime`, by the clock of a leader that had published `known`.
+    /// The oldest version on which a query may start at `uptime`, by the clock of a leader that had
+    /// published `known`.
     ///
-    /// That clock cannot date later marks. A leader that stalls runs on, and its successor starts from the last write.
-    pub fn oldest_readable(&self, uptime: Duration, known: Version, settings: &Settings) -> Version {
+    /// That clock cannot date later marks. A leader that stalls runs on, and its successor starts
+    /// from the last write.
+    pub fn oldest_readable(
+        &self,
+        uptime: Duration,
+        known: Version,
+        settings: &Settings,
+    ) -> Version {
         let datable = self.marks.partition_point(|mark| mark.version <= known);
-        self.floor(self.marks_older(uptime, settings.read_window()).min(datable)).max(self.read_floor)
+        self.floor(
+            self.marks_older(uptime, settings.read_window())
+                .min(datable),
+        )
+        .max(self.read_floor)
     }
 
-    pub fn tick(&mut self, version: Version, uptime: Duration, expire_before: Nanos, settings: &Settings) {
+    pub fn tick(
+        &mut self,
+        version: Version,
+        uptime: Duration,
+        expire_before: Nanos,
+        settings: &Settings,
+    ) {
         let expired_before = self.expired_before(version).max(expire_before);
-        self.marks.push(Mark { version, uptime, expired_before });
-        // Nodes learn of a mark only when its write ends, which may be as late as the next mark. So go by that one's age.
+        self.marks.push(Mark {
+            version,
+            uptime,
+            expired_before,
+        });
+        // Nodes learn of a mark only when its write ends, which may be as late as the next mark. So
+        // go by that one's age.
         let known_for = |age| self.floor(self.marks_older(uptime, age).saturating_sub(1));
-        let (read_floor, commit_floor) = (known_for(settings.collection_delay()), known_for(settings.commit_window()));
+        let (read_floor, commit_floor) = (
+            known_for(settings.collection_delay()),
+            known_for(settings.commit_window()),
+        );
         self.read_floor = self.read_floor.max(read_floor);
         self.commit_floor = self.commit_floor.max(commit_floor);
-        let in_force = self.marks.iter().rposition(|mark| mark.version <= self.commit_floor);
+        let in_force = self
+            .marks
+            .iter()
+            .rposition(|mark| mark.version <= self.commit_floor);
         self.marks.drain(..in_force.unwrap_or(0));
     }
 
     fn marks_older(&self, uptime: Duration, age: Duration) -> usize {
-        self.marks.partition_point(|mark| mark.uptime.saturating_add(age) <= uptime)
+        self.marks
+            .partition_point(|mark| mark.uptime.saturating_add(age) <= uptime)
     }
 
-    /// Every version before this one was superseded by the time of the last of the first `marks` marks.
+    /// Every version before this one was superseded by the time of the last of the first `marks`
+    /// marks.
     fn floor(&self, marks: usize) -> Version {
-        self.marks[..marks].last().map_or(Version(0), |mark| Version(mark.version.0 - 1))
+        self.marks[..marks]
+            .last()
+            .map_or(Version(0), |mark| Version(mark.version.0 - 1))
     }
 }
 
@@ -78,7 +111,12 @@ mod tests {
         let mut timeline = Timeline::default();
         for minute in 0..=minutes {
             let version = Version(10 * minute + 1);
-            timeline.tick(version, Duration::from_mins(minute), minute as Nanos, &Settings::default());
+            timeline.tick(
+                version,
+                Duration::from_mins(minute),
+                minute as Nanos,
+                &Settings::default(),
+            );
         }
         timeline
     }
@@ -88,8 +126,16 @@ mod tests {
         let check = |minutes, readable, floor| {
             let timeline = after(minutes);
             let (uptime, known) = (Duration::from_mins(minutes), Version(10 * minutes + 1));
-            assert_eq!(timeline.oldest_readable(uptime, known, &Settings::default()).0, readable);
-            assert_eq!((timeline.read_floor.0, timeline.commit_floor.0), (floor, floor));
+            assert_eq!(
+                timeline
+                    .oldest_readable(uptime, known, &Settings::default())
+                    .0,
+                readable
+            );
+            assert_eq!(
+                (timeline.read_floor.0, timeline.commit_floor.0),
+                (floor, floor)
+            );
         };
         check(10, 0, 0);
         check(12, 10, 0);
@@ -101,7 +147,8 @@ mod tests {
     #[test]
     fn a_stalled_leaders_clock_expires_nothing_that_its_successor_wrote() {
         // It wrote version 21 after two minutes, and then nothing for an hour.
-        let oldest = after(5).oldest_readable(Duration::from_mins(62), Version(21), &Settings::default());
+        let oldest =
+            after(5).oldest_readable(Duration::from_mins(62), Version(21), &Settings::default());
         assert_eq!(oldest, Version(20));
     }
 
@@ -115,7 +162,12 @@ mod tests {
     #[test]
     fn a_longer_retention_brings_nothing_back() {
         let mut timeline = after(5);
-        timeline.tick(Version(60), Duration::from_mins(6), -100, &Settings::default());
+        timeline.tick(
+            Version(60),
+            Duration::from_mins(6),
+            -100,
+            &Settings::default(),
+        );
         assert_eq!(timeline.expired_before(Version(60)), 5);
     }
 }

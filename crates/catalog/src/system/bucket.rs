@@ -35,16 +35,27 @@ impl Bucket for StoreBucket {
             found => found.map_err(CatalogError::unavailable)?,
         };
         let tag = Tag(found.meta.e_tag.clone().unwrap_or_default());
-        Ok(Some((found.bytes().await.map_err(CatalogError::unavailable)?, tag)))
+        Ok(Some((
+            found.bytes().await.map_err(CatalogError::unavailable)?,
+            tag,
+        )))
     }
 
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {
         let mode = match condition {
             Condition::Always => PutMode::Overwrite,
             Condition::Absent => PutMode::Create,
-            Condition::Unchanged(Tag(tag)) => PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None }),
+            Condition::Unchanged(Tag(tag)) => PutMode::Update(UpdateVersion {
+                e_tag: Some(tag),
+                version: None,
+            }),
         };
-        match self.store.raw().put_opts(&path.into(), bytes.into(), mode.into()).await {
+        match self
+            .store
+            .raw()
+            .put_opts(&path.into(), bytes.into(), mode.into())
+            .await
+        {
             Ok(put) => Ok(Some(Tag(put.e_tag.unwrap_or_default()))),
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(None),
             Err(error) => Err(CatalogError::unavailable(error)),
@@ -52,15 +63,21 @@ impl Bucket for StoreBucket {
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
-        stream::select_all(Kind::ALL.map(|kind| self.store.list(kind))).map_err(CatalogError::unavailable).boxed()
+        stream::select_all(Kind::ALL.map(|kind| self.store.list(kind)))
+            .map_err(CatalogError::unavailable)
+            .boxed()
     }
 
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
-        self.store.delete(objects).await.map_err(CatalogError::unavailable)
+        self.store
+            .delete(objects)
+            .await
+            .map_err(CatalogError::unavailable)
     }
 
     async fn open_ledger(&self, now: Nanos) -> Result<Arc<dyn Ledger>> {
-        // A half-built database would leak its tasks, so the opening runs to its end even if the caller gives up.
+        // A half-built database would leak its tasks, so the opening runs to its end even if the
+        // caller gives up.
         let opening = tokio::spawn(Slate::open(self.store.clone(), now, self.id_filter_bytes));
         Ok(Arc::new(opening.await.map_err(CatalogError::unavailable)??))
     }

@@ -21,7 +21,10 @@ pub struct Process {
 impl Process {
     /// Tasks run on the runtime that this is called on.
     pub fn new(peers: Peers) -> Self {
-        Self { runtime: Handle::current(), peers }
+        Self {
+            runtime: Handle::current(),
+            peers,
+        }
     }
 }
 
@@ -39,10 +42,15 @@ impl Host for Process {
         self.runtime.spawn(task);
     }
 
-    /// On this runtime whoever calls: a connection that a query had opened would make commits wait behind queries.
+    /// On this runtime whoever calls: a connection that a query had opened would make commits wait
+    /// behind queries.
     async fn call(&self, address: &str, request: &Request) -> Result<Reply> {
         let (peers, address, request) = (self.peers.clone(), address.to_owned(), request.clone());
-        let call = self.runtime.spawn(async move { peers::call(&peers, &address, &request).await });
-        AbortOnDropHandle::new(call).await.map_err(CatalogError::unavailable)?
+        let call = self
+            .runtime
+            .spawn(async move { peers::call(&peers, &address, &request).await });
+        AbortOnDropHandle::new(call)
+            .await
+            .map_err(CatalogError::unavailable)?
     }
 }

@@ -44,10 +44,16 @@ impl ClusterManifest {
         if let Some((bytes, _)) = bucket.read(PATH).await? {
             return Self::parse(&bytes);
         }
-        let manifest = Self { format: FORMAT, secret: format!("{:032x}", rand::random::<u128>()), settings };
+        let manifest = Self {
+            format: FORMAT,
+            secret: format!("{:032x}", rand::random::<u128>()),
+            settings,
+        };
         let bytes = serde_json::to_vec_pretty(&manifest).expect("plain data always encodes");
         let written = bucket.write(PATH, bytes.into(), Condition::Absent).await?;
-        written.map(|_| manifest).ok_or_else(|| CatalogError::unavailable("another node is creating the store"))
+        written
+            .map(|_| manifest)
+            .ok_or_else(|| CatalogError::unavailable("another node is creating the store"))
     }
 
     fn parse(bytes: &[u8]) -> Result<Self> {
@@ -59,7 +65,9 @@ impl ClusterManifest {
         let damaged = |error| CatalogError::damaged(PATH, error);
         let Versioned { format } = serde_json::from_slice(bytes).map_err(damaged)?;
         if format > FORMAT {
-            let problem = format!("it has format {format}, and this release reads up to {FORMAT}: upgrade Stratum");
+            let problem = format!(
+                "it has format {format}, and this release reads up to {FORMAT}: upgrade Stratum"
+            );
             return Err(CatalogError::Unusable(problem));
         }
         if format < FORMAT_OLDEST {

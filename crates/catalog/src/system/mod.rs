@@ -1,5 +1,8 @@
 //! The real world: the store, SlateDB, HTTP, and this process's clock and tasks.
-#![expect(clippy::disallowed_methods, reason = "this is where real time, randomness and tasks come from")]
+#![expect(
+    clippy::disallowed_methods,
+    reason = "this is where real time, randomness and tasks come from"
+)]
 
 mod bucket;
 mod host;

@@ -24,7 +24,9 @@ const REQUEST_BYTES_MAX: usize = 32 << 20;
 
 pub fn routes(link: Arc<Link>) -> Router {
     let answer = async move |request: Body| {
-        let bytes = body::to_bytes(request, REQUEST_BYTES_MAX).await.or(Err(StatusCode::BAD_REQUEST))?;
+        let bytes = body::to_bytes(request, REQUEST_BYTES_MAX)
+            .await
+            .or(Err(StatusCode::BAD_REQUEST))?;
         let request = postcard::from_bytes(&bytes).or(Err(StatusCode::BAD_REQUEST))?;
         Ok::<_, StatusCode>(encode(&link.answer(request).await))
     };
@@ -34,7 +36,11 @@ pub fn routes(link: Arc<Link>) -> Router {
 pub async fn call(peers: &Peers, address: &str, request: &Request) -> Result<Reply> {
     let post = peers.post(address, PATH).body(encode(request));
     let exchange = async { post.send().await?.error_for_status()?.bytes().await };
-    let failed = |error| CatalogError::Unavailable(format!("the leader at {address} did not answer: {error}"));
-    let bytes = exchange.await.map_err(|error| failed(error.without_url()))?;
+    let failed = |error| {
+        CatalogError::Unavailable(format!("the leader at {address} did not answer: {error}"))
+    };
+    let bytes = exchange
+        .await
+        .map_err(|error| failed(error.without_url()))?;
     postcard::from_bytes(&bytes).map_err(|_| Link::misunderstood())
 }

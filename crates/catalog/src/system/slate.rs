@@ -14,11 +14,12 @@ use chrono::{DateTime, Utc};
 use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use slatedb::{
-    CompactionFilter, CompactionFilterDecision, CompactionFilterError, CompactionFilterSupplier, CompactionJobContext,
-    CompactorBuilder, Db, PrefixExtractor, PrefixTarget, RowEntry, ValueDeletable, WriteBatch,
+    CompactionFilter, CompactionFilterDecision, CompactionFilterError, CompactionFilterSupplier,
+    CompactionJobContext, CompactorBuilder, Db, PrefixExtractor, PrefixTarget, RowEntry,
+    ValueDeletable, WriteBatch,
     config::{
-        CloseOptions, CompactionWorkerOptions, CompactorOptions, DurabilityLevel, FlushOptions, FlushType,
-        GarbageCollectorOptions, ReadOptions, Settings,
+        CloseOptions, CompactionWorkerOptions, CompactorOptions, DurabilityLevel, FlushOptions,
+        FlushType, GarbageCollectorOptions, ReadOptions, Settings,
     },
 };
 use slatedb_common::clock::{SystemClock, SystemClockTicker};
@@ -56,7 +57,10 @@ struct Unflushed {
 
 impl Slate {
     pub async fn open(store: Store, now: Nanos, filter_bytes: u64) -> Result<Self> {
-        let clock = Arc::new(BucketClock { at_start: now.into(), start: Instant::now() });
+        let clock = Arc::new(BucketClock {
+            at_start: now.into(),
+            start: Instant::now(),
+        });
         let obsolete = ObsoleteRows::default();
         let compactor = CompactorBuilder::new(PATH, store.raw())
             .with_options(compactor_options())
@@ -70,13 +74,31 @@ impl Slate {
             .with_db_cache(table_cache::new(filter_bytes), 0);
         let db = db.build().await.map_err(CatalogError::unavailable)?;
         // What was replayed is unflushed too, and must not pile up over many short terms.
-        let unflushed = Mutex::new(Unflushed { writes: FLUSH_AFTER.0, since: Instant::now(), flush: None });
+        let unflushed = Mutex::new(Unflushed {
+            writes: FLUSH_AFTER.0,
+            since: Instant::now(),
+            flush: None,
+        });
         let _evicting = AbortOnDropHandle::new(tokio::spawn(table_cache::evict_merged(db.clone())));
-        let slate = Self { db, obsolete, unflushed, runtime: Handle::current(), _evicting };
+        let slate = Self {
+            db,
+            obsolete,
+            unflushed,
+            runtime: Handle::current(),
+            _evicting,
+        };
 
-        // SlateDB refuses to write while its clock is behind its last write, and every write includes the head.
-        if let Some(head) = slate.db.get_key_value(rows::HEAD_KEY).await.map_err(CatalogError::unavailable)? {
-            clock.at_start.fetch_max(head.create_ts.saturating_mul(1_000_000), Relaxed);
+        // SlateDB refuses to write while its clock is behind its last write, and every write
+        // includes the head.
+        if let Some(head) = slate
+            .db
+            .get_key_value(rows::HEAD_KEY)
+            .await
+            .map_err(CatalogError::unavailable)?
+        {
+            clock
+                .at_start
+                .fetch_max(head.create_ts.saturating_mul(1_000_000), Relaxed);
         }
         Ok(slate)
     }
@@ -84,13 +106,24 @@ impl Slate {
     fn flush_if_due(&self) {
         let mut unflushed = self.unflushed.lock();
         unflushed.writes += 1;
-        let is_due = unflushed.writes >= FLUSH_AFTER.0 && unflushed.since.elapsed() >= FLUSH_AFTER.1;
+        let is_due =
+            unflushed.writes >= FLUSH_AFTER.0 && unflushed.since.elapsed() >= FLUSH_AFTER.1;
         if is_due && unflushed.flush.as_ref().is_none_or(JoinHandle::is_finished) {
             let db = self.db.clone();
             // A failure closes the database, so the next write reports it.
-            let flush =
-                async move { drop(db.flush_with_options(FlushOptions { flush_type: FlushType::MemTable }).await) };
-            *unflushed = Unflushed { writes: 0, since: Instant::now(), flush: Some(self.runtime.spawn(flush)) };
+            let flush = async move {
+                drop(
+                    db.flush_with_options(FlushOptions {
+                        flush_type: FlushType::MemTable,
+                    })
+                    .await,
+                )
+            };
+            *unflushed = Unflushed {
+                writes: 0,
+                since: Instant::now(),
+                flush: Some(self.runtime.spawn(flush)),
+            };
         }
     }
 }
@@ -98,8 +131,14 @@ impl Slate {
 #[async_trait]
 impl Ledger for Slate {
     async fn get(&self, key: &Bytes) -> Result<Option<Bytes>> {
-        let options = ReadOptions { durability_filter: DurabilityLevel::Remote, ..ReadOptions::default() };
-        self.db.get_with_options(key, &options).await.map_err(CatalogError::unavailable)
+        let options = ReadOptions {
+            durability_filter: DurabilityLevel::Remote,
+            ..ReadOptions::default()
+        };
+        self.db
+            .get_with_options(key, &options)
+            .await
+            .map_err(CatalogError::unavailable)
     }
 
     async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>> {
@@ -142,7 +181,9 @@ impl Drop for Slate {
 
 /// Without a flush, which would race with the next leader's opening and saves it no time.
 async fn close(db: Db) {
-    db.close_with_options(CloseOptions { flush_type: None }).await.ok();
+    db.close_with_options(CloseOptions { flush_type: None })
+        .await
+        .ok();
 }
 
 fn settings(is_folder: bool) -> Settings {
@@ -155,9 +196,11 @@ fn settings(is_folder: bool) -> Settings {
         l0_sst_size_bytes: 16 << 20,
         max_unflushed_bytes: 128 << 20,
         object_store_max_retries: STORE_RETRIES_MAX,
-        // Leave the write-ahead log's fences uncollected, as is the default: without them a paused leader loses commits.
+        // Leave the write-ahead log's fences uncollected, as is the default: without them a paused
+        // leader loses commits.
         garbage_collector_options: Some(GarbageCollectorOptions {
-            // They need conditional updates. On a folder the lock already keeps a second writer out.
+            // They need conditional updates. On a folder the lock already keeps a second writer
+            // out.
             boundary_files_enabled: !is_folder,
             ..GarbageCollectorOptions::default()
         }),
@@ -167,12 +210,20 @@ fn settings(is_folder: bool) -> Settings {
 
 fn compactor_options() -> CompactorOptions {
     // A look-up of a late request fetches a whole table's filter, so tables stay small.
-    let worker = CompactionWorkerOptions { max_sst_size: 32 << 20, max_subcompactions: 2, ..Default::default() };
-    CompactorOptions { worker: Some(worker), object_store_max_retries: STORE_RETRIES_MAX, ..Default::default() }
+    let worker = CompactionWorkerOptions {
+        max_sst_size: 32 << 20,
+        max_subcompactions: 2,
+        ..Default::default()
+    };
+    CompactorOptions {
+        worker: Some(worker),
+        object_store_max_retries: STORE_RETRIES_MAX,
+        ..Default::default()
+    }
 }
 
-/// Gives each family of rows a tree of its own. Otherwise the tombstones of entries, which come and go in minutes, would
-/// wait for a merge with weeks of request ids.
+/// Gives each family of rows a tree of its own. Otherwise the tombstones of entries, which come and
+/// go in minutes, would wait for a merge with weeks of request ids.
 struct FirstByte;
 
 impl PrefixExtractor for FirstByte {
@@ -201,10 +252,15 @@ impl CompactionFilterSupplier for ObsoleteRows {
 
 #[async_trait]
 impl CompactionFilter for ObsoleteRows {
-    async fn filter(&mut self, row: &RowEntry) -> Result<CompactionFilterDecision, CompactionFilterError> {
+    async fn filter(
+        &mut self,
+        row: &RowEntry,
+    ) -> Result<CompactionFilterDecision, CompactionFilterError> {
         // No tombstone is needed: any older row with this key is obsolete too.
         Ok(match (&row.value, *self.0.lock()) {
-            (ValueDeletable::Value(value), Some(horizon)) if rows::is_obsolete(&row.key, value, horizon) => {
+            (ValueDeletable::Value(value), Some(horizon))
+                if rows::is_obsolete(&row.key, value, horizon) =>
+            {
                 CompactionFilterDecision::Drop
             }
             _ => CompactionFilterDecision::Keep,
@@ -216,8 +272,9 @@ impl CompactionFilter for ObsoleteRows {
     }
 }
 
-/// SlateDB stamps rows and judges the age of its own objects by a clock. A leader whose wall clock was a week ahead would
-/// delete tables still in use, and stop its successors from writing for that week.
+/// SlateDB stamps rows and judges the age of its own objects by a clock. A leader whose wall clock
+/// was a week ahead would delete tables still in use, and stop its successors from writing for that
+/// week.
 #[derive(Debug)]
 struct BucketClock {
     at_start: AtomicI64,
@@ -226,7 +283,11 @@ struct BucketClock {
 
 impl SystemClock for BucketClock {
     fn now(&self) -> DateTime<Utc> {
-        DateTime::from_timestamp_nanos(self.at_start.load(Relaxed).saturating_add(nanos(self.start.elapsed())))
+        DateTime::from_timestamp_nanos(
+            self.at_start
+                .load(Relaxed)
+                .saturating_add(nanos(self.start.elapsed())),
+        )
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'_, ()> {

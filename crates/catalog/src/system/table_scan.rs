@@ -1,7 +1,7 @@
 //! Reads a range of SlateDB in pieces, side by side.
 //!
-//! Its iterators cost as much as all that we do with a row, and a leader that starts from nothing reads over a million.
-//! The pieces share no snapshot, so nobody may write to the range meanwhile.
+//! Its iterators cost as much as all that we do with a row, and a leader that starts from nothing
+//! reads over a million. The pieces share no snapshot, so nobody may write to the range meanwhile.
 
 use std::ops::Range;
 
@@ -27,18 +27,34 @@ const LARGE_TABLE_BYTES: u64 = 2 << 20;
 /// The durable values, in the order of their keys.
 pub fn values(db: Db, keys: Range<Bytes>) -> BoxStream<'static, Result<Bytes>> {
     let pieces = stream::iter(pieces(&db, keys));
-    let reads = pieces.map(move |piece| AbortOnDropHandle::new(tokio::spawn(read(db.clone(), piece))));
-    let pieces = reads.buffered(PIECES_AT_ONCE_MAX).map(|read| read.map_err(CatalogError::unavailable)?);
-    pieces.map_ok(|values| stream::iter(values).map(Ok)).try_flatten().boxed()
+    let reads =
+        pieces.map(move |piece| AbortOnDropHandle::new(tokio::spawn(read(db.clone(), piece))));
+    let pieces = reads
+        .buffered(PIECES_AT_ONCE_MAX)
+        .map(|read| read.map_err(CatalogError::unavailable)?);
+    pieces
+        .map_ok(|values| stream::iter(values).map(Ok))
+        .try_flatten()
+        .boxed()
 }
 
 /// Cut where large tables start. Any cuts would give the same rows.
 fn pieces(db: &Db, keys: Range<Bytes>) -> Vec<Range<Bytes>> {
     let manifest = db.subscribe().borrow().current_manifest.clone();
-    let large = manifest.all_sst_views().filter(|table| table.estimate_size() >= LARGE_TABLE_BYTES);
-    let cuts = large.filter_map(|table| table.sst.info.first_entry.clone()).filter(|key| keys.contains(key));
-    let bounds = cuts.chain([keys.start.clone(), keys.end.clone()]).sorted().dedup();
-    bounds.tuple_windows().map(|(start, end)| start..end).collect()
+    let large = manifest
+        .all_sst_views()
+        .filter(|table| table.estimate_size() >= LARGE_TABLE_BYTES);
+    let cuts = large
+        .filter_map(|table| table.sst.info.first_entry.clone())
+        .filter(|key| keys.contains(key));
+    let bounds = cuts
+        .chain([keys.start.clone(), keys.end.clone()])
+        .sorted()
+        .dedup();
+    bounds
+        .tuple_windows()
+        .map(|(start, end)| start..end)
+        .collect()
 }
 
 async fn read(db: Db, keys: Range<Bytes>) -> Result<Vec<Bytes>> {
@@ -46,7 +62,10 @@ async fn read(db: Db, keys: Range<Bytes>) -> Result<Vec<Bytes>> {
         .with_durability_filter(DurabilityLevel::Remote)
         .with_read_ahead_bytes(4 << 20)
         .with_max_fetch_tasks(8);
-    let mut rows = db.scan_with_options(keys, &options).await.map_err(CatalogError::unavailable)?;
+    let mut rows = db
+        .scan_with_options(keys, &options)
+        .await
+        .map_err(CatalogError::unavailable)?;
     let mut values = Vec::new();
     while let Some(row) = rows.next().await.map_err(CatalogError::unavailable)? {
         values.push(row.value);
@@ -81,15 +100,25 @@ mod tests {
                     batch.delete(key(number));
                     live.remove(&number);
                 } else {
-                    let value = Bytes::from([table, number].map(u32::to_be_bytes).concat().repeat(128));
+                    let value =
+                        Bytes::from([table, number].map(u32::to_be_bytes).concat().repeat(128));
                     batch.put_bytes(key(number), value.clone());
                     live.insert(number, value);
                 }
             }
             db.write(batch).await.unwrap();
-            db.flush_with_options(FlushOptions { flush_type: FlushType::MemTable }).await.unwrap();
+            db.flush_with_options(FlushOptions {
+                flush_type: FlushType::MemTable,
+            })
+            .await
+            .unwrap();
         }
-        for (numbers, piece_count) in [(0..20_000, 3), (100..6_000, 2), (3_000..6_001, 2), (15_000..20_000, 1)] {
+        for (numbers, piece_count) in [
+            (0..20_000, 3),
+            (100..6_000, 2),
+            (3_000..6_001, 2),
+            (15_000..20_000, 1),
+        ] {
             let keys = key(numbers.start)..key(numbers.end);
             assert_eq!(pieces(&db, keys.clone()).len(), piece_count);
             let found: Vec<_> = values(db.clone(), keys).try_collect().await.unwrap();

@@ -1,10 +1,10 @@
 //! Cuts an input into the batches that become requests.
 //!
-//! Most cuts follow from the text alone. The others are where a run met the end of the input, or a pause in it, and a
-//! later run of a longer input could not guess them.
+//! Most cuts follow from the text alone. The others are where a run met the end of the input, or a
+//! pause in it, and a later run of a longer input could not guess them.
 //!
-//! Invariant: a cut is on disk before its batch is sent, and no later run of that text cuts otherwise before it.
-//! Tested by `a_growing_input_is_sent_once`.
+//! Invariant: a cut is on disk before its batch is sent, and no later run of that text cuts
+//! otherwise before it. Tested by `a_growing_input_is_sent_once`.
 
 use std::{
     collections::HashMap,
@@ -22,9 +22,12 @@ use super::{
     source::Lines,
 };
 
-/// A batch ends at each multiple of these. They are part of what makes a request the same: to change them is to store
-/// again what has no notes.
-const FULL: Size = Size { lines: 20_000, bytes: 4 << 20 };
+/// A batch ends at each multiple of these. They are part of what makes a request the same: to
+/// change them is to store again what has no notes.
+const FULL: Size = Size {
+    lines: 20_000,
+    bytes: 4 << 20,
+};
 /// The longest that a line from a slow pipe waits for company.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -49,10 +52,15 @@ pub fn cut(
     state_dir: &Path,
     mut send: impl FnMut(Batch) -> io::Result<()>,
 ) -> io::Result<()> {
-    let Ok(first) = lines.recv() else { return Ok(()) };
+    let Ok(first) = lines.recv() else {
+        return Ok(());
+    };
     let first = first?;
     let unwritable = |error| {
-        io::Error::other(format!("cannot keep notes in {}: {error}; pass another --state-dir", state_dir.display()))
+        io::Error::other(format!(
+            "cannot keep notes in {}: {error}; pass another --state-dir",
+            state_dir.display()
+        ))
     };
     let (mut notes, noted) = Notes::open(state_dir, &first).map_err(unwritable)?;
     let (mut cutter, mut due) = (Cutter::new(FULL, noted), Instant::now() + LINGER);
@@ -71,7 +79,10 @@ pub fn cut(
             due = Instant::now() + LINGER;
         }
         for batch in cutter.ready.drain(..) {
-            batch.new_cut.map_or(Ok(()), |cut| notes.add(cut)).map_err(unwritable)?;
+            batch
+                .new_cut
+                .map_or(Ok(()), |cut| notes.add(cut))
+                .map_err(unwritable)?;
             send(batch)?;
         }
         if has_ended {
@@ -95,10 +106,23 @@ struct Cutter {
 
 impl Cutter {
     fn new(full: Size, noted: Vec<Cut>) -> Self {
-        let noted = noted.into_iter().sorted_by_key(|cut| cut.end_offset).rev().into_group_map_by(|cut| cut.start_hash);
+        let noted = noted
+            .into_iter()
+            .sorted_by_key(|cut| cut.end_offset)
+            .rev()
+            .into_group_map_by(|cut| cut.start_hash);
         let (hasher, start_hash) = (Hasher::new(), blake3::hash(&[]));
         let ahead = noted.get(&start_hash).cloned().unwrap_or_default();
-        Self { full, noted, ahead, seen: Size::default(), hasher, start_hash, open: Vec::new(), ready: Vec::new() }
+        Self {
+            full,
+            noted,
+            ahead,
+            seen: Size::default(),
+            hasher,
+            start_hash,
+            open: Vec::new(),
+            ready: Vec::new(),
+        }
     }
 
     fn push(&mut self, mut line: Vec<u8>) {
@@ -114,12 +138,15 @@ impl Cutter {
         }
         self.add(line);
         self.seen.lines += 1;
-        if self.seen.lines.is_multiple_of(self.full.lines) || before / self.full.bytes != end / self.full.bytes {
+        if self.seen.lines.is_multiple_of(self.full.lines)
+            || before / self.full.bytes != end / self.full.bytes
+        {
             self.cut();
         }
     }
 
-    /// No line has come for a while. If an earlier run went further in one batch, this one must wait and see.
+    /// No line has come for a while. If an earlier run went further in one batch, this one must
+    /// wait and see.
     fn pause(&mut self) {
         if self.ahead.is_empty() {
             self.cut();
@@ -141,13 +168,18 @@ impl Cutter {
     fn close(&mut self, is_new: bool) {
         if !self.open.is_empty() {
             let end_hash = self.hasher.finalize();
-            let cut = Cut { start_hash: self.start_hash, end_offset: self.seen.bytes, end_hash };
+            let cut = Cut {
+                start_hash: self.start_hash,
+                end_offset: self.seen.bytes,
+                end_hash,
+            };
             self.ready.push(Batch {
                 lines: mem::take(&mut self.open),
                 text_hash: end_hash,
                 new_cut: is_new.then_some(cut),
             });
-            (self.start_hash, self.ahead) = (end_hash, self.noted.remove(&end_hash).unwrap_or_default());
+            (self.start_hash, self.ahead) =
+                (end_hash, self.noted.remove(&end_hash).unwrap_or_default());
         }
     }
 }
@@ -159,7 +191,13 @@ mod tests {
     use super::*;
 
     fn run(text: &[u8], notes: &[Cut], pause_every: usize) -> Vec<Batch> {
-        let mut cutter = Cutter::new(Size { lines: 5, bytes: 32 }, notes.to_vec());
+        let mut cutter = Cutter::new(
+            Size {
+                lines: 5,
+                bytes: 32,
+            },
+            notes.to_vec(),
+        );
         for (number, line) in (1usize..).zip(text.split_inclusive(|&byte| byte == b'\n')) {
             cutter.push(line.to_vec());
             if number.is_multiple_of(pause_every) {
@@ -171,7 +209,8 @@ mod tests {
     }
 
     proptest! {
-        /// Each run sees more of the text, pauses elsewhere, and dies after noting some batches and storing a few of those.
+        /// Each run sees more of the text, pauses elsewhere, and dies after noting some batches and
+        /// storing a few of those.
         #[test]
         fn a_growing_input_is_sent_once(
             text in "[ab\n]{1,150}",

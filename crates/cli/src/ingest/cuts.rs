@@ -12,7 +12,8 @@ use std::{
 use blake3::Hash;
 use itertools::Itertools;
 
-/// So much of the first line names an input's notes. Inputs that share notes are still told apart by each cut's hashes.
+/// So much of the first line names an input's notes. Inputs that share notes are still told apart
+/// by each cut's hashes.
 const NAME_BYTES_MAX: usize = 64;
 
 /// The end of one request. Each hash is of all the text up to its place.
@@ -27,27 +28,45 @@ pub struct Notes(File);
 
 pub fn state_dir_default() -> PathBuf {
     let in_home = || env::home_dir().map(|home| home.join(".local/state"));
-    env::var_os("XDG_STATE_HOME").map(PathBuf::from).or_else(in_home).unwrap_or_else(env::temp_dir).join("stratum")
+    env::var_os("XDG_STATE_HOME")
+        .map(PathBuf::from)
+        .or_else(in_home)
+        .unwrap_or_else(env::temp_dir)
+        .join("stratum")
 }
 
 impl Notes {
     /// Also returns the cuts that are noted already.
     pub fn open(state_dir: &Path, first_line: &[u8]) -> io::Result<(Self, Vec<Cut>)> {
-        let path = |length: usize| state_dir.join(format!("{:.32}.cuts", blake3::hash(&first_line[..length]).to_hex()));
+        let path = |length: usize| {
+            state_dir.join(format!(
+                "{:.32}.cuts",
+                blake3::hash(&first_line[..length]).to_hex()
+            ))
+        };
         let (length, mut cuts) = (first_line.len().min(NAME_BYTES_MAX), Vec::new());
         fs::create_dir_all(state_dir)?;
         // An earlier run may have seen only part of the first line.
         for path in (1..=length).map(path).filter(|path| path.exists()) {
-            cuts.extend(String::from_utf8_lossy(&fs::read(path)?).lines().filter_map(parse));
+            cuts.extend(
+                String::from_utf8_lossy(&fs::read(path)?)
+                    .lines()
+                    .filter_map(parse),
+            );
         }
-        let file = File::options().create(true).append(true).open(path(length))?;
+        let file = File::options()
+            .create(true)
+            .append(true)
+            .open(path(length))?;
         File::open(state_dir)?.sync_all()?;
         Ok((Self(file), cuts))
     }
 
     /// The line break comes first, so that a note which was torn by a crash spoils no other.
     pub fn add(&mut self, cut: Cut) -> io::Result<()> {
-        self.0.write_all(format!("\n{} {} {}", cut.start_hash, cut.end_offset, cut.end_hash).as_bytes())?;
+        self.0.write_all(
+            format!("\n{} {} {}", cut.start_hash, cut.end_offset, cut.end_hash).as_bytes(),
+        )?;
         self.0.sync_data()
     }
 }

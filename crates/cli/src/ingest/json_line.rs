@@ -27,15 +27,42 @@ pub fn read(line: &str, calendar: Calendar) -> Option<Fields> {
     let mut rest = Rest(Vec::new());
     rest.flatten("", serde_json::from_str(line).ok()?, 1);
     let text = |value: &Value| value.as_str().map(str::to_owned);
-    let time = |value: &Value| calendar.find_time(&text(value).unwrap_or_else(|| value.to_string()));
+    let time =
+        |value: &Value| calendar.find_time(&text(value).unwrap_or_else(|| value.to_string()));
     Some(Fields {
-        time: rest.take(&["time", "timestamp", "@timestamp", "ts", "@t", "asctime", "date"], time),
-        level: rest.take(&["level", "severity", "log.level", "levelname", "lvl", "severity_text", "@l"], level),
+        time: rest.take(
+            &[
+                "time",
+                "timestamp",
+                "@timestamp",
+                "ts",
+                "@t",
+                "asctime",
+                "date",
+            ],
+            time,
+        ),
+        level: rest.take(
+            &[
+                "level",
+                "severity",
+                "log.level",
+                "levelname",
+                "lvl",
+                "severity_text",
+                "@l",
+            ],
+            level,
+        ),
         message: rest.take(&["message", "msg", "body", "log", "event", "@m"], text),
         service: rest.take(&["service.name", "service", "service_name"], text),
         host: rest.take(&["host.name", "host", "hostname"], text),
-        trace_id: rest.take(&["trace_id", "traceId", "traceID", "trace.id"], |id| TraceId::from_hex(id.as_str()?)),
-        span_id: rest.take(&["span_id", "spanId", "spanID", "span.id"], |id| SpanId::from_hex(id.as_str()?)),
+        trace_id: rest.take(&["trace_id", "traceId", "traceID", "trace.id"], |id| {
+            TraceId::from_hex(id.as_str()?)
+        }),
+        span_id: rest.take(&["span_id", "spanId", "spanID", "span.id"], |id| {
+            SpanId::from_hex(id.as_str()?)
+        }),
         attributes: rest.0,
     })
 }
@@ -54,7 +81,9 @@ impl Rest {
     fn flatten(&mut self, prefix: &str, object: Map<String, Value>, depth: usize) {
         for (key, value) in object {
             match value {
-                Value::Object(inner) if depth < DEPTH_MAX => self.flatten(&format!("{prefix}{key}."), inner, depth + 1),
+                Value::Object(inner) if depth < DEPTH_MAX => {
+                    self.flatten(&format!("{prefix}{key}."), inner, depth + 1)
+                }
                 Value::Null => {}
                 value => self.0.push((format!("{prefix}{key}"), value)),
             }
@@ -78,9 +107,11 @@ mod tests {
 
     #[test]
     fn takes_what_it_knows_and_keeps_the_rest() {
-        let calendar = Calendar { zone: "+00:00".parse().unwrap(), now: Default::default() };
-        let line =
-            r#"{"level":50,"time":1798776000250,"msg":"no","service":{"name":"pay"},"traceId":"?","a":{"b":[1]}}"#;
+        let calendar = Calendar {
+            zone: "+00:00".parse().unwrap(),
+            now: Default::default(),
+        };
+        let line = r#"{"level":50,"time":1798776000250,"msg":"no","service":{"name":"pay"},"traceId":"?","a":{"b":[1]}}"#;
         let expected = Fields {
             time: Some(1_798_776_000_250_000_000),
             level: Some(Level::Error),

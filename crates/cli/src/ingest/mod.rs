@@ -1,8 +1,9 @@
 //! `stratum ingest`.
 //!
-//! Invariant: the same text makes the same requests, byte for byte, and the server stores a request once. So nothing is
-//! kept of what was acknowledged, and a second run simply sends everything again. For that, `batches` must cut where it
-//! cut before, and `request` may use nothing but the text and the flags.
+//! Invariant: the same text makes the same requests, byte for byte, and the server stores a request
+//! once. So nothing is kept of what was acknowledged, and a second run simply sends everything
+//! again. For that, `batches` must cut where it cut before, and `request` may use nothing but the
+//! text and the flags.
 
 mod batches;
 mod cuts;
@@ -37,7 +38,8 @@ const REQUESTS_IN_FLIGHT_MAX: usize = 8;
 /// Several times what a change of leader takes.
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// Raising the retention of this store would not help: what it already counts as expired stays so.
-const OLD_LINES_ADVICE: &str = ". Old logs need a new store: stratum serve --store ./archive --retention 10y";
+const OLD_LINES_ADVICE: &str =
+    ". Old logs need a new store: stratum serve --store ./archive --retention 10y";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -52,7 +54,12 @@ pub struct Args {
     #[arg(long)]
     host: Option<String>,
     /// Of times that state none
-    #[arg(long, default_value = "+00:00", value_name = "OFFSET", allow_hyphen_values = true)]
+    #[arg(
+        long,
+        default_value = "+00:00",
+        value_name = "OFFSET",
+        allow_hyphen_values = true
+    )]
     zone: FixedOffset,
     /// Where it notes how each input was cut into requests [default: ~/.local/state/stratum]
     #[arg(long, env = "STRATUM_STATE_DIR", value_name = "DIR")]
@@ -78,25 +85,52 @@ pub async fn run(args: Args) -> Result<()> {
     let client = args.connection.open()?;
     // Uploads are patient, but a wrong --url should show at once.
     client.export_logs(compress(&[]), "").await?;
-    let state_dir = args.state_dir.clone().unwrap_or_else(cuts::state_dir_default);
+    let state_dir = args
+        .state_dir
+        .clone()
+        .unwrap_or_else(cuts::state_dir_default);
     let mut totals = Totals::default();
     for path in &args.files {
         let service = args.service.clone().unwrap_or_else(|| service_of(path));
-        let encoder = Encoder::new(service, args.host.clone(), Calendar { zone: args.zone, now: Utc::now() });
+        let encoder = Encoder::new(
+            service,
+            args.host.clone(),
+            Calendar {
+                zone: args.zone,
+                now: Utc::now(),
+            },
+        );
         upload(&client, path, &state_dir, encoder, &mut totals).await?;
     }
-    eprintln!("{} stored, now or by an earlier run", counted(totals.stored, "line"));
+    eprintln!(
+        "{} stored, now or by an earlier run",
+        counted(totals.stored, "line")
+    );
     if totals.refused == 0 {
         return Ok(());
     }
     let reasons = totals.reasons.iter().join(", or ");
-    let advice = if reasons.contains("retention") { OLD_LINES_ADVICE } else { "" };
-    Err(Failure::Other(format!("{} refused: {reasons}{advice}", counted(totals.refused, "line"))))
+    let advice = if reasons.contains("retention") {
+        OLD_LINES_ADVICE
+    } else {
+        ""
+    };
+    Err(Failure::Other(format!(
+        "{} refused: {reasons}{advice}",
+        counted(totals.refused, "line")
+    )))
 }
 
 /// The same for `app.log` once it has become `app.log.1.gz`.
 fn service_of(path: &Path) -> String {
-    if path == "-" { "stdin".into() } else { path.file_prefix().unwrap_or_default().to_string_lossy().into() }
+    if path == "-" {
+        "stdin".into()
+    } else {
+        path.file_prefix()
+            .unwrap_or_default()
+            .to_string_lossy()
+            .into()
+    }
 }
 
 async fn upload(
@@ -107,20 +141,28 @@ async fn upload(
     totals: &mut Totals,
 ) -> Result<()> {
     let unreadable = |error| Failure::Other(format!("{}: {error}", path.display()));
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {decimal_bytes} {decimal_bytes_per_sec} {eta}");
+    let style = ProgressStyle::with_template(
+        "{msg} {wide_bar} {decimal_bytes} {decimal_bytes_per_sec} {eta}",
+    );
     let progress = ProgressBar::no_length().with_style(style.expect("the template is valid"));
     let progress = progress.with_message(path.display().to_string());
     let lines = source::lines(path, progress.clone()).map_err(unreadable)?;
 
     let (sender, mut exports) = mpsc::channel(1);
     let (state_dir, may_pause) = (state_dir.to_owned(), !path.is_file());
-    // Not one of the runtime's threads, which it would wait for at the end: this one may be waiting for stdin.
+    // Not one of the runtime's threads, which it would wait for at the end: this one may be waiting
+    // for stdin.
     std::thread::spawn(move || {
         let send = |batch: Batch| {
             let (request, records) = encoder.encode(&batch.lines);
-            let export =
-                Export { compressed: compress(&request), idempotency_key: batch.text_hash.to_string(), records };
-            sender.blocking_send(Ok(Some(export))).map_err(|_| std::io::ErrorKind::BrokenPipe.into())
+            let export = Export {
+                compressed: compress(&request),
+                idempotency_key: batch.text_hash.to_string(),
+                records,
+            };
+            sender
+                .blocking_send(Ok(Some(export)))
+                .map_err(|_| std::io::ErrorKind::BrokenPipe.into())
         };
         let outcome = batches::cut(&lines, may_pause, &state_dir, send);
         sender.blocking_send(outcome.map(|()| None)).ok();
@@ -143,28 +185,44 @@ async fn upload(
 }
 
 fn compress(request: &[u8]) -> Bytes {
-    zstd::bulk::compress(request, 1).expect("there is room for the output").into()
+    zstd::bulk::compress(request, 1)
+        .expect("there is room for the output")
+        .into()
 }
 
 async fn send(client: Client, export: Export) -> Result<Totals> {
     let started = Instant::now();
     let reply = loop {
-        match client.export_logs(export.compressed.clone(), &export.idempotency_key).await {
-            Err(Failure::Unavailable(_)) if started.elapsed() < TIMEOUT => tokio::time::sleep(RETRY_PAUSE).await,
+        match client
+            .export_logs(export.compressed.clone(), &export.idempotency_key)
+            .await
+        {
+            Err(Failure::Unavailable(_)) if started.elapsed() < TIMEOUT => {
+                tokio::time::sleep(RETRY_PAUSE).await
+            }
             outcome => break outcome?,
         }
     };
-    let reply =
-        ExportLogsServiceResponse::decode(reply).map_err(|_| Failure::Other("the answer is not OTLP".into()))?;
+    let reply = ExportLogsServiceResponse::decode(reply)
+        .map_err(|_| Failure::Other("the answer is not OTLP".into()))?;
     let partial = reply.partial_success.unwrap_or_default();
     let refused = partial.rejected_log_records as u64;
-    Ok(Totals { stored: export.records.saturating_sub(refused), refused, reasons: reasons_in(&partial.error_message) })
+    Ok(Totals {
+        stored: export.records.saturating_sub(refused),
+        refused,
+        reasons: reasons_in(&partial.error_message),
+    })
 }
 
 /// Without their counts, which are of one request only.
 fn reasons_in(message: &str) -> BTreeSet<String> {
-    let counted_reasons = message.split_once(": ").into_iter().flat_map(|(_, list)| list.split(", "));
-    counted_reasons.filter_map(|counted| Some(counted.split_once(' ')?.1.to_owned())).collect()
+    let counted_reasons = message
+        .split_once(": ")
+        .into_iter()
+        .flat_map(|(_, list)| list.split(", "));
+    counted_reasons
+        .filter_map(|counted| Some(counted.split_once(' ')?.1.to_owned()))
+        .collect()
 }
 
 impl Totals {

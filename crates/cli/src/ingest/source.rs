@@ -10,13 +10,15 @@ use std::{
 use flate2::bufread::MultiGzDecoder;
 use indicatif::ProgressBar;
 
-/// A longer line becomes several. Even if every byte must be mended to make UTF-8, a record stays under 1 MiB.
+/// A longer line becomes several. Even if every byte must be mended to make UTF-8, a record stays
+/// under 1 MiB.
 const LINE_BYTES_MAX: u64 = 256 << 10;
 const LINES_AHEAD_MAX: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
-/// How other packed logs begin, and what makes text of them. Taken for text, they would be nonsense that nobody can delete.
+/// How other packed logs begin, and what makes text of them. Taken for text, they would be nonsense
+/// that nobody can delete.
 const UNREADABLE: [(&[u8], &str); 5] = [
     (b"\xfd7zXZ\0", "xzcat"),
     (b"BZh", "bzcat"),
@@ -25,7 +27,8 @@ const UNREADABLE: [(&[u8], &str); 5] = [
     (b"LPKSHHRH", "journalctl --output short-iso-precise --file"),
 ];
 
-/// Each with its line break, if it has one. They come from a thread, so that whoever takes them can stop waiting.
+/// Each with its line break, if it has one. They come from a thread, so that whoever takes them can
+/// stop waiting.
 pub type Lines = Receiver<io::Result<Vec<u8>>>;
 
 pub fn lines(path: &Path, progress: ProgressBar) -> io::Result<Lines> {
@@ -37,7 +40,9 @@ pub fn lines(path: &Path, progress: ProgressBar) -> io::Result<Lines> {
         Box::new(file)
     };
     let (sender, lines) = mpsc::sync_channel(LINES_AHEAD_MAX);
-    std::thread::spawn(move || read(progress.wrap_read(raw), &sender).or_else(|error| sender.send(Err(error))));
+    std::thread::spawn(move || {
+        read(progress.wrap_read(raw), &sender).or_else(|error| sender.send(Err(error)))
+    });
     Ok(lines)
 }
 
@@ -45,8 +50,12 @@ fn read(raw: impl Read + 'static, lines: &SyncSender<io::Result<Vec<u8>>>) -> io
     let mut text = unpack(BufReader::with_capacity(BUFFER_BYTES, raw))?;
     loop {
         let mut line = Vec::new();
-        let length = text.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line)? as u64;
-        // To read on in a file that is being written would divide its lines otherwise than the next run will.
+        let length = text
+            .by_ref()
+            .take(LINE_BYTES_MAX)
+            .read_until(b'\n', &mut line)? as u64;
+        // To read on in a file that is being written would divide its lines otherwise than the next
+        // run will.
         let is_last = length < LINE_BYTES_MAX && !line.ends_with(b"\n");
         if length == 0 || lines.send(Ok(line)).is_err() || is_last {
             return Ok(());
@@ -56,13 +65,24 @@ fn read(raw: impl Read + 'static, lines: &SyncSender<io::Result<Vec<u8>>>) -> io
 
 fn unpack(mut raw: impl BufRead + 'static) -> io::Result<Box<dyn BufRead>> {
     let start = raw.fill_buf()?;
-    if let Some((_, command)) = UNREADABLE.iter().find(|(magic, _)| start.starts_with(magic)) {
-        return Err(io::Error::other(format!("this is not text; try: {command} FILE | stratum ingest --service NAME")));
+    if let Some((_, command)) = UNREADABLE
+        .iter()
+        .find(|(magic, _)| start.starts_with(magic))
+    {
+        return Err(io::Error::other(format!(
+            "this is not text; try: {command} FILE | stratum ingest --service NAME"
+        )));
     }
     Ok(if start.starts_with(GZIP_MAGIC) {
-        Box::new(BufReader::with_capacity(BUFFER_BYTES, MultiGzDecoder::new(raw)))
+        Box::new(BufReader::with_capacity(
+            BUFFER_BYTES,
+            MultiGzDecoder::new(raw),
+        ))
     } else if start.starts_with(ZSTD_MAGIC) {
-        Box::new(BufReader::with_capacity(BUFFER_BYTES, zstd::Decoder::with_buffer(raw)?))
+        Box::new(BufReader::with_capacity(
+            BUFFER_BYTES,
+            zstd::Decoder::with_buffer(raw)?,
+        ))
     } else {
         Box::new(raw)
     })

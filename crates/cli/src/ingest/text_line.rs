@@ -19,7 +19,8 @@ static TIMES: LazyLock<[Regex; 4]> = LazyLock::new(|| {
         r"^(?:<\d+>)?(?<month>[A-Z][a-z]{2}) +(?<day>\d\d?) ",
         r"^[IWEF](?<month>\d\d)(?<day>\d\d) ",
     ];
-    dates.map(|date| Regex::new(&format!("(?-u){date}{clock}{zone}")).expect("the pattern is valid"))
+    dates
+        .map(|date| Regex::new(&format!("(?-u){date}{clock}{zone}")).expect("the pattern is valid"))
 });
 
 /// In capitals, in brackets, or after `level=`. A plain "error" is only a word.
@@ -37,16 +38,23 @@ pub struct Calendar {
 
 impl Calendar {
     pub fn find_time(self, line: &str) -> Option<Nanos> {
-        let found = TIMES.iter().filter_map(|pattern| pattern.captures(head(line)));
+        let found = TIMES
+            .iter()
+            .filter_map(|pattern| pattern.captures(head(line)));
         let first = found.min_by_key(|parts| parts.get_match().start());
-        first.and_then(|parts| self.assemble(&parts)).or_else(|| since_epoch(line.split(' ').next()?))
+        first
+            .and_then(|parts| self.assemble(&parts))
+            .or_else(|| since_epoch(line.split(' ').next()?))
     }
 
     fn assemble(self, parts: &Captures) -> Option<Nanos> {
         let text = |name| parts.name(name).map(|part| part.as_str());
         let number = |name| text(name)?.parse::<u32>().ok();
-        let month = number("month").or_else(|| Some(text("month")?.parse::<Month>().ok()?.number_from_month()))?;
-        let nanos = format!("{:0<9}", text("fraction").unwrap_or_default()).parse().ok()?;
+        let month = number("month")
+            .or_else(|| Some(text("month")?.parse::<Month>().ok()?.number_from_month()))?;
+        let nanos = format!("{:0<9}", text("fraction").unwrap_or_default())
+            .parse()
+            .ok()?;
         let zone = match text("zone") {
             Some("Z") => FixedOffset::east_opt(0)?,
             Some(offset) => offset.trim().parse().ok()?,
@@ -60,9 +68,15 @@ impl Calendar {
         };
         let latest = || {
             let years = [1, 0, -1].map(|ahead| self.now.year() + ahead);
-            years.into_iter().filter_map(in_year).find(|&time| time < self.now + TimeDelta::days(1))
+            years
+                .into_iter()
+                .filter_map(in_year)
+                .find(|&time| time < self.now + TimeDelta::days(1))
         };
-        number("year").map_or_else(latest, |year| in_year(year as i32))?.timestamp_nanos_opt().filter(|&time| time > 0)
+        number("year")
+            .map_or_else(latest, |year| in_year(year as i32))?
+            .timestamp_nanos_opt()
+            .filter(|&time| time > 0)
     }
 }
 
@@ -70,14 +84,20 @@ impl Calendar {
 fn since_epoch(number: &str) -> Option<Nanos> {
     let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
     let is_time = whole.starts_with('1') && [10, 13, 16, 19].contains(&whole.len());
-    is_time.then(|| format!("{:0<19.19}", [whole, fraction].concat()).parse().ok())?
+    is_time.then(|| {
+        format!("{:0<19.19}", [whole, fraction].concat())
+            .parse()
+            .ok()
+    })?
 }
 
 pub fn find_level(line: &str) -> Option<Level> {
-    LEVEL.find_iter(head(line)).find_map(|found| match found.as_str() {
-        glog if glog.ends_with(' ') => Some(Level::ALL[2 + "IWEF".find(&glog[..1])?]),
-        word => Level::from_text(word.rsplit(['=', '"', '[']).next()?),
-    })
+    LEVEL
+        .find_iter(head(line))
+        .find_map(|found| match found.as_str() {
+            glog if glog.ends_with(' ') => Some(Level::ALL[2 + "IWEF".find(&glog[..1])?]),
+            word => Level::from_text(word.rsplit(['=', '"', '[']).next()?),
+        })
 }
 
 fn head(line: &str) -> &str {
@@ -89,21 +109,61 @@ mod tests {
     use super::*;
 
     fn check(line: &str, time: &str, level: &str) {
-        let calendar = Calendar { zone: "+01:00".parse().unwrap(), now: "2027-01-02T00:00:00Z".parse().unwrap() };
-        let found = calendar.find_time(line).map(|time| DateTime::from_timestamp_nanos(time).naive_utc().to_string());
-        assert_eq!((found.as_deref().unwrap_or(""), find_level(line).map_or("", Level::name)), (time, level), "{line}");
+        let calendar = Calendar {
+            zone: "+01:00".parse().unwrap(),
+            now: "2027-01-02T00:00:00Z".parse().unwrap(),
+        };
+        let found = calendar
+            .find_time(line)
+            .map(|time| DateTime::from_timestamp_nanos(time).naive_utc().to_string());
+        assert_eq!(
+            (
+                found.as_deref().unwrap_or(""),
+                find_level(line).map_or("", Level::name)
+            ),
+            (time, level),
+            "{line}"
+        );
     }
 
     #[test]
     fn knows_the_common_formats() {
-        check("2027-01-01T04:00:00.123456789Z INFO up", "2027-01-01 04:00:00.123456789", "INFO");
-        check("[2027-01-01 04:00:00,5] [main] WARNING since 2020-01-01 00:00:00", "2027-01-01 03:00:00.500", "WARN");
-        check("2027/01/01 04:00:00 [error] 7#7: GET /", "2027-01-01 03:00:00", "ERROR");
-        check(r#"time="2027-01-01T04:00:00-02:00" level=debug"#, "2027-01-01 06:00:00", "DEBUG");
-        check(r#"10.0.0.1 - - [01/Jan/2027:04:00:00 -0700] "GET /error""#, "2027-01-01 11:00:00", "");
-        check("Dec 31 23:00:00 web-1 sshd[7]: an error", "2026-12-31 22:00:00", "");
+        check(
+            "2027-01-01T04:00:00.123456789Z INFO up",
+            "2027-01-01 04:00:00.123456789",
+            "INFO",
+        );
+        check(
+            "[2027-01-01 04:00:00,5] [main] WARNING since 2020-01-01 00:00:00",
+            "2027-01-01 03:00:00.500",
+            "WARN",
+        );
+        check(
+            "2027/01/01 04:00:00 [error] 7#7: GET /",
+            "2027-01-01 03:00:00",
+            "ERROR",
+        );
+        check(
+            r#"time="2027-01-01T04:00:00-02:00" level=debug"#,
+            "2027-01-01 06:00:00",
+            "DEBUG",
+        );
+        check(
+            r#"10.0.0.1 - - [01/Jan/2027:04:00:00 -0700] "GET /error""#,
+            "2027-01-01 11:00:00",
+            "",
+        );
+        check(
+            "Dec 31 23:00:00 web-1 sshd[7]: an error",
+            "2026-12-31 22:00:00",
+            "",
+        );
         check("<13>Jan  1 04:00:00 web-1 cron", "2027-01-01 03:00:00", "");
-        check("E0101 04:00:00.000001 7 main.go:1] INFO", "2027-01-01 03:00:00.000001", "ERROR");
+        check(
+            "E0101 04:00:00.000001 7 main.go:1] INFO",
+            "2027-01-01 03:00:00.000001",
+            "ERROR",
+        );
         check("1798776000.25 FATAL", "2027-01-01 04:00:00.250", "FATAL");
         check("1798776000250", "2027-01-01 04:00:00.250", "");
         check("2027-13-01 04:00:00 INFORMED", "", "");

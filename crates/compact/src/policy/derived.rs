@@ -1,8 +1,9 @@
 //! Which indexes and rollups to merge.
 //!
-//! A look-up reads every object whose times it spans, and rewriting one costs a twentieth of what rewriting its rows
-//! does. So they merge eagerly, up to a whole day. One that grows too large is cut into parts, which merge with their like.
-//! journal/index-at-scale.md has what that costs for a dense day.
+//! A look-up reads every object whose times it spans, and rewriting one costs a twentieth of what
+//! rewriting its rows does. So they merge eagerly, up to a whole day. One that grows too large is
+//! cut into parts, which merge with their like. journal/index-at-scale.md has what that costs for a
+//! dense day.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -20,7 +21,8 @@ use super::{
 const FREE_ROWS: u64 = 100_000;
 /// Each is an entry that every node holds. A day that overfills them has a few objects in each.
 const INDEX_PARTS_MAX: u64 = 4096;
-/// Hashes are even, so all the parts of one size are due at the same moment. Thousands would hold up every other merge.
+/// Hashes are even, so all the parts of one size are due at the same moment. Thousands would hold
+/// up every other merge.
 const PARTS_AT_ONCE_MAX: usize = 4;
 
 /// The objects are of one tenant and signal.
@@ -31,52 +33,98 @@ pub(super) fn plan(
     is_writing: bool,
     observer: &mut impl Observer,
 ) -> Vec<Job> {
-    let entry_set =
-        |object: &&Arc<Entry>| (object.object.kind, object.times.hull().min.div_euclid(DAY), object.part.peers());
-    let wait = if is_writing { QUIET_WAIT.writing } else { QUIET_WAIT.idle };
+    let entry_set = |object: &&Arc<Entry>| {
+        (
+            object.object.kind,
+            object.times.hull().min.div_euclid(DAY),
+            object.part.peers(),
+        )
+    };
+    let wait = if is_writing {
+        QUIET_WAIT.writing
+    } else {
+        QUIET_WAIT.idle
+    };
     let mut jobs = Vec::new();
-    for ((kind, day, peers), entry_set) in
-        objects.into_iter().into_group_map_by(entry_set).into_iter().sorted_by_key(|it| it.0)
+    for ((kind, day, peers), entry_set) in objects
+        .into_iter()
+        .into_group_map_by(entry_set)
+        .into_iter()
+        .sorted_by_key(|it| it.0)
     {
-        let (taken, free): (Files, Files) = entry_set.into_iter().partition(|object| observer.is_taken(object));
+        let (taken, free): (Files, Files) = entry_set
+            .into_iter()
+            .partition(|object| observer.is_taken(object));
         let are_index_parts = kind == Kind::Index && peers > 1;
-        // Nothing comes to a part between two cuts of the one above it, however much is still to come today.
+        // Nothing comes to a part between two cuts of the one above it, however much is still to
+        // come today.
         let quiet_wait = (!are_index_parts || day < now.div_euclid(DAY)).then_some(wait);
-        let pools = free.into_iter().into_group_map_by(|object| object.part).into_values();
-        let due = pools.filter_map(|pool| plan_pool(pool, limits.derived_rows(kind), quiet_wait, observer));
+        let pools = free
+            .into_iter()
+            .into_group_map_by(|object| object.part)
+            .into_values();
+        let due = pools
+            .filter_map(|pool| plan_pool(pool, limits.derived_rows(kind), quiet_wait, observer));
         let running = taken.iter().map(|object| object.part).unique().count();
-        let room = if are_index_parts { PARTS_AT_ONCE_MAX.saturating_sub(running) } else { usize::MAX };
-        jobs.extend(due.sorted_by_key(|job| (Reverse(job.inputs.len()), job.inputs[0].part)).take(room));
+        let room = if are_index_parts {
+            PARTS_AT_ONCE_MAX.saturating_sub(running)
+        } else {
+            usize::MAX
+        };
+        jobs.extend(
+            due.sorted_by_key(|job| (Reverse(job.inputs.len()), job.inputs[0].part))
+                .take(room),
+        );
     }
     jobs
 }
 
-/// The objects are of one kind, day and part. Once none has come for `quiet_wait`, they settle into few.
-fn plan_pool(mut pool: Files, rows_max: u64, quiet_wait: Option<Nanos>, observer: &mut impl Observer) -> Option<Job> {
+/// The objects are of one kind, day and part. Once none has come for `quiet_wait`, they settle into
+/// few.
+fn plan_pool(
+    mut pool: Files,
+    rows_max: u64,
+    quiet_wait: Option<Nanos>,
+    observer: &mut impl Observer,
+) -> Option<Job> {
     let full = rows_max / 2;
-    // Only the ends of a range are read at the fine grains, so one object for all of a day would gain nothing.
-    pool.retain(|object| object.object.kind == Kind::Index || object.part == Part::WHOLE || object.rows <= full);
+    // Only the ends of a range are read at the fine grains, so one object for all of a day would
+    // gain nothing.
+    pool.retain(|object| {
+        object.object.kind == Kind::Index || object.part == Part::WHOLE || object.rows <= full
+    });
     if pool.len() < 2 {
         return None;
     }
     pool.sort_unstable_by_key(|&object| (object.rows, &object.object));
-    let is_quiet = quiet_wait.is_some_and(|wait| pool.iter().map(|object| observer.age(object)).min() >= Some(wait));
+    let is_quiet = quiet_wait
+        .is_some_and(|wait| pool.iter().map(|object| observer.age(object)).min() >= Some(wait));
     // The largest must take in this fraction of its size.
     let (numerator, denominator) = if is_quiet { (1, 16) } else { (3, 2) };
-    let count = longest_prefix(pool.iter().map(|object| object.rows), |count, total, largest| {
-        // Otherwise nearly full objects would pile up: two are too few to be worth it, and three are too large.
-        let fills = largest <= full && total > full;
-        (2..=Limits::INPUTS_MAX).contains(&count)
-            && total <= rows_max
-            && (total <= FREE_ROWS || fills || (total - largest) * denominator >= largest * numerator)
-    });
+    let count = longest_prefix(
+        pool.iter().map(|object| object.rows),
+        |count, total, largest| {
+            // Otherwise nearly full objects would pile up: two are too few to be worth it, and
+            // three are too large.
+            let fills = largest <= full && total > full;
+            (2..=Limits::INPUTS_MAX).contains(&count)
+                && total <= rows_max
+                && (total <= FREE_ROWS
+                    || fills
+                    || (total - largest) * denominator >= largest * numerator)
+        },
+    );
     (count > 0).then(|| Job::new(Step::Derived, &pool[..count]))
 }
 
 /// Whether the job's output is too large to merge with another like it.
 pub(crate) fn should_cut(job: &Job, limits: Limits) -> bool {
     let Entry { object, part, .. } = &*job.inputs[0];
-    let can_be_cut = if object.kind == Kind::Index { part.peers() < INDEX_PARTS_MAX } else { *part == Part::WHOLE };
+    let can_be_cut = if object.kind == Kind::Index {
+        part.peers() < INDEX_PARTS_MAX
+    } else {
+        *part == Part::WHOLE
+    };
     can_be_cut && job.rows() > limits.derived_rows(object.kind) / 2
 }
 
@@ -120,22 +168,38 @@ mod tests {
     impl Day {
         fn add(&mut self, kind: Kind, part: Part, rows: u64) {
             let times = TimeRange::window(TODAY, DAY).into();
-            let mut object = Entry { part, rows, times, ..made_up_file(self.arrivals.len() as u64, 0) };
+            let mut object = Entry {
+                part,
+                rows,
+                times,
+                ..made_up_file(self.arrivals.len() as u64, 0)
+            };
             object.object.kind = kind;
             self.objects.push(object.into());
             self.arrivals.push(self.now);
         }
 
         fn start_merges(&mut self) -> Vec<Job> {
-            let jobs = plan(self.objects.iter().collect(), self.now, limits(), true, &mut &*self);
-            self.taken.extend(jobs.iter().flat_map(|job| &job.inputs).map(|input| input.object.unique));
+            let jobs = plan(
+                self.objects.iter().collect(),
+                self.now,
+                limits(),
+                true,
+                &mut &*self,
+            );
+            self.taken.extend(
+                jobs.iter()
+                    .flat_map(|job| &job.inputs)
+                    .map(|input| input.object.unique),
+            );
             jobs
         }
     }
 
     /// Follows one key: of each cut, only the first part is kept, and stands for its peers.
     ///
-    /// The bounds are on how often a posting is rewritten, and on the objects that a look-up reads: at most, and once settled.
+    /// The bounds are on how often a posting is rewritten, and on the objects that a look-up reads:
+    /// at most, and once settled.
     #[track_caller]
     fn check_dense_day(postings_per_second: u64, rewrites_max: f64, objects_max: [usize; 2]) {
         let (mut day, random) = (Day::default(), &mut SmallRng::seed_from_u64(1));
@@ -143,12 +207,23 @@ mod tests {
         for now in (TODAY..TODAY + DAY + HOUR).step_by(SECOND as usize) {
             day.now = now;
             if now < TODAY + DAY {
-                day.add(Kind::Index, Part::WHOLE, postings_per_second * random.random_range(70..=130) / 100);
+                day.add(
+                    Kind::Index,
+                    Part::WHOLE,
+                    postings_per_second * random.random_range(70..=130) / 100,
+                );
             }
             for (_, job) in running.extract_if(.., |(end, _)| *end <= now) {
-                let (part, pieces) = (job.inputs[0].part, if should_cut(&job, limits()) { 16 } else { 1 });
+                let (part, pieces) = (
+                    job.inputs[0].part,
+                    if should_cut(&job, limits()) { 16 } else { 1 },
+                );
                 day.objects.retain(|object| !job.inputs.contains(object));
-                day.add(Kind::Index, part.divide(pieces).next().unwrap(), job.rows() / u64::from(pieces));
+                day.add(
+                    Kind::Index,
+                    part.divide(pieces).next().unwrap(),
+                    job.rows() / u64::from(pieces),
+                );
                 rewritten += job.rows() * part.peers();
             }
             let end = |job: &Job| now + SECOND / 2 + job.rows() as i64 * MERGE_NANOS_PER_POSTING;
@@ -156,9 +231,20 @@ mod tests {
             most = most.max(day.objects.len());
         }
         let rewrites = rewritten as f64 / (postings_per_second * 86_400) as f64;
-        println!("{postings_per_second}/s: {rewrites:.1} rewrites, {most} objects, then {}", day.objects.len());
-        assert!(rewrites <= rewrites_max && most <= objects_max[0] && day.objects.len() <= objects_max[1]);
-        assert!(day.objects.iter().all(|object| object.part.peers() <= INDEX_PARTS_MAX));
+        println!(
+            "{postings_per_second}/s: {rewrites:.1} rewrites, {most} objects, then {}",
+            day.objects.len()
+        );
+        assert!(
+            rewrites <= rewrites_max
+                && most <= objects_max[0]
+                && day.objects.len() <= objects_max[1]
+        );
+        assert!(
+            day.objects
+                .iter()
+                .all(|object| object.part.peers() <= INDEX_PARTS_MAX)
+        );
     }
 
     #[test]
@@ -173,7 +259,13 @@ mod tests {
         for kind in [Kind::Index, Kind::Rollup] {
             let mut day = Day::default();
             (0..3).for_each(|_| day.add(kind, Part::WHOLE, limits().derived_rows(kind) * 2 / 5));
-            assert_eq!(day.start_merges().iter().map(|job| should_cut(job, limits())).collect_vec(), [true]);
+            assert_eq!(
+                day.start_merges()
+                    .iter()
+                    .map(|job| should_cut(job, limits()))
+                    .collect_vec(),
+                [true]
+            );
         }
     }
 
@@ -183,8 +275,15 @@ mod tests {
         for part in Part::WHOLE.divide(256).chain(Part::WHOLE.divide(16)) {
             (0..3).for_each(|_| day.add(Kind::Index, part, 1_000_000));
         }
-        let started = day.start_merges().iter().map(|job| job.inputs[0].part.peers()).collect_vec();
-        assert_eq!(started, [[16; PARTS_AT_ONCE_MAX], [256; PARTS_AT_ONCE_MAX]].concat());
+        let started = day
+            .start_merges()
+            .iter()
+            .map(|job| job.inputs[0].part.peers())
+            .collect_vec();
+        assert_eq!(
+            started,
+            [[16; PARTS_AT_ONCE_MAX], [256; PARTS_AT_ONCE_MAX]].concat()
+        );
         assert_eq!(day.start_merges(), []);
     }
 }

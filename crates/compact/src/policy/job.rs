@@ -11,7 +11,8 @@ pub(super) type Files<'a> = Vec<&'a Arc<Entry>>;
 /// Why files are merged, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Step {
-    /// Of files that are not covered, as those are that ingesters flushed. It indexes their rows and rolls them up.
+    /// Of files that are not covered, as those are that ingesters flushed. It indexes their rows
+    /// and rolls them up.
     First,
     /// Of indexes, or of rollups.
     Derived,
@@ -41,7 +42,10 @@ pub(crate) struct Job {
 
 impl Job {
     pub(super) fn new(step: Step, inputs: &[&Arc<Entry>]) -> Self {
-        Self { step, inputs: inputs.iter().copied().cloned().collect() }
+        Self {
+            step,
+            inputs: inputs.iter().copied().cloned().collect(),
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -54,7 +58,12 @@ impl Job {
 
     pub fn memory_bytes(&self) -> u64 {
         let being_written = limits::row_group_memory(self.rows());
-        being_written + self.inputs.iter().map(|input| limits::memory_to_merge(input)).sum::<u64>()
+        being_written
+            + self
+                .inputs
+                .iter()
+                .map(|input| limits::memory_to_merge(input))
+                .sum::<u64>()
     }
 }
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use stratum_model::{Entry, Kind};
 
-/// About 7M rows, which one core merges in 15 s. Larger files would keep a burst of writes from settling in half a minute.
+/// About 7M rows, which one core merges in 15 s. Larger files would keep a burst of writes from
+/// settling in half a minute.
 const FILE_BYTES_MAX: u64 = 256 << 20;
 /// Either takes a few seconds to merge.
 const POSTINGS_MAX: u64 = 48_000_000;
@@ -25,10 +26,14 @@ pub(crate) struct Limits {
 impl Limits {
     /// Each input is a GET, and a key in the swap that the catalog commits at once.
     pub const INPUTS_MAX: usize = 256;
-    /// For a compactor with this much memory. The largest merge leaves room for small ones beside it.
+    /// For a compactor with this much memory. The largest merge leaves room for small ones beside
+    /// it.
     pub fn within(memory_bytes: u64) -> Self {
         let job_memory_bytes = memory_bytes / 8 * 5;
-        Self { file_bytes: (job_memory_bytes / 4).clamp(1 << 20, FILE_BYTES_MAX), job_memory_bytes }
+        Self {
+            file_bytes: (job_memory_bytes / 4).clamp(1 << 20, FILE_BYTES_MAX),
+            job_memory_bytes,
+        }
     }
 
     /// Queries read the flushed files for as long as their merge takes, so it is kept short.
@@ -44,13 +49,19 @@ impl Limits {
         }
     }
 
-    /// Whether a file is large enough to be left alone, in a pool that cannot become one file anyway.
+    /// Whether a file is large enough to be left alone, in a pool that cannot become one file
+    /// anyway.
     pub fn is_full(self, file: &Entry) -> bool {
         file.bytes >= self.file_bytes / 8 * 3
     }
 
-    /// Cuts `files`, in their order, into groups that one merge can take. A file that is too large stands alone.
-    pub fn pack<'a, 'e>(self, mut files: &'a [&'e Arc<Entry>], bytes_max: u64) -> Vec<&'a [&'e Arc<Entry>]> {
+    /// Cuts `files`, in their order, into groups that one merge can take. A file that is too large
+    /// stands alone.
+    pub fn pack<'a, 'e>(
+        self,
+        mut files: &'a [&'e Arc<Entry>],
+        bytes_max: u64,
+    ) -> Vec<&'a [&'e Arc<Entry>]> {
         let mut groups = Vec::new();
         while !files.is_empty() {
             let (mut bytes, mut memory) = (0, 0);
@@ -65,19 +76,25 @@ impl Limits {
     }
 }
 
-/// What one input adds to a merge's memory: its bytes, as many of output, and one decoded row group.
+/// What one input adds to a merge's memory: its bytes, as many of output, and one decoded row
+/// group.
 pub(super) fn memory_to_merge(file: &Entry) -> u64 {
     match file.object.kind {
         Kind::Index => file.rows * MEMORY_PER_POSTING,
         Kind::Rollup => file.rows * MEMORY_PER_CELL,
         Kind::Data => {
-            let to_cover = if file.covered { 0 } else { file.rows * MEMORY_TO_COVER_A_ROW };
+            let to_cover = if file.covered {
+                0
+            } else {
+                file.rows * MEMORY_TO_COVER_A_ROW
+            };
             2 * file.bytes + row_group_memory(file.rows) + to_cover
         }
     }
 }
 
-/// A decoded row is about 420 bytes. The rest is for sorting it, and for what the allocator holds back.
+/// A decoded row is about 420 bytes. The rest is for sorting it, and for what the allocator holds
+/// back.
 pub(super) fn row_group_memory(rows: u64) -> u64 {
     rows.min(16 << 10) * 1024
 }

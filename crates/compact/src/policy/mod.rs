@@ -1,18 +1,21 @@
 //! Which files to merge, and when. Pure functions over catalog entries.
 //!
-//! A query pays for every file that may hold its service in its time range, and a merge pays for every row. So:
+//! A query pays for every file that may hold its service in its time range, and a merge pays for
+//! every row. So:
 //!
-//! 1. Flushed files are merged within seconds, in order of arrival. That first merge splits its rows by day, and
-//!    strays from the bulk ([`Cuts`]).
-//! 2. Merged files fall into *pools*: a day where data is thin, down to five minutes where it is dense (`pools`).
-//! 3. While files keep coming to a pool, they merge only when that makes them several times larger. Fast data reaches
-//!    full size in fewer such steps, so it is rewritten less often (`tiers`).
+//! 1. Flushed files are merged within seconds, in order of arrival. That first merge splits its
+//!    rows by day, and strays from the bulk ([`Cuts`]).
+//! 2. Merged files fall into *pools*: a day where data is thin, down to five minutes where it is
+//!    dense (`pools`).
+//! 3. While files keep coming to a pool, they merge only when that makes them several times larger.
+//!    Fast data reaches full size in fewer such steps, so it is rewritten less often (`tiers`).
 //! 4. When they stop coming, the pool *settles* into as few files as is worth it.
 //!
 //! Indexes and rollups merge by rules of their own (`derived`).
 //! `simulation` plays workloads against it, and journal/compaction.md has the numbers.
 //!
-//! Invariant: merging ends. A first merge leaves fewer flushed files, and every other merge leaves fewer files.
+//! Invariant: merging ends. A first merge leaves fewer flushed files, and every other merge leaves
+//! fewer files.
 
 mod cuts;
 mod derived;
@@ -37,14 +40,21 @@ pub(crate) use waiting::Observer;
 use waiting::{FLUSHED_WAIT, LOPSIDED_WAIT, QUIET_DIVISOR, QUIET_WAIT};
 
 /// The merges to start now among the objects of one tenant and signal. No file is in two of them.
-pub(crate) fn plan(files: &[Arc<Entry>], now: Nanos, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
+pub(crate) fn plan(
+    files: &[Arc<Entry>],
+    now: Nanos,
+    limits: Limits,
+    observer: &mut impl Observer,
+) -> Vec<Job> {
     let (mut flushed, mut derived) = (Vec::new(), Vec::new());
     let mut days = BTreeMap::<_, Vec<_>>::new();
     for file in files {
         if file.object.kind != Kind::Data {
             derived.push(file);
         } else if file.covered {
-            days.entry(file.times.hull().min.div_euclid(DAY)).or_default().push(file);
+            days.entry(file.times.hull().min.div_euclid(DAY))
+                .or_default()
+                .push(file);
         } else if !observer.is_taken(file) {
             flushed.push(file);
         }
@@ -54,7 +64,11 @@ pub(crate) fn plan(files: &[Arc<Entry>], now: Nanos, limits: Limits, observer: &
     jobs.extend(derived::plan(derived, now, limits, is_writing, observer));
     for (day, files) in days {
         for pool in pools::of_day(files, limits) {
-            let free = pool.iter().copied().filter(|file| !observer.is_taken(file)).collect();
+            let free = pool
+                .iter()
+                .copied()
+                .filter(|file| !observer.is_taken(file))
+                .collect();
             let to_settle = tiers::to_settle(&free, day < now.div_euclid(DAY));
             if to_settle.is_empty() {
                 continue;
@@ -64,7 +78,11 @@ pub(crate) fn plan(files: &[Arc<Entry>], now: Nanos, limits: Limits, observer: &
             } else {
                 tiers::to_merge_while_growing(free, limits)
             };
-            jobs.extend(slices::by_service(files, limits).iter().map(|inputs| Job::new(step, inputs)));
+            jobs.extend(
+                slices::by_service(files, limits)
+                    .iter()
+                    .map(|inputs| Job::new(step, inputs)),
+            );
         }
     }
     jobs
@@ -81,7 +99,10 @@ pub(crate) fn backlog(files: &[Arc<Entry>], now: Nanos, limits: Limits) -> usize
             Nanos::MAX
         }
     }
-    plan(files, now, limits, &mut LongAfter).iter().map(|job| job.inputs.len()).sum()
+    plan(files, now, limits, &mut LongAfter)
+        .iter()
+        .map(|job| job.inputs.len())
+        .sum()
 }
 
 fn first_merges(mut flushed: Files, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
@@ -90,15 +111,35 @@ fn first_merges(mut flushed: Files, limits: Limits, observer: &mut impl Observer
     let mut batches = limits.pack(&flushed, limits.first_merge_bytes());
     // Only the last batch has room for more.
     batches.pop_if(|last| last.iter().map(|file| observer.age(file)).max() < Some(FLUSHED_WAIT));
-    batches.into_iter().map(|batch| Job::new(Step::First, batch)).collect()
+    batches
+        .into_iter()
+        .map(|batch| Job::new(Step::First, batch))
+        .collect()
 }
 
-fn is_quiet(pool: &Files, to_settle: &Files, is_writing: bool, observer: &mut impl Observer) -> bool {
+fn is_quiet(
+    pool: &Files,
+    to_settle: &Files,
+    is_writing: bool,
+    observer: &mut impl Observer,
+) -> bool {
     let total = bytes(to_settle.iter().copied());
     let largest = to_settle.iter().map(|file| file.bytes).max().unwrap_or(0);
-    let waits = if largest * 2 > total { LOPSIDED_WAIT } else { QUIET_WAIT };
-    let wait = if is_writing { waits.writing } else { waits.idle };
-    bytes(pool.iter().copied().filter(|file| observer.age(file) < wait)) <= (total - largest) / QUIET_DIVISOR
+    let waits = if largest * 2 > total {
+        LOPSIDED_WAIT
+    } else {
+        QUIET_WAIT
+    };
+    let wait = if is_writing {
+        waits.writing
+    } else {
+        waits.idle
+    };
+    bytes(
+        pool.iter()
+            .copied()
+            .filter(|file| observer.age(file) < wait),
+    ) <= (total - largest) / QUIET_DIVISOR
 }
 
 /// A flushed file without rows, for tests to fill in.
@@ -106,7 +147,12 @@ fn is_quiet(pool: &Files, to_settle: &Files, is_writing: bool, observer: &mut im
 pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
     use stratum_model::{ObjectName, Part, Signal, Version};
     Entry {
-        object: ObjectName { tenant: Default::default(), kind: Kind::Data, began: Version(unique), unique },
+        object: ObjectName {
+            tenant: Default::default(),
+            kind: Kind::Data,
+            began: Version(unique),
+            unique,
+        },
         signal: Signal::Logs,
         bytes,
         rows: 0,

@@ -1,8 +1,10 @@
-//! Sorts a day's merged files into pools, whose files may merge without the result overlapping many more queries.
+//! Sorts a day's merged files into pools, whose files may merge without the result overlapping many
+//! more queries.
 //!
-//! A day is divided into ever shorter windows until one holds no more than a file's worth. A file goes to the window
-//! that holds its middle, so it need not be cut at the edges. Late rows make files that are too wide for any window, or
-//! too small to be worth rewriting one for. Those are sorted again among themselves, and being thin get long windows.
+//! A day is divided into ever shorter windows until one holds no more than a file's worth. A file
+//! goes to the window that holds its middle, so it need not be cut at the edges. Late rows make
+//! files that are too wide for any window, or too small to be worth rewriting one for. Those are
+//! sorted again among themselves, and being thin get long windows.
 
 use std::collections::BTreeMap;
 
@@ -16,13 +18,26 @@ use super::{
 /// Dense data is divided no further in time, but by service.
 pub(super) const WINDOW_MIN: Nanos = 5 * MINUTE;
 /// Each divides the one before.
-const WINDOWS: [Nanos; 8] = [DAY, 12 * HOUR, 6 * HOUR, 3 * HOUR, HOUR, 30 * MINUTE, 15 * MINUTE, WINDOW_MIN];
+const WINDOWS: [Nanos; 8] = [
+    DAY,
+    12 * HOUR,
+    6 * HOUR,
+    3 * HOUR,
+    HOUR,
+    30 * MINUTE,
+    15 * MINUTE,
+    WINDOW_MIN,
+];
 /// A window's smallest file is a stray if it is this many times smaller than the next.
 const STRAY_RATIO: u64 = 16;
 
 /// Every pool with something to merge. Files that are full are left out.
 pub(super) fn of_day(files: Files, limits: Limits) -> Vec<Files> {
-    let mut sorter = Sorter { limits, pools: Vec::new(), strays: Some(Vec::new()) };
+    let mut sorter = Sorter {
+        limits,
+        pools: Vec::new(),
+        strays: Some(Vec::new()),
+    };
     sorter.divide(files, &WINDOWS);
     let strays = sorter.strays.take().unwrap_or_default();
     sorter.divide(strays, &WINDOWS);
@@ -50,7 +65,10 @@ impl<'a> Sorter<'a> {
             if span > length + length / 2 {
                 wide.push(file);
             } else {
-                parts.entry((hull.min + span / 2).div_euclid(length)).or_default().push(file);
+                parts
+                    .entry((hull.min + span / 2).div_euclid(length))
+                    .or_default()
+                    .push(file);
             }
         }
         let are_few = self.fit_in_one(&wide);

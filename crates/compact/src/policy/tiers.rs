@@ -1,4 +1,5 @@
-//! Which files of a pool are worth merging. Always the smallest, so that large ones are seldom rewritten.
+//! Which files of a pool are worth merging. Always the smallest, so that large ones are seldom
+//! rewritten.
 
 use itertools::Itertools;
 
@@ -16,8 +17,13 @@ const CHEAP_BYTES: u64 = 16 << 20;
 
 /// For a pool that has stopped growing. Empty if nothing is worth merging.
 pub(super) fn to_settle<'a>(pool: &Files<'a>, day_is_over: bool) -> Files<'a> {
-    // A file is rewritten to take in this fraction of its size, or anything if it is small. Today's will be asked to again and again.
-    let (divisor, free_bytes) = if day_is_over { (32, CHEAP_BYTES) } else { (4, FREE_BYTES) };
+    // A file is rewritten to take in this fraction of its size, or anything if it is small. Today's
+    // will be asked to again and again.
+    let (divisor, free_bytes) = if day_is_over {
+        (32, CHEAP_BYTES)
+    } else {
+        (4, FREE_BYTES)
+    };
     let mut files = pool.clone();
     files.sort_unstable_by_key(|&file| (file.bytes, &file.object));
     let sizes = files.iter().map(|file| file.bytes);
@@ -30,10 +36,16 @@ pub(super) fn to_settle<'a>(pool: &Files<'a>, day_is_over: bool) -> Files<'a> {
 
 /// For a pool that is still growing.
 ///
-/// This counts *runs*, the outputs of one merge. They divide the services among them, so a query reads one of each run.
+/// This counts *runs*, the outputs of one merge. They divide the services among them, so a query
+/// reads one of each run.
 pub(super) fn to_merge_while_growing(pool: Files, limits: Limits) -> (Step, Files) {
-    let runs = pool.into_iter().into_group_map_by(|file| (file.object.began, file.merges));
-    let mut runs: Vec<_> = runs.into_iter().map(|(key, run)| (bytes(run.iter().copied()), key, run)).collect();
+    let runs = pool
+        .into_iter()
+        .into_group_map_by(|file| (file.object.began, file.merges));
+    let mut runs: Vec<_> = runs
+        .into_iter()
+        .map(|(key, run)| (bytes(run.iter().copied()), key, run))
+        .collect();
     runs.sort_unstable_by_key(|&(bytes, key, _)| (bytes, key));
     let sizes = || runs.iter().map(|run| run.0);
 
@@ -49,11 +61,21 @@ pub(super) fn to_merge_while_growing(pool: Files, limits: Limits) -> (Step, File
         };
         (Step::Grow, longest_prefix(sizes(), is_worth_it))
     };
-    (step, runs.into_iter().take(count).flat_map(|(.., run)| run).collect())
+    (
+        step,
+        runs.into_iter()
+            .take(count)
+            .flat_map(|(.., run)| run)
+            .collect(),
+    )
 }
 
-/// The length of the longest start of ascending `sizes` whose count, total and largest size `accept` takes.
-pub(super) fn longest_prefix(sizes: impl Iterator<Item = u64>, accept: impl Fn(usize, u64, u64) -> bool) -> usize {
+/// The length of the longest start of ascending `sizes` whose count, total and largest size
+/// `accept` takes.
+pub(super) fn longest_prefix(
+    sizes: impl Iterator<Item = u64>,
+    accept: impl Fn(usize, u64, u64) -> bool,
+) -> usize {
     let mut total = 0;
     let accepted = (1..).zip(sizes).filter(|&(count, size)| {
         total += size;

@@ -2,13 +2,22 @@
 
 use stratum_model::{Entry, Nanos, SECOND};
 
-/// How long a flushed file waits for company. Shorter leaves as many first-merge files as it saves flushed ones.
+/// How long a flushed file waits for company. Shorter leaves as many first-merge files as it saves
+/// flushed ones.
 pub(super) const FLUSHED_WAIT: Nanos = 2 * SECOND;
-/// How long a pool must get next to nothing before it settles. While writes go on, a pause may be chance.
-pub(super) const QUIET_WAIT: Waits = Waits { writing: 15 * SECOND, idle: 2 * SECOND };
+/// How long a pool must get next to nothing before it settles. While writes go on, a pause may be
+/// chance.
+pub(super) const QUIET_WAIT: Waits = Waits {
+    writing: 15 * SECOND,
+    idle: 2 * SECOND,
+};
 /// The same, if the merge would mostly rewrite one file, which is a waste if more is still to come.
-pub(super) const LOPSIDED_WAIT: Waits = Waits { writing: 60 * SECOND, idle: 5 * SECOND };
-/// Next to nothing is this fraction of what the largest file would take in. One slow clock must not hold a pool open.
+pub(super) const LOPSIDED_WAIT: Waits = Waits {
+    writing: 60 * SECOND,
+    idle: 5 * SECOND,
+};
+/// Next to nothing is this fraction of what the largest file would take in. One slow clock must not
+/// hold a pool open.
 pub(super) const QUIET_DIVISOR: u64 = 100;
 
 pub(super) struct Waits {

@@ -1,7 +1,7 @@
 //! Decodes the column chunks of one field, given nothing but their bytes.
 //!
-//! Parquet's reader wants a footer. Each field is instead presented to it as a file of that one field, whose schema is
-//! known in advance.
+//! Parquet's reader wants a footer. Each field is instead presented to it as a file of that one
+//! field, whose schema is known in advance.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -47,12 +47,14 @@ fn dictionary_type() -> DataType {
 }
 
 impl Decoder {
-    /// Text comes out as a dictionary array if it is stored with one, so that work can be done once for each value.
+    /// Text comes out as a dictionary array if it is stored with one, so that work can be done once
+    /// for each value.
     pub fn for_column(storage: Storage, nullable: bool, has_dictionary: bool) -> &'static Self {
         static DECODERS: LazyLock<[[Decoder; 2]; 6]> = LazyLock::new(|| {
             let both = |storage, output: Option<DataType>| {
                 let output = output.unwrap_or(stored_type(storage));
-                [false, true].map(|nullable| Decoder::new(stored_type(storage), output.clone(), nullable))
+                [false, true]
+                    .map(|nullable| Decoder::new(stored_type(storage), output.clone(), nullable))
             };
             [
                 both(Storage::Time, None),
@@ -83,7 +85,9 @@ impl Decoder {
 
     fn new(stored: DataType, output: DataType, nullable: bool) -> Self {
         let schema = Schema::new(vec![Field::new("field", stored, nullable)]);
-        let descriptor = ArrowSchemaConverter::new().convert(&schema).expect("our types have a Parquet form");
+        let descriptor = ArrowSchemaConverter::new()
+            .convert(&schema)
+            .expect("our types have a Parquet form");
         let hint = Fields::from(vec![Field::new("field", output.clone(), nullable)]);
         let levels = parquet_to_arrow_field_levels(&descriptor, ProjectionMask::all(), Some(&hint));
         let file = FileMetaData::new(1, 0, None, None, Arc::new(descriptor), None);
@@ -95,17 +99,32 @@ impl Decoder {
     }
 
     /// Pages that hold no selected row are not decompressed. At least one row must be selected.
-    pub fn decode(&self, chunks: &[Bytes], rows: usize, selection: Option<&RowSelection>) -> Result<ArrayRef, Damage> {
+    pub fn decode(
+        &self,
+        chunks: &[Bytes],
+        rows: usize,
+        selection: Option<&RowSelection>,
+    ) -> Result<ArrayRef, Damage> {
         let wanted = selection.map_or(rows, RowSelection::row_count);
-        let field = OneField { decoder: self, chunks, rows };
+        let field = OneField {
+            decoder: self,
+            chunks,
+            rows,
+        };
         // Parquet's decoders panic on some malformed pages.
         let decode = AssertUnwindSafe(|| -> Result<_, Damage> {
-            let mut reader =
-                ParquetRecordBatchReader::try_new_with_row_groups(&self.levels, &field, wanted, selection.cloned())?;
+            let mut reader = ParquetRecordBatchReader::try_new_with_row_groups(
+                &self.levels,
+                &field,
+                wanted,
+                selection.cloned(),
+            )?;
             Ok(reader.next().transpose()?)
         });
         let batch = catch_unwind(decode).map_err(|_| Damage::new("a page is malformed"))??;
-        let batch = batch.filter(|batch| batch.num_rows() == wanted).ok_or(Damage::new("a chunk is short of rows"))?;
+        let batch = batch
+            .filter(|batch| batch.num_rows() == wanted)
+            .ok_or(Damage::new("a chunk is short of rows"))?;
         Ok(batch.column(0).clone())
     }
 }
@@ -123,11 +142,20 @@ impl RowGroups for OneField<'_> {
 
     fn column_chunks(&self, leaf: usize) -> ParquetResult<Box<dyn PageIterator>> {
         let bytes = self.chunks[leaf].clone();
-        let chunk = ColumnChunkMetaData::builder(self.decoder.metadata.file_metadata().schema_descr().column(leaf))
-            .set_total_compressed_size(bytes.len() as i64)
-            .build()?;
+        let chunk = ColumnChunkMetaData::builder(
+            self.decoder
+                .metadata
+                .file_metadata()
+                .schema_descr()
+                .column(leaf),
+        )
+        .set_total_compressed_size(bytes.len() as i64)
+        .build()?;
         let pages = SerializedPageReader::new(Arc::new(bytes), &chunk, self.rows, None)?;
-        let pages = Decompressing { pages, column: chunk.column_descr_ptr() };
+        let pages = Decompressing {
+            pages,
+            column: chunk.column_descr_ptr(),
+        };
         Ok(Box::new(OneChunk(Some(Box::new(pages)))))
     }
 
@@ -152,7 +180,8 @@ impl Iterator for OneChunk {
 
 impl PageIterator for OneChunk {}
 
-/// Parquet's reader is told that the pages are not compressed, or it would make zstd contexts for every chunk.
+/// Parquet's reader is told that the pages are not compressed, or it would make zstd contexts for
+/// every chunk.
 struct Decompressing {
     pages: SerializedPageReader<Bytes>,
     column: ColumnDescPtr,
@@ -161,9 +190,15 @@ struct Decompressing {
 impl PageReader for Decompressing {
     fn get_next_page(&mut self) -> ParquetResult<Option<Page>> {
         let damaged = |damage| ParquetError::General(format!("{damage:?}"));
-        let Some(mut page) = self.pages.get_next_page()? else { return Ok(None) };
-        let (Page::DataPage { buf, .. } | Page::DataPageV2 { buf, .. } | Page::DictionaryPage { buf, .. }) = &mut page;
-        *buf = compression::decompress(buf, PAGE_BYTES_MAX as u64).map_err(damaged)?.into();
+        let Some(mut page) = self.pages.get_next_page()? else {
+            return Ok(None);
+        };
+        let (Page::DataPage { buf, .. }
+        | Page::DataPageV2 { buf, .. }
+        | Page::DictionaryPage { buf, .. }) = &mut page;
+        *buf = compression::decompress(buf, PAGE_BYTES_MAX as u64)
+            .map_err(damaged)?
+            .into();
         page::check(&page, &self.column).map_err(damaged)?;
         Ok(Some(page))
     }

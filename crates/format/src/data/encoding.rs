@@ -1,21 +1,38 @@
-//! Parquet's encodings of numbers. The `parquet` crate keeps its own private; its reader checks these in the tests.
+//! Parquet's encodings of numbers. The `parquet` crate keeps its own private; its reader checks
+//! these in the tests.
 
-/// Small numbers, such as levels and dictionary codes: eight equal ones or more as a run, the rest packed in `width` bits.
-pub(super) fn hybrid<T: Copy + Eq + Default + Into<u32>>(numbers: &[T], width: u32, out: &mut Vec<u8>) {
+/// Small numbers, such as levels and dictionary codes: eight equal ones or more as a run, the rest
+/// packed in `width` bits.
+pub(super) fn hybrid<T: Copy + Eq + Default + Into<u32>>(
+    numbers: &[T],
+    width: u32,
+    out: &mut Vec<u8>,
+) {
     let mut rest = numbers;
     while let Some(&first) = rest.first() {
         let eights = rest.as_chunks::<8>().0;
-        let run = 8 * eights.iter().take_while(|&eight| *eight == [first; 8]).count();
+        let run = 8 * eights
+            .iter()
+            .take_while(|&eight| *eight == [first; 8])
+            .count();
         // A short run of narrow numbers saves no bytes, and slows the reader.
         let run_min = if width <= 2 { 4 } else { 1 };
         if run >= 8 * run_min {
-            let run = run + rest[run..].iter().take_while(|&&number| number == first).count();
+            let run = run
+                + rest[run..]
+                    .iter()
+                    .take_while(|&&number| number == first)
+                    .count();
             varint((run as u64) << 1, out);
             out.extend_from_slice(&first.into().to_le_bytes()[..width.div_ceil(8) as usize]);
             rest = &rest[run..];
         } else {
-            let starts_run = |eights: &[[T; 8]]| eights.iter().all(|eight| *eight == [eights[0][0]; 8]);
-            let count = eights.windows(run_min).position(starts_run).map_or(rest.len(), |eights| 8 * eights);
+            let starts_run =
+                |eights: &[[T; 8]]| eights.iter().all(|eight| *eight == [eights[0][0]; 8]);
+            let count = eights
+                .windows(run_min)
+                .position(starts_run)
+                .map_or(rest.len(), |eights| 8 * eights);
             varint((count.div_ceil(8) as u64) << 1 | 1, out);
             pack_narrow(&rest[..count], width, out);
             rest = &rest[count..];
@@ -26,13 +43,18 @@ pub(super) fn hybrid<T: Copy + Eq + Default + Into<u32>>(numbers: &[T], width: u
 /// Pads to a multiple of eight numbers.
 fn pack_narrow<T: Copy + Default + Into<u32>>(numbers: &[T], width: u32, out: &mut Vec<u8>) {
     let (eights, last) = numbers.as_chunks::<8>();
-    let padded = (!last.is_empty()).then(|| std::array::from_fn(|at| last.get(at).copied().unwrap_or_default()));
+    let padded = (!last.is_empty())
+        .then(|| std::array::from_fn(|at| last.get(at).copied().unwrap_or_default()));
     for eight in eights.iter().chain(&padded) {
         if width > 16 {
             pack(&eight.map(|number| number.into().into()), width, out);
             continue;
         }
-        let four = |four: &[T]| four.iter().rev().fold(0, |bits, &number| bits << width | u64::from(number.into()));
+        let four = |four: &[T]| {
+            four.iter()
+                .rev()
+                .fold(0, |bits, &number| bits << width | u64::from(number.into()))
+        };
         let bits = u128::from(four(&eight[..4])) | u128::from(four(&eight[4..])) << (4 * width);
         // A copy of a fixed length is a single instruction.
         out.extend_from_slice(&bits.to_le_bytes());
@@ -54,25 +76,43 @@ fn pack(numbers: &[u64], width: u32, out: &mut Vec<u8>) {
     out.extend_from_slice(&pending.to_le_bytes()[..bits as usize / 8]);
 }
 
-/// `DELTA_BINARY_PACKED`: the steps between numbers, above the least of their block, in as few bits as they need.
+/// `DELTA_BINARY_PACKED`: the steps between numbers, above the least of their block, in as few bits
+/// as they need.
 pub(super) fn deltas(numbers: &[i64], out: &mut Vec<u8>) {
     const MINIBLOCKS: usize = 4;
     const MINIBLOCK: usize = 64;
     let zigzag = |number: i64| (number << 1 ^ number >> 63) as u64;
     let first = zigzag(numbers.first().copied().unwrap_or_default());
-    for field in [(MINIBLOCKS * MINIBLOCK) as u64, MINIBLOCKS as u64, numbers.len() as u64, first] {
+    for field in [
+        (MINIBLOCKS * MINIBLOCK) as u64,
+        MINIBLOCKS as u64,
+        numbers.len() as u64,
+        first,
+    ] {
         varint(field, out);
     }
-    let steps: Vec<_> = numbers.windows(2).map(|pair| pair[1].wrapping_sub(pair[0])).collect();
+    let steps: Vec<_> = numbers
+        .windows(2)
+        .map(|pair| pair[1].wrapping_sub(pair[0]))
+        .collect();
     for block in steps.chunks(MINIBLOCKS * MINIBLOCK) {
         let least = block.iter().copied().fold(i64::MAX, i64::min);
         let mut miniblocks = [[0; MINIBLOCK]; MINIBLOCKS];
         let excesses = block.iter().map(|step| step.wrapping_sub(least) as u64);
-        miniblocks.as_flattened_mut().iter_mut().zip(excesses).for_each(|(slot, excess)| *slot = excess);
-        let widths = miniblocks.each_ref().map(|miniblock| width_of(miniblock.iter().fold(0, |all, one| all | one)));
+        miniblocks
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(excesses)
+            .for_each(|(slot, excess)| *slot = excess);
+        let widths = miniblocks
+            .each_ref()
+            .map(|miniblock| width_of(miniblock.iter().fold(0, |all, one| all | one)));
         varint(zigzag(least), out);
         out.extend(widths.map(|width| width as u8));
-        miniblocks.iter().zip(widths).for_each(|(miniblock, width)| pack(miniblock, width, out));
+        miniblocks
+            .iter()
+            .zip(widths)
+            .for_each(|(miniblock, width)| pack(miniblock, width, out));
     }
 }
 

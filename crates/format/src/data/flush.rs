@@ -22,14 +22,25 @@ pub fn encode_degraded_file(batches: &[Rows]) -> Result<EncodedFile, FormatError
 
 fn encode(batches: &[Rows], purpose: Purpose) -> Result<EncodedFile, FormatError> {
     let mut counts = KeyCounts::default();
-    batches.iter().for_each(|rows| count_keys(rows.table(), &mut counts));
+    batches
+        .iter()
+        .for_each(|rows| count_keys(rows.table(), &mut counts));
     let layout = Layout::choose(batches[0].signal(), &counts);
     let sources: Vec<_> = batches
         .iter()
-        .map(|rows| Source::new(rows.clone(), |attribute_map, key| layout.slot(attribute_map, key)))
+        .map(|rows| {
+            Source::new(rows.clone(), |attribute_map, key| {
+                layout.slot(attribute_map, key)
+            })
+        })
         .collect();
     let sources: Vec<_> = sources.iter().collect();
-    let places = sorted(&batches.iter().map(|rows| (rows.table(), 0..rows.len())).collect::<Vec<_>>());
+    let places = sorted(
+        &batches
+            .iter()
+            .map(|rows| (rows.table(), 0..rows.len()))
+            .collect::<Vec<_>>(),
+    );
 
     let mut writer = FileWriter::new(layout, purpose)?;
     let mut rest = &places[..];

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 use stratum_model::{Entry, Extent, ObjectName, Signal, TimeRange, TimeRanges};
 
 use super::layout::Layout;
-use crate::{AttributeMap, Column, Fixed, FormatError, KeyClass, Severities, error::Damage, names::Names, sealed};
+use crate::{
+    AttributeMap, Column, Fixed, FormatError, KeyClass, Severities, error::Damage, names::Names,
+    sealed,
+};
 
 #[derive(Debug)]
 pub struct Footer {
@@ -20,7 +23,8 @@ pub struct Footer {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Contents {
     pub layout: Layout,
-    /// By attribute map: the most frequent keys, with the number of rows that have each. Only a merge keeps them in memory.
+    /// By attribute map: the most frequent keys, with the number of rows that have each. Only a
+    /// merge keeps them in memory.
     pub key_counts: [Vec<(Arc<str>, u64)>; 2],
     /// In order.
     pub services: Names,
@@ -61,7 +65,8 @@ pub(super) struct StoredSegment {
     pub times: [u8; 2],
 }
 
-/// The rows of a row group that are of one service, and either all errors or all not. They are in order of time.
+/// The rows of a row group that are of one service, and either all errors or all not. They are in
+/// order of time.
 #[derive(Clone, Debug)]
 pub struct Segment<'a> {
     pub service: &'a str,
@@ -78,12 +83,16 @@ pub(super) struct Chunk {
 }
 
 impl Group {
-    /// A look-up fetches and decodes whole row groups, so they are small; but each has dictionaries and a footer entry
-    /// of its own, so not smaller. journal/file-layout.md has the numbers.
+    /// A look-up fetches and decodes whole row groups, so they are small; but each has dictionaries
+    /// and a footer entry of its own, so not smaller. journal/file-layout.md has the numbers.
     pub const ROWS_MAX: usize = 16_384;
 
     fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.chunks.iter().flatten().map(|chunk| chunk.extent).chain(self.filter)
+        self.chunks
+            .iter()
+            .flatten()
+            .map(|chunk| chunk.extent)
+            .chain(self.filter)
     }
 }
 
@@ -102,8 +111,13 @@ impl Footer {
 
     pub(super) fn decode_for_merging(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
         let contents: Contents = sealed::open(entry, bytes)?;
-        contents.check(entry).map_err(|damage| damage.of(&entry.object))?;
-        Ok(Self { object: entry.object.clone(), contents })
+        contents
+            .check(entry)
+            .map_err(|damage| damage.of(&entry.object))?;
+        Ok(Self {
+            object: entry.object.clone(),
+            contents,
+        })
     }
 
     pub fn object(&self) -> &ObjectName {
@@ -119,10 +133,15 @@ impl Footer {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let group_bytes = |group: &Group| 192 + size_of_val(&group.chunks[..]) + size_of_val(&group.segments[..]);
-        let keys: usize =
-            AttributeMap::ALL.into_iter().map(|attribute_map| self.contents.layout.promoted(attribute_map).len()).sum();
-        512 + keys * 64 + self.contents.services.memory_bytes() + self.groups().iter().map(group_bytes).sum::<usize>()
+        let group_bytes =
+            |group: &Group| 192 + size_of_val(&group.chunks[..]) + size_of_val(&group.segments[..]);
+        let keys: usize = AttributeMap::ALL
+            .into_iter()
+            .map(|attribute_map| self.contents.layout.promoted(attribute_map).len())
+            .sum();
+        512 + keys * 64
+            + self.contents.services.memory_bytes()
+            + self.groups().iter().map(group_bytes).sum::<usize>()
     }
 
     /// Every segment that has one of `severities`, in order, with the number of its row group.
@@ -135,34 +154,77 @@ impl Footer {
         service: &str,
         severities: Severities,
     ) -> impl Iterator<Item = (usize, Segment<'_>)> + use<'_> {
-        self.segments_in(self.contents.services.find(service).map_or(0..0, |number| number..number + 1), severities)
+        self.segments_in(
+            self.contents
+                .services
+                .find(service)
+                .map_or(0..0, |number| number..number + 1),
+            severities,
+        )
     }
 
-    fn segments_in(&self, services: Range<u32>, severities: Severities) -> impl Iterator<Item = (usize, Segment<'_>)> {
+    fn segments_in(
+        &self,
+        services: Range<u32>,
+        severities: Severities,
+    ) -> impl Iterator<Item = (usize, Segment<'_>)> {
         let Range { start, end } = services;
-        let groups = if services.is_empty() { &[] } else { self.groups() };
-        let first = groups.partition_point(|group| group.segments.last().is_some_and(|last| last.service < start));
-        let within =
-            groups.iter().enumerate().skip(first).take_while(move |(_, group)| group.segments[0].service < end);
+        let groups = if services.is_empty() {
+            &[]
+        } else {
+            self.groups()
+        };
+        let first = groups.partition_point(|group| {
+            group
+                .segments
+                .last()
+                .is_some_and(|last| last.service < start)
+        });
+        let within = groups
+            .iter()
+            .enumerate()
+            .skip(first)
+            .take_while(move |(_, group)| group.segments[0].service < end);
         within.flat_map(move |(number, group)| {
-            let position = |service| group.segments.partition_point(|segment| segment.service < service);
+            let position = |service| {
+                group
+                    .segments
+                    .partition_point(|segment| segment.service < service)
+            };
             let hull = group.times.hull();
             let positions = position(start)..position(end);
-            let wanted = positions.filter(move |&position| group.segments[position].severities.meets(severities));
+            let wanted = positions
+                .filter(move |&position| group.segments[position].severities.meets(severities));
             wanted.map(move |position| (number, self.segment(group, hull, position)))
         })
     }
 
     fn segment(&self, group: &Group, hull: TimeRange, position: usize) -> Segment<'_> {
-        let StoredSegment { service, end, severities, times: [first, last] } = group.segments[position];
-        let start_of = |slice: u64| hull.min.saturating_add_unsigned(slice.saturating_mul(slice_length(hull)));
-        let max =
-            if last == u8::MAX { hull.max } else { (start_of(u64::from(last) + 1).saturating_sub(1)).min(hull.max) };
+        let StoredSegment {
+            service,
+            end,
+            severities,
+            times: [first, last],
+        } = group.segments[position];
+        let start_of = |slice: u64| {
+            hull.min
+                .saturating_add_unsigned(slice.saturating_mul(slice_length(hull)))
+        };
+        let max = if last == u8::MAX {
+            hull.max
+        } else {
+            (start_of(u64::from(last) + 1).saturating_sub(1)).min(hull.max)
+        };
         Segment {
             service: self.contents.services.get(service),
-            rows: position.checked_sub(1).map_or(0, |before| group.segments[before].end)..end,
+            rows: position
+                .checked_sub(1)
+                .map_or(0, |before| group.segments[before].end)..end,
             severities,
-            times: TimeRange { min: start_of(first.into()), max },
+            times: TimeRange {
+                min: start_of(first.into()),
+                max,
+            },
         }
     }
 
@@ -180,13 +242,23 @@ impl Footer {
         self.groups()[group].filter
     }
 
-    /// What must be fetched to read `columns` of a row group, in the order of the file. Empty if all are NULL there.
-    pub fn extents<'a>(&self, group: usize, columns: impl IntoIterator<Item = &'a Column>) -> Vec<Extent> {
+    /// What must be fetched to read `columns` of a row group, in the order of the file. Empty if
+    /// all are NULL there.
+    pub fn extents<'a>(
+        &self,
+        group: usize,
+        columns: impl IntoIterator<Item = &'a Column>,
+    ) -> Vec<Extent> {
         let chunks = &self.groups()[group].chunks;
         // The footer has the services.
-        let stored = columns.into_iter().filter(|&column| *column != Column::Fixed(Fixed::Service));
+        let stored = columns
+            .into_iter()
+            .filter(|&column| *column != Column::Fixed(Fixed::Service));
         let leaves = stored.flat_map(|column| self.leaves(column));
-        let mut extents: Vec<_> = leaves.filter_map(|leaf| chunks[leaf]).map(|chunk| chunk.extent).collect();
+        let mut extents: Vec<_> = leaves
+            .filter_map(|leaf| chunks[leaf])
+            .map(|chunk| chunk.extent)
+            .collect();
         extents.sort_unstable();
         extents.dedup();
         extents
@@ -198,7 +270,8 @@ impl Footer {
 
     /// Whether some row of the group may have a value for `column`.
     pub fn may_have(&self, group: usize, column: &Column) -> bool {
-        self.leaves(column).any(|leaf| self.groups()[group].chunks[leaf].is_some())
+        self.leaves(column)
+            .any(|leaf| self.groups()[group].chunks[leaf].is_some())
     }
 
     /// Every column, as is needed to rebuild whole records.
@@ -221,24 +294,42 @@ impl Footer {
                 None => layout.map_leaves(*attribute_map),
             },
         };
-        leaves.chain((*column == Column::Whole(AttributeMap::Resource)).then(|| layout.fixed_leaf(Fixed::Host)))
+        leaves.chain(
+            (*column == Column::Whole(AttributeMap::Resource))
+                .then(|| layout.fixed_leaf(Fixed::Host)),
+        )
     }
 }
 
 impl Contents {
     /// Everything that readers later index by without looking.
     fn check(&self, entry: &Entry) -> Result<(), Damage> {
-        Damage::check(self.layout.signal == entry.signal, "it holds the other signal")?;
+        Damage::check(
+            self.layout.signal == entry.signal,
+            "it holds the other signal",
+        )?;
         let rows: u64 = self.groups.iter().map(|group| u64::from(group.rows)).sum();
-        Damage::check(rows == entry.rows, "its rows are not those that the catalog lists")?;
+        Damage::check(
+            rows == entry.rows,
+            "its rows are not those that the catalog lists",
+        )?;
         for group in &self.groups {
-            Damage::check((1..=Group::ROWS_MAX).contains(&(group.rows as usize)), "a row group's size is absurd")?;
-            Damage::check(group.chunks.len() == self.layout.leaf_count(), "a row group has the wrong columns")?;
+            Damage::check(
+                (1..=Group::ROWS_MAX).contains(&(group.rows as usize)),
+                "a row group's size is absurd",
+            )?;
+            Damage::check(
+                group.chunks.len() == self.layout.leaf_count(),
+                "a row group has the wrong columns",
+            )?;
             Damage::check(entry.holds(group.extents()), "a chunk lies beyond its end")?;
-            let is_tiled = group.segments.is_sorted_by(|a, b| a.end < b.end && a.service <= b.service)
+            let is_tiled = group
+                .segments
+                .is_sorted_by(|a, b| a.end < b.end && a.service <= b.service)
                 && group.segments.first().is_some_and(|first| first.end > 0)
-                && (group.segments.last())
-                    .is_some_and(|last| last.end == group.rows && (last.service as usize) < self.services.len());
+                && (group.segments.last()).is_some_and(|last| {
+                    last.end == group.rows && (last.service as usize) < self.services.len()
+                });
             Damage::check(is_tiled, "a row group's services do not match its rows")?;
         }
         Ok(())

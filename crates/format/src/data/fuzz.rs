@@ -1,5 +1,6 @@
-//! Objects damaged behind their checksums: each change is compressed and sealed again, as a bug in a writer would.
-//! Reading and merging them may fail or give nonsense, but may not panic or take much memory.
+//! Objects damaged behind their checksums: each change is compressed and sealed again, as a bug in
+//! a writer would. Reading and merging them may fail or give nonsense, but may not panic or take
+//! much memory.
 
 use std::sync::{Arc, LazyLock};
 
@@ -20,14 +21,32 @@ static SAMPLES: LazyLock<Vec<Stored>> = LazyLock::new(|| {
     let (spans, of_spans) = random_file(1, 400);
     let mut logs = RowsBuilder::new(Signal::Logs);
     for (origin, span) in &spans {
-        let (time, attributes, trace_id) = (span.start, span.attributes.clone(), Some(span.trace_id));
+        let (time, attributes, trace_id) =
+            (span.start, span.attributes.clone(), Some(span.trace_id));
         let body = Value::Text(format!("request {} failed", span.span_id).into());
         logs.set_origin(origin);
-        logs.push_log(&Log { time, attributes, trace_id, body, severity_number: (time % 24) as i32, ..Log::default() });
+        logs.push_log(&Log {
+            time,
+            attributes,
+            trace_id,
+            body,
+            severity_number: (time % 24) as i32,
+            ..Log::default()
+        });
     }
-    let flushed = [of_spans, random_file(2, 20).1, stored(&encode_file(&[logs.finish()]).unwrap())];
-    let merge = |file: &Stored| merge_files(std::slice::from_ref(file), &hourly(0, u64::MAX)).unwrap();
-    flushed.iter().flat_map(merge).map(|file| stored(&file)).chain(flushed.clone()).collect()
+    let flushed = [
+        of_spans,
+        random_file(2, 20).1,
+        stored(&encode_file(&[logs.finish()]).unwrap()),
+    ];
+    let merge =
+        |file: &Stored| merge_files(std::slice::from_ref(file), &hourly(0, u64::MAX)).unwrap();
+    flushed
+        .iter()
+        .flat_map(merge)
+        .map(|file| stored(&file))
+        .chain(flushed.clone())
+        .collect()
 });
 
 fn encoded(value: impl serde::Serialize) -> Vec<u8> {
@@ -43,11 +62,20 @@ fn replace_last(bytes: &mut Vec<u8>, old: &[u8], new: &[u8]) {
 
 /// Changes the bytes themselves, or those inside one of their zstd frames.
 fn damage(bytes: &[u8], random: &mut SmallRng) -> Vec<u8> {
-    let starts: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(&ZSTD_MAGIC)).collect();
-    let frame = starts.choose(random).filter(|_| random.random_ratio(3, 4)).and_then(|&start| {
-        let length = zstd::zstd_safe::find_frame_compressed_size(&bytes[start..]).ok()?;
-        Some((start, length, zstd::decode_all(&bytes[start..start + length]).ok()?))
-    });
+    let starts: Vec<_> = (0..bytes.len())
+        .filter(|&at| bytes[at..].starts_with(&ZSTD_MAGIC))
+        .collect();
+    let frame = starts
+        .choose(random)
+        .filter(|_| random.random_ratio(3, 4))
+        .and_then(|&start| {
+            let length = zstd::zstd_safe::find_frame_compressed_size(&bytes[start..]).ok()?;
+            Some((
+                start,
+                length,
+                zstd::decode_all(&bytes[start..start + length]).ok()?,
+            ))
+        });
     let Some((start, length, mut plain)) = frame else {
         let mut damaged = bytes.to_vec();
         mutate(&mut damaged, random);
@@ -55,13 +83,22 @@ fn damage(bytes: &[u8], random: &mut SmallRng) -> Vec<u8> {
     };
     let plain_length = plain.len();
     mutate(&mut plain, random);
-    let (mut before, frame) = (bytes[..start].to_vec(), zstd::bulk::compress(&plain, 1).unwrap());
+    let (mut before, frame) = (
+        bytes[..start].to_vec(),
+        zstd::bulk::compress(&plain, 1).unwrap(),
+    );
     if before.ends_with(&encoded(length)) {
         replace_last(&mut before, &encoded(length), &encoded(frame.len()));
     } else {
         // A page's header has both its lengths, as signed numbers.
-        let lengths = |plain: usize, packed: usize| [encoded(plain as i32), encoded(packed as i32)].join(&0x15);
-        replace_last(&mut before, &lengths(plain_length, length), &lengths(plain.len(), frame.len()));
+        let lengths = |plain: usize, packed: usize| {
+            [encoded(plain as i32), encoded(packed as i32)].join(&0x15)
+        };
+        replace_last(
+            &mut before,
+            &lengths(plain_length, length),
+            &lengths(plain.len(), frame.len()),
+        );
     }
     [&before, &frame, &bytes[start + length..]].concat()
 }
@@ -71,15 +108,25 @@ fn blocks((entry, bytes): &Stored) -> Vec<Extent> {
     match entry.object.kind {
         Kind::Data => {
             let footer = Footer::decode(entry, &footer).unwrap();
-            [footer.extents(0, &Footer::all_columns(entry.signal)), Vec::from_iter(footer.filter(0))].concat()
+            [
+                footer.extents(0, &Footer::all_columns(entry.signal)),
+                Vec::from_iter(footer.filter(0)),
+            ]
+            .concat()
         }
         Kind::Index => {
             let footer = IndexFooter::decode(entry, &footer).unwrap();
-            [footer.extent(0)].into_iter().chain(footer.trace_filter()).collect()
+            [footer.extent(0)]
+                .into_iter()
+                .chain(footer.trace_filter())
+                .collect()
         }
-        Kind::Rollup => {
-            RollupFooter::decode(entry, &footer).unwrap().blocks().iter().map(|block| block.extent).collect()
-        }
+        Kind::Rollup => RollupFooter::decode(entry, &footer)
+            .unwrap()
+            .blocks()
+            .iter()
+            .map(|block| block.extent)
+            .collect(),
     }
 }
 
@@ -96,12 +143,22 @@ fn damaged(sample: &Stored, random: &mut SmallRng) -> Stored {
         0 => {
             let mut described = encoded(&entry);
             mutate(&mut described, random);
-            return (postcard::from_bytes(&described).unwrap_or(sample.0.clone()), sample.1.clone());
+            return (
+                postcard::from_bytes(&described).unwrap_or(sample.0.clone()),
+                sample.1.clone(),
+            );
         }
         1..4 => damage(&sealed, random),
         _ => {
-            let (old, mut plain) = (*blocks(sample).choose(random).unwrap(), zstd::decode_all(&sealed[1..]).unwrap());
-            replace_last(&mut plain, &encoded(old), &encoded(append(&damage(&part(old), random))));
+            let (old, mut plain) = (
+                *blocks(sample).choose(random).unwrap(),
+                zstd::decode_all(&sealed[1..]).unwrap(),
+            );
+            replace_last(
+                &mut plain,
+                &encoded(old),
+                &encoded(append(&damage(&part(old), random))),
+            );
             [&sealed[..1], &zstd::bulk::compress(&plain, 1).unwrap()].concat()
         }
     };
@@ -115,8 +172,13 @@ type Fetch<'a> = &'a dyn Fn(Extent) -> Result<Bytes, FormatError>;
 fn read_data(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), FormatError> {
     let footer = Arc::new(Footer::decode(entry, &fetch(entry.footer)?)?);
     let any = crate::Severities(u16::MAX);
-    let segments: Vec<_> = footer.segments(any).chain(footer.segments_of("service-3", any)).collect();
-    let Some((group, segment)) = segments.choose(random) else { return Ok(()) };
+    let segments: Vec<_> = footer
+        .segments(any)
+        .chain(footer.segments_of("service-3", any))
+        .collect();
+    let Some((group, segment)) = segments.choose(random) else {
+        return Ok(());
+    };
     if let Some(filter) = footer.filter(*group) {
         Bloom::decode(&fetch(filter)?).may_contain(Key::of_resource_value("7"));
     }
@@ -125,32 +187,53 @@ fn read_data(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), F
         false => GroupReader::new(footer.clone(), *group),
     };
     let mut columns = Footer::all_columns(entry.signal);
-    columns.extend(["common", "rare-7"].map(|key| Column::attribute(AttributeMap::Attributes, key)));
+    columns
+        .extend(["common", "rare-7"].map(|key| Column::attribute(AttributeMap::Attributes, key)));
     for extent in reader.missing(&columns) {
         reader.supply([(extent, fetch(extent)?)]);
     }
     if random.random() {
-        reader.keep(&(0..reader.rows()).map(|row| row == 0 || random.random()).collect::<BooleanBuffer>());
+        reader.keep(
+            &(0..reader.rows())
+                .map(|row| row == 0 || random.random())
+                .collect::<BooleanBuffer>(),
+        );
     }
     for column in &columns {
         // Arrow's kernels do not check their indexes.
-        reader.read(column)?.to_data().validate_full().expect("an array is sound");
+        reader
+            .read(column)?
+            .to_data()
+            .validate_full()
+            .expect("an array is sound");
     }
-    if entry.signal == Signal::Spans { reader.spans().map(drop) } else { Ok(()) }
+    if entry.signal == Signal::Spans {
+        reader.spans().map(drop)
+    } else {
+        Ok(())
+    }
 }
 
 fn read_index(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), FormatError> {
     let footer = IndexFooter::decode(entry, &fetch(entry.footer)?)?;
     let key = Key::of_resource_value(&random.random_range(0..50).to_string());
-    let Some(block) = footer.block_of(key) else { return Ok(()) };
-    footer.find(block, &fetch(footer.extent(block))?, &[key]).map(drop)
+    let Some(block) = footer.block_of(key) else {
+        return Ok(());
+    };
+    footer
+        .find(block, &fetch(footer.extent(block))?, &[key])
+        .map(drop)
 }
 
 fn read_rollup(entry: &Entry, fetch: Fetch, _: &mut SmallRng) -> Result<(), FormatError> {
     let footer = RollupFooter::decode(entry, &fetch(entry.footer)?)?;
     for block in footer.blocks() {
         let counts = footer.counts(block, &fetch(block.extent)?, &[TimeRange::ALL], |_| true)?;
-        assert!(Counts::DIMENSIONS.iter().all(|&column| counts.column(column).len() == counts.len()));
+        assert!(
+            Counts::DIMENSIONS
+                .iter()
+                .all(|&column| counts.column(column).len() == counts.len())
+        );
     }
     Ok(())
 }
@@ -161,13 +244,25 @@ fn fuzz(
     read: fn(&Entry, Fetch, &mut SmallRng) -> Result<(), FormatError>,
     merge: fn(&[Stored], bool) -> Result<Vec<EncodedFile>, FormatError>,
 ) {
-    let samples: Vec<_> = SAMPLES.iter().filter(|(entry, _)| entry.object.kind == kind).collect();
+    let samples: Vec<_> = SAMPLES
+        .iter()
+        .filter(|(entry, _)| entry.object.kind == kind)
+        .collect();
     stratum_fuzz::run(cases, BYTES_MAX, |random| {
         let sound = *samples.choose(random).unwrap();
         let (entry, bytes) = damaged(sound, random);
-        let is_read = read(&entry, &|extent| verified(&entry.object, &bytes, extent), random).is_ok();
+        let is_read = read(
+            &entry,
+            &|extent| verified(&entry.object, &bytes, extent),
+            random,
+        )
+        .is_ok();
         let merged = merge(&[(entry, bytes), sound.clone()], random.random());
-        assert!(!matches!(merged, Err(FormatError::Encode(_))), "damage is taken for a bug: {:?}", merged.err());
+        assert!(
+            !matches!(merged, Err(FormatError::Encode(_))),
+            "damage is taken for a bug: {:?}",
+            merged.err()
+        );
         is_read
     });
 }

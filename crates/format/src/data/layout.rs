@@ -1,7 +1,8 @@
 //! Which Parquet columns a file has.
 //!
-//! First come the fixed columns. Then, for each attribute map, a column for each of the file's frequent keys, named like
-//! `attributes.http.route`, and a map of all its other keys, named like `other_attributes`.
+//! First come the fixed columns. Then, for each attribute map, a column for each of the file's
+//! frequent keys, named like `attributes.http.route`, and a map of all its other keys, named like
+//! `other_attributes`.
 
 use std::{cmp::Reverse, ops::Range, sync::Arc};
 
@@ -12,12 +13,14 @@ use stratum_model::Signal;
 
 use crate::{AttributeMap, Fixed, Storage};
 
-/// Every column costs about 100 bytes of Parquet's footer in every row group, even one that has no value for it.
+/// Every column costs about 100 bytes of Parquet's footer in every row group, even one that has no
+/// value for it.
 const PROMOTED_KEYS_MAX: usize = 64;
 /// Below this many values a column is larger than the pairs that it replaces.
 const PROMOTED_ROWS_MIN: u64 = 256;
 const PROMOTED_KEY_BYTES_MAX: usize = 128;
-/// Counts are kept for runners-up too, so that a key that is modest in each input can earn a column in their merge.
+/// Counts are kept for runners-up too, so that a key that is modest in each input can earn a column
+/// in their merge.
 const COUNTED_KEYS_MAX: usize = 2 * PROMOTED_KEYS_MAX;
 
 /// How many rows have each key, by attribute map.
@@ -29,7 +32,9 @@ impl KeyCounts {
         let counts = &mut self.0[attribute_map as usize];
         match counts.get_mut(key) {
             Some(count) => *count = count.saturating_add(rows),
-            None if rows > 0 && key.len() <= PROMOTED_KEY_BYTES_MAX => drop(counts.insert(key.into(), rows)),
+            None if rows > 0 && key.len() <= PROMOTED_KEY_BYTES_MAX => {
+                counts.insert(key.into(), rows);
+            }
             None => {}
         }
     }
@@ -38,7 +43,11 @@ impl KeyCounts {
     pub fn most_frequent(&self, attribute_map: AttributeMap) -> Vec<(Arc<str>, u64)> {
         let mut counts: Vec<_> = self.0[attribute_map as usize].iter().collect();
         counts.sort_unstable_by_key(|&(key, count)| (Reverse(count), key));
-        counts.into_iter().take(COUNTED_KEYS_MAX).map(|(key, count)| (key.clone(), *count)).collect()
+        counts
+            .into_iter()
+            .take(COUNTED_KEYS_MAX)
+            .map(|(key, count)| (key.clone(), *count))
+            .collect()
     }
 }
 
@@ -76,7 +85,9 @@ impl Layout {
 
     /// The position of `key` among the attribute map's promoted keys.
     pub fn slot(&self, attribute_map: AttributeMap, key: &str) -> Option<usize> {
-        self.promoted(attribute_map).binary_search_by(|other| (**other).cmp(key)).ok()
+        self.promoted(attribute_map)
+            .binary_search_by(|other| (**other).cmp(key))
+            .ok()
     }
 
     pub fn leaf_count(&self) -> usize {
@@ -84,7 +95,10 @@ impl Layout {
     }
 
     pub fn fixed_leaf(&self, column: Fixed) -> usize {
-        self.fixed().iter().position(|&other| other == column).expect("callers ask only for their signal's columns")
+        self.fixed()
+            .iter()
+            .position(|&other| other == column)
+            .expect("callers ask only for their signal's columns")
     }
 
     /// The promoted keys' leaves, then the map's two.
@@ -102,12 +116,28 @@ impl Layout {
     }
 
     pub fn schema(&self) -> Schema {
-        let fixed = |column: &Fixed| Field::new(column.name(), stored_type(column.storage()), column.is_nullable());
+        let fixed = |column: &Fixed| {
+            Field::new(
+                column.name(),
+                stored_type(column.storage()),
+                column.is_nullable(),
+            )
+        };
         let mut fields: Vec<_> = self.fixed().iter().map(fixed).collect();
         for attribute_map in AttributeMap::ALL {
-            let promoted = |key| Field::new(format!("{}.{key}", attribute_map.name()), DataType::Utf8, true);
+            let promoted = |key| {
+                Field::new(
+                    format!("{}.{key}", attribute_map.name()),
+                    DataType::Utf8,
+                    true,
+                )
+            };
             fields.extend(self.promoted(attribute_map).iter().map(promoted));
-            fields.push(Field::new(format!("other_{}", attribute_map.name()), string_map_type(), false));
+            fields.push(Field::new(
+                format!("other_{}", attribute_map.name()),
+                string_map_type(),
+                false,
+            ));
         }
         Schema::new(fields)
     }
@@ -128,6 +158,12 @@ pub(super) fn string_map_type() -> DataType {
 }
 
 pub(super) fn map_type(key: DataType) -> DataType {
-    let entry = Fields::from(vec![Field::new("key", key, false), Field::new("value", DataType::Utf8, true)]);
-    DataType::Map(Arc::new(Field::new("key_value", DataType::Struct(entry), false)), false)
+    let entry = Fields::from(vec![
+        Field::new("key", key, false),
+        Field::new("value", DataType::Utf8, true),
+    ]);
+    DataType::Map(
+        Arc::new(Field::new("key_value", DataType::Struct(entry), false)),
+        false,
+    )
 }

@@ -25,7 +25,8 @@ use crate::{
 pub struct MergeOptions<'a> {
     /// Older rows have expired, and are left out.
     pub keep_since: Nanos,
-    /// The window that holds a time. No output has rows of two windows, and no window may cross a UTC day.
+    /// The window that holds a time. No output has rows of two windows, and no window may cross a
+    /// UTC day.
     pub window_of: &'a dyn Fn(Nanos) -> TimeRange,
     /// A file ends with the row group that passes this, and the window goes on in another.
     pub file_bytes_max: u64,
@@ -33,30 +34,58 @@ pub struct MergeOptions<'a> {
 
 /// Merges whole files of one signal, holding one row group of each in memory at a time.
 ///
-/// Either all the inputs are covered, or none is. If none is, the outputs include the indexes and rollups that cover them.
-pub fn merge_files(inputs: &[(Arc<Entry>, Bytes)], options: &MergeOptions) -> Result<Vec<EncodedFile>, FormatError> {
-    let Some((first, _)) = inputs.first() else { return Ok(Vec::new()) };
-    let files = inputs.iter().map(|(entry, bytes)| WholeFile::open(entry, bytes)).collect::<Result<Vec<_>, _>>()?;
+/// Either all the inputs are covered, or none is. If none is, the outputs include the indexes and
+/// rollups that cover them.
+pub fn merge_files(
+    inputs: &[(Arc<Entry>, Bytes)],
+    options: &MergeOptions,
+) -> Result<Vec<EncodedFile>, FormatError> {
+    let Some((first, _)) = inputs.first() else {
+        return Ok(Vec::new());
+    };
+    let files = inputs
+        .iter()
+        .map(|(entry, bytes)| WholeFile::open(entry, bytes))
+        .collect::<Result<Vec<_>, _>>()?;
     let mut counts = KeyCounts::default();
     for file in &files {
-        for (attribute_map, keys) in AttributeMap::ALL.into_iter().zip(&file.footer.contents.key_counts) {
-            keys.iter().for_each(|(key, rows)| counts.add(attribute_map, key, *rows));
+        for (attribute_map, keys) in AttributeMap::ALL
+            .into_iter()
+            .zip(&file.footer.contents.key_counts)
+        {
+            keys.iter()
+                .for_each(|(key, rows)| counts.add(attribute_map, key, *rows));
         }
     }
     let layout = Layout::choose(first.signal, &counts);
 
     let cover = (!first.covered).then(Cover::default);
-    let mut outputs = Outputs { layout: &layout, options, cover, open: BTreeMap::new(), finished: Vec::new() };
+    let mut outputs = Outputs {
+        layout: &layout,
+        options,
+        cover,
+        open: BTreeMap::new(),
+        finished: Vec::new(),
+    };
     let mut cursors = Vec::new();
     for file in &files {
         cursors.extend(Cursor::at(file, 0, &layout)?);
     }
-    // Whatever is still unread sorts after the end of some cursor's row group, so all up to the earliest end is final.
+    // Whatever is still unread sorts after the end of some cursor's row group, so all up to the
+    // earliest end is final.
     while let Some(bound) = cursors.iter().map(Cursor::last_key).min() {
-        let ready: Vec<_> =
-            cursors.iter().map(|cursor| (cursor.source.table(), cursor.row..cursor.end(bound))).collect();
+        let ready: Vec<_> = cursors
+            .iter()
+            .map(|cursor| (cursor.source.table(), cursor.row..cursor.end(bound)))
+            .collect();
         let ends: Vec<_> = ready.iter().map(|(_, rows)| rows.end).collect();
-        outputs.append(&cursors.iter().map(|cursor| &cursor.source).collect::<Vec<_>>(), sorted(&ready))?;
+        outputs.append(
+            &cursors
+                .iter()
+                .map(|cursor| &cursor.source)
+                .collect::<Vec<_>>(),
+            sorted(&ready),
+        )?;
         for (cursor, end) in std::mem::take(&mut cursors).into_iter().zip(ends) {
             cursors.extend(cursor.advance(end, &layout)?);
         }
@@ -66,15 +95,27 @@ pub fn merge_files(inputs: &[(Arc<Entry>, Bytes)], options: &MergeOptions) -> Re
 
 /// The times of about `count` rows, spread evenly over whole files.
 pub fn sample_times(inputs: &[(Arc<Entry>, Bytes)], count: u64) -> Result<Vec<Nanos>, FormatError> {
-    let stride = inputs.iter().map(|(entry, _)| entry.rows).sum::<u64>().div_ceil(count).max(1) as usize;
+    let stride = inputs
+        .iter()
+        .map(|(entry, _)| entry.rows)
+        .sum::<u64>()
+        .div_ceil(count)
+        .max(1) as usize;
     let (time, mut sample) = (Column::Fixed(Fixed::Time), Vec::new());
     for (entry, bytes) in inputs {
         let file = WholeFile::open(entry, bytes)?;
         for group in 0..file.footer.groups().len() {
-            let times = file.reader(group, std::slice::from_ref(&time))?.read(&time)?;
+            let times = file
+                .reader(group, std::slice::from_ref(&time))?
+                .read(&time)?;
             // From the middle of the stride: a group tends to start with a late row.
             let times = times.as_primitive::<TimestampNanosecondType>().values();
-            sample.extend(times.iter().skip(stride.min(times.len()) / 2).step_by(stride));
+            sample.extend(
+                times
+                    .iter()
+                    .skip(stride.min(times.len()) / 2)
+                    .step_by(stride),
+            );
         }
     }
     Ok(sample)
@@ -89,16 +130,25 @@ struct WholeFile<'a> {
 impl<'a> WholeFile<'a> {
     fn open(entry: &Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
         let footer = verified(&entry.object, bytes, entry.footer)?;
-        Ok(Self { footer: Footer::decode_for_merging(entry, &footer)?.into(), bytes })
+        Ok(Self {
+            footer: Footer::decode_for_merging(entry, &footer)?.into(),
+            bytes,
+        })
     }
 
     fn rows(&self, group: usize) -> Result<Rows, FormatError> {
-        self.reader(group, &Footer::all_columns(self.footer.signal()))?.read_rows()
+        self.reader(group, &Footer::all_columns(self.footer.signal()))?
+            .read_rows()
     }
 
     fn reader(&self, group: usize, columns: &[Column]) -> Result<GroupReader, FormatError> {
         let fetch = |extent| Ok((extent, verified(self.footer.object(), self.bytes, extent)?));
-        let fetched: Result<Vec<_>, FormatError> = self.footer.extents(group, columns).into_iter().map(fetch).collect();
+        let fetched: Result<Vec<_>, FormatError> = self
+            .footer
+            .extents(group, columns)
+            .into_iter()
+            .map(fetch)
+            .collect();
         let mut reader = GroupReader::new(self.footer.clone(), group);
         reader.supply(fetched?);
         Ok(reader)
@@ -121,7 +171,9 @@ impl<'a> Cursor<'a> {
         Ok(Some(Self {
             file,
             group,
-            source: Source::new(file.rows(group)?, |attribute_map, key| layout.slot(attribute_map, key)),
+            source: Source::new(file.rows(group)?, |attribute_map, key| {
+                layout.slot(attribute_map, key)
+            }),
             row: 0,
         }))
     }
@@ -163,16 +215,35 @@ impl Outputs<'_> {
         let mut rest = &places[..];
         while let Some(first) = rest.first() {
             let window = (self.options.window_of)(first.time);
-            let run = 1 + rest[1..].iter().take_while(|place| window.contains(place.time)).count();
-            by_window.entry(window).or_default().extend_from_slice(&rest[..run]);
+            let run = 1 + rest[1..]
+                .iter()
+                .take_while(|place| window.contains(place.time))
+                .count();
+            by_window
+                .entry(window)
+                .or_default()
+                .extend_from_slice(&rest[..run]);
             rest = &rest[run..];
         }
-        by_window.into_iter().try_for_each(|(window, places)| self.append_to(window, sources, &places))
+        by_window
+            .into_iter()
+            .try_for_each(|(window, places)| self.append_to(window, sources, &places))
     }
 
-    fn append_to(&mut self, window: TimeRange, sources: &[&Source], mut places: &[RowRef]) -> Result<(), FormatError> {
-        self.cover.iter_mut().for_each(|cover| cover.add(sources, places));
-        let purpose = if self.cover.is_some() { Purpose::FirstMerge } else { Purpose::LaterMerge };
+    fn append_to(
+        &mut self,
+        window: TimeRange,
+        sources: &[&Source],
+        mut places: &[RowRef],
+    ) -> Result<(), FormatError> {
+        self.cover
+            .iter_mut()
+            .for_each(|cover| cover.add(sources, places));
+        let purpose = if self.cover.is_some() {
+            Purpose::FirstMerge
+        } else {
+            Purpose::LaterMerge
+        };
         while !places.is_empty() {
             let mut writer = match self.open.entry(window) {
                 btree_map::Entry::Occupied(open) => open,
@@ -190,7 +261,9 @@ impl Outputs<'_> {
         for writer in self.open.into_values() {
             self.finished.push(writer.finish()?);
         }
-        let derived = self.cover.map(|cover| cover.finish(self.layout.signal, &self.finished));
+        let derived = self
+            .cover
+            .map(|cover| cover.finish(self.layout.signal, &self.finished));
         self.finished.extend(derived.into_iter().flatten());
         Ok(self.finished)
     }

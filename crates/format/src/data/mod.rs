@@ -1,7 +1,9 @@
-//! Data files: plain Parquet, sorted by service and time with errors apart, in row groups small enough to be fetched whole.
+//! Data files: plain Parquet, sorted by service and time with errors apart, in row groups small
+//! enough to be fetched whole.
 //!
-//! Between the last row group and Parquet's footer lies our own [`Footer`]. Other readers never see it, and we never
-//! read theirs: ours is a tenth of the size, and carries a checksum for every column chunk.
+//! Between the last row group and Parquet's footer lies our own [`Footer`]. Other readers never see
+//! it, and we never read theirs: ours is a tenth of the size, and carries a checksum for every
+//! column chunk.
 
 mod chunk;
 mod chunk_writer;

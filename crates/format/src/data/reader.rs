@@ -4,8 +4,8 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapArray, MapBuilder, MapFieldNames, StringArray,
-        StringBuilder, StringViewArray, new_null_array,
+        Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapArray, MapBuilder,
+        MapFieldNames, StringArray, StringBuilder, StringViewArray, new_null_array,
     },
     buffer::BooleanBuffer,
     datatypes::{ArrowPrimitiveType, DataType, Int32Type, Int64Type, TimestampNanosecondType},
@@ -36,15 +36,26 @@ pub struct GroupReader {
 
 impl GroupReader {
     pub fn new(footer: Arc<Footer>, group: usize) -> Self {
-        Self { footer, group, fetched: Vec::new(), selection: None }
+        Self {
+            footer,
+            group,
+            fetched: Vec::new(),
+            selection: None,
+        }
     }
 
     /// A reader of only these rows, which are in order and not none.
     pub fn of_rows(footer: Arc<Footer>, group: usize, rows: &[Range<u32>]) -> Self {
         let all = footer.groups()[group].rows as usize;
-        let ranges = rows.iter().map(|rows| rows.start as usize..rows.end as usize);
-        let selection = Some(RowSelection::from_consecutive_ranges(ranges, all)).filter(|rows| rows.row_count() < all);
-        Self { selection, ..Self::new(footer, group) }
+        let ranges = rows
+            .iter()
+            .map(|rows| rows.start as usize..rows.end as usize);
+        let selection = Some(RowSelection::from_consecutive_ranges(ranges, all))
+            .filter(|rows| rows.row_count() < all);
+        Self {
+            selection,
+            ..Self::new(footer, group)
+        }
     }
 
     pub fn group(&self) -> &Group {
@@ -65,16 +76,22 @@ impl GroupReader {
     }
 
     fn bytes(&self, extent: Extent) -> Option<&Bytes> {
-        let position = self.fetched.binary_search_by_key(&extent, |(extent, _)| *extent).ok()?;
+        let position = self
+            .fetched
+            .binary_search_by_key(&extent, |(extent, _)| *extent)
+            .ok()?;
         Some(&self.fetched[position].1)
     }
 
     /// The number of rows that reads return.
     pub fn rows(&self) -> usize {
-        self.selection.as_ref().map_or(self.group().rows as usize, RowSelection::row_count)
+        self.selection
+            .as_ref()
+            .map_or(self.group().rows as usize, RowSelection::row_count)
     }
 
-    /// Narrows later reads to those of the current rows that are set in `keep`. At least one must be.
+    /// Narrows later reads to those of the current rows that are set in `keep`. At least one must
+    /// be.
     pub fn keep(&mut self, keep: &BooleanBuffer) {
         let keep = RowSelection::from_filters(&[BooleanArray::new(keep.clone(), None)]);
         self.selection = Some(match &self.selection {
@@ -83,14 +100,17 @@ impl GroupReader {
         });
     }
 
-    /// Text comes as a dictionary array or a view array, ids as bytes, and a whole attribute map as a map.
+    /// Text comes as a dictionary array or a view array, ids as bytes, and a whole attribute map as
+    /// a map.
     pub fn read(&self, column: &Column) -> Result<ArrayRef, FormatError> {
         let array = match column {
             Column::Fixed(fixed) => self.fixed(*fixed),
-            Column::Attribute(attribute_map, key) => match self.layout().slot(*attribute_map, key) {
-                Some(slot) => self.promoted(*attribute_map, slot),
-                None => self.unpromoted(*attribute_map, key),
-            },
+            Column::Attribute(attribute_map, key) => {
+                match self.layout().slot(*attribute_map, key) {
+                    Some(slot) => self.promoted(*attribute_map, slot),
+                    None => self.unpromoted(*attribute_map, key),
+                }
+            }
             Column::Whole(attribute_map) => self.whole(*attribute_map),
         };
         array.map_err(|damage| damage.of(self.footer.object()))
@@ -104,7 +124,9 @@ impl GroupReader {
 
     pub(crate) fn read_rows(&self) -> Result<Rows, FormatError> {
         let table = self.table(self.layout().fixed(), &AttributeMap::ALL);
-        table.map(Rows::from).map_err(|damage| damage.of(self.footer.object()))
+        table
+            .map(Rows::from)
+            .map_err(|damage| damage.of(self.footer.object()))
     }
 
     fn layout(&self) -> &Layout {
@@ -115,7 +137,11 @@ impl GroupReader {
         if column == Fixed::Service {
             return Ok(self.services());
         }
-        self.leaf(self.layout().fixed_leaf(column), column.storage(), column.is_nullable())
+        self.leaf(
+            self.layout().fixed_leaf(column),
+            column.storage(),
+            column.is_nullable(),
+        )
     }
 
     /// From the footer, with only the selected rows' services in the dictionary.
@@ -123,14 +149,18 @@ impl GroupReader {
         let (mut names, mut keys) = (Vec::new(), Vec::with_capacity(self.rows()));
         let mut segments = self.group().segments.iter().peekable();
         let everything = [RowSelector::select(self.group().rows as usize)];
-        let selectors: Vec<_> =
-            self.selection.as_ref().map_or(everything.to_vec(), |rows| rows.iter().copied().collect());
+        let selectors: Vec<_> = self
+            .selection
+            .as_ref()
+            .map_or(everything.to_vec(), |rows| rows.iter().copied().collect());
         let mut row = 0;
         for selector in selectors {
             let end = row + selector.row_count as u32;
             while !selector.skip && row < end {
                 while segments.next_if(|segment| segment.end <= row).is_some() {}
-                let segment = segments.peek().expect("the segments were checked to reach the last row");
+                let segment = segments
+                    .peek()
+                    .expect("the segments were checked to reach the last row");
                 if names.last() != Some(&segment.service) {
                     names.push(segment.service);
                 }
@@ -140,57 +170,107 @@ impl GroupReader {
             }
             row = end;
         }
-        let names =
-            StringArray::from_iter_values(names.into_iter().map(|name| self.footer.contents.services.get(name)));
-        Arc::new(DictionaryArray::<Int32Type>::new(keys.into(), Arc::new(names)))
+        let names = StringArray::from_iter_values(
+            names
+                .into_iter()
+                .map(|name| self.footer.contents.services.get(name)),
+        );
+        Arc::new(DictionaryArray::<Int32Type>::new(
+            keys.into(),
+            Arc::new(names),
+        ))
     }
 
     fn promoted(&self, attribute_map: AttributeMap, slot: usize) -> Result<ArrayRef, Damage> {
-        self.leaf(self.layout().attribute_map_leaves(attribute_map).start + slot, Storage::Label, true)
+        self.leaf(
+            self.layout().attribute_map_leaves(attribute_map).start + slot,
+            Storage::Label,
+            true,
+        )
     }
 
     fn leaf(&self, leaf: usize, storage: Storage, nullable: bool) -> Result<ArrayRef, Damage> {
         match self.group().chunks[leaf] {
-            Some(chunk) => self.decode(Decoder::for_column(storage, nullable, chunk.has_dictionary), &[chunk]),
-            None if nullable => Ok(new_null_array(&Decoder::for_column(storage, true, true).output, self.rows())),
+            Some(chunk) => self.decode(
+                Decoder::for_column(storage, nullable, chunk.has_dictionary),
+                &[chunk],
+            ),
+            None if nullable => Ok(new_null_array(
+                &Decoder::for_column(storage, true, true).output,
+                self.rows(),
+            )),
             None => Err(Damage::new("a required column is missing")),
         }
     }
 
     /// The keys that have no column, unless no row has any.
     fn others(&self, attribute_map: AttributeMap) -> Result<Option<MapArray>, Damage> {
-        let [Some(keys), Some(values)] = self.group().chunks[self.layout().map_leaves(attribute_map)] else {
+        let [Some(keys), Some(values)] =
+            self.group().chunks[self.layout().map_leaves(attribute_map)]
+        else {
             return Ok(None);
         };
-        Ok(Some(self.decode(Decoder::for_map(), &[keys, values])?.as_map().clone()))
+        Ok(Some(
+            self.decode(Decoder::for_map(), &[keys, values])?
+                .as_map()
+                .clone(),
+        ))
     }
 
     fn decode(&self, decoder: &Decoder, chunks: &[Chunk]) -> Result<ArrayRef, Damage> {
-        let bytes = |chunk: &Chunk| self.bytes(chunk.extent).expect("the caller supplied what it reads").clone();
+        let bytes = |chunk: &Chunk| {
+            self.bytes(chunk.extent)
+                .expect("the caller supplied what it reads")
+                .clone()
+        };
         let chunks: Vec<_> = chunks.iter().map(bytes).collect();
         decoder.decode(&chunks, self.group().rows as usize, self.selection.as_ref())
     }
 
     fn unpromoted(&self, attribute_map: AttributeMap, key: &str) -> Result<ArrayRef, Damage> {
         let absent = || Ok(new_null_array(&DataType::Utf8View, self.rows()));
-        let Some(map) = self.others(attribute_map)? else { return absent() };
+        let Some(map) = self.others(attribute_map)? else {
+            return absent();
+        };
         let keys = map.keys().as_dictionary::<Int32Type>();
-        let is_wanted: Vec<bool> = keys.values().as_string::<i32>().iter().map(|other| other == Some(key)).collect();
+        let is_wanted: Vec<bool> = keys
+            .values()
+            .as_string::<i32>()
+            .iter()
+            .map(|other| other == Some(key))
+            .collect();
         if !is_wanted.contains(&true) {
             return absent();
         }
         let values = map.values().as_string::<i32>();
         let value_of = |bounds: &[i32]| {
             let mut pairs = bounds[0] as usize..bounds[1] as usize;
-            pairs.find(|&pair| is_wanted[keys.keys().value(pair) as usize]).map(|pair| values.value(pair))
+            pairs
+                .find(|&pair| is_wanted[keys.keys().value(pair) as usize])
+                .map(|pair| values.value(pair))
         };
-        Ok(Arc::new(map.value_offsets().windows(2).map(value_of).collect::<StringViewArray>()))
+        Ok(Arc::new(
+            map.value_offsets()
+                .windows(2)
+                .map(value_of)
+                .collect::<StringViewArray>(),
+        ))
     }
 
     fn whole(&self, attribute_map: AttributeMap) -> Result<ArrayRef, Damage> {
-        let table =
-            self.table(if attribute_map == AttributeMap::Resource { &[Fixed::Host] } else { &[] }, &[attribute_map])?;
-        let names = MapFieldNames { entry: "key_value".into(), key: "key".into(), value: "value".into() };
+        let table = self.table(
+            if attribute_map == AttributeMap::Resource {
+                &[Fixed::Host]
+            } else {
+                &[]
+            },
+            &[attribute_map],
+        )?;
+        let names = MapFieldNames {
+            entry: "key_value".into(),
+            key: "key".into(),
+            value: "value".into(),
+        };
         let mut map = MapBuilder::new(Some(names), StringBuilder::new(), StringBuilder::new());
         for row in 0..self.rows() {
             for (key, value) in table.sorted_pairs(attribute_map, row) {
@@ -204,8 +284,12 @@ impl GroupReader {
 
     fn table(&self, columns: &[Fixed], attribute_maps: &[AttributeMap]) -> Result<Table, Damage> {
         let mut table = Table::new(self.footer.signal());
-        let has_values = |column: Fixed| self.group().chunks[self.layout().fixed_leaf(column)].is_some();
-        for &column in columns.iter().filter(|&&column| has_values(column) || !column.is_nullable()) {
+        let has_values =
+            |column: Fixed| self.group().chunks[self.layout().fixed_leaf(column)].is_some();
+        for &column in columns
+            .iter()
+            .filter(|&&column| has_values(column) || !column.is_nullable())
+        {
             let array = self.fixed(column)?;
             table.fixed[column as usize] = match column.storage() {
                 Storage::Time => Values::Integers(integers::<TimestampNanosecondType>(&array)),
@@ -225,7 +309,9 @@ impl GroupReader {
         let mut keys = Vec::new();
         let mut columns = Vec::new();
         for (slot, key) in self.layout().promoted(attribute_map).iter().enumerate() {
-            if self.group().chunks[self.layout().attribute_map_leaves(attribute_map).start + slot].is_some() {
+            if self.group().chunks[self.layout().attribute_map_leaves(attribute_map).start + slot]
+                .is_some()
+            {
                 keys.push(table.store(key));
                 columns.push(self.promoted(attribute_map, slot)?);
             }
@@ -234,20 +320,44 @@ impl GroupReader {
             let other_keys = map.keys().as_dictionary::<Int32Type>();
             let first = keys.len() as u32;
             keys.extend(store_all(table, other_keys.values().as_string()));
-            let pair = |(&key, value): (&i32, Cell)| Pair { key: first + key as u32, value };
+            let pair = |(&key, value): (&i32, Cell)| Pair {
+                key: first + key as u32,
+                value,
+            };
             let values = store_all(table, map.values().as_string());
-            (map.offsets().clone(), other_keys.keys().values().iter().zip(values).map(pair).collect::<Vec<_>>())
+            (
+                map.offsets().clone(),
+                other_keys
+                    .keys()
+                    .values()
+                    .iter()
+                    .zip(values)
+                    .map(pair)
+                    .collect::<Vec<_>>(),
+            )
         });
 
-        // Each row's pairs are counted and then put in place, so a key that few rows have costs the others nothing.
+        // Each row's pairs are counted and then put in place, so a key that few rows have costs the
+        // others nothing.
         let mut offsets = vec![0; self.rows() + 1];
         if let Some((bounds, _)) = &others {
-            offsets[1..].iter_mut().zip(bounds.lengths()).for_each(|(count, others)| *count = others as u32);
+            offsets[1..]
+                .iter_mut()
+                .zip(bounds.lengths())
+                .for_each(|(count, others)| *count = others as u32);
         }
-        columns.iter().for_each(|values| for_each_valid(values, |row| offsets[row + 1] += 1));
+        columns
+            .iter()
+            .for_each(|values| for_each_valid(values, |row| offsets[row + 1] += 1));
         (1..offsets.len()).for_each(|row| offsets[row] += offsets[row - 1]);
 
-        let mut pairs = vec![Pair { key: 0, value: Cell::NULL }; offsets[self.rows()] as usize];
+        let mut pairs = vec![
+            Pair {
+                key: 0,
+                value: Cell::NULL
+            };
+            offsets[self.rows()] as usize
+        ];
         let mut next = offsets.clone();
         let mut put = |row: usize, pair| {
             pairs[next[row] as usize] = pair;
@@ -258,10 +368,19 @@ impl GroupReader {
         }
         if let Some((bounds, others)) = &others {
             for (row, bounds) in bounds.windows(2).enumerate() {
-                others[bounds[0] as usize..bounds[1] as usize].iter().for_each(|&pair| put(row, pair));
+                others[bounds[0] as usize..bounds[1] as usize]
+                    .iter()
+                    .for_each(|&pair| put(row, pair));
             }
         }
-        Ok(Pairs { keys, rows: offsets.windows(2).map(|bounds| bounds[0]..bounds[1]).collect(), pairs })
+        Ok(Pairs {
+            keys,
+            rows: offsets
+                .windows(2)
+                .map(|bounds| bounds[0]..bounds[1])
+                .collect(),
+            pairs,
+        })
     }
 }
 
@@ -280,7 +399,14 @@ fn integers<T: ArrowPrimitiveType<Native = i64>>(array: &ArrayRef) -> Vec<Option
 }
 
 fn ids<const WIDTH: usize>(array: &ArrayRef) -> Vec<u128> {
-    let (stored, mut ids) = (array.as_fixed_size_binary().value_data().as_chunks::<WIDTH>().0, vec![0; array.len()]);
+    let (stored, mut ids) = (
+        array
+            .as_fixed_size_binary()
+            .value_data()
+            .as_chunks::<WIDTH>()
+            .0,
+        vec![0; array.len()],
+    );
     for_each_valid(array, |row| ids[row] = id_to_number(&stored[row]));
     ids
 }
@@ -291,21 +417,32 @@ fn store_texts(table: &mut Table, array: &ArrayRef) -> Vec<Cell> {
     cells
 }
 
-/// Visits the rows that are not NULL. Those with the same value of a dictionary mostly get the same cell.
+/// Visits the rows that are not NULL. Those with the same value of a dictionary mostly get the same
+/// cell.
 fn store_each(table: &mut Table, array: &ArrayRef, mut visit: impl FnMut(usize, Cell)) {
     let Some(dictionary) = array.as_dictionary_opt::<Int32Type>() else {
         let texts = array.as_string_view();
-        table.text.reserve(texts.lengths().map(|length| length as usize).sum());
+        table
+            .text
+            .reserve(texts.lengths().map(|length| length as usize).sum());
         return for_each_valid(array, |row| visit(row, table.store(texts.value(row))));
     };
-    let (codes, values) = (dictionary.keys().values(), dictionary.values().as_string::<i32>());
+    let (codes, values) = (
+        dictionary.keys().values(),
+        dictionary.values().as_string::<i32>(),
+    );
     if array.len() < values.len() {
-        return for_each_valid(array, |row| visit(row, table.store(values.value(codes[row] as usize))));
+        return for_each_valid(array, |row| {
+            visit(row, table.store(values.value(codes[row] as usize)))
+        });
     }
     let cells = store_all(table, values);
     for_each_valid(array, |row| visit(row, cells[codes[row] as usize]));
 }
 
 fn store_all(table: &mut Table, texts: &StringArray) -> Vec<Cell> {
-    texts.iter().map(|text| table.store(text.unwrap_or_default())).collect()
+    texts
+        .iter()
+        .map(|text| table.store(text.unwrap_or_default()))
+        .collect()
 }

@@ -20,26 +20,67 @@ fn text(text: String) -> Value<'static> {
 }
 
 fn random_span(random: &mut SmallRng, number: u64) -> StoredSpan {
-    let mut resource = vec![("service.name".into(), text(format!("service-{}", random.random_range(0..9))))];
+    let mut resource = vec![(
+        "service.name".into(),
+        text(format!("service-{}", random.random_range(0..9))),
+    )];
     if random.random_bool(0.9) {
-        resource.insert(0, ("host.name".into(), Value::Int(random.random_range(0..50))));
+        resource.insert(
+            0,
+            ("host.name".into(), Value::Int(random.random_range(0..50))),
+        );
     }
-    let mut origin = Origin { resource, scope_name: "scope".into(), ..Origin::default() };
+    let mut origin = Origin {
+        resource,
+        scope_name: "scope".into(),
+        ..Origin::default()
+    };
     let mut span = Span::new(TraceId(random.random()), SpanId((number + 1).to_be_bytes()));
     span.start = random.random_range(0..3 * HOUR);
     span.duration_ns = random.random();
     span.attributes = vec![
-        ("common".into(), if number.is_multiple_of(2) { Value::Int(7) } else { "7".into() }),
-        (format!("rare-{}", random.random_range(0..5000)).into(), Value::Double(random.random())),
+        (
+            "common".into(),
+            if number.is_multiple_of(2) {
+                Value::Int(7)
+            } else {
+                "7".into()
+            },
+        ),
+        (
+            format!("rare-{}", random.random_range(0..5000)).into(),
+            Value::Double(random.random()),
+        ),
         ("unique".into(), text(format!("id-{number}"))),
     ];
     if random.random_bool(0.01) {
-        let nested = vec![("list".into(), Value::Array(vec![Value::Bytes(vec![1, 2].into()), Value::Empty]))];
-        let entity = EntityRef { kind: "pod".into(), id_keys: vec!["a".into()], ..EntityRef::default() };
-        origin = Origin { scope_attributes: nested.clone(), entity_refs: vec![entity], ..origin };
-        span.events = vec![Event { time: 5, name: "boom".into(), attributes: nested, dropped_attributes: 1 }];
-        span.links = vec![Link { trace_id: vec![0; 16].into(), flags: 3, ..Link::default() }];
-        (span.status, span.status_message, span.dropped_links) = (SpanStatus::Error, "declined".into(), 2);
+        let nested = vec![(
+            "list".into(),
+            Value::Array(vec![Value::Bytes(vec![1, 2].into()), Value::Empty]),
+        )];
+        let entity = EntityRef {
+            kind: "pod".into(),
+            id_keys: vec!["a".into()],
+            ..EntityRef::default()
+        };
+        origin = Origin {
+            scope_attributes: nested.clone(),
+            entity_refs: vec![entity],
+            ..origin
+        };
+        span.events = vec![Event {
+            time: 5,
+            name: "boom".into(),
+            attributes: nested,
+            dropped_attributes: 1,
+        }];
+        span.links = vec![Link {
+            trace_id: vec![0; 16].into(),
+            flags: 3,
+            ..Link::default()
+        }];
+        (span.status, span.status_message, span.dropped_links) =
+            (SpanStatus::Error, "declined".into(), 2);
     }
     (Arc::new(origin), span)
 }
@@ -51,7 +92,9 @@ pub(super) fn random_file(seed: u64, rows: u64) -> (Vec<StoredSpan>, Stored) {
 
 fn random_batches(seed: u64, rows: u64) -> (Vec<StoredSpan>, Vec<Rows>) {
     let mut random = SmallRng::seed_from_u64(seed);
-    let sent: Vec<_> = (0..rows).map(|row| random_span(&mut random, seed << 32 | row)).collect();
+    let sent: Vec<_> = (0..rows)
+        .map(|row| random_span(&mut random, seed << 32 | row))
+        .collect();
     let batch = |spans: &[StoredSpan]| {
         let mut builder = RowsBuilder::new(Signal::Spans);
         for (origin, span) in spans {
@@ -65,20 +108,33 @@ fn random_batches(seed: u64, rows: u64) -> (Vec<StoredSpan>, Vec<Rows>) {
 }
 
 pub(super) fn stored(file: &EncodedFile) -> Stored {
-    let object = ObjectName { tenant: Tenant::default(), kind: file.kind, began: Version(1), unique: 1 };
+    let object = ObjectName {
+        tenant: Tenant::default(),
+        kind: file.kind,
+        began: Version(1),
+        unique: 1,
+    };
     (Arc::new(file.entry(object)), file.bytes.clone())
 }
 
 fn data_of(outputs: Vec<EncodedFile>) -> Vec<Stored> {
-    outputs.iter().filter(|output| output.kind == Kind::Data).map(stored).collect()
+    outputs
+        .iter()
+        .filter(|output| output.kind == Kind::Data)
+        .map(stored)
+        .collect()
 }
 
 fn each_group((entry, bytes): &Stored, mut visit: impl FnMut(GroupReader)) {
-    let slice = |extent: Extent| bytes.slice(extent.range().start as usize..extent.range().end as usize);
+    let slice =
+        |extent: Extent| bytes.slice(extent.range().start as usize..extent.range().end as usize);
     let footer = Arc::new(Footer::decode(entry, &slice(entry.footer)).unwrap());
     for group in 0..footer.groups().len() {
         let extents = footer.extents(group, &Footer::all_columns(entry.signal));
-        let fetched: Vec<_> = extents.into_iter().map(|extent| (extent, slice(extent))).collect();
+        let fetched: Vec<_> = extents
+            .into_iter()
+            .map(|extent| (extent, slice(extent)))
+            .collect();
         assert!(fetched.iter().all(|(extent, bytes)| extent.matches(bytes)));
         let mut reader = GroupReader::new(footer.clone(), group);
         reader.supply(fetched);
@@ -90,9 +146,19 @@ fn read_spans(file: &Stored) -> Vec<StoredSpan> {
     let mut spans = Vec::new();
     each_group(file, |reader| spans.extend(reader.spans().unwrap()));
     assert!(spans.is_sorted_by_key(|(origin, span)| {
-        (attribute(&origin.resource, "service.name").unwrap().to_text(), span.status == SpanStatus::Error, span.start)
+        (
+            attribute(&origin.resource, "service.name")
+                .unwrap()
+                .to_text(),
+            span.status == SpanStatus::Error,
+            span.start,
+        )
     }));
-    assert!(spans.iter().all(|(_, span)| file.0.times.overlaps(TimeRange::at(span.start))));
+    assert!(
+        spans
+            .iter()
+            .all(|(_, span)| file.0.times.overlaps(TimeRange::at(span.start)))
+    );
     spans
 }
 
@@ -100,11 +166,18 @@ fn assert_same(mut found: Vec<StoredSpan>, mut expected: Vec<StoredSpan>) {
     found.sort_by_key(|(_, span)| span.span_id);
     expected.sort_by_key(|(_, span)| span.span_id);
     assert_eq!(found.len(), expected.len());
-    found.iter().zip(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
+    found
+        .iter()
+        .zip(&expected)
+        .for_each(|(found, expected)| assert_eq!(found, expected));
 }
 
 pub(super) fn hourly(keep_since: Nanos, file_bytes_max: u64) -> MergeOptions<'static> {
-    MergeOptions { keep_since, window_of: &|time| TimeRange::window(time, HOUR), file_bytes_max }
+    MergeOptions {
+        keep_since,
+        window_of: &|time| TimeRange::window(time, HOUR),
+        file_bytes_max,
+    }
 }
 
 #[test]
@@ -118,45 +191,82 @@ fn spans_come_back_as_they_were_sent() {
 #[test]
 fn a_merge_leaves_no_trace_of_a_degraded_flush() {
     let (sent, batches) = random_batches(4, 20_000);
-    let [usual, degraded] = [encode_file, encode_degraded_file].map(|encode| stored(&encode(&batches).unwrap()));
+    let [usual, degraded] =
+        [encode_file, encode_degraded_file].map(|encode| stored(&encode(&batches).unwrap()));
     assert_ne!(usual.1, degraded.1);
     assert_same(read_spans(&degraded), sent);
-    let merged = |file| merge_files(&[file], &hourly(0, u64::MAX)).unwrap().into_iter().map(|output| output.bytes);
+    let merged = |file| {
+        merge_files(&[file], &hourly(0, u64::MAX))
+            .unwrap()
+            .into_iter()
+            .map(|output| output.bytes)
+    };
     assert!(merged(usual).eq(merged(degraded)));
 }
 
 #[test]
 fn a_merge_keeps_every_unexpired_row_once_in_its_window() {
-    let (sent, inputs): (Vec<_>, Vec<_>) =
-        [1, 90, 20_000, 60_000].map(|rows| random_file(rows, rows)).into_iter().unzip();
+    let (sent, inputs): (Vec<_>, Vec<_>) = [1, 90, 20_000, 60_000]
+        .map(|rows| random_file(rows, rows))
+        .into_iter()
+        .unzip();
     let outputs = data_of(merge_files(&inputs, &hourly(MINUTE, 600_000)).unwrap());
-    assert!((6..=9).contains(&outputs.len()), "three windows, each cut by size: {}", outputs.len());
+    assert!(
+        (6..=9).contains(&outputs.len()),
+        "three windows, each cut by size: {}",
+        outputs.len()
+    );
     for (entry, _) in &outputs {
         assert!(TimeRange::window(entry.times.hull().min, HOUR).covers(entry.times.hull()));
     }
-    let kept = sent.into_iter().flatten().filter(|(_, span)| span.start >= MINUTE);
-    assert_same(outputs.iter().flat_map(read_spans).collect(), kept.collect());
+    let kept = sent
+        .into_iter()
+        .flatten()
+        .filter(|(_, span)| span.start >= MINUTE);
+    assert_same(
+        outputs.iter().flat_map(read_spans).collect(),
+        kept.collect(),
+    );
 }
 
 #[test]
 fn an_attribute_reads_alike_from_its_column_and_from_the_map() {
     for rows in [100, 20_000] {
         each_group(&random_file(3, rows).1, |mut reader| {
-            reader.keep(&(0..reader.rows()).map(|row| row % 3 != 1).collect::<BooleanBuffer>());
-            reader.keep(&(0..reader.rows()).map(|row| row % 1000 < 30).collect::<BooleanBuffer>());
+            reader.keep(
+                &(0..reader.rows())
+                    .map(|row| row % 3 != 1)
+                    .collect::<BooleanBuffer>(),
+            );
+            reader.keep(
+                &(0..reader.rows())
+                    .map(|row| row % 1000 < 30)
+                    .collect::<BooleanBuffer>(),
+            );
             let spans = reader.spans().unwrap();
             for key in ["common", "unique", "absent", &spans[0].1.attributes[1].0] {
-                let values = reader.read(&Column::attribute(AttributeMap::Attributes, key)).unwrap();
+                let values = reader
+                    .read(&Column::attribute(AttributeMap::Attributes, key))
+                    .unwrap();
                 let values = cast(&values, &DataType::Utf8).unwrap();
-                let found: Vec<_> = values.as_string::<i32>().iter().map(|text| text.map(str::to_owned)).collect();
-                let expected = spans.iter().map(|(_, span)| attribute(&span.attributes, key).map(Value::to_text));
+                let found: Vec<_> = values
+                    .as_string::<i32>()
+                    .iter()
+                    .map(|text| text.map(str::to_owned))
+                    .collect();
+                let expected = spans
+                    .iter()
+                    .map(|(_, span)| attribute(&span.attributes, key).map(Value::to_text));
                 assert_eq!(found, expected.collect::<Vec<_>>());
             }
             let whole = reader.read(&Column::Whole(AttributeMap::Resource)).unwrap();
             assert_eq!(whole.data_type(), &super::layout::string_map_type());
             assert_eq!(
                 whole.as_map().keys().len(),
-                spans.iter().map(|(origin, _)| origin.resource.len()).sum::<usize>()
+                spans
+                    .iter()
+                    .map(|(origin, _)| origin.resource.len())
+                    .sum::<usize>()
             );
         });
     }
@@ -165,8 +275,16 @@ fn an_attribute_reads_alike_from_its_column_and_from_the_map() {
 #[test]
 fn a_stock_reader_sees_every_row() {
     let (_, (_, bytes)) = random_file(4, 20_000);
-    let batches = ParquetRecordBatchReaderBuilder::try_new(bytes).unwrap().build().unwrap();
-    assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 20_000);
+    let batches = ParquetRecordBatchReaderBuilder::try_new(bytes)
+        .unwrap()
+        .build()
+        .unwrap();
+    assert_eq!(
+        batches
+            .map(|batch| batch.unwrap().num_rows())
+            .sum::<usize>(),
+        20_000
+    );
 }
 
 #[test]
@@ -177,7 +295,10 @@ fn a_flipped_byte_fails_a_merge_or_changes_nothing() {
         let mut damaged = bytes.to_vec();
         damaged[position] ^= 0x10;
         match merge_files(&[(entry.clone(), damaged.into())], &hourly(0, u64::MAX)) {
-            Ok(files) => assert_same(data_of(files).iter().flat_map(read_spans).collect(), sent.clone()),
+            Ok(files) => assert_same(
+                data_of(files).iter().flat_map(read_spans).collect(),
+                sent.clone(),
+            ),
             Err(FormatError::Damaged { .. }) => failures += 1,
             Err(other) => panic!("{other}"),
         }
@@ -187,11 +308,26 @@ fn a_flipped_byte_fails_a_merge_or_changes_nothing() {
 
 /// What covers three files, merged: whole, and cut into parts.
 fn merged_cover(kind: Kind) -> (Vec<StoredSpan>, [Vec<Stored>; 2]) {
-    let (sent, files): (Vec<_>, Vec<_>) = [3, 9000, 30_000].map(|rows| random_file(rows, rows)).into_iter().unzip();
-    let outputs = files.into_iter().flat_map(|file| merge_files(&[file], &hourly(0, u64::MAX)).unwrap());
-    let inputs: Vec<_> = outputs.filter(|output| output.kind == kind).map(|output| stored(&output)).collect();
-    let merge = if kind == Kind::Index { merge_indexes } else { merge_rollups };
-    (sent.concat(), [false, true].map(|cut| merge(&inputs, cut).unwrap().iter().map(stored).collect()))
+    let (sent, files): (Vec<_>, Vec<_>) = [3, 9000, 30_000]
+        .map(|rows| random_file(rows, rows))
+        .into_iter()
+        .unzip();
+    let outputs = files
+        .into_iter()
+        .flat_map(|file| merge_files(&[file], &hourly(0, u64::MAX)).unwrap());
+    let inputs: Vec<_> = outputs
+        .filter(|output| output.kind == kind)
+        .map(|output| stored(&output))
+        .collect();
+    let merge = if kind == Kind::Index {
+        merge_indexes
+    } else {
+        merge_rollups
+    };
+    (
+        sent.concat(),
+        [false, true].map(|cut| merge(&inputs, cut).unwrap().iter().map(stored).collect()),
+    )
 }
 
 fn slice(bytes: &Bytes, extent: Extent) -> &[u8] {
@@ -205,13 +341,27 @@ fn a_merged_index_places_every_trace_to_the_second() {
     for parts in merged {
         for (origin, span) in sent.iter().step_by(53) {
             let key = Key::of_trace(span.trace_id);
-            let (entry, bytes) = parts.iter().find(|(entry, _)| entry.part.contains(key.position())).unwrap();
+            let (entry, bytes) = parts
+                .iter()
+                .find(|(entry, _)| entry.part.contains(key.position()))
+                .unwrap();
             let index = IndexFooter::decode(entry, slice(bytes, entry.footer)).unwrap();
             assert!(Bloom::decode(slice(bytes, index.trace_filter().unwrap())).may_contain(key));
             let block = index.block_of(key).unwrap();
-            let service = &attribute(&origin.resource, "service.name").unwrap().to_text();
-            let expected = IndexHit { key, service, times: TimeRange::window(span.start, SECOND) };
-            assert_eq!(index.find(block, slice(bytes, index.extent(block)), &[key]).unwrap(), [expected]);
+            let service = &attribute(&origin.resource, "service.name")
+                .unwrap()
+                .to_text();
+            let expected = IndexHit {
+                key,
+                service,
+                times: TimeRange::window(span.start, SECOND),
+            };
+            assert_eq!(
+                index
+                    .find(block, slice(bytes, index.extent(block)), &[key])
+                    .unwrap(),
+                [expected]
+            );
         }
     }
 }
@@ -220,13 +370,20 @@ fn a_merged_index_places_every_trace_to_the_second() {
 fn a_merged_rollup_counts_every_row_once_at_each_grain() {
     let (sent, merged) = merged_cover(Kind::Rollup);
     assert_eq!(merged.each_ref().map(Vec::len), [1, 4]);
-    let errors = sent.iter().filter(|(_, span)| span.status == SpanStatus::Error).count();
+    let errors = sent
+        .iter()
+        .filter(|(_, span)| span.status == SpanStatus::Error)
+        .count();
     for parts in merged {
         let mut totals = [0; 4];
         for (entry, bytes) in &parts {
             let rollup = RollupFooter::decode(entry, slice(bytes, entry.footer)).unwrap();
             for block in rollup.blocks() {
-                let counts = rollup.counts(block, slice(bytes, block.extent), &[TimeRange::ALL], |_| true).unwrap();
+                let counts = rollup
+                    .counts(block, slice(bytes, block.extent), &[TimeRange::ALL], |_| {
+                        true
+                    })
+                    .unwrap();
                 totals[block.grain as usize] += counts.weights().sum::<i64>() as usize;
             }
         }

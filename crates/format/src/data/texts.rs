@@ -9,7 +9,8 @@ use parquet::{basic::Encoding, errors::Result};
 use super::chunk_writer::ChunkWriter;
 use crate::rows::{Cell, Source};
 
-/// Whether texts repeat is judged by the first. Among 512 drawn from 10,000 distinct ones, about 13 repeat.
+/// Whether texts repeat is judged by the first. Among 512 drawn from 10,000 distinct ones, about 13
+/// repeat.
 const SAMPLE: usize = 512;
 const REPEATS_MIN: usize = 12;
 const RECENT_BITS: u32 = 9;
@@ -32,8 +33,8 @@ struct Dictionary {
     codes: Vec<u32>,
     known: HashTable<u32>,
     hasher: RandomState,
-    /// Rows that share a resource, or a value of their file's dictionary, share a cell. This finds its code without
-    /// looking at the text.
+    /// Rows that share a resource, or a value of their file's dictionary, share a cell. This finds
+    /// its code without looking at the text.
     recent: Vec<Recent>,
 }
 
@@ -47,11 +48,17 @@ struct Recent {
 impl Texts {
     /// For texts that seldom repeat.
     pub fn prose() -> Self {
-        Self { plain: Plain::with_capacity(0, 0), dictionary: None }
+        Self {
+            plain: Plain::with_capacity(0, 0),
+            dictionary: None,
+        }
     }
 
     pub fn labels() -> Self {
-        Self { dictionary: Some(Dictionary::default()), ..Self::prose() }
+        Self {
+            dictionary: Some(Dictionary::default()),
+            ..Self::prose()
+        }
     }
 
     /// Makes room for as much as `earlier` holds, which saves growing step by step.
@@ -65,11 +72,17 @@ impl Texts {
     }
 
     pub fn len(&self) -> usize {
-        self.dictionary.as_ref().map_or(self.plain.len(), |dictionary| dictionary.codes.len())
+        self.dictionary
+            .as_ref()
+            .map_or(self.plain.len(), |dictionary| dictionary.codes.len())
     }
 
     pub fn get(&self, position: usize) -> &[u8] {
-        self.plain.get(self.dictionary.as_ref().map_or(position, |dictionary| dictionary.codes[position] as usize))
+        self.plain.get(
+            self.dictionary
+                .as_ref()
+                .map_or(position, |dictionary| dictionary.codes[position] as usize),
+        )
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
@@ -83,7 +96,9 @@ impl Texts {
 
     #[inline(always)]
     pub fn push(&mut self, source: &Source, cell: Cell) {
-        let Some(dictionary) = &mut self.dictionary else { return self.plain.push(source.table().bytes(cell)) };
+        let Some(dictionary) = &mut self.dictionary else {
+            return self.plain.push(source.table().bytes(cell));
+        };
         let slot = cell.slot(source.serial, RECENT_BITS);
         let code = match dictionary.recent.get(slot) {
             Some(recent) if recent.cell == cell && recent.source == source.serial => recent.code,
@@ -99,17 +114,25 @@ impl Texts {
     fn drop_useless_dictionary(&mut self) {
         let (distinct, repeats) = (self.plain.len(), self.len() - self.plain.len());
         if self.dictionary.is_some() && (repeats < REPEATS_MIN.min(distinct) || distinct == 0) {
-            let mut plain = Plain::with_capacity(self.plain.starts.capacity(), self.plain.bytes.capacity());
+            let mut plain =
+                Plain::with_capacity(self.plain.starts.capacity(), self.plain.bytes.capacity());
             self.iter().for_each(|text| plain.push(text));
-            *self = Self { plain, dictionary: None };
+            *self = Self {
+                plain,
+                dictionary: None,
+            };
         }
     }
 
     pub fn write(&mut self, chunk: &mut ChunkWriter) -> Result<()> {
         self.drop_useless_dictionary();
         match &self.dictionary {
-            Some(dictionary) => chunk.write_coded(&self.plain.bytes, self.plain.len(), &dictionary.codes),
-            None => chunk.write(Encoding::PLAIN, |texts, page| page.extend_from_slice(self.plain.encoded(texts))),
+            Some(dictionary) => {
+                chunk.write_coded(&self.plain.bytes, self.plain.len(), &dictionary.codes)
+            }
+            None => chunk.write(Encoding::PLAIN, |texts, page| {
+                page.extend_from_slice(self.plain.encoded(texts))
+            }),
         }
     }
 }
@@ -127,7 +150,11 @@ impl Dictionary {
                 *new.insert(distinct.len() as u32 - 1).get()
             }
         };
-        let recent = Recent { source: source.serial, cell, code };
+        let recent = Recent {
+            source: source.serial,
+            cell,
+            code,
+        };
         if self.recent.is_empty() {
             self.recent = vec![recent; 1 << RECENT_BITS];
         }
@@ -140,7 +167,10 @@ impl Plain {
     fn with_capacity(texts: usize, bytes: usize) -> Self {
         let mut starts = Vec::with_capacity(texts + 1);
         starts.push(0);
-        Self { bytes: Vec::with_capacity(bytes), starts }
+        Self {
+            bytes: Vec::with_capacity(bytes),
+            starts,
+        }
     }
 
     fn len(&self) -> usize {
@@ -148,7 +178,8 @@ impl Plain {
     }
 
     fn push(&mut self, text: &[u8]) {
-        self.bytes.extend_from_slice(&(text.len() as u32).to_le_bytes());
+        self.bytes
+            .extend_from_slice(&(text.len() as u32).to_le_bytes());
         self.bytes.extend_from_slice(text);
         self.starts.push(self.bytes.len() as u32);
     }

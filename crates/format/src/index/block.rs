@@ -11,7 +11,8 @@ struct Block {
     /// For each distinct key: how far it is from the one before, and how many postings it has.
     key_steps: Packed,
     counts: Packed,
-    /// For each posting. Those of one key are mostly in the same second, so all but its first are relative.
+    /// For each posting. Those of one key are mostly in the same second, so all but its first are
+    /// relative.
     services: Packed,
     starts: Packed,
     start_steps: Packed,
@@ -26,12 +27,20 @@ pub(super) fn encode(postings: &[Posting]) -> Vec<u8> {
         (step << 1 ^ step >> 63) as u64
     };
     let block = Block {
-        key_steps: Packed::new(by_key().zip(keys).map(|(same, before)| same[0].key.0 - before.0)),
+        key_steps: Packed::new(
+            by_key()
+                .zip(keys)
+                .map(|(same, before)| same[0].key.0 - before.0),
+        ),
         counts: Packed::new(by_key().map(|same| same.len() as u64)),
         services: Packed::new(postings.iter().map(|posting| posting.service.into())),
         starts: Packed::new(by_key().map(|same| same[0].first.into())),
         start_steps: Packed::new(by_key().flat_map(|same| same.windows(2)).map(start_step)),
-        lengths: Packed::new(postings.iter().map(|posting| (posting.last - posting.first).into())),
+        lengths: Packed::new(
+            postings
+                .iter()
+                .map(|posting| (posting.last - posting.first).into()),
+        ),
     };
     postcard::to_stdvec(&block).expect("a block is plain data")
 }
@@ -47,7 +56,10 @@ pub(super) fn decode(
     let mut keys = block.key_steps.unpack()?;
     let mut key = first_key.0;
     for step in &mut keys {
-        key = key.checked_add(*step).filter(|key| key >> Key::BITS == 0).ok_or(Damage::new("a key is out of range"))?;
+        key = key
+            .checked_add(*step)
+            .filter(|key| key >> Key::BITS == 0)
+            .ok_or(Damage::new("a key is out of range"))?;
         *step = key;
     }
     // Nearly every look-up ends here.
@@ -60,7 +72,11 @@ pub(super) fn decode(
         counts.len() == keys.len() && starts.len() == keys.len(),
         "an index block's fields differ in length",
     )?;
-    let mut rest = block.services.unpack()?.into_iter().zip(block.lengths.unpack()?);
+    let mut rest = block
+        .services
+        .unpack()?
+        .into_iter()
+        .zip(block.lengths.unpack()?);
     let mut start_steps = block.start_steps.unpack()?.into_iter();
     let mut postings = Vec::new();
     let short = || Damage::new("an index block is short");
@@ -72,9 +88,17 @@ pub(super) fn decode(
             }
             let (service, length) = rest.next().ok_or_else(short)?;
             let last = first.saturating_add(length);
-            Damage::check(service < service_count as u64 && last < (DAY / SECOND) as u64, "a posting is absurd")?;
+            Damage::check(
+                service < service_count as u64 && last < (DAY / SECOND) as u64,
+                "a posting is absurd",
+            )?;
             if is_wanted(key) {
-                postings.push(Posting { key, service: service as u32, first: first as u32, last: last as u32 });
+                postings.push(Posting {
+                    key,
+                    service: service as u32,
+                    first: first as u32,
+                    last: last as u32,
+                });
             }
         }
     }

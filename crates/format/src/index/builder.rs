@@ -31,11 +31,12 @@ struct Postings {
     latest: AHashMap<Key, u32>,
 }
 
-/// A larger map would miss the processor's cache, and what it forgets is joined by the final sort anyway.
+/// A larger map would miss the processor's cache, and what it forgets is joined by the final sort
+/// anyway.
 const LATEST_MAX: usize = 14_000;
 
-/// Some of the cells whose keys have been posted. Rows that share a resource or a label share its cell, which need be
-/// read only once for each service and second.
+/// Some of the cells whose keys have been posted. Rows that share a resource or a label share its
+/// cell, which need be read only once for each service and second.
 struct Seen(Vec<Option<Sight>>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,8 +99,15 @@ impl IndexBuilder {
         let table = source.table();
         let here = Posting::at(Key(0), service, table.time_at(row));
         let mut add = |key| self.postings.add(Posting { key, ..here });
-        let mut is_new =
-            |cell, role| self.seen.is_new(Sight { cell, source: source.serial, service, second: here.first, role });
+        let mut is_new = |cell, role| {
+            self.seen.is_new(Sight {
+                cell,
+                source: source.serial,
+                service,
+                second: here.first,
+                role,
+            })
+        };
         if let Some(trace) = TraceId::from_bytes(&table.id(Fixed::TraceId, row).to_le_bytes()) {
             add(Key::of_trace(trace));
         }
@@ -114,7 +122,10 @@ impl IndexBuilder {
             let pairs = table.attribute_map(attribute_map);
             for &Pair { key, value } in pairs.of_row(row) {
                 if is_new(pairs.keys[key as usize], Role::Name(attribute_map)) {
-                    add(Key::of_name(attribute_map, table.str(pairs.keys[key as usize])));
+                    add(Key::of_name(
+                        attribute_map,
+                        table.str(pairs.keys[key as usize]),
+                    ));
                 }
                 match attribute_map {
                     _ if !is_new(value, Role::Value(attribute_map)) => {}
@@ -130,7 +141,9 @@ impl IndexBuilder {
         let mut postings = self.postings.all;
         // By key and then within each, which is quicker than comparing whole postings throughout.
         postings.sort_unstable_by_key(|posting| posting.key);
-        postings.chunk_by_mut(|a, b| a.key == b.key).for_each(<[_]>::sort_unstable);
+        postings
+            .chunk_by_mut(|a, b| a.key == b.key)
+            .for_each(<[_]>::sort_unstable);
         normalise(&mut postings, Part::WHOLE);
         let mut writer = IndexWriter::new(signal, Part::WHOLE);
         writer.append(&postings);

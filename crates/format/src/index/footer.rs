@@ -23,7 +23,10 @@ pub(super) struct Contents {
 
 impl Contents {
     fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.blocks.iter().map(|block| block.1).chain(self.trace_filter)
+        self.blocks
+            .iter()
+            .map(|block| block.1)
+            .chain(self.trace_filter)
     }
 }
 
@@ -39,8 +42,10 @@ impl IndexFooter {
     /// `bytes` are those at `entry.footer`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
         let contents: Contents = sealed::open(entry, bytes)?;
-        let is_sound = contents.blocks.is_sorted_by(|a, b| a.0 < b.0) && entry.holds(contents.extents());
-        Damage::check(is_sound, "its blocks are out of place").map_err(|damage| damage.of(&entry.object))?;
+        let is_sound =
+            contents.blocks.is_sorted_by(|a, b| a.0 < b.0) && entry.holds(contents.extents());
+        Damage::check(is_sound, "its blocks are out of place")
+            .map_err(|damage| damage.of(&entry.object))?;
         Ok(Self {
             object: entry.object.clone(),
             day_start: TimeRange::window(entry.times.hull().min, DAY).min,
@@ -59,7 +64,10 @@ impl IndexFooter {
 
     /// The block to read for `key`.
     pub fn block_of(&self, key: Key) -> Option<usize> {
-        self.contents.blocks.partition_point(|block| block.0 <= key.0).checked_sub(1)
+        self.contents
+            .blocks
+            .partition_point(|block| block.0 <= key.0)
+            .checked_sub(1)
     }
 
     pub fn extent(&self, block: usize) -> Extent {
@@ -71,7 +79,12 @@ impl IndexFooter {
     }
 
     /// `keys` must be in order.
-    pub fn find(&self, block: usize, bytes: &[u8], keys: &[Key]) -> Result<Vec<IndexHit<'_>>, FormatError> {
+    pub fn find(
+        &self,
+        block: usize,
+        bytes: &[u8],
+        keys: &[Key],
+    ) -> Result<Vec<IndexHit<'_>>, FormatError> {
         let postings = self.postings(block, bytes, |key| keys.binary_search(&key).is_ok())?;
         let hit = |posting: Posting| IndexHit {
             key: posting.key,
@@ -87,7 +100,12 @@ impl IndexFooter {
         bytes: &[u8],
         is_wanted: impl Fn(Key) -> bool,
     ) -> Result<Vec<Posting>, FormatError> {
-        block::decode(bytes, Key(self.contents.blocks[block].0), self.contents.services.len(), is_wanted)
-            .map_err(|damage| damage.of(&self.object))
+        block::decode(
+            bytes,
+            Key(self.contents.blocks[block].0),
+            self.contents.services.len(),
+            is_wanted,
+        )
+        .map_err(|damage| damage.of(&self.object))
     }
 }

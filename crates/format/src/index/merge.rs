@@ -12,29 +12,61 @@ use super::{
 };
 use crate::{EncodedFile, FormatError, Key, encoded::verified, names::Numbering};
 
-/// Each cut makes objects small enough to merge with their like again, and adds a few to those that a look-up reads.
+/// Each cut makes objects small enough to merge with their like again, and adds a few to those that
+/// a look-up reads.
 const PARTS_PER_CUT: u32 = 16;
 
 /// The inputs are of one signal, day and part. If `cut`, the output is divided into smaller parts.
-pub fn merge_indexes(inputs: &[(Arc<Entry>, Bytes)], cut: bool) -> Result<Vec<EncodedFile>, FormatError> {
-    let Some((first, _)) = inputs.first() else { return Ok(Vec::new()) };
+pub fn merge_indexes(
+    inputs: &[(Arc<Entry>, Bytes)],
+    cut: bool,
+) -> Result<Vec<EncodedFile>, FormatError> {
+    let Some((first, _)) = inputs.first() else {
+        return Ok(Vec::new());
+    };
     let mut services = Numbering::default();
     let mut cursors = Vec::new();
     for (entry, bytes) in inputs {
         let footer = IndexFooter::decode(entry, &verified(&entry.object, bytes, entry.footer)?)?;
-        let services = footer.contents.services.iter().map(|name| services.number(name)).collect();
-        cursors.push(Cursor { entry, bytes, footer, services, next_block: 0, unmerged: Vec::new() });
+        let services = footer
+            .contents
+            .services
+            .iter()
+            .map(|name| services.number(name))
+            .collect();
+        cursors.push(Cursor {
+            entry,
+            bytes,
+            footer,
+            services,
+            next_block: 0,
+            unmerged: Vec::new(),
+        });
     }
-    let parts: Vec<Part> = first.part.divide(if cut { PARTS_PER_CUT } else { 1 }).collect();
-    let mut writers: Vec<_> = parts.into_iter().map(|part| IndexWriter::new(first.signal, part)).collect();
+    let parts: Vec<Part> = first
+        .part
+        .divide(if cut { PARTS_PER_CUT } else { 1 })
+        .collect();
+    let mut writers: Vec<_> = parts
+        .into_iter()
+        .map(|part| IndexWriter::new(first.signal, part))
+        .collect();
 
     let mut ready = Vec::new();
     loop {
         cursors.iter_mut().try_for_each(Cursor::fill)?;
         // Every posting up to the earliest end of a block has been read.
-        let Some(bound) = cursors.iter().filter_map(|cursor| Some(cursor.unmerged.last()?.key)).min() else { break };
+        let Some(bound) = cursors
+            .iter()
+            .filter_map(|cursor| Some(cursor.unmerged.last()?.key))
+            .min()
+        else {
+            break;
+        };
         ready.clear();
-        cursors.iter_mut().for_each(|cursor| cursor.take_until(bound, &mut ready));
+        cursors
+            .iter_mut()
+            .for_each(|cursor| cursor.take_until(bound, &mut ready));
         normalise(&mut ready, first.part);
         for writer in &mut writers {
             let start = ready.partition_point(|posting| posting.key.position() < writer.part.min);
@@ -42,8 +74,16 @@ pub fn merge_indexes(inputs: &[(Arc<Entry>, Bytes)], cut: bool) -> Result<Vec<En
             writer.append(&ready[start..end]);
         }
     }
-    let times = TimeRanges::covering(inputs.iter().flat_map(|(entry, _)| entry.times.ranges()).copied());
-    Ok(writers.into_iter().filter_map(|writer| writer.finish(&services.names, &times)).collect())
+    let times = TimeRanges::covering(
+        inputs
+            .iter()
+            .flat_map(|(entry, _)| entry.times.ranges())
+            .copied(),
+    );
+    Ok(writers
+        .into_iter()
+        .filter_map(|writer| writer.finish(&services.names, &times))
+        .collect())
 }
 
 struct Cursor<'a> {
@@ -59,7 +99,11 @@ struct Cursor<'a> {
 impl Cursor<'_> {
     fn fill(&mut self) -> Result<(), FormatError> {
         while self.unmerged.is_empty() && self.next_block < self.footer.contents.blocks.len() {
-            let bytes = verified(&self.entry.object, self.bytes, self.footer.extent(self.next_block))?;
+            let bytes = verified(
+                &self.entry.object,
+                self.bytes,
+                self.footer.extent(self.next_block),
+            )?;
             self.unmerged = self.footer.postings(self.next_block, &bytes, |_| true)?;
             self.next_block += 1;
         }
@@ -67,8 +111,13 @@ impl Cursor<'_> {
     }
 
     fn take_until(&mut self, bound: Key, ready: &mut Vec<Posting>) {
-        let count = self.unmerged.partition_point(|posting| posting.key <= bound);
-        let renumber = |posting: Posting| Posting { service: self.services[posting.service as usize], ..posting };
+        let count = self
+            .unmerged
+            .partition_point(|posting| posting.key <= bound);
+        let renumber = |posting: Posting| Posting {
+            service: self.services[posting.service as usize],
+            ..posting
+        };
         ready.extend(self.unmerged.drain(..count).map(renumber));
     }
 }

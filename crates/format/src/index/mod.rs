@@ -1,10 +1,11 @@
 //! The id index: for each [`Key`](crate::Key), the services and seconds in which it occurs.
 //!
-//! It names no file, so it outlives their merges. An index object is for rows of one UTC day, sorted by key and cut
-//! into blocks, so a look-up is one small read in each object however many rows that covers. A large one is cut by
-//! key into parts.
+//! It names no file, so it outlives their merges. An index object is for rows of one UTC day,
+//! sorted by key and cut into blocks, so a look-up is one small read in each object however many
+//! rows that covers. A large one is cut by key into parts.
 //!
-//! Invariant: every key of every row that an object was built from has a posting that holds the row's service and time.
+//! Invariant: every key of every row that an object was built from has a posting that holds the
+//! row's service and time.
 
 mod block;
 mod builder;

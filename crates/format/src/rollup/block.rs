@@ -58,23 +58,31 @@ struct Heads {
 }
 
 /// `cells` are in order of series, then time.
-pub(super) fn encode(cells: &[Cell], series: &[Series], names: &Names, grain: Grain, start: Nanos) -> Vec<u8> {
+pub(super) fn encode(
+    cells: &[Cell],
+    series: &[Series],
+    names: &Names,
+    grain: Grain,
+    start: Nanos,
+) -> Vec<u8> {
     let mut heads = Heads::default();
     let mut steps = Vec::with_capacity(cells.len());
     for of_series in cells.chunk_by(|a, b| a.series == b.series) {
         let series = series[of_series[0].series as usize];
         let (services, span_names) = (heads.services.len(), heads.names.len());
-        heads.is_next_service.push(heads.services.push(names.get(series.service)) as usize == services);
-        heads.is_next_name.push(heads.names.push(names.get(series.name)) as usize == span_names);
+        heads
+            .is_next_service
+            .push(heads.services.push(names.get(series.service)) as usize == services);
+        heads
+            .is_next_name
+            .push(heads.names.push(names.get(series.name)) as usize == span_names);
         heads.kinds.push(series.kind);
         heads.severities.push(series.severity);
         heads.cells.push(of_series.len() as u32);
         let mut before = start;
-        steps.extend(
-            of_series
-                .iter()
-                .map(|cell| ((cell.time - std::mem::replace(&mut before, cell.time)) / grain.length()) as u64),
-        );
+        steps.extend(of_series.iter().map(|cell| {
+            ((cell.time - std::mem::replace(&mut before, cell.time)) / grain.length()) as u64
+        }));
     }
     let block = Block {
         heads: sealed::compress(&heads).into(),
@@ -94,7 +102,13 @@ pub struct Counts {
 
 impl Counts {
     /// The columns that rollups have, besides the time.
-    pub const DIMENSIONS: [Fixed; 5] = [Fixed::Service, Fixed::Level, Fixed::Name, Fixed::Kind, Fixed::Status];
+    pub const DIMENSIONS: [Fixed; 5] = [
+        Fixed::Service,
+        Fixed::Level,
+        Fixed::Name,
+        Fixed::Kind,
+        Fixed::Status,
+    ];
 
     /// Keeps the cells whose periods start in `times`, of the services that `is_wanted`.
     pub(super) fn decode(
@@ -108,9 +122,14 @@ impl Counts {
         let heads: Heads = sealed::decompress(&block.heads, 0)?;
         let (steps, counts) = (block.steps.unpack()?, block.counts.unpack()?);
         let total: u64 = heads.cells.iter().map(|&cells| u64::from(cells)).sum();
-        let lengths =
-            [heads.is_next_service.len(), heads.is_next_name.len(), heads.kinds.len(), heads.severities.len()];
-        let is_sound = lengths == [heads.cells.len(); 4] && [steps.len(), counts.len()] == [total as usize; 2];
+        let lengths = [
+            heads.is_next_service.len(),
+            heads.is_next_name.len(),
+            heads.kinds.len(),
+            heads.severities.len(),
+        ];
+        let is_sound =
+            lengths == [heads.cells.len(); 4] && [steps.len(), counts.len()] == [total as usize; 2];
         Damage::check(is_sound, "a rollup block's fields differ in length")?;
 
         let (mut series, mut cells) = (Vec::new(), Vec::new());
@@ -118,7 +137,8 @@ impl Counts {
         for (position, &length) in heads.cells.iter().enumerate() {
             service = service.wrapping_add(heads.is_next_service[position].into());
             name = name.wrapping_add(heads.is_next_name[position].into());
-            let is_named = (service as usize) < heads.services.len() && (name as usize) < heads.names.len();
+            let is_named =
+                (service as usize) < heads.services.len() && (name as usize) < heads.names.len();
             Damage::check(is_named, "a rollup's series has no name")?;
             let range = end..end + length as usize;
             end = range.end;
@@ -129,7 +149,11 @@ impl Counts {
             for (&step, &count) in steps[range.clone()].iter().zip(&counts[range]) {
                 time = time.wrapping_add((step as Nanos).wrapping_mul(grain.length()));
                 if times.iter().any(|range| range.contains(time)) {
-                    cells.push(Cell { series: series.len() as u32, time, count });
+                    cells.push(Cell {
+                        series: series.len() as u32,
+                        time,
+                        count,
+                    });
                 }
             }
             if cells.len() > before {
@@ -141,14 +165,21 @@ impl Counts {
                 });
             }
         }
-        Ok(Self { services: heads.services, names: heads.names, series, cells })
+        Ok(Self {
+            services: heads.services,
+            names: heads.names,
+            series,
+            cells,
+        })
     }
 
     /// Leaves one cell for each series, whose time means nothing.
     pub fn add_up_over_time(&mut self) {
         self.cells.dedup_by(|next, last| {
             let is_same = next.series == last.series;
-            last.count = last.count.wrapping_add(if is_same { next.count } else { 0 });
+            last.count = last
+                .count
+                .wrapping_add(if is_same { next.count } else { 0 });
             is_same
         });
     }
@@ -169,7 +200,8 @@ impl Counts {
     /// `Time` or one of [`Self::DIMENSIONS`], in the form in which a data file gives it.
     pub fn column(&self, column: Fixed) -> ArrayRef {
         if column == Fixed::Time {
-            let times = TimestampNanosecondArray::from_iter_values(self.cells.iter().map(|cell| cell.time));
+            let times =
+                TimestampNanosecondArray::from_iter_values(self.cells.iter().map(|cell| cell.time));
             return Arc::new(times.with_timezone("UTC"));
         }
         let value = |series: &Series| match column {
@@ -179,8 +211,13 @@ impl Counts {
             _ => series.severity.name(),
         };
         let values: StringArray = self.series.iter().map(value).collect();
-        // NULL must be in the keys: Arrow's cast to views takes a NULL among the values for empty text.
-        let key = |cell: &Cell| values.is_valid(cell.series as usize).then_some(cell.series as i32);
+        // NULL must be in the keys: Arrow's cast to views takes a NULL among the values for empty
+        // text.
+        let key = |cell: &Cell| {
+            values
+                .is_valid(cell.series as usize)
+                .then_some(cell.series as i32)
+        };
         let keys: Int32Array = self.cells.iter().map(key).collect();
         Arc::new(DictionaryArray::<Int32Type>::new(keys, Arc::new(values)))
     }

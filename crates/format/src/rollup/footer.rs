@@ -28,8 +28,12 @@ impl RollupFooter {
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
         let blocks: Vec<RollupBlock> = sealed::open(entry, bytes)?;
         let is_sound = entry.holds(blocks.iter().map(|block| block.extent));
-        Damage::check(is_sound, "a block lies beyond its end").map_err(|damage| damage.of(&entry.object))?;
-        Ok(Self { object: entry.object.clone(), blocks })
+        Damage::check(is_sound, "a block lies beyond its end")
+            .map_err(|damage| damage.of(&entry.object))?;
+        Ok(Self {
+            object: entry.object.clone(),
+            blocks,
+        })
     }
 
     pub fn blocks(&self) -> &[RollupBlock] {
@@ -48,6 +52,7 @@ impl RollupFooter {
         times: &[TimeRange],
         is_wanted: impl Fn(&str) -> bool,
     ) -> Result<Counts, FormatError> {
-        Counts::decode(bytes, block.grain, block.times.min, times, is_wanted).map_err(|damage| damage.of(&self.object))
+        Counts::decode(bytes, block.grain, block.times.min, times, is_wanted)
+            .map_err(|damage| damage.of(&self.object))
     }
 }

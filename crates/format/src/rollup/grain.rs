@@ -22,28 +22,59 @@ impl Grain {
 
     /// The part of an object that holds this grain alone.
     pub fn part(self) -> Part {
-        Part { min: self as u32, max: self as u32 }
+        Part {
+            min: self as u32,
+            max: self as u32,
+        }
     }
 
     /// The whole periods within `times`.
     pub fn within(self, times: TimeRange) -> TimeRange {
-        let (first, last) = (TimeRange::window(times.min, self.length()), TimeRange::window(times.max, self.length()));
+        let (first, last) = (
+            TimeRange::window(times.min, self.length()),
+            TimeRange::window(times.max, self.length()),
+        );
         TimeRange {
-            min: if first.min == times.min { first.min } else { first.max.saturating_add(1) },
-            max: if last.max == times.max { last.max } else { last.min.saturating_sub(1) },
+            min: if first.min == times.min {
+                first.min
+            } else {
+                first.max.saturating_add(1)
+            },
+            max: if last.max == times.max {
+                last.max
+            } else {
+                last.min.saturating_sub(1)
+            },
         }
     }
 
-    /// Disjoint ranges that together make up `finest.within(times)`, each as coarse as it can be, up to `self`.
+    /// Disjoint ranges that together make up `finest.within(times)`, each as coarse as it can be,
+    /// up to `self`.
     ///
     /// A range that `is_thin` is left to the finest grain, which saves reading those between.
-    pub fn tile(self, finest: Grain, times: TimeRange, is_thin: impl Fn(TimeRange) -> bool) -> Vec<(Grain, TimeRange)> {
+    pub fn tile(
+        self,
+        finest: Grain,
+        times: TimeRange,
+        is_thin: impl Fn(TimeRange) -> bool,
+    ) -> Vec<(Grain, TimeRange)> {
         let mut tiles = Vec::new();
         let mut rest = vec![times];
-        for grain in Self::ALL.into_iter().rev().filter(|grain| (finest..=self).contains(grain)) {
-            for range in std::mem::take(&mut rest).into_iter().filter(|range| !range.is_empty()) {
+        for grain in Self::ALL
+            .into_iter()
+            .rev()
+            .filter(|grain| (finest..=self).contains(grain))
+        {
+            for range in std::mem::take(&mut rest)
+                .into_iter()
+                .filter(|range| !range.is_empty())
+            {
                 let is_skipped = grain != self && grain != finest && is_thin(range);
-                let whole = if is_skipped { TimeRange::EMPTY } else { grain.within(range) };
+                let whole = if is_skipped {
+                    TimeRange::EMPTY
+                } else {
+                    grain.within(range)
+                };
                 tiles.extend((!whole.is_empty()).then_some((grain, whole)));
                 rest.extend(range.without(whole));
             }

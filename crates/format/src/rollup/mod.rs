@@ -1,8 +1,9 @@
-//! Rollups: how many rows there are in each hour, minute and second, by service and severity, and for spans by name and
-//! kind too. Errors are also counted at their exact times, so a count of errors needs no data file at any bounds.
+//! Rollups: how many rows there are in each hour, minute and second, by service and severity, and
+//! for spans by name and kind too. Errors are also counted at their exact times, so a count of
+//! errors needs no data file at any bounds.
 //!
-//! A rollup object is for rows of one UTC day. A large one is cut into one part for each [`Grain`], so that the hours
-//! of a busy day can go on merging after its seconds have filled many objects.
+//! A rollup object is for rows of one UTC day. A large one is cut into one part for each [`Grain`],
+//! so that the hours of a busy day can go on merging after its seconds have filled many objects.
 //!
 //! Invariant: at each grain, an object counts every row that it was built from exactly once.
 

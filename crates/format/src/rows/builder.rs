@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use ahash::{AHashMap, RandomState};
-use stratum_model::{Attributes, Level, Log, Origin, Signal, Span, UNKNOWN_SERVICE, Value, attribute};
+use stratum_model::{
+    Attributes, Level, Log, Origin, Signal, Span, UNKNOWN_SERVICE, Value, attribute,
+};
 
 use super::{Cell, Pair, Rows, Table, Values, details, id_to_number};
 use crate::{
@@ -11,7 +13,8 @@ use crate::{
     column::{HOST_KEY, SERVICE_KEY},
 };
 
-/// Footers and indexes list the services. A longer name is whole only in `resource['service.name']`.
+/// Footers and indexes list the services. A longer name is whole only in
+/// `resource['service.name']`.
 const SERVICE_BYTES_MAX: usize = 255;
 
 pub struct RowsBuilder {
@@ -56,7 +59,12 @@ impl RowsBuilder {
 
     pub fn memory_bytes(&self) -> usize {
         const BYTES_PER_KEY: usize = 64;
-        self.table.memory_bytes() + self.key_numbers.iter().map(|keys| keys.len() * BYTES_PER_KEY).sum::<usize>()
+        self.table.memory_bytes()
+            + self
+                .key_numbers
+                .iter()
+                .map(|keys| keys.len() * BYTES_PER_KEY)
+                .sum::<usize>()
     }
 
     pub fn finish(mut self) -> Rows {
@@ -67,9 +75,13 @@ impl RowsBuilder {
     /// Applies to the records pushed from now on.
     pub fn set_origin(&mut self, origin: &Origin) {
         self.signature.clear();
-        let start = self.store_attributes(AttributeMap::Resource, &origin.resource).start;
+        let start = self
+            .store_attributes(AttributeMap::Resource, &origin.resource)
+            .start;
 
-        let host_number = self.key_numbers[AttributeMap::Resource as usize].get(HOST_KEY).copied();
+        let host_number = self.key_numbers[AttributeMap::Resource as usize]
+            .get(HOST_KEY)
+            .copied();
         let pairs = &mut self.table.attribute_maps[AttributeMap::Resource as usize].pairs;
         let host = (start as usize..pairs.len()).find(|&at| Some(pairs[at].key) == host_number);
         let host = host.map(|at| pairs.remove(at).value);
@@ -79,32 +91,55 @@ impl RowsBuilder {
             None | Some(Value::Empty) => UNKNOWN_SERVICE,
             Some(name) => name.text(&mut self.scratch),
         };
-        let service = self.shared.store(&mut self.table, &service[..service.floor_char_boundary(SERVICE_BYTES_MAX)]);
+        let service = self.shared.store(
+            &mut self.table,
+            &service[..service.floor_char_boundary(SERVICE_BYTES_MAX)],
+        );
         details::write_origin(origin, &mut self.signature);
         self.origin_cells = [
             (Fixed::Service, service),
             (Fixed::Host, host.unwrap_or(Cell::NULL)),
-            (Fixed::Origin, self.shared.store(&mut self.table, &self.signature)),
-            (Fixed::ScopeName, self.store_unless_empty(&origin.scope_name)),
-            (Fixed::ScopeVersion, self.store_unless_empty(&origin.scope_version)),
+            (
+                Fixed::Origin,
+                self.shared.store(&mut self.table, &self.signature),
+            ),
+            (
+                Fixed::ScopeName,
+                self.store_unless_empty(&origin.scope_name),
+            ),
+            (
+                Fixed::ScopeVersion,
+                self.store_unless_empty(&origin.scope_version),
+            ),
         ];
     }
 
     pub fn push_log(&mut self, log: &Log) {
         self.start_row(log.time, &log.attributes, log.dropped_attributes, log.flags);
         self.push_value(Fixed::Body, &log.body);
-        self.push_label(Fixed::Level, Level::of(log.severity_number, &log.severity_text).map_or("", Level::name));
+        self.push_label(
+            Fixed::Level,
+            Level::of(log.severity_number, &log.severity_text).map_or("", Level::name),
+        );
         self.push_label(Fixed::SeverityText, &log.severity_text);
         self.push_label(Fixed::EventName, &log.event_name);
         self.push_unless_zero(Fixed::SeverityNumber, log.severity_number.into());
         self.push_integer(Fixed::ObservedTime, log.observed_time);
-        self.push_id(Fixed::TraceId, log.trace_id.as_ref().map_or(&[], |id| &id.0));
+        self.push_id(
+            Fixed::TraceId,
+            log.trace_id.as_ref().map_or(&[], |id| &id.0),
+        );
         self.push_id(Fixed::SpanId, log.span_id.as_ref().map_or(&[], |id| &id.0));
         self.end_row();
     }
 
     pub fn push_span(&mut self, span: &Span) {
-        self.start_row(span.start, &span.attributes, span.dropped_attributes, span.flags);
+        self.start_row(
+            span.start,
+            &span.attributes,
+            span.dropped_attributes,
+            span.flags,
+        );
         self.push_value(Fixed::Events, &details::events_to_value(&span.events));
         self.push_value(Fixed::Links, &details::links_to_value(&span.links));
         let name = self.shared.store(&mut self.table, &span.name);
@@ -118,22 +153,35 @@ impl RowsBuilder {
         self.push_unless_zero(Fixed::DroppedLinks, span.dropped_links.into());
         self.push_id(Fixed::TraceId, &span.trace_id.0);
         self.push_id(Fixed::SpanId, &span.span_id.0);
-        self.push_id(Fixed::ParentSpanId, span.parent_span_id.as_ref().map_or(&[], |id| &id.0));
+        self.push_id(
+            Fixed::ParentSpanId,
+            span.parent_span_id.as_ref().map_or(&[], |id| &id.0),
+        );
         self.end_row();
     }
 
-    fn start_row(&mut self, time: i64, attributes: &Attributes, dropped_attributes: u32, flags: u32) {
+    fn start_row(
+        &mut self,
+        time: i64,
+        attributes: &Attributes,
+        dropped_attributes: u32,
+        flags: u32,
+    ) {
         self.push_integer(Fixed::Time, Some(time));
         self.push_unless_zero(Fixed::DroppedAttributes, dropped_attributes.into());
         self.push_unless_zero(Fixed::Flags, flags.into());
         for (column, cell) in self.origin_cells {
             self.push_cell(column, cell);
         }
-        self.table.attribute_maps[AttributeMap::Resource as usize].rows.push(self.origin_pairs.clone());
+        self.table.attribute_maps[AttributeMap::Resource as usize]
+            .rows
+            .push(self.origin_pairs.clone());
 
         self.signature.clear();
         let pairs = self.store_attributes(AttributeMap::Attributes, attributes);
-        self.table.attribute_maps[AttributeMap::Attributes as usize].rows.push(pairs);
+        self.table.attribute_maps[AttributeMap::Attributes as usize]
+            .rows
+            .push(pairs);
     }
 
     fn end_row(&mut self) {
@@ -142,8 +190,13 @@ impl RowsBuilder {
         self.rows += 1;
     }
 
-    /// Adds the types to the signature in the order of the keys, which is the one order that a reader can know.
-    fn store_attributes(&mut self, attribute_map: AttributeMap, attributes: &Attributes) -> Range<u32> {
+    /// Adds the types to the signature in the order of the keys, which is the one order that a
+    /// reader can know.
+    fn store_attributes(
+        &mut self,
+        attribute_map: AttributeMap,
+        attributes: &Attributes,
+    ) -> Range<u32> {
         let start = self.table.attribute_map(attribute_map).pairs.len() as u32;
         let mut positions = std::mem::take(&mut self.positions);
         positions.clear();
@@ -155,8 +208,12 @@ impl RowsBuilder {
             let (key, value) = &attributes[position];
             value.write_signature(&mut self.signature);
             let key = self.key_number(attribute_map, key);
-            let value = self.shared.store(&mut self.table, value.text(&mut self.scratch));
-            self.table.attribute_maps[attribute_map as usize].pairs.push(Pair { key, value });
+            let value = self
+                .shared
+                .store(&mut self.table, value.text(&mut self.scratch));
+            self.table.attribute_maps[attribute_map as usize]
+                .pairs
+                .push(Pair { key, value });
         }
         self.positions = positions;
         start..self.table.attribute_map(attribute_map).pairs.len() as u32
@@ -170,18 +227,28 @@ impl RowsBuilder {
         let number = numbers.len() as u32;
         numbers.insert(key.into(), number);
         let cell = self.table.store(key);
-        self.table.attribute_maps[attribute_map as usize].keys.push(cell);
+        self.table.attribute_maps[attribute_map as usize]
+            .keys
+            .push(cell);
         number
     }
 
     fn push_value(&mut self, column: Fixed, value: &Value) {
         value.write_signature(&mut self.signature);
-        let cell = if *value == Value::Empty { Cell::NULL } else { self.table.store(value.text(&mut self.scratch)) };
+        let cell = if *value == Value::Empty {
+            Cell::NULL
+        } else {
+            self.table.store(value.text(&mut self.scratch))
+        };
         self.push_cell(column, cell);
     }
 
     fn store_unless_empty(&mut self, text: &str) -> Cell {
-        if text.is_empty() { Cell::NULL } else { self.shared.store(&mut self.table, text) }
+        if text.is_empty() {
+            Cell::NULL
+        } else {
+            self.shared.store(&mut self.table, text)
+        }
     }
 
     fn push_label(&mut self, column: Fixed, text: &str) {
@@ -194,17 +261,23 @@ impl RowsBuilder {
     }
 
     fn push_cell(&mut self, column: Fixed, cell: Cell) {
-        let Values::Texts(cells) = &mut self.table.fixed[column as usize] else { wrong_signal(column) };
+        let Values::Texts(cells) = &mut self.table.fixed[column as usize] else {
+            wrong_signal(column)
+        };
         put(cells, self.rows, cell, Cell::NULL);
     }
 
     fn push_integer(&mut self, column: Fixed, integer: Option<i64>) {
-        let Values::Integers(integers) = &mut self.table.fixed[column as usize] else { wrong_signal(column) };
+        let Values::Integers(integers) = &mut self.table.fixed[column as usize] else {
+            wrong_signal(column)
+        };
         put(integers, self.rows, integer, None);
     }
 
     fn push_id(&mut self, column: Fixed, id: &[u8]) {
-        let Values::Ids(ids) = &mut self.table.fixed[column as usize] else { wrong_signal(column) };
+        let Values::Ids(ids) = &mut self.table.fixed[column as usize] else {
+            wrong_signal(column)
+        };
         put(ids, self.rows, id_to_number(id), 0);
     }
 }
@@ -219,8 +292,8 @@ fn put<T: Copy + PartialEq>(column: &mut Vec<T>, row: usize, value: T, null: T) 
     }
 }
 
-/// Gives a text that came lately the same cell again. Whoever writes the rows then knows it without reading it, by which
-/// time it has left the processor's cache.
+/// Gives a text that came lately the same cell again. Whoever writes the rows then knows it without
+/// reading it, by which time it has left the processor's cache.
 struct SharedCells {
     hasher: RandomState,
     recent: Box<[Cell; 1024]>,
@@ -231,15 +304,22 @@ impl SharedCells {
     const BYTES_MAX: usize = 64;
 
     fn new() -> Self {
-        Self { hasher: RandomState::new(), recent: Box::new([Cell::NULL; _]) }
+        Self {
+            hasher: RandomState::new(),
+            recent: Box::new([Cell::NULL; _]),
+        }
     }
 
     fn store(&mut self, table: &mut Table, text: &str) -> Cell {
         if text.len() > Self::BYTES_MAX {
             return table.store(text);
         }
-        let cell = &mut self.recent[self.hasher.hash_one(text.as_bytes()) as usize % self.recent.len()];
-        if *cell == Cell::NULL || cell.length as usize != text.len() || table.bytes(*cell) != text.as_bytes() {
+        let cell =
+            &mut self.recent[self.hasher.hash_one(text.as_bytes()) as usize % self.recent.len()];
+        if *cell == Cell::NULL
+            || cell.length as usize != text.len()
+            || table.bytes(*cell) != text.as_bytes()
+        {
             *cell = table.store(text);
         }
         *cell

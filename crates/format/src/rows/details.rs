@@ -1,6 +1,8 @@
-//! The parts of a record that have no columns of their own, as values, so that they are stored as attributes are.
+//! The parts of a record that have no columns of their own, as values, so that they are stored as
+//! attributes are.
 //!
-//! Events and links become JSON that reads well in SQL. Fields that hold their default are left out.
+//! Events and links become JSON that reads well in SQL. Fields that hold their default are left
+//! out.
 
 use std::borrow::Cow;
 
@@ -40,19 +42,35 @@ impl<'a> Fields<'a> {
     }
 
     fn of(value: Value<'a>) -> Self {
-        if let Value::Map(fields) = value { Self(fields) } else { Self::default() }
+        if let Value::Map(fields) = value {
+            Self(fields)
+        } else {
+            Self::default()
+        }
     }
 
     fn take(&mut self, name: &str) -> Value<'a> {
-        self.0.iter_mut().find(|(key, _)| key == name).map(|(_, value)| std::mem::take(value)).unwrap_or_default()
+        self.0
+            .iter_mut()
+            .find(|(key, _)| key == name)
+            .map(|(_, value)| std::mem::take(value))
+            .unwrap_or_default()
     }
 
     fn text(&mut self, name: &str) -> Cow<'a, str> {
-        if let Value::Text(text) = self.take(name) { text } else { Cow::default() }
+        if let Value::Text(text) = self.take(name) {
+            text
+        } else {
+            Cow::default()
+        }
     }
 
     fn integer(&mut self, name: &str) -> i64 {
-        if let Value::Int(integer) = self.take(name) { integer } else { 0 }
+        if let Value::Int(integer) = self.take(name) {
+            integer
+        } else {
+            0
+        }
     }
 
     fn hex(&mut self, name: &str) -> Cow<'a, [u8]> {
@@ -65,11 +83,19 @@ impl<'a> Fields<'a> {
 }
 
 fn list<'a, T>(items: &'a [T], to_value: impl Fn(&'a T) -> Value<'a>) -> Value<'a> {
-    if items.is_empty() { Value::Empty } else { Value::Array(items.iter().map(to_value).collect()) }
+    if items.is_empty() {
+        Value::Empty
+    } else {
+        Value::Array(items.iter().map(to_value).collect())
+    }
 }
 
 fn items<'a, T>(list: Value<'a>, from_value: impl Fn(Value<'a>) -> T) -> Vec<T> {
-    if let Value::Array(items) = list { items.into_iter().map(from_value).collect() } else { Vec::new() }
+    if let Value::Array(items) = list {
+        items.into_iter().map(from_value).collect()
+    } else {
+        Vec::new()
+    }
 }
 
 pub(super) fn events_to_value<'a>(events: &'a [Event]) -> Value<'a> {
@@ -122,21 +148,31 @@ pub(super) fn links_from_value(value: Value) -> Vec<Link> {
     })
 }
 
-/// Appends what of `origin` has no column to the resource's signature: a signature, then the text that it describes.
+/// Appends what of `origin` has no column to the resource's signature: a signature, then the text
+/// that it describes.
 pub(super) fn write_origin(origin: &Origin, out: &mut String) {
     let entity_refs = list(&origin.entity_refs, |entity| {
         Fields::default()
             .with_text("schema_url", &entity.schema_url)
             .with_text("type", &entity.kind)
             .with("id_keys", list(&entity.id_keys, |key| key.as_str().into()))
-            .with("description_keys", list(&entity.description_keys, |key| key.as_str().into()))
+            .with(
+                "description_keys",
+                list(&entity.description_keys, |key| key.as_str().into()),
+            )
             .into_value()
     });
     let rest = Fields::default()
-        .with_count("resource_dropped_attributes", origin.resource_dropped_attributes)
+        .with_count(
+            "resource_dropped_attributes",
+            origin.resource_dropped_attributes,
+        )
         .with_text("resource_schema_url", &origin.resource_schema_url)
         .with("entity_refs", entity_refs)
-        .with("scope_attributes", Value::Map(origin.scope_attributes.clone()))
+        .with(
+            "scope_attributes",
+            Value::Map(origin.scope_attributes.clone()),
+        )
         .with_count("scope_dropped_attributes", origin.scope_dropped_attributes)
         .with_text("scope_schema_url", &origin.scope_schema_url);
     if !rest.0.is_empty() {
@@ -147,7 +183,8 @@ pub(super) fn write_origin(origin: &Origin, out: &mut String) {
     }
 }
 
-/// The inverse of `write_origin`. The caller fills in the resource and the scope's name and version.
+/// The inverse of `write_origin`. The caller fills in the resource and the scope's name and
+/// version.
 pub(super) fn read_origin(written: &str) -> Option<Origin<'static>> {
     let Some((mut signature, text)) = written.split_once(' ') else {
         return Some(Origin::default());

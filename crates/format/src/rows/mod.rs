@@ -1,4 +1,5 @@
-//! Rows in memory, column by column: what a request becomes, and what a row group is read into for a merge.
+//! Rows in memory, column by column: what a request becomes, and what a row group is read into for
+//! a merge.
 
 mod builder;
 mod details;

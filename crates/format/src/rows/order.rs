@@ -17,7 +17,11 @@ pub(crate) struct SortKey<'a> {
 
 impl<'a> SortKey<'a> {
     pub fn of(table: &'a Table, row: usize) -> Self {
-        Self { service: table.service_at(row), is_error: table.severity_at(row).is_error(), time: table.time_at(row) }
+        Self {
+            service: table.service_at(row),
+            is_error: table.severity_at(row).is_error(),
+            time: table.time_at(row),
+        }
     }
 }
 
@@ -29,17 +33,24 @@ pub(crate) struct RowRef {
     pub row: u32,
 }
 
-/// The given rows of each source, in file order. Rows that tie keep the order in which they are given.
+/// The given rows of each source, in file order. Rows that tie keep the order in which they are
+/// given.
 pub(crate) fn sorted(sources: &[(&Table, Range<usize>)]) -> Vec<RowRef> {
     // Dealing rows out by service first leaves only integers to compare.
     let mut piles: AHashMap<&str, [Vec<RowRef>; 2]> = AHashMap::new();
     for (source, (table, rows)) in sources.iter().enumerate() {
         let mut rows = rows.clone().peekable();
         while let Some(&first) = rows.peek() {
-            let (pile, service) =
-                (piles.entry(table.service_at(first)).or_default(), table.cell(Fixed::Service, first));
+            let (pile, service) = (
+                piles.entry(table.service_at(first)).or_default(),
+                table.cell(Fixed::Service, first),
+            );
             while let Some(row) = rows.next_if(|&row| table.cell(Fixed::Service, row) == service) {
-                let place = RowRef { time: table.time_at(row), source: source as u32, row: row as u32 };
+                let place = RowRef {
+                    time: table.time_at(row),
+                    source: source as u32,
+                    row: row as u32,
+                };
                 pile[usize::from(table.severity_at(row).is_error())].push(place);
             }
         }

@@ -2,7 +2,9 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use stratum_model::{Attributes, Origin, Span, SpanId, SpanKind, SpanStatus, StoredSpan, TraceId, Value};
+use stratum_model::{
+    Attributes, Origin, Span, SpanId, SpanKind, SpanStatus, StoredSpan, TraceId, Value,
+};
 
 use super::{Table, details};
 use crate::{AttributeMap, Fixed, column::HOST_KEY};
@@ -13,7 +15,10 @@ impl Table {
         let mut spans: Vec<StoredSpan> = Vec::with_capacity(self.len());
         for row in 0..self.len() {
             let origin = self.origin(row)?;
-            let shared = spans.last().map(|(last, _)| last.clone()).filter(|last| **last == origin);
+            let shared = spans
+                .last()
+                .map(|(last, _)| last.clone())
+                .filter(|last| **last == origin);
             spans.push((shared.unwrap_or_else(|| Arc::new(origin)), self.span(row)?));
         }
         Some(spans)
@@ -33,7 +38,12 @@ impl Table {
     fn span(&self, row: usize) -> Option<Span<'static>> {
         let mut signature = self.text_at(Fixed::Types, row)?;
         let attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
-        let mut value = |column| Value::restore(self.text_at(column, row).unwrap_or_default(), &mut signature);
+        let mut value = |column| {
+            Value::restore(
+                self.text_at(column, row).unwrap_or_default(),
+                &mut signature,
+            )
+        };
         let (events, links) = (value(Fixed::Events)?, value(Fixed::Links)?);
         let id = |column| self.id(column, row).to_le_bytes();
         let count = |column| self.integer(column, row).unwrap_or(0) as u32;
@@ -58,15 +68,30 @@ impl Table {
         })
     }
 
-    fn attributes(&self, attribute_map: AttributeMap, row: usize, signature: &mut &str) -> Option<Attributes<'static>> {
-        let restore = |(key, text): (&str, &str)| Some((key.to_owned().into(), Value::restore(text, signature)?));
-        self.sorted_pairs(attribute_map, row).into_iter().map(restore).collect()
+    fn attributes(
+        &self,
+        attribute_map: AttributeMap,
+        row: usize,
+        signature: &mut &str,
+    ) -> Option<Attributes<'static>> {
+        let restore = |(key, text): (&str, &str)| {
+            Some((key.to_owned().into(), Value::restore(text, signature)?))
+        };
+        self.sorted_pairs(attribute_map, row)
+            .into_iter()
+            .map(restore)
+            .collect()
     }
 
     /// A row's whole attribute map, in the order of its keys.
     pub fn sorted_pairs(&self, attribute_map: AttributeMap, row: usize) -> Vec<(&str, &str)> {
         let stored = self.attribute_map(attribute_map);
-        let text_of = |pair: &super::Pair| (self.str(stored.keys[pair.key as usize]), self.str(pair.value));
+        let text_of = |pair: &super::Pair| {
+            (
+                self.str(stored.keys[pair.key as usize]),
+                self.str(pair.value),
+            )
+        };
         let mut pairs: Vec<_> = stored.of_row(row).iter().map(text_of).collect();
         if attribute_map == AttributeMap::Resource {
             pairs.extend(self.text_at(Fixed::Host, row).map(|host| (HOST_KEY, host)));
@@ -76,6 +101,9 @@ impl Table {
     }
 
     fn owned(&self, column: Fixed, row: usize) -> Cow<'static, str> {
-        self.text_at(column, row).unwrap_or_default().to_owned().into()
+        self.text_at(column, row)
+            .unwrap_or_default()
+            .to_owned()
+            .into()
     }
 }

@@ -26,7 +26,12 @@ impl Source {
                 .map(|&key| slot(attribute_map, table.str(key)).map(|slot| slot as u16))
                 .collect()
         });
-        Self { serial, slots, weights: table.row_weights(), rows }
+        Self {
+            serial,
+            slots,
+            weights: table.row_weights(),
+            rows,
+        }
     }
 
     pub fn table(&self) -> &Table {

@@ -1,7 +1,8 @@
 //! The columns themselves.
 //!
-//! All text lies in one string, and columns hold positions in it. So a value that many rows share, such as a resource
-//! attribute, is held once, and a request of one record costs only a few allocations.
+//! All text lies in one string, and columns hold positions in it. So a value that many rows share,
+//! such as a resource attribute, is held once, and a request of one record costs only a few
+//! allocations.
 
 use std::{hint::black_box, ops::Range, sync::Arc};
 
@@ -48,7 +49,10 @@ pub(crate) struct Cell {
 }
 
 impl Cell {
-    pub const NULL: Self = Self { start: u32::MAX, length: 0 };
+    pub const NULL: Self = Self {
+        start: u32::MAX,
+        length: 0,
+    };
 
     /// Its place in a cache of `2^bits` cells of many sources.
     #[inline]
@@ -100,7 +104,9 @@ impl Pairs {
 
     /// Each run of rows that have the same pairs: its length, and those.
     pub fn runs(&self) -> impl Iterator<Item = (usize, &[Pair])> {
-        self.rows.chunk_by(PartialEq::eq).map(|rows| (rows.len(), self.within(&rows[0])))
+        self.rows
+            .chunk_by(PartialEq::eq)
+            .map(|rows| (rows.len(), self.within(&rows[0])))
     }
 
     #[inline]
@@ -129,7 +135,12 @@ impl Table {
                 Storage::Id(_) => Values::Ids(Vec::new()),
             };
         }
-        Self { signal, text: String::new(), fixed, attribute_maps: Default::default() }
+        Self {
+            signal,
+            text: String::new(),
+            fixed,
+            attribute_maps: Default::default(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -150,25 +161,38 @@ impl Table {
         self.text.capacity()
             + size_of_val(&self.fixed[..])
             + self.fixed.iter().map(column_bytes).sum::<usize>()
-            + self.attribute_maps.iter().map(attribute_map_bytes).sum::<usize>()
+            + self
+                .attribute_maps
+                .iter()
+                .map(attribute_map_bytes)
+                .sum::<usize>()
     }
 
     pub fn shrink_to_fit(&mut self) {
         self.text.shrink_to_fit();
-        self.attribute_maps.iter_mut().for_each(|attribute_map| attribute_map.pairs.shrink_to_fit());
+        self.attribute_maps
+            .iter_mut()
+            .for_each(|attribute_map| attribute_map.pairs.shrink_to_fit());
     }
 
     #[inline]
     pub fn store(&mut self, text: &str) -> Cell {
         let start = self.text.len();
         self.text.push_str(text);
-        assert!(self.text.len() < u32::MAX as usize, "requests and row groups are far smaller than 4 GiB");
-        Cell { start: start as u32, length: text.len() as u32 }
+        assert!(
+            self.text.len() < u32::MAX as usize,
+            "requests and row groups are far smaller than 4 GiB"
+        );
+        Cell {
+            start: start as u32,
+            length: text.len() as u32,
+        }
     }
 
     #[inline]
     pub fn get(&self, cell: Cell) -> Option<&str> {
-        self.text.get(cell.start as usize..cell.start as usize + cell.length as usize)
+        self.text
+            .get(cell.start as usize..cell.start as usize + cell.length as usize)
     }
 
     /// Like `get`, where NULL and empty mean the same.
@@ -180,7 +204,10 @@ impl Table {
     /// Like `str`, and quicker, since it does not look at the text.
     #[inline]
     pub fn bytes(&self, cell: Cell) -> &[u8] {
-        self.text.as_bytes().get(cell.start as usize..cell.start as usize + cell.length as usize).unwrap_or_default()
+        self.text
+            .as_bytes()
+            .get(cell.start as usize..cell.start as usize + cell.length as usize)
+            .unwrap_or_default()
     }
 
     #[inline]
@@ -204,19 +231,25 @@ impl Table {
 
     #[inline]
     pub fn cell(&self, column: Fixed, row: usize) -> Cell {
-        let Values::Texts(cells) = &self.fixed[column as usize] else { unreachable!("{column:?} holds no text") };
+        let Values::Texts(cells) = &self.fixed[column as usize] else {
+            unreachable!("{column:?} holds no text")
+        };
         cells.get(row).copied().unwrap_or(Cell::NULL)
     }
 
     #[inline]
     pub fn integer(&self, column: Fixed, row: usize) -> Option<i64> {
-        let Values::Integers(all) = &self.fixed[column as usize] else { unreachable!("{column:?} holds no integers") };
+        let Values::Integers(all) = &self.fixed[column as usize] else {
+            unreachable!("{column:?} holds no integers")
+        };
         all.get(row).copied().flatten()
     }
 
     #[inline]
     pub fn id(&self, column: Fixed, row: usize) -> u128 {
-        let Values::Ids(ids) = &self.fixed[column as usize] else { unreachable!("{column:?} holds no ids") };
+        let Values::Ids(ids) = &self.fixed[column as usize] else {
+            unreachable!("{column:?} holds no ids")
+        };
         ids.get(row).copied().unwrap_or(0)
     }
 
@@ -225,12 +258,16 @@ impl Table {
         &self.attribute_maps[attribute_map as usize]
     }
 
-    /// Asks for the row's attributes and body. In a loop that does nothing else, the processor waits for many rows at once.
+    /// Asks for the row's attributes and body. In a loop that does nothing else, the processor
+    /// waits for many rows at once.
     #[inline]
     pub fn warm(&self, row: usize) {
         for attribute_map in &self.attribute_maps {
             let pairs = attribute_map.of_row(row);
-            black_box((pairs.first().map(|pair| pair.key), pairs.last().map(|pair| pair.key)));
+            black_box((
+                pairs.first().map(|pair| pair.key),
+                pairs.last().map(|pair| pair.key),
+            ));
         }
         if self.signal == Signal::Logs {
             let body = self.bytes(self.cell(Fixed::Body, row));
@@ -243,15 +280,23 @@ impl Table {
         let mut weights = vec![0u32; self.len()];
         for values in &self.fixed {
             if let Values::Texts(cells) = values {
-                weights.iter_mut().zip(cells).for_each(|(weight, cell)| *weight = weight.saturating_add(cell.length));
+                weights
+                    .iter_mut()
+                    .zip(cells)
+                    .for_each(|(weight, cell)| *weight = weight.saturating_add(cell.length));
             }
         }
         for attribute_map in &self.attribute_maps {
             let mut weights = weights.iter_mut();
             for (rows, pairs) in attribute_map.runs() {
-                let lengths = pairs.iter().map(|pair| pair.value.length + attribute_map.keys[pair.key as usize].length);
+                let lengths = pairs
+                    .iter()
+                    .map(|pair| pair.value.length + attribute_map.keys[pair.key as usize].length);
                 let length = lengths.fold(0, u32::saturating_add);
-                weights.by_ref().take(rows).for_each(|weight| *weight = weight.saturating_add(length));
+                weights
+                    .by_ref()
+                    .take(rows)
+                    .for_each(|weight| *weight = weight.saturating_add(length));
             }
         }
         weights

@@ -1,4 +1,5 @@
-//! What a store answered, in no store's format. A run keeps every answer until it is over, so text is kept as hashes.
+//! What a store answered, in no store's format. A run keeps every answer until it is over, so text
+//! is kept as hashes.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -32,13 +33,25 @@ pub struct Row {
 impl Row {
     /// The fields are the service, host, level, body and trace id, with an absent one empty.
     pub fn line(time: i64, fields: [&str; 5]) -> Self {
-        Self { time, content: hash(fields) }
+        Self {
+            time,
+            content: hash(fields),
+        }
     }
 
-    /// Times are in microseconds, as Jaeger gives them. The ids are the span's and its parent's, or 0; the names are
-    /// its service's and its own.
-    pub fn span(start_us: i64, duration_us: i64, ids: [u64; 2], names: [&str; 2], failed: bool) -> Self {
-        Self { time: start_us * 1_000, content: hash((duration_us, ids, names, failed)) }
+    /// Times are in microseconds, as Jaeger gives them. The ids are the span's and its parent's, or
+    /// 0; the names are its service's and its own.
+    pub fn span(
+        start_us: i64,
+        duration_us: i64,
+        ids: [u64; 2],
+        names: [&str; 2],
+        failed: bool,
+    ) -> Self {
+        Self {
+            time: start_us * 1_000,
+            content: hash((duration_us, ids, names, failed)),
+        }
     }
 }
 

@@ -39,7 +39,9 @@ fn by_preset<const N: usize>(
 
 /// The presets that run as a small team would deploy for a crowd.
 fn for_crowds(value: &'static str) -> [(&'static str, ArgPredicate, &'static str); 5] {
-    by_preset(["engineers", "dashboards", "heavy", "failure", "ingest"].map(|preset| (preset, value)))
+    by_preset(
+        ["engineers", "dashboards", "heavy", "failure", "ingest"].map(|preset| (preset, value)),
+    )
 }
 
 #[derive(clap::Args)]
@@ -68,17 +70,20 @@ pub struct DataArgs {
     pub span: Duration,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Keep the loaded store in this folder. Later runs start from a copy of it, and ignore --records and --span.
+    /// Keep the loaded store in this folder. Later runs start from a copy of it, and ignore
+    /// --records and --span.
     #[arg(long)]
     pub keep: Option<PathBuf>,
     /// Live records a second.
     #[arg(long, default_value = "50k", value_parser = parse_count)]
     #[arg(default_value_ifs = by_preset([("ten-users", "1k"), ("dashboards", "150k"), ("ingest", "400k")]))]
     pub rate: u64,
-    /// Live records are sent this many at a time, in several requests. Hundreds of ingesters need it small [default: up to 32,768].
+    /// Live records are sent this many at a time, in several requests. Hundreds of ingesters need
+    /// it small [default: up to 32,768].
     #[arg(long, value_parser = parse_count)]
     pub slice_records: Option<u64>,
-    /// Live records that may be unacked at once. The rest wait their turn, as in a Collector's queue [default: 8M].
+    /// Live records that may be unacked at once. The rest wait their turn, as in a Collector's
+    /// queue [default: 8M].
     #[arg(long, value_parser = parse_count)]
     pub in_flight_max: Option<u64>,
     /// Compress requests.
@@ -125,7 +130,8 @@ pub struct CrowdArgs {
     /// A query that takes longer has failed.
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub timeout: Duration,
-    /// Check only one in this many totals, percentiles and trace searches, each of which replays its whole window.
+    /// Check only one in this many totals, percentiles and trace searches, each of which replays
+    /// its whole window.
     #[arg(long, default_value = "1")]
     pub check_one_in: NonZero<usize>,
 }
@@ -136,13 +142,15 @@ pub struct RigArgs {
     /// What to measure.
     #[arg(long, value_enum, default_value_t, conflicts_with = "senders")]
     pub system: System,
-    /// Use these running nodes, and start nothing. They must hold nothing but what --keep says was sent to them.
+    /// Use these running nodes, and start nothing. They must hold nothing but what --keep says was
+    /// sent to them.
     #[arg(long = "url", value_delimiter = ',', conflicts_with = "fault")]
     pub urls: Vec<String>,
     /// Send records to these nodes, and only queries to --url.
     #[arg(long = "ingest-url", value_delimiter = ',', requires = "urls")]
     pub ingest_urls: Vec<String>,
-    /// Nodes of --url are struck on purpose: go around one that falls silent. Otherwise its silence fails the run.
+    /// Nodes of --url are struck on purpose: go around one that falls silent. Otherwise its silence
+    /// fails the run.
     #[arg(long, requires = "urls")]
     pub outside_faults: bool,
     /// The S3 stand-in behind --url, or all of its shards, for their counters.
@@ -151,10 +159,12 @@ pub struct RigArgs {
     /// Have these `stratum-lab sender` processes make and send the records.
     #[arg(long = "sender", value_delimiter = ',')]
     pub senders: Vec<String>,
-    /// Send a request again if it has no ack after this long. Must exceed the nodes' flush interval [default: 30s].
+    /// Send a request again if it has no ack after this long. Must exceed the nodes' flush interval
+    /// [default: 30s].
     #[arg(long, value_parser = parse_duration, conflicts_with = "senders")]
     pub ack_timeout: Option<Duration>,
-    /// Give up the run when a request has been refused for this long [default: 5m, as a Collector does].
+    /// Give up the run when a request has been refused for this long [default: 5m, as a Collector
+    /// does].
     #[arg(long, value_parser = parse_duration, conflicts_with = "senders", requires = "urls")]
     pub retry_for: Option<Duration>,
     #[arg(long, default_value = "target/release/stratum")]
@@ -163,7 +173,8 @@ pub struct RigArgs {
     #[arg(long, default_value_t = 3)]
     #[arg(default_value_ifs = by_preset([("failure", "4"), ("ten-users", "2")]), default_value_ifs = for_crowds("2"))]
     pub nodes: usize,
-    /// The cores that the nodes share while measured; 0 for all. The benchmark and S3 keep to the others.
+    /// The cores that the nodes share while measured; 0 for all. The benchmark and S3 keep to the
+    /// others.
     #[arg(long, default_value_t = 8)]
     pub cores: usize,
     /// The first of those cores, so that two benchmarks can run side by side.
@@ -204,9 +215,9 @@ pub enum CacheSize {
 
 fn parse_cache_size(text: &str) -> Result<CacheSize, String> {
     match text.strip_suffix('%') {
-        Some(percent) => {
-            Ok(CacheSize::ShareOfStored(percent.parse::<f64>().map_err(|error| error.to_string())? / 100.0))
-        }
+        Some(percent) => Ok(CacheSize::ShareOfStored(
+            percent.parse::<f64>().map_err(|error| error.to_string())? / 100.0,
+        )),
         None => text.parse().map(CacheSize::Each),
     }
 }
@@ -219,9 +230,20 @@ mod tests {
 
     fn check(line: &str, expected: (usize, usize, usize, u64, bool)) {
         let command = Args::augment_args(clap::Command::new("bench").no_binary_name(true));
-        let Args { crowd, rig, data, .. } =
-            Args::from_arg_matches(&command.get_matches_from(line.split_whitespace())).unwrap();
-        assert_eq!((crowd.engineers, crowd.dashboards, rig.nodes, data.rate, data.gzip), expected, "{line}");
+        let Args {
+            crowd, rig, data, ..
+        } = Args::from_arg_matches(&command.get_matches_from(line.split_whitespace())).unwrap();
+        assert_eq!(
+            (
+                crowd.engineers,
+                crowd.dashboards,
+                rig.nodes,
+                data.rate,
+                data.gzip
+            ),
+            expected,
+            "{line}"
+        );
     }
 
     #[test]
@@ -230,7 +252,10 @@ mod tests {
         check("", (200, 20, 3, 50_000, false));
         check("--preset engineers", (200, 0, 2, 50_000, false));
         check("--preset dashboards", (0, 200, 2, 150_000, false));
-        check("--preset failure --engineers 300", (300, 0, 4, 50_000, false));
+        check(
+            "--preset failure --engineers 300",
+            (300, 0, 4, 50_000, false),
+        );
         check("--preset ingest --rate 1.5M", (0, 0, 2, 1_500_000, true));
     }
 }

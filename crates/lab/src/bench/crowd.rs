@@ -53,7 +53,13 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    pub fn new(args: &CrowdArgs, system: System, fleet: &Fleet, history: Stream, live: (Stream, Ledger)) -> Arc<Self> {
+    pub fn new(
+        args: &CrowdArgs,
+        system: System,
+        fleet: &Fleet,
+        history: Stream,
+        live: (Stream, Ledger),
+    ) -> Arc<Self> {
         Arc::new(Self {
             args: args.clone(),
             system,
@@ -72,21 +78,36 @@ impl Crowd {
         let mut dice = || Dice::new(seeds.bits(), 0);
         let mut askers = JoinSet::new();
         for _ in 0..self.args.engineers {
-            askers.spawn(self.clone().person(self.engineers_kinds(), Focus::everyday, dice(), end));
+            askers.spawn(
+                self.clone()
+                    .person(self.engineers_kinds(), Focus::everyday, dice(), end),
+            );
         }
         for _ in 0..self.args.heavy_users {
-            askers.spawn(self.clone().person(self.heavy_users_kinds(), Focus::heavy, dice(), end));
+            askers.spawn(
+                self.clone()
+                    .person(self.heavy_users_kinds(), Focus::heavy, dice(), end),
+            );
         }
         for _ in 0..self.args.dashboards {
             askers.spawn(self.clone().dashboard(dice(), end));
         }
-        askers.join_all().await.into_iter().collect::<Result<()>>()?;
+        askers
+            .join_all()
+            .await
+            .into_iter()
+            .collect::<Result<()>>()?;
         sleep_until(end.into()).await;
         Ok(std::mem::take(&mut self.samples.lock()))
     }
 
     pub fn answered_in<T>(&self, period: &Range<Instant>, read: impl Fn(&Sample) -> T) -> Vec<T> {
-        let is_in = |sample: &&Sample| sample.calls.last().is_some_and(|call| period.contains(&call.answered));
+        let is_in = |sample: &&Sample| {
+            sample
+                .calls
+                .last()
+                .is_some_and(|call| period.contains(&call.answered))
+        };
         self.samples.lock().iter().filter(is_in).map(read).collect()
     }
 
@@ -96,7 +117,8 @@ impl Crowd {
         self.struck.cancel();
     }
 
-    /// A query is tried once: a refusal is a failure. Only one that was sent to a struck or silent node moves to another.
+    /// A query is tried once: a refusal is a failure. Only one that was sent to a struck or silent
+    /// node moves to another.
     pub async fn call(&self, question: Question) -> Call {
         let (asked, nodes) = (Instant::now(), self.fleet.clients());
         let reply = loop {
@@ -108,25 +130,56 @@ impl Crowd {
                     std::future::pending().await
                 }
             };
-            let asking = self.fleet.unless_lost(node, self.system.ask(&nodes[node], &question, self.args.timeout));
+            let asking = self.fleet.unless_lost(
+                node,
+                self.system.ask(&nodes[node], &question, self.args.timeout),
+            );
             tokio::select! {
                 biased;
                 () = lost => {}
                 reply = asking => if let Some(reply) = reply { break reply },
             }
         };
-        Call { question, asked, answered: Instant::now(), reply: reply.map_err(|error| format!("{error:#}")) }
+        Call {
+            question,
+            asked,
+            answered: Instant::now(),
+            reply: reply.map_err(|error| format!("{error:#}")),
+        }
     }
 
     fn engineers_kinds(&self) -> Vec<Kind> {
-        let kinds = if self.args.kinds.is_empty() { Kind::value_variants() } else { &self.args.kinds };
-        let weight = |kind: Kind| if kind.is_everyday() { EVERYDAY_WEIGHT } else { usize::from(!self.args.everyday) };
-        kinds.iter().flat_map(|kind| std::iter::repeat_n(*kind, weight(*kind))).collect()
+        let kinds = if self.args.kinds.is_empty() {
+            Kind::value_variants()
+        } else {
+            &self.args.kinds
+        };
+        let weight = |kind: Kind| {
+            if kind.is_everyday() {
+                EVERYDAY_WEIGHT
+            } else {
+                usize::from(!self.args.everyday)
+            }
+        };
+        kinds
+            .iter()
+            .flat_map(|kind| std::iter::repeat_n(*kind, weight(*kind)))
+            .collect()
     }
 
     fn heavy_users_kinds(&self) -> Vec<Kind> {
-        let chosen: Vec<Kind> = self.args.kinds.iter().copied().filter(|kind| !kind.is_everyday()).collect();
-        if chosen.is_empty() { Kind::HEAVY.into() } else { chosen }
+        let chosen: Vec<Kind> = self
+            .args
+            .kinds
+            .iter()
+            .copied()
+            .filter(|kind| !kind.is_everyday())
+            .collect();
+        if chosen.is_empty() {
+            Kind::HEAVY.into()
+        } else {
+            chosen
+        }
     }
 
     async fn person(
@@ -143,9 +196,13 @@ impl Crowd {
                 return Ok(());
             }
             sleep_until(thought.into()).await;
-            let (kind, focus) = (dice.pick(&kinds), focus(&mut dice, &self.history, kestrel::now()));
+            let (kind, focus) = (
+                dice.pick(&kinds),
+                focus(&mut dice, &self.history, kestrel::now()),
+            );
             let (crowd, mut dice) = (self.clone(), Dice::new(dice.bits(), 0));
-            let questions = tokio::task::spawn_blocking(move || crowd.compose(kind, &focus, &mut dice)).await?;
+            let questions =
+                tokio::task::spawn_blocking(move || crowd.compose(kind, &focus, &mut dice)).await?;
             self.query(kind, questions, Instant::now()).await;
         }
     }
@@ -160,7 +217,9 @@ impl Crowd {
             let (focus, mut dice) = (focus.ending(kestrel::now()), dice.clone());
             for kind in Kind::PANELS {
                 let (crowd, questions) = (self.clone(), self.compose(kind, &focus, &mut dice));
-                panels.push(tokio::spawn(async move { crowd.query(kind, questions, due).await }));
+                panels.push(tokio::spawn(async move {
+                    crowd.query(kind, questions, due).await
+                }));
             }
             due += self.args.refresh;
         }
@@ -169,7 +228,9 @@ impl Crowd {
 
     fn compose(&self, kind: Kind, focus: &Focus, dice: &mut Dice) -> Vec<Question> {
         let (history, (live, ledger)) = (&self.history, &self.live);
-        let newest = ledger.newest_acked_slice().map_or((history, history.slices() - 1), |slice| (live, slice));
+        let newest = ledger
+            .newest_acked_slice()
+            .map_or((history, history.slices() - 1), |slice| (live, slice));
         compose(kind, focus, &Sources { history, newest }, dice)
     }
 

@@ -1,4 +1,5 @@
-//! Gets a store with history in it: loaded now, or copied from an earlier load and brought up to the present.
+//! Gets a store with history in it: loaded now, or copied from an earlier load and brought up to
+//! the present.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -16,7 +17,8 @@ use super::system::System;
 use crate::kestrel::{self, Stream};
 use crate::load::load;
 
-/// A store kept for days, or a dense one, would otherwise take as long to bring up to date as it took to load.
+/// A store kept for days, or a dense one, would otherwise take as long to bring up to date as it
+/// took to load.
 const TOP_UP_SHARE_MAX: f64 = 0.1;
 
 /// Everything that a store has acked.
@@ -37,13 +39,19 @@ impl Manifest {
     }
 
     fn read(folder: Option<&Path>) -> Result<Option<Self>> {
-        let Some(path) = folder.map(Self::path).filter(|path| path.exists()) else { return Ok(None) };
-        serde_json::from_slice(&fs::read(&path)?).with_context(|| format!("reading {}", path.display()))
+        let Some(path) = folder.map(Self::path).filter(|path| path.exists()) else {
+            return Ok(None);
+        };
+        serde_json::from_slice(&fs::read(&path)?)
+            .with_context(|| format!("reading {}", path.display()))
     }
 
     pub fn write(&self, folder: &Path) -> Result<()> {
         fs::create_dir_all(folder)?;
-        Ok(fs::write(Self::path(folder), serde_json::to_vec_pretty(self)?)?)
+        Ok(fs::write(
+            Self::path(folder),
+            serde_json::to_vec_pretty(self)?,
+        )?)
     }
 }
 
@@ -56,7 +64,12 @@ pub struct Loaded {
 
 pub async fn prepare(data: &DataArgs, args: &RigArgs) -> Result<Loaded> {
     let manifest = Manifest::read(data.keep.as_deref())?;
-    ensure!(manifest.as_ref().is_none_or(|kept| kept.system == args.system), "--keep holds another --system's store");
+    ensure!(
+        manifest
+            .as_ref()
+            .is_none_or(|kept| kept.system == args.system),
+        "--keep holds another --system's store"
+    );
     let mut loaded = match (data.keep.as_deref(), manifest) {
         (Some(folder), manifest) if args.urls.is_empty() => {
             let manifest = match manifest {
@@ -65,12 +78,24 @@ pub async fn prepare(data: &DataArgs, args: &RigArgs) -> Result<Loaded> {
             };
             let copy = TempDir::with_prefix_in("run-", folder)?;
             copy_store(folder, copy.path())?;
-            Loaded { rig: Rig::start(args, Some(copy.path())).await?, manifest, _copy: Some(copy) }
+            Loaded {
+                rig: Rig::start(args, Some(copy.path())).await?,
+                manifest,
+                _copy: Some(copy),
+            }
         }
-        (_, Some(manifest)) => Loaded { rig: Rig::start(args, None).await?, manifest, _copy: None },
+        (_, Some(manifest)) => Loaded {
+            rig: Rig::start(args, None).await?,
+            manifest,
+            _copy: None,
+        },
         (_, None) => {
             let rig = Rig::start(args, None).await?;
-            Loaded { manifest: load_history(data, &rig).await?, rig, _copy: None }
+            Loaded {
+                manifest: load_history(data, &rig).await?,
+                rig,
+                _copy: None,
+            }
         }
     };
     let top_up = top_up(&loaded.manifest.streams, kestrel::now());
@@ -90,12 +115,24 @@ fn copy_store(from: &Path, to: &Path) -> Result<()> {
         fs::hard_link(object.path(), to.join(BUCKET).join(object.file_name()))?;
     }
     let local = from.join(LOCAL_STATE);
-    ensure!(!local.exists() || Command::new("cp").arg("-a").args([&local, to]).status()?.success(), "copying failed");
+    ensure!(
+        !local.exists()
+            || Command::new("cp")
+                .arg("-a")
+                .args([&local, to])
+                .status()?
+                .success(),
+        "copying failed"
+    );
     Ok(())
 }
 
 async fn load_to_keep(data: &DataArgs, args: &RigArgs, folder: &Path) -> Result<Manifest> {
-    ensure!(!folder.join(BUCKET).exists(), "{} holds a load that did not finish: delete it", folder.display());
+    ensure!(
+        !folder.join(BUCKET).exists(),
+        "{} holds a load that did not finish: delete it",
+        folder.display()
+    );
     let rig = Rig::start(args, Some(folder)).await?;
     let manifest = load_history(data, &rig).await?;
     rig.stop().await?;
@@ -105,7 +142,10 @@ async fn load_to_keep(data: &DataArgs, args: &RigArgs, folder: &Path) -> Result<
 
 async fn load_history(data: &DataArgs, rig: &Rig) -> Result<Manifest> {
     ensure!(data.records > 0, "--records must be at least 1");
-    ensure!(rig.status().await?.rows == 0, "the store holds records that the benchmark did not send");
+    ensure!(
+        rig.status().await?.rows == 0,
+        "the store holds records that the benchmark did not send"
+    );
     let history = Stream::history(data.seed, data.records, data.span, kestrel::now());
     let (exporter, before) = (rig.exporter(data.gzip), rig.meters().await?);
     load(&exporter, &history).await?;
@@ -114,20 +154,29 @@ async fn load_history(data: &DataArgs, rig: &Rig) -> Result<Manifest> {
         system: rig.system,
         streams: vec![history],
         raw_bytes_per_record: exporter.raw_bytes() as f64 / data.records as f64,
-        write_amplification: bytes_written(&rig.meters().await?.s3().since(&before.s3())) as f64 / stored_bytes as f64,
+        write_amplification: bytes_written(&rig.meters().await?.s3().since(&before.s3())) as f64
+            / stored_bytes as f64,
     })
 }
 
-/// Traffic as dense as the history's, from where `streams` end until `now`, so that no window that ends now is empty.
+/// Traffic as dense as the history's, from where `streams` end until `now`, so that no window that
+/// ends now is empty.
 fn top_up(streams: &[Stream], now: i64) -> Stream {
     let history = &streams[0];
     let gap_ns = (now - streams.iter().map(Stream::end).max().unwrap_or(now)).max(0);
     let share = gap_ns as f64 / (history.end() - history.start) as f64;
     if share > TOP_UP_SHARE_MAX {
-        eprintln!("the store is old for its span, so its newest hours will be thinner than the rest");
+        eprintln!(
+            "the store is old for its span, so its newest hours will be thinner than the rest"
+        );
     }
     let records = history.records as f64 * share.min(TOP_UP_SHARE_MAX);
-    Stream::history(history.seed, records as u64, Duration::from_nanos(gap_ns as u64), now)
+    Stream::history(
+        history.seed,
+        records as u64,
+        Duration::from_nanos(gap_ns as u64),
+        now,
+    )
 }
 
 #[cfg(test)]
@@ -137,7 +186,12 @@ mod tests {
     #[test]
     fn a_top_up_keeps_the_density_up_to_a_tenth_of_the_history() {
         let (hour, end) = (3_600_000_000_000, 1_800_000_000_000_000_000);
-        let history = [Stream::history(1, 32_000, Duration::from_secs(32 * 3_600), end)];
+        let history = [Stream::history(
+            1,
+            32_000,
+            Duration::from_secs(32 * 3_600),
+            end,
+        )];
         for (hours_later, records) in [(0, 0), (2, 2_000), (20, 3_200)] {
             let stream = top_up(&history, end + hours_later * hour);
             assert_eq!(stream.records, records);

@@ -6,7 +6,9 @@ use clap::ValueEnum;
 use regex::Regex;
 
 use super::question::{Condition, Filter, Group, Measure, Order, Place, Question, Symptom, Window};
-use crate::kestrel::{Attribute, Context, Dice, Record, SEARCH_WORDS, Service, Signal, Stream, nanos};
+use crate::kestrel::{
+    Attribute, Context, Dice, Record, SEARCH_WORDS, Service, Signal, Stream, nanos,
+};
 
 const HOUR: Duration = Duration::from_secs(3_600);
 const DAY: Duration = Duration::from_secs(24 * 3_600);
@@ -59,7 +61,9 @@ impl Kind {
     }
 
     pub fn name(self) -> String {
-        self.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+        self.to_possible_value()
+            .map(|value| value.get_name().to_owned())
+            .unwrap_or_default()
     }
 }
 
@@ -82,19 +86,34 @@ impl Focus {
     /// The whole company, over one to three days.
     pub fn heavy(dice: &mut Dice, history: &Stream, now: i64) -> Self {
         let length = nanos(DAY) + dice.below(2 * DAY.as_micros() as u64) as i64 * 1_000;
-        Self { company_wide: true, ..Self::of_length(length, dice, history, now) }
+        Self {
+            company_wide: true,
+            ..Self::of_length(length, dice, history, now)
+        }
     }
 
     fn of_length(length: i64, dice: &mut Dice, history: &Stream, now: i64) -> Self {
         let room = (now - history.start - length).max(0) as u64;
-        let end = if dice.chance(SHARE_ENDING_NOW) { now } else { now - dice.skewed(room) as i64 };
-        Self { service: Service::by_traffic(dice), window: 0..length, company_wide: false }.ending(end)
+        let end = if dice.chance(SHARE_ENDING_NOW) {
+            now
+        } else {
+            now - dice.skewed(room) as i64
+        };
+        Self {
+            service: Service::by_traffic(dice),
+            window: 0..length,
+            company_wide: false,
+        }
+        .ending(end)
     }
 
     /// Bounds are whole microseconds, which is all that Jaeger's API can say.
     pub fn ending(&self, end: i64) -> Self {
         let end = end / 1_000 * 1_000;
-        Self { window: end - (self.window.end - self.window.start)..end, ..self.clone() }
+        Self {
+            window: end - (self.window.end - self.window.start)..end,
+            ..self.clone()
+        }
     }
 }
 
@@ -106,12 +125,22 @@ pub struct Sources<'a> {
 }
 
 impl Sources<'_> {
-    /// Generates a slice, which takes a millisecond or two. Settles for any record if the slice has none as `wanted`.
+    /// Generates a slice, which takes a millisecond or two. Settles for any record if the slice has
+    /// none as `wanted`.
     fn record(&self, newest: bool, dice: &mut Dice, wanted: impl Fn(&Record) -> bool) -> Record {
-        let (stream, slice) = if newest { self.newest } else { (self.history, dice.below(self.history.slices())) };
+        let (stream, slice) = if newest {
+            self.newest
+        } else {
+            (self.history, dice.below(self.history.slices()))
+        };
         let records = stream.slice(slice).records;
         let (before, after) = records.split_at(dice.below(records.len() as u64) as usize);
-        after.iter().chain(before).find(|record| wanted(record)).unwrap_or(&after[0]).clone()
+        after
+            .iter()
+            .chain(before)
+            .find(|record| wanted(record))
+            .unwrap_or(&after[0])
+            .clone()
     }
 }
 
@@ -119,48 +148,113 @@ impl Sources<'_> {
 pub fn compose(kind: Kind, focus: &Focus, sources: &Sources, dice: &mut Dice) -> Vec<Question> {
     let (service, window) = (focus.service, focus.window.clone());
     let of_service = |also: Option<Condition>| {
-        Filter::logs(Some(window.clone()), [Condition::Service(service)].into_iter().chain(also))
+        Filter::logs(
+            Some(window.clone()),
+            [Condition::Service(service)].into_iter().chain(also),
+        )
     };
-    let count = |filter, by: &[Group], top| Question::Totals { filter, by: by.into(), measure: Measure::Count, top };
+    let count = |filter, by: &[Group], top| Question::Totals {
+        filter,
+        by: by.into(),
+        measure: Measure::Count,
+        top,
+    };
     let is_recent = dice.chance(0.25);
     let question = match kind {
-        Kind::TraceOld | Kind::TraceNew => {
-            Question::Trace { id: sources.record(kind == Kind::TraceNew, dice, is_root).context.trace_id() }
-        }
-        Kind::TraceUnknown => Question::Trace { id: Context(dice.bits()).trace_id() },
+        Kind::TraceOld | Kind::TraceNew => Question::Trace {
+            id: sources
+                .record(kind == Kind::TraceNew, dice, is_root)
+                .context
+                .trace_id(),
+        },
+        Kind::TraceUnknown => Question::Trace {
+            id: Context(dice.bits()).trace_id(),
+        },
         Kind::TraceLogs => {
-            let trace = Condition::Trace(sources.record(is_recent, dice, is_root).context.trace_id());
-            Question::Lines { filter: Filter::logs(None, [trace]), order: Order::OldestFirst, limit: 1_000 }
+            let trace =
+                Condition::Trace(sources.record(is_recent, dice, is_root).context.trace_id());
+            Question::Lines {
+                filter: Filter::logs(None, [trace]),
+                order: Order::OldestFirst,
+                limit: 1_000,
+            }
         }
         Kind::ErrorsByService => {
             let day = window.end - nanos(DAY)..window.end;
-            count(Filter::logs(Some(day), [Condition::Error]), &[Group::Service], None)
+            count(
+                Filter::logs(Some(day), [Condition::Error]),
+                &[Group::Service],
+                None,
+            )
         }
         Kind::NewestLines => newest(of_service(None)),
         Kind::Histogram => {
             let seconds = ((window.end - window.start) / 60 / 1_000_000_000).min(1_800);
-            let seconds = [15, 60, 1_800].into_iter().find(|round| *round >= seconds).unwrap_or(seconds);
-            count(of_service(None), &[Group::Time { seconds }, Group::Level], None)
+            let seconds = [15, 60, 1_800]
+                .into_iter()
+                .find(|round| *round >= seconds)
+                .unwrap_or(seconds);
+            count(
+                of_service(None),
+                &[Group::Time { seconds }, Group::Level],
+                None,
+            )
         }
         Kind::Word => newest(of_service(Some(Condition::Word(dice.pick(&SEARCH_WORDS))))),
         Kind::Id => newest(Filter::logs(None, [id(sources, is_recent, dice)])),
-        Kind::LinesAround => return lines_around(&sources.record(is_recent, dice, |r| r.signal() == Signal::Logs)),
-        Kind::ErrorsByFacet => {
-            count(of_service(Some(Condition::Error)), &[dice.pick(&[Group::Host, Group::Pod, Group::Version])], TOP)
+        Kind::LinesAround => {
+            return lines_around(&sources.record(is_recent, dice, |r| r.signal() == Signal::Logs));
         }
+        Kind::ErrorsByFacet => count(
+            of_service(Some(Condition::Error)),
+            &[dice.pick(&[Group::Host, Group::Pod, Group::Version])],
+            TOP,
+        ),
         Kind::StatusCodes => {
-            let filter = Filter { signal: Signal::Spans, ..of_service(Some(Condition::Has(Attribute::Route))) };
-            count(filter, &[Group::Attribute(Attribute::Route), Group::Attribute(Attribute::StatusCode)], None)
+            let filter = Filter {
+                signal: Signal::Spans,
+                ..of_service(Some(Condition::Has(Attribute::Route)))
+            };
+            count(
+                filter,
+                &[
+                    Group::Attribute(Attribute::Route),
+                    Group::Attribute(Attribute::StatusCode),
+                ],
+                None,
+            )
         }
         Kind::TraceSearch => {
-            let slow = Symptom::SlowerThan { millis: dice.pick(&[250, 500, 1_000, 2_000]) };
-            Question::TraceSearch { service, window, symptom: dice.pick(&[Symptom::Error, slow]), limit: 20 }
+            let slow = Symptom::SlowerThan {
+                millis: dice.pick(&[250, 500, 1_000, 2_000]),
+            };
+            Question::TraceSearch {
+                service,
+                window,
+                symptom: dice.pick(&[Symptom::Error, slow]),
+                limit: 20,
+            }
         }
         Kind::Latency => Question::Latency { service, window },
         Kind::Substring | Kind::Regex => {
-            let filter = sweep(focus, [if kind == Kind::Regex { regex(dice) } else { substring(dice) }]);
-            let by = if focus.company_wide { Group::Service } else { Group::Host };
-            if dice.chance(0.5) { newest(filter) } else { count(filter, &[by], TOP) }
+            let filter = sweep(
+                focus,
+                [if kind == Kind::Regex {
+                    regex(dice)
+                } else {
+                    substring(dice)
+                }],
+            );
+            let by = if focus.company_wide {
+                Group::Service
+            } else {
+                Group::Host
+            };
+            if dice.chance(0.5) {
+                newest(filter)
+            } else {
+                count(filter, &[by], TOP)
+            }
         }
         Kind::AdHoc => ad_hoc(focus, dice),
         Kind::Join => Question::Join { service, window },
@@ -179,20 +273,36 @@ pub fn census() -> [Question; 2] {
 }
 
 fn is_root(record: &Record) -> bool {
-    matches!(record.detail, crate::kestrel::Detail::Span { parent_span_id: 0, .. })
+    matches!(
+        record.detail,
+        crate::kestrel::Detail::Span {
+            parent_span_id: 0,
+            ..
+        }
+    )
 }
 
 fn newest(filter: Filter) -> Question {
-    Question::Lines { filter, order: Order::NewestFirst, limit: PAGE_LINES }
+    Question::Lines {
+        filter,
+        order: Order::NewestFirst,
+        limit: PAGE_LINES,
+    }
 }
 
 fn sweep(focus: &Focus, conditions: impl IntoIterator<Item = Condition>) -> Filter {
     let service = (!focus.company_wide).then_some(Condition::Service(focus.service));
-    Filter::logs(Some(focus.window.clone()), service.into_iter().chain(conditions))
+    Filter::logs(
+        Some(focus.window.clone()),
+        service.into_iter().chain(conditions),
+    )
 }
 
 fn id(sources: &Sources, is_recent: bool, dice: &mut Dice) -> Condition {
-    let (id, place) = (dice.pick(&Attribute::IDS), dice.pick(&[Place::Body, Place::Attribute, Place::Either]));
+    let (id, place) = (
+        dice.pick(&Attribute::IDS),
+        dice.pick(&[Place::Body, Place::Attribute, Place::Either]),
+    );
     let record = sources.record(is_recent, dice, |record| match place {
         Place::Attribute => record.signal() == Signal::Logs && id.of(record).is_some(),
         Place::Body | Place::Either => record.body().contains(&id.text(id.about(record))),
@@ -201,12 +311,27 @@ fn id(sources: &Sources, is_recent: bool, dice: &mut Dice) -> Condition {
 }
 
 fn lines_around(line: &Record) -> Vec<Question> {
-    let (before, after) = (line.time - nanos(HOUR)..line.time, line.time..line.time + nanos(HOUR));
+    let (before, after) = (
+        line.time - nanos(HOUR)..line.time,
+        line.time..line.time + nanos(HOUR),
+    );
     let side = |(window, order)| {
-        let filter = Filter::logs(Some(window), [Condition::Service(line.pod.service), Condition::Host(line.pod.host)]);
-        Question::Lines { filter, order, limit: PAGE_LINES / 2 }
+        let filter = Filter::logs(
+            Some(window),
+            [
+                Condition::Service(line.pod.service),
+                Condition::Host(line.pod.host),
+            ],
+        );
+        Question::Lines {
+            filter,
+            order,
+            limit: PAGE_LINES / 2,
+        }
     };
-    [(before, Order::NewestFirst), (after, Order::OldestFirst)].map(side).into()
+    [(before, Order::NewestFirst), (after, Order::OldestFirst)]
+        .map(side)
+        .into()
 }
 
 /// Each cuts through a token, so that no index of whole words can answer it.
@@ -235,13 +360,30 @@ fn ad_hoc(focus: &Focus, dice: &mut Dice) -> Question {
     let (needs, by, measure) = dice.pick(&[
         (StatusCode, Group::Attribute(StatusCode), Measure::Count),
         (Logger, Group::Attribute(Logger), Measure::Count),
-        (AmountCents, Group::Attribute(Currency), Measure::Sum(AmountCents)),
-        (AmountCents, Group::Attribute(MerchantId), Measure::Sum(AmountCents)),
-        (MerchantId, Group::Attribute(Currency), Measure::Distinct(MerchantId)),
+        (
+            AmountCents,
+            Group::Attribute(Currency),
+            Measure::Sum(AmountCents),
+        ),
+        (
+            AmountCents,
+            Group::Attribute(MerchantId),
+            Measure::Sum(AmountCents),
+        ),
+        (
+            MerchantId,
+            Group::Attribute(Currency),
+            Measure::Distinct(MerchantId),
+        ),
         (UserId, Group::Version, Measure::Distinct(UserId)),
     ]);
     // "How many users were affected?"
     let errors = (needs == UserId).then_some(Condition::Error);
     let filter = sweep(focus, errors.into_iter().chain([Condition::Has(needs)]));
-    Question::Totals { filter, by: vec![by], measure, top: TOP }
+    Question::Totals {
+        filter,
+        by: vec![by],
+        measure,
+        top: TOP,
+    }
 }

@@ -17,7 +17,8 @@ use crate::client::{Client, Fleet, Status};
 use crate::kestrel::{self, Dice, PARTS, Stream};
 use crate::load::{self, Ledger, Receipt};
 
-/// Live records flow for this long before the first question, so that there are just-written ones to ask about.
+/// Live records flow for this long before the first question, so that there are just-written ones
+/// to ask about.
 const LEAD_IN: Duration = Duration::from_secs(3);
 pub const MINUTE: Duration = Duration::from_secs(60);
 /// A node that is found silent may have been so for this long.
@@ -34,7 +35,8 @@ pub struct Run {
     pub receipts: Vec<[Option<Receipt>; PARTS]>,
     pub retries: u64,
     pub silent_nodes: Vec<String>,
-    /// From the first live record to the last answer and ack, and in a run without queries until compaction settled.
+    /// From the first live record to the last answer and ack, and in a run without queries until
+    /// compaction settled.
     pub meters: [Meters; 2],
     pub metered: Duration,
     pub left: Status,
@@ -43,20 +45,38 @@ pub struct Run {
 }
 
 pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
-    // Runs on copies of one store ask alike, and so can be compared. A second run on the same nodes asks anew.
+    // Runs on copies of one store ask alike, and so can be compared. A second run on the same nodes
+    // asks anew.
     let (history, seeds) = (&stored[0], Dice::new(args.data.seed, stored.len() as u64));
     let stream = match args.data.slice_records {
-        Some(records) => Stream::live_in_slices(history.seed, args.data.rate, kestrel::now(), records),
+        Some(records) => {
+            Stream::live_in_slices(history.seed, args.data.rate, kestrel::now(), records)
+        }
         None => Stream::live(history.seed, args.data.rate, kestrel::now()),
     };
-    let stream = if args.data.rate == 0 { stream.cut(0) } else { stream };
-    let exporter = rig.exporter(args.data.gzip).holding(args.data.in_flight_max);
+    let stream = if args.data.rate == 0 {
+        stream.cut(0)
+    } else {
+        stream
+    };
+    let exporter = rig
+        .exporter(args.data.gzip)
+        .holding(args.data.in_flight_max);
     let (ledger, stop) = (Ledger::default(), CancellationToken::new());
-    let crowd = Crowd::new(&args.crowd, rig.system, &rig.fleet, history.clone(), (stream.clone(), ledger.clone()));
+    let crowd = Crowd::new(
+        &args.crowd,
+        rig.system,
+        &rig.fleet,
+        history.clone(),
+        (stream.clone(), ledger.clone()),
+    );
     let (before, started) = (rig.meters().await?, Instant::now());
     let start = started + LEAD_IN + args.crowd.warm_up;
     let period = start..start + args.crowd.duration;
-    eprintln!("measuring for {}", humantime::format_duration(args.crowd.duration));
+    eprintln!(
+        "measuring for {}",
+        humantime::format_duration(args.crowd.duration)
+    );
 
     let asking = async {
         sleep(LEAD_IN).await;
@@ -77,12 +97,20 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
         rig.resume();
         anyhow::Ok(fault_at)
     };
-    let (live, samples, fault_at) =
-        tokio::try_join!(load::live(&exporter, &stream, &ledger, &stop), asking, directing)?;
+    let (live, samples, fault_at) = tokio::try_join!(
+        load::live(&exporter, &stream, &ledger, &stop),
+        asking,
+        directing
+    )?;
 
-    let left = if samples.is_empty() { rig.settle(args.data.settle_max).await? } else { rig.status().await? };
+    let left = if samples.is_empty() {
+        rig.settle(args.data.settle_max).await?
+    } else {
+        rig.status().await?
+    };
     let (meters, metered) = ([before, rig.meters().await?], started.elapsed());
-    let census = futures::future::join_all(kind::census().map(|question| crowd.call(question))).await;
+    let census =
+        futures::future::join_all(kind::census().map(|question| crowd.call(question))).await;
     let (receipts, retries) = (ledger.receipts(), exporter.retries());
     Ok(Run {
         period,
@@ -101,7 +129,9 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
 }
 
 pub fn minutes(period: &Range<Instant>) -> impl Iterator<Item = Range<Instant>> {
-    (0..).map(|n| period.start + MINUTE * n..period.start + MINUTE * (n + 1)).take_while(|it| it.end <= period.end)
+    (0..)
+        .map(|n| period.start + MINUTE * n..period.start + MINUTE * (n + 1))
+        .take_while(|it| it.end <= period.end)
 }
 
 /// Shows the store's state each minute, so that a long run that has gone wrong can be ended early.
@@ -110,7 +140,13 @@ async fn watch(fleet: Fleet, crowd: Arc<Crowd>, period: Range<Instant>) -> Vec<O
     for minute in minutes(&period).collect_vec() {
         sleep_until(minute.end.into()).await;
         let status = fleet.retry(Client::status).await.ok();
-        if let Some(Status { rows, files, compaction_backlog, .. }) = &status {
+        if let Some(Status {
+            rows,
+            files,
+            compaction_backlog,
+            ..
+        }) = &status
+        {
             eprintln!(
                 "minute {}: {rows} records, {files} files, a backlog of {compaction_backlog}",
                 statuses.len() + 1
@@ -118,7 +154,14 @@ async fn watch(fleet: Fleet, crowd: Arc<Crowd>, period: Range<Instant>) -> Vec<O
         }
         let answered = crowd.answered_in(&minute, |sample| verdict::outcome(sample, 0));
         let waits = report::by_kind(answered.iter()).into_iter().map(|it| {
-            format!("{} {:.0}/{:.0} ({} failed of {})", it.kind.name(), it.p50_ms.0, it.p99_ms.0, it.failed, it.queries)
+            format!(
+                "{} {:.0}/{:.0} ({} failed of {})",
+                it.kind.name(),
+                it.p50_ms.0,
+                it.p99_ms.0,
+                it.failed,
+                it.queries
+            )
         });
         eprintln!("  p50/p99 ms, unchecked: {}", waits.format(", "));
         statuses.push(status);

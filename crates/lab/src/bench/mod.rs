@@ -1,8 +1,9 @@
-//! The benchmark: a crowd queries a store full of Kestrel Pay's history while more comes in, and every answer is checked.
+//! The benchmark: a crowd queries a store full of Kestrel Pay's history while more comes in, and
+//! every answer is checked.
 //!
-//! [`history`] fills the [`rig`]. The [`crowd`] makes up a [`question`] of some [`kind`], a [`system`] is asked it,
-//! and the [`answer`] is put aside, all under the clock of [`measure`]. When that has stopped, the [`oracle`] checks
-//! them all, and [`summary`] works out the [`report`].
+//! [`history`] fills the [`rig`]. The [`crowd`] makes up a [`question`] of some [`kind`], a
+//! [`system`] is asked it, and the [`answer`] is put aside, all under the clock of [`measure`].
+//! When that has stopped, the [`oracle`] checks them all, and [`summary`] works out the [`report`].
 
 mod answer;
 mod args;
@@ -47,7 +48,10 @@ pub async fn run(args: Args) -> Result<()> {
     println!("{report}");
     ensure!(report.wrong == 0, "{} answers were wrong", report.wrong);
     let silent = report.silent_nodes.join(", ");
-    ensure!(silent.is_empty(), "{silent} fell silent; if that was done on purpose, say --outside-faults");
+    ensure!(
+        silent.is_empty(),
+        "{silent} fell silent; if that was done on purpose, say --outside-faults"
+    );
     Ok(())
 }
 
@@ -60,20 +64,44 @@ async fn benchmark(args: &Args) -> Result<Report> {
     rig.crashes().iter().for_each(|crash| eprintln!("{crash}"));
     let run = run?;
 
-    let mut sent = manifest.streams.iter().map(|stream| Sent { stream: stream.clone(), receipts: None }).collect_vec();
-    sent.push(Sent { stream: run.live.clone(), receipts: Some(run.receipts.clone()) });
-    if let Some(folder) = args.data.keep.as_ref().filter(|_| !args.rig.urls.is_empty()) {
+    let mut sent = manifest
+        .streams
+        .iter()
+        .map(|stream| Sent {
+            stream: stream.clone(),
+            receipts: None,
+        })
+        .collect_vec();
+    sent.push(Sent {
+        stream: run.live.clone(),
+        receipts: Some(run.receipts.clone()),
+    });
+    if let Some(folder) = args
+        .data
+        .keep
+        .as_ref()
+        .filter(|_| !args.rig.urls.is_empty())
+    {
         manifest.streams.push(run.live.clone());
         manifest.write(folder)?;
     }
     if run.live.records > SLOW_TO_CHECK_RECORDS {
-        let report = run.report(&verdict::take_on_trust(args.rig.system, &run.samples), manifest, &found);
+        let report = run.report(
+            &verdict::take_on_trust(args.rig.system, &run.samples),
+            manifest,
+            &found,
+        );
         eprintln!("NOT CHECKED YET:\n{report}\nchecking");
     }
     let started = Instant::now();
     let one_in = args.crowd.check_one_in.get();
-    let verdict =
-        tokio::task::block_in_place(|| verdict::judge(args.rig.system, &sent, &run.samples, &run.census, one_in));
-    eprintln!("checked {} queries in {:.1?}", run.samples.len(), started.elapsed());
+    let verdict = tokio::task::block_in_place(|| {
+        verdict::judge(args.rig.system, &sent, &run.samples, &run.census, one_in)
+    });
+    eprintln!(
+        "checked {} queries in {:.1?}",
+        run.samples.len(),
+        started.elapsed()
+    );
     Ok(run.report(&verdict, manifest, &found))
 }

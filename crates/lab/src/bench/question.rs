@@ -1,5 +1,5 @@
-//! What is asked, in no store's language. A driver turns a question into SQL or an API call; the oracle works out
-//! its answer from the generator.
+//! What is asked, in no store's language. A driver turns a question into SQL or an API call; the
+//! oracle works out its answer from the generator.
 
 use std::ops::Range;
 
@@ -15,14 +15,29 @@ pub enum Question {
     /// Every span of a trace, whenever it was.
     Trace { id: u128 },
     /// The newest traces, whole, in which one of the service's spans shows the symptom.
-    TraceSearch { service: Service, window: Window, symptom: Symptom, limit: usize },
+    TraceSearch {
+        service: Service,
+        window: Window,
+        symptom: Symptom,
+        limit: usize,
+    },
     /// The first `limit` log lines in time order.
-    Lines { filter: Filter, order: Order, limit: usize },
+    Lines {
+        filter: Filter,
+        order: Order,
+        limit: usize,
+    },
     /// One number for each group; with `top`, for the largest groups only.
-    Totals { filter: Filter, by: Vec<Group>, measure: Measure, top: Option<usize> },
+    Totals {
+        filter: Filter,
+        by: Vec<Group>,
+        measure: Measure,
+        top: Option<usize>,
+    },
     /// The [`QUANTILES`] of the duration of each of a service's operations.
     Latency { service: Service, window: Window },
-    /// Joins a service's error lines to the spans of their traces, and counts the pairs by the span's service.
+    /// Joins a service's error lines to the spans of their traces, and counts the pairs by the
+    /// span's service.
     Join { service: Service, window: Window },
 }
 
@@ -51,11 +66,18 @@ pub struct Filter {
 
 impl Filter {
     pub fn logs(window: Option<Window>, conditions: impl IntoIterator<Item = Condition>) -> Self {
-        Self { signal: Signal::Logs, window, conditions: conditions.into_iter().collect() }
+        Self {
+            signal: Signal::Logs,
+            window,
+            conditions: conditions.into_iter().collect(),
+        }
     }
 
     pub fn spans(window: Option<Window>, conditions: impl IntoIterator<Item = Condition>) -> Self {
-        Self { signal: Signal::Spans, ..Self::logs(window, conditions) }
+        Self {
+            signal: Signal::Spans,
+            ..Self::logs(window, conditions)
+        }
     }
 }
 

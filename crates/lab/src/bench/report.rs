@@ -84,8 +84,16 @@ pub struct ShardReport {
 
 impl ShardReport {
     pub fn between(before: &ShardMeters, after: &ShardMeters, time: Duration) -> Self {
-        let (counters, seconds) = (after.counters.clone().since(&before.counters), time.as_secs_f64());
-        let megabits = |writes| counters.sum(|operation, _| operation.writes() == writes).bytes as f64 * 8e-6;
+        let (counters, seconds) = (
+            after.counters.clone().since(&before.counters),
+            time.as_secs_f64(),
+        );
+        let megabits = |writes| {
+            counters
+                .sum(|operation, _| operation.writes() == writes)
+                .bytes as f64
+                * 8e-6
+        };
         Self {
             cores: (after.cpu_seconds - before.cpu_seconds) / seconds,
             requests_per_second: counters.sum(|_, _| true).requests as f64 / seconds,
@@ -139,18 +147,28 @@ fn holds_records(family: Family) -> bool {
 }
 
 pub fn bytes_written(counters: &Counters) -> u64 {
-    counters.sum(|operation, family| operation == Operation::Put && holds_records(family)).bytes
+    counters
+        .sum(|operation, family| operation == Operation::Put && holds_records(family))
+        .bytes
 }
 
 pub fn reads(counters: &Counters) -> Tally {
     counters.sum(|operation, family| !operation.writes() && holds_records(family))
 }
 
-/// The median and the 99th percentile, by nearest rank: of under a hundred waits, the latter is the longest.
+/// The median and the 99th percentile, by nearest rank: of under a hundred waits, the latter is the
+/// longest.
 pub fn p50_and_p99(waits_ms: impl Iterator<Item = f64>) -> (Wait, Wait) {
     let mut waits: Vec<f64> = waits_ms.collect();
     waits.sort_by(f64::total_cmp);
-    let at = |percent: usize| Wait(waits.get((waits.len() * percent).div_ceil(100).max(1) - 1).copied().unwrap_or(0.0));
+    let at = |percent: usize| {
+        Wait(
+            waits
+                .get((waits.len() * percent).div_ceil(100).max(1) - 1)
+                .copied()
+                .unwrap_or(0.0),
+        )
+    };
     (at(50), at(99))
 }
 
@@ -159,7 +177,10 @@ pub fn by_kind<'a>(outcomes: impl Iterator<Item = &'a Measurements>) -> Vec<Kind
     outcomes.for_each(|outcome| kinds.entry(outcome.kind).or_default().push(outcome));
     let summarise = |(kind, all): (Kind, Vec<&Measurements>)| {
         let (p50_ms, p99_ms) = p50_and_p99(all.iter().map(|outcome| outcome.wait_ms));
-        let right: Vec<_> = all.iter().filter(|outcome| outcome.wait_ms.is_finite()).collect();
+        let right: Vec<_> = all
+            .iter()
+            .filter(|outcome| outcome.wait_ms.is_finite())
+            .collect();
         let mean = |of: fn(&Measurements) -> u64| {
             right.iter().map(|it| of(it)).sum::<u64>() as f64 / right.len().max(1) as f64
         };
@@ -179,12 +200,19 @@ pub fn by_kind<'a>(outcomes: impl Iterator<Item = &'a Measurements>) -> Vec<Kind
 }
 
 pub fn worst_everyday(kinds: &[KindReport]) -> Option<&KindReport> {
-    kinds.iter().filter(|row| row.kind.is_everyday()).max_by(|a, b| a.p99_ms.0.total_cmp(&b.p99_ms.0))
+    kinds
+        .iter()
+        .filter(|row| row.kind.is_everyday())
+        .max_by(|a, b| a.p99_ms.0.total_cmp(&b.p99_ms.0))
 }
 
 impl Serialize for Wait {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.0.is_finite() { serializer.serialize_f64(self.0.round()) } else { serializer.serialize_str("inf") }
+        if self.0.is_finite() {
+            serializer.serialize_f64(self.0.round())
+        } else {
+            serializer.serialize_str("inf")
+        }
     }
 }
 
@@ -195,31 +223,77 @@ impl fmt::Display for Wait {
 }
 
 fn write_table(f: &mut fmt::Formatter<'_>, kinds: &[KindReport]) -> fmt::Result {
-    writeln!(f, "| kind              | queries | failed | wrong | p50 ms | p99 ms | requests | MB read |")?;
-    writeln!(f, "|-------------------|--------:|-------:|------:|-------:|-------:|---------:|--------:|")?;
-    for KindReport { kind, queries, failed, wrong, p50_ms, p99_ms, mean_requests, mean_bytes_read } in kinds {
-        let name = if kind.is_everyday() { kind.name() } else { format!("({})", kind.name()) };
-        write!(f, "| {name:<17} | {queries:>7} | {failed:>6} | {wrong:>5} | {p50_ms:>6} | {p99_ms:>6} ")?;
-        writeln!(f, "| {mean_requests:>8.1} | {:>7.2} |", mean_bytes_read / 1e6)?;
+    writeln!(
+        f,
+        "| kind              | queries | failed | wrong | p50 ms | p99 ms | requests | MB read |"
+    )?;
+    writeln!(
+        f,
+        "|-------------------|--------:|-------:|------:|-------:|-------:|---------:|--------:|"
+    )?;
+    for KindReport {
+        kind,
+        queries,
+        failed,
+        wrong,
+        p50_ms,
+        p99_ms,
+        mean_requests,
+        mean_bytes_read,
+    } in kinds
+    {
+        let name = if kind.is_everyday() {
+            kind.name()
+        } else {
+            format!("({})", kind.name())
+        };
+        write!(
+            f,
+            "| {name:<17} | {queries:>7} | {failed:>6} | {wrong:>5} | {p50_ms:>6} | {p99_ms:>6} "
+        )?;
+        writeln!(
+            f,
+            "| {mean_requests:>8.1} | {:>7.2} |",
+            mean_bytes_read / 1e6
+        )?;
     }
     writeln!(f)
 }
 
 fn write_minutes(f: &mut fmt::Formatter<'_>, minutes: &[MinuteReport]) -> fmt::Result {
-    writeln!(f, "| minute | records/s | ack p99 ms | worst everyday p99 ms |  files | backlog |")?;
-    writeln!(f, "|-------:|----------:|-----------:|----------------------:|-------:|--------:|")?;
+    writeln!(
+        f,
+        "| minute | records/s | ack p99 ms | worst everyday p99 ms |  files | backlog |"
+    )?;
+    writeln!(
+        f,
+        "|-------:|----------:|-----------:|----------------------:|-------:|--------:|"
+    )?;
     for (number, minute) in (1..).zip(minutes) {
-        let MinuteReport { records_per_second: rate, ack_p99_ms: ack, worst_everyday_p99_ms: worst, .. } = minute;
-        let [files, backlog] =
-            [minute.files, minute.backlog].map(|count| count.map_or("?".into(), |it| it.to_string()));
-        writeln!(f, "| {number:>6} | {rate:>9.0} | {ack:>10} | {worst:>21} | {files:>6} | {backlog:>7} |")?;
+        let MinuteReport {
+            records_per_second: rate,
+            ack_p99_ms: ack,
+            worst_everyday_p99_ms: worst,
+            ..
+        } = minute;
+        let [files, backlog] = [minute.files, minute.backlog]
+            .map(|count| count.map_or("?".into(), |it| it.to_string()));
+        writeln!(
+            f,
+            "| {number:>6} | {rate:>9.0} | {ack:>10} | {worst:>21} | {files:>6} | {backlog:>7} |"
+        )?;
     }
     writeln!(f)
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { store, ingest, cost, .. } = self;
+        let Self {
+            store,
+            ingest,
+            cost,
+            ..
+        } = self;
         let megabytes = |bytes: u64| bytes / 1_000_000;
         if !self.kinds.is_empty() {
             write_table(f, &self.kinds)?;
@@ -233,14 +307,35 @@ impl fmt::Display for Report {
         if self.minutes.len() > 1 {
             write_minutes(f, &self.minutes)?;
         }
-        write!(f, "store:   {} records in {} files, backlog {}; ", store.records, store.files, store.backlog)?;
-        write!(f, "{} MB, {:.1} bytes a record ", megabytes(store.bytes), store.bytes_per_record)?;
-        writeln!(f, "({:.0} raw), written {:.1} times", store.raw_bytes_per_record, store.write_amplification)?;
+        write!(
+            f,
+            "store:   {} records in {} files, backlog {}; ",
+            store.records, store.files, store.backlog
+        )?;
+        write!(
+            f,
+            "{} MB, {:.1} bytes a record ",
+            megabytes(store.bytes),
+            store.bytes_per_record
+        )?;
+        writeln!(
+            f,
+            "({:.0} raw), written {:.1} times",
+            store.raw_bytes_per_record, store.write_amplification
+        )?;
         if ingest.records > 0 {
             write!(f, "ingest:  {:.0} records/s; ", ingest.records_per_second)?;
-            write!(f, "ack p50 {} ms, p99 {} ms, {} retries; ", ingest.ack_p50_ms, ingest.ack_p99_ms, ingest.retries)?;
+            write!(
+                f,
+                "ack p50 {} ms, p99 {} ms, {} retries; ",
+                ingest.ack_p50_ms, ingest.ack_p99_ms, ingest.retries
+            )?;
             write!(f, "written {:.1} times; ", ingest.write_amplification)?;
-            writeln!(f, "ended with {} files, backlog {}", ingest.files_at_end, ingest.backlog_at_end)?;
+            writeln!(
+                f,
+                "ended with {} files, backlog {}",
+                ingest.files_at_end, ingest.backlog_at_end
+            )?;
         }
         write!(
             f,
@@ -253,20 +348,58 @@ impl fmt::Display for Report {
             megabytes(cost.node_peak_rss_bytes),
             cost.lab_cores
         )?;
-        write!(f, "bucket:  answers claim {} reads of {} MB; ", cost.claimed_requests, megabytes(cost.claimed_bytes))?;
-        write!(f, "S3 served {} of {} MB, to compaction too, ", cost.served.requests, megabytes(cost.served.bytes))?;
-        writeln!(f, "with {} SlowDowns, and took {} PUTs", cost.served.slow_downs, cost.puts)?;
+        write!(
+            f,
+            "bucket:  answers claim {} reads of {} MB; ",
+            cost.claimed_requests,
+            megabytes(cost.claimed_bytes)
+        )?;
+        write!(
+            f,
+            "S3 served {} of {} MB, to compaction too, ",
+            cost.served.requests,
+            megabytes(cost.served.bytes)
+        )?;
+        writeln!(
+            f,
+            "with {} SlowDowns, and took {} PUTs",
+            cost.served.slow_downs, cost.puts
+        )?;
         for (number, shard) in self.shards.iter().enumerate() {
-            write!(f, "shard {number}: {:.2} cores, {:.0} requests/s, ", shard.cores, shard.requests_per_second)?;
-            writeln!(f, "{:.0} Mbit/s in, {:.0} out", shard.megabits_in_per_second, shard.megabits_out_per_second)?;
+            write!(
+                f,
+                "shard {number}: {:.2} cores, {:.0} requests/s, ",
+                shard.cores, shard.requests_per_second
+            )?;
+            writeln!(
+                f,
+                "{:.0} Mbit/s in, {:.0} out",
+                shard.megabits_in_per_second, shard.megabits_out_per_second
+            )?;
         }
         if self.system == System::ClickHouse {
-            writeln!(f, "note:    ClickHouse's CPU leaves out decoding OTLP; its files are parts; it claims no reads")?;
+            writeln!(
+                f,
+                "note:    ClickHouse's CPU leaves out decoding OTLP; its files are parts; it claims no reads"
+            )?;
         }
-        write!(f, "answers: {} wrong, {} failed, {} stale", self.wrong, self.failed, self.stale)?;
-        if self.unchecked > 0 { writeln!(f, ", {} not checked", self.unchecked) } else { writeln!(f) }?;
+        write!(
+            f,
+            "answers: {} wrong, {} failed, {} stale",
+            self.wrong, self.failed, self.stale
+        )?;
+        if self.unchecked > 0 {
+            writeln!(f, ", {} not checked", self.unchecked)
+        } else {
+            writeln!(f)
+        }?;
         match worst_everyday(&self.kinds) {
-            Some(worst) => write!(f, "worst everyday p99: {} ms ({})", worst.p99_ms, worst.kind.name()),
+            Some(worst) => write!(
+                f,
+                "worst everyday p99: {} ms ({})",
+                worst.p99_ms,
+                worst.kind.name()
+            ),
             None => write!(f, "worst everyday p99: none asked"),
         }
     }
@@ -278,14 +411,37 @@ mod tests {
 
     #[test]
     fn two_failures_in_a_hundred_make_the_p99_infinite() {
-        let p99 = |failures| p50_and_p99((1..=100).map(|n| if n <= failures { f64::INFINITY } else { n.into() })).1;
-        assert_eq!([p99(0), p99(1), p99(2)], [Wait(99.0), Wait(100.0), Wait(f64::INFINITY)]);
+        let p99 = |failures| {
+            p50_and_p99((1..=100).map(|n| {
+                if n <= failures {
+                    f64::INFINITY
+                } else {
+                    n.into()
+                }
+            }))
+            .1
+        };
+        assert_eq!(
+            [p99(0), p99(1), p99(2)],
+            [Wait(99.0), Wait(100.0), Wait(f64::INFINITY)]
+        );
     }
 
     #[test]
     fn the_headline_ignores_heavy_kinds() {
-        let outcomes = [(Kind::Join, 900.0), (Kind::Word, 70.0), (Kind::Id, 20.0)]
-            .map(|(kind, wait_ms)| Measurements { kind, wait_ms, is_wrong: false, requests: 0, bytes_read: 0 });
-        assert_eq!(worst_everyday(&by_kind(outcomes.iter())).map(|worst| worst.kind), Some(Kind::Word));
+        let outcomes =
+            [(Kind::Join, 900.0), (Kind::Word, 70.0), (Kind::Id, 20.0)].map(|(kind, wait_ms)| {
+                Measurements {
+                    kind,
+                    wait_ms,
+                    is_wrong: false,
+                    requests: 0,
+                    bytes_read: 0,
+                }
+            });
+        assert_eq!(
+            worst_everyday(&by_kind(outcomes.iter())).map(|worst| worst.kind),
+            Some(Kind::Word)
+        );
     }
 }

@@ -1,4 +1,5 @@
-//! The store under test: nodes and an S3 stand-in that the benchmark starts, or a cluster that is already running.
+//! The store under test: nodes and an S3 stand-in that the benchmark starts, or a cluster that is
+//! already running.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -53,7 +54,9 @@ pub struct ShardMeters {
 
 impl Meters {
     pub fn s3(&self) -> Counters {
-        self.shards.iter().fold(Counters::default(), |sum, shard| sum.plus(&shard.counters))
+        self.shards
+            .iter()
+            .fold(Counters::default(), |sum, shard| sum.plus(&shard.counters))
     }
 }
 
@@ -64,34 +67,78 @@ impl Rig {
         if !args.urls.is_empty() {
             let connect = |urls: &[String]| {
                 let fleet = fleet_of(urls);
-                if args.outside_faults { fleet.checked() } else { fleet }
+                if args.outside_faults {
+                    fleet.checked()
+                } else {
+                    fleet
+                }
             };
-            let unstruck =
-                (!args.outside_faults).then(|| fleet_of(args.urls.iter().chain(&args.ingest_urls).unique()).checked());
+            let unstruck = (!args.outside_faults)
+                .then(|| fleet_of(args.urls.iter().chain(&args.ingest_urls).unique()).checked());
             let fleet = connect(&args.urls);
-            let ingesters = if args.ingest_urls.is_empty() { fleet.clone() } else { connect(&args.ingest_urls) };
-            let ingesters = args.retry_for.map_or(ingesters.clone(), |timeout| ingesters.with_retry_timeout(timeout));
+            let ingesters = if args.ingest_urls.is_empty() {
+                fleet.clone()
+            } else {
+                connect(&args.ingest_urls)
+            };
+            let ingesters = args.retry_for.map_or(ingesters.clone(), |timeout| {
+                ingesters.with_retry_timeout(timeout)
+            });
             let shards = args.s3_urls.iter().map(|url| Control::new(url)).collect();
-            return Ok(Self { system, fleet, ingesters, unstruck, senders, ack_timeout, shards, own: None });
+            return Ok(Self {
+                system,
+                fleet,
+                ingesters,
+                unstruck,
+                senders,
+                ack_timeout,
+                shards,
+                own: None,
+            });
         }
         let dir = folder.map(|folder| folder.join(BUCKET));
-        let server = s3::Server::start(s3::Config { dir, threads: 8, ..Default::default() })?;
+        let server = s3::Server::start(s3::Config {
+            dir,
+            threads: 8,
+            ..Default::default()
+        })?;
         let mut cluster = Cluster::new(&args.binary, Store::s3(server.endpoint()))?;
         if let Some(logs) = &args.logs {
             cluster = cluster.keep_logs_in(logs)?;
         }
-        let processes = if system == System::ClickHouse { 1 } else { args.nodes };
-        ensure!(processes > 1 || args.fault.is_none(), "--fault needs a second node, and ClickHouse runs as one");
+        let processes = if system == System::ClickHouse {
+            1
+        } else {
+            args.nodes
+        };
+        ensure!(
+            processes > 1 || args.fault.is_none(),
+            "--fault needs a second node, and ClickHouse runs as one"
+        );
         for _ in 0..processes {
-            let mut spec = NodeSpec::new("all").flag("memory", args.memory.as_u64() * (args.nodes / processes) as u64);
+            let mut spec = NodeSpec::new("all").flag(
+                "memory",
+                args.memory.as_u64() * (args.nodes / processes) as u64,
+            );
             if system == System::ClickHouse {
-                spec = spec.flag("state-dir", folder.unwrap_or(cluster.scratch()).join(LOCAL_STATE).display());
+                spec = spec.flag(
+                    "state-dir",
+                    folder
+                        .unwrap_or(cluster.scratch())
+                        .join(LOCAL_STATE)
+                        .display(),
+                );
             }
-            spec.flags.extend(args.flags.iter().map(|flag| format!("--{flag}")));
+            spec.flags
+                .extend(args.flags.iter().map(|flag| format!("--{flag}")));
             cluster.add(spec)?;
         }
         cluster.start_stopped().await?;
-        let (fleet, ingesters, shards) = (cluster.fleet("all"), cluster.fleet("all"), vec![server.control()]);
+        let (fleet, ingesters, shards) = (
+            cluster.fleet("all"),
+            cluster.fleet("all"),
+            vec![server.control()],
+        );
         Ok(Self {
             system,
             fleet,
@@ -105,7 +152,10 @@ impl Rig {
     }
 
     pub fn exporter(&self, gzip: bool) -> Exporter {
-        let exporter = self.system.exporter(&self.ingesters, gzip).through(&self.senders);
+        let exporter = self
+            .system
+            .exporter(&self.ingesters, gzip)
+            .through(&self.senders);
         match self.ack_timeout {
             Some(timeout) => exporter.with_timeout(timeout),
             None => exporter,
@@ -114,7 +164,11 @@ impl Rig {
 
     /// The nodes that fell silent though nobody struck them.
     pub fn hung(&self) -> Vec<String> {
-        self.unstruck.iter().flat_map(Fleet::ever_silent).map(str::to_owned).collect()
+        self.unstruck
+            .iter()
+            .flat_map(Fleet::ever_silent)
+            .map(str::to_owned)
+            .collect()
     }
 
     /// Returns when a node that is struck from outside has fallen silent.
@@ -129,18 +183,30 @@ impl Rig {
 
     /// Restarts the nodes with empty caches of the size asked for, on their own cores.
     pub async fn restart_for_measuring(&mut self, args: &RigArgs, stored_bytes: u64) -> Result<()> {
-        let Some((cluster, _)) = &mut self.own else { return Ok(()) };
+        let Some((cluster, _)) = &mut self.own else {
+            return Ok(());
+        };
         let processes = cluster.nodes.len();
         let cache_bytes = match args.cache_size {
             CacheSize::Each(size) => size.as_u64() * (args.nodes / processes) as u64,
-            CacheSize::ShareOfStored(share) => (stored_bytes as f64 * share) as u64 / processes as u64,
+            CacheSize::ShareOfStored(share) => {
+                (stored_bytes as f64 * share) as u64 / processes as u64
+            }
         };
         let cores = set_cores_aside(args.first_core, args.cores)?;
-        ensure!(!args.split_cores || cores.len() >= args.nodes, "--split-cores needs a core for each node");
-        futures::future::try_join_all(cluster.nodes.iter_mut().map(|node| node.terminate())).await?;
+        ensure!(
+            !args.split_cores || cores.len() >= args.nodes,
+            "--split-cores needs a core for each node"
+        );
+        futures::future::try_join_all(cluster.nodes.iter_mut().map(|node| node.terminate()))
+            .await?;
         for (index, node) in cluster.nodes.iter_mut().enumerate() {
             let share = index * cores.len() / processes..(index + 1) * cores.len() / processes;
-            node.spec.cpus = if args.split_cores { cores[share].into() } else { cores.clone() };
+            node.spec.cpus = if args.split_cores {
+                cores[share].into()
+            } else {
+                cores.clone()
+            };
             node.spec.flags.push(format!("--cache-size={cache_bytes}"));
             node.start_with_empty_cache()?;
         }
@@ -156,20 +222,34 @@ impl Rig {
         let (started, mut calm_polls) = (Instant::now(), 0);
         loop {
             let status = self.status().await?;
-            calm_polls = if status.compaction_backlog == 0 { calm_polls + 1 } else { 0 };
+            calm_polls = if status.compaction_backlog == 0 {
+                calm_polls + 1
+            } else {
+                0
+            };
             if calm_polls == SETTLED_POLLS || started.elapsed() >= timeout {
-                let Status { files, compaction_backlog: backlog, .. } = status;
-                eprintln!("after {:.0?} of compaction: {files} files, a backlog of {backlog}", started.elapsed());
+                let Status {
+                    files,
+                    compaction_backlog: backlog,
+                    ..
+                } = status;
+                eprintln!(
+                    "after {:.0?} of compaction: {files} files, a backlog of {backlog}",
+                    started.elapsed()
+                );
                 return Ok(status);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Strikes the leader, the worst node to lose. `forewarn` gets its place in the fleet first, or a query that the
-    /// kill cuts off would count as failed by a live node.
+    /// Strikes the leader, the worst node to lose. `forewarn` gets its place in the fleet first, or
+    /// a query that the kill cuts off would count as failed by a live node.
     pub async fn strike(&mut self, fault: Fault, forewarn: impl FnOnce(usize)) -> Result<()> {
-        let (cluster, _) = self.own.as_mut().context("only nodes started here can be struck")?;
+        let (cluster, _) = self
+            .own
+            .as_mut()
+            .context("only nodes started here can be struck")?;
         let victim = cluster.leader().await.unwrap_or(0);
         forewarn(victim);
         match fault {
@@ -185,27 +265,48 @@ impl Rig {
 
     /// What each node that died unasked said last.
     pub fn crashes(&mut self) -> Vec<String> {
-        let nodes = self.own.iter_mut().flat_map(|(cluster, _)| &mut cluster.nodes);
-        nodes.filter_map(|node| Some(format!("a node ended ({}):\n{}", node.exit_status()?, node.log_tail()))).collect()
+        let nodes = self
+            .own
+            .iter_mut()
+            .flat_map(|(cluster, _)| &mut cluster.nodes);
+        nodes
+            .filter_map(|node| {
+                Some(format!(
+                    "a node ended ({}):\n{}",
+                    node.exit_status()?,
+                    node.log_tail()
+                ))
+            })
+            .collect()
     }
 
     pub async fn meters(&self) -> Result<Meters> {
         let read_shard = async |shard: &Control| {
-            anyhow::Ok(ShardMeters { cpu_seconds: shard.cpu_seconds().await?, counters: shard.counters().await? })
+            anyhow::Ok(ShardMeters {
+                cpu_seconds: shard.cpu_seconds().await?,
+                counters: shard.counters().await?,
+            })
         };
         let usages = self.nodes().iter().map(|node| node.usage());
         Ok(Meters {
             node_cpu_seconds: usages.clone().map(|usage| usage.cpu_seconds).sum(),
             node_peak_rss_bytes: usages.map(|usage| usage.peak_rss_bytes).max().unwrap_or(0),
-            lab_cpu_seconds: Usage::of(std::process::id()).unwrap_or_default().cpu_seconds,
+            lab_cpu_seconds: Usage::of(std::process::id())
+                .unwrap_or_default()
+                .cpu_seconds,
             shards: futures::future::try_join_all(self.shards.iter().map(read_shard)).await?,
         })
     }
 
     /// Lets the nodes finish what they are doing, so that the bucket can be kept.
     pub async fn stop(mut self) -> Result<()> {
-        let nodes = self.own.iter_mut().flat_map(|(cluster, _)| &mut cluster.nodes);
-        futures::future::try_join_all(nodes.map(|node| node.terminate())).await.map(drop)
+        let nodes = self
+            .own
+            .iter_mut()
+            .flat_map(|(cluster, _)| &mut cluster.nodes);
+        futures::future::try_join_all(nodes.map(|node| node.terminate()))
+            .await
+            .map(drop)
     }
 
     fn nodes(&self) -> &[crate::cluster::Node] {
@@ -220,15 +321,29 @@ fn fleet_of<'a>(urls: impl IntoIterator<Item = &'a String>) -> Fleet {
 /// Chooses `count` cores for the nodes, and moves this process off them if the machine has others.
 fn set_cores_aside(first: usize, count: usize) -> Result<Vec<usize>> {
     let mut others = sched_getaffinity(Pid::this())?;
-    let allowed: Vec<usize> = (0..CpuSet::count()).filter(|core| others.is_set(*core) == Ok(true)).collect();
-    ensure!(first < allowed.len(), "--first-core must be below {}", allowed.len());
-    let cores: Vec<usize> =
-        allowed.iter().copied().skip(first).take(if count == 0 { usize::MAX } else { count }).collect();
+    let allowed: Vec<usize> = (0..CpuSet::count())
+        .filter(|core| others.is_set(*core) == Ok(true))
+        .collect();
+    ensure!(
+        first < allowed.len(),
+        "--first-core must be below {}",
+        allowed.len()
+    );
+    let cores: Vec<usize> = allowed
+        .iter()
+        .copied()
+        .skip(first)
+        .take(if count == 0 { usize::MAX } else { count })
+        .collect();
     if cores.len() < allowed.len() {
         cores.iter().try_for_each(|core| others.unset(*core))?;
         for thread in std::fs::read_dir("/proc/self/task")? {
             // A thread may have ended meanwhile.
-            sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), &others).ok();
+            sched_setaffinity(
+                Pid::from_raw(thread?.file_name().to_string_lossy().parse()?),
+                &others,
+            )
+            .ok();
         }
     }
     Ok(cores)

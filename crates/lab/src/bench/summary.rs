@@ -7,7 +7,9 @@ use itertools::Itertools;
 
 use super::history::Manifest;
 use super::measure::{MINUTE, Run, minutes};
-use super::report::{self, CostReport, IngestReport, MinuteReport, Report, ShardReport, StoreReport};
+use super::report::{
+    self, CostReport, IngestReport, MinuteReport, Report, ShardReport, StoreReport,
+};
 use super::verdict::Verdict;
 use crate::client::Status;
 use crate::s3::Operation;
@@ -16,22 +18,35 @@ impl Run {
     pub fn report(&self, verdict: &Verdict, manifest: &Manifest, found: &Status) -> Report {
         let due = |is_wanted: &dyn Fn(&Instant) -> bool| {
             let judged = self.samples.iter().zip(&verdict.outcomes);
-            report::by_kind(judged.filter(|(sample, _)| is_wanted(&sample.due)).map(|(_, outcome)| outcome))
+            report::by_kind(
+                judged
+                    .filter(|(sample, _)| is_wanted(&sample.due))
+                    .map(|(_, outcome)| outcome),
+            )
         };
         let kinds = due(&|due| self.period.contains(due));
         let by_fault = |is_after: bool| {
             let minute = self.fault_at.map(|at| at..at + MINUTE);
-            let table = minute.map(|minute| due(&|due| self.period.contains(due) && minute.contains(due) == is_after));
+            let table = minute.map(|minute| {
+                due(&|due| self.period.contains(due) && minute.contains(due) == is_after)
+            });
             table.unwrap_or_default()
         };
         let [before, after] = &self.meters;
         let s3 = after.s3().since(&before.s3());
         let node_cpu_seconds = after.node_cpu_seconds - before.node_cpu_seconds;
         let receipts = self.receipts.iter().flatten().flatten();
-        let (ack_p50_ms, ack_p99_ms) =
-            report::p50_and_p99(receipts.clone().map(|it| (it.acked - it.due).as_secs_f64() * 1e3));
+        let (ack_p50_ms, ack_p99_ms) = report::p50_and_p99(
+            receipts
+                .clone()
+                .map(|it| (it.acked - it.due).as_secs_f64() * 1e3),
+        );
         let rate_in = |period: &Range<Instant>| {
-            let acked: u64 = receipts.clone().filter(|it| period.contains(&it.acked)).map(|it| it.records).sum();
+            let acked: u64 = receipts
+                .clone()
+                .filter(|it| period.contains(&it.acked))
+                .map(|it| it.records)
+                .sum();
             acked as f64 / (period.end - period.start).as_secs_f64()
         };
         let minute = |(minute, status): (Range<Instant>, &Option<Status>)| {
@@ -39,8 +54,13 @@ impl Run {
             let kinds = due(&|due| minute.contains(due));
             MinuteReport {
                 records_per_second: rate_in(&minute),
-                ack_p99_ms: report::p50_and_p99(acks.map(|it| (it.acked - it.due).as_secs_f64() * 1e3)).1,
-                worst_everyday_p99_ms: report::worst_everyday(&kinds).map(|worst| worst.p99_ms).unwrap_or_default(),
+                ack_p99_ms: report::p50_and_p99(
+                    acks.map(|it| (it.acked - it.due).as_secs_f64() * 1e3),
+                )
+                .1,
+                worst_everyday_p99_ms: report::worst_everyday(&kinds)
+                    .map(|worst| worst.p99_ms)
+                    .unwrap_or_default(),
                 files: status.as_ref().map(|status| status.files),
                 backlog: status.as_ref().map(|status| status.compaction_backlog),
             }
@@ -52,9 +72,18 @@ impl Run {
             seconds: (self.period.end - self.period.start).as_secs_f64(),
             minute_after_fault: by_fault(true),
             apart_from_that_minute: by_fault(false),
-            minutes: minutes(&self.period).zip(&self.statuses).map(minute).collect(),
+            minutes: minutes(&self.period)
+                .zip(&self.statuses)
+                .map(minute)
+                .collect(),
             // A stand-in in this process has no CPU time of its own.
-            shards: before.shards.iter().zip(&after.shards).filter(|_| after.shards.len() > 1).map(shard).collect(),
+            shards: before
+                .shards
+                .iter()
+                .zip(&after.shards)
+                .filter(|_| after.shards.len() > 1)
+                .map(shard)
+                .collect(),
             store: StoreReport {
                 records: found.rows,
                 files: found.files,
@@ -70,17 +99,27 @@ impl Run {
                 ack_p50_ms,
                 ack_p99_ms,
                 retries: self.retries,
-                write_amplification: report::bytes_written(&s3) as f64 / (self.left.bytes as f64 - found.bytes as f64),
+                write_amplification: report::bytes_written(&s3) as f64
+                    / (self.left.bytes as f64 - found.bytes as f64),
                 files_at_end: self.left.files,
                 backlog_at_end: self.left.compaction_backlog,
             },
             cost: CostReport {
                 node_cores: node_cpu_seconds / self.metered.as_secs_f64(),
                 node_peak_rss_bytes: after.node_peak_rss_bytes,
-                lab_cores: (after.lab_cpu_seconds - before.lab_cpu_seconds) / self.metered.as_secs_f64(),
+                lab_cores: (after.lab_cpu_seconds - before.lab_cpu_seconds)
+                    / self.metered.as_secs_f64(),
                 records_per_cpu_second: self.live.records as f64 / node_cpu_seconds,
-                claimed_requests: verdict.outcomes.iter().map(|outcome| outcome.requests).sum(),
-                claimed_bytes: verdict.outcomes.iter().map(|outcome| outcome.bytes_read).sum(),
+                claimed_requests: verdict
+                    .outcomes
+                    .iter()
+                    .map(|outcome| outcome.requests)
+                    .sum(),
+                claimed_bytes: verdict
+                    .outcomes
+                    .iter()
+                    .map(|outcome| outcome.bytes_read)
+                    .sum(),
                 served: report::reads(&s3),
                 puts: s3.sum(|operation, _| operation == Operation::Put).requests,
             },
@@ -89,7 +128,9 @@ impl Run {
             silent_nodes: self.silent_nodes.clone(),
             stale: verdict.stale,
             unchecked: verdict.unchecked,
-            worst_everyday_p99_ms: report::worst_everyday(&kinds).map(|worst| worst.p99_ms).unwrap_or_default(),
+            worst_everyday_p99_ms: report::worst_everyday(&kinds)
+                .map(|worst| worst.p99_ms)
+                .unwrap_or_default(),
             kinds,
         }
     }

@@ -30,7 +30,12 @@ impl System {
         }
     }
 
-    pub async fn ask(self, node: &Client, question: &Question, timeout: Duration) -> Result<QueryReply> {
+    pub async fn ask(
+        self,
+        node: &Client,
+        question: &Question,
+        timeout: Duration,
+    ) -> Result<QueryReply> {
         match self {
             Self::Stratum => stratum::ask(node, question, timeout).await,
             Self::ClickHouse => clickhouse::ask(node, question, timeout).await,

@@ -15,11 +15,16 @@ pub fn read(question: &Question, rows: &[Vec<Value>]) -> Result<Answer> {
 fn read_rows(question: &Question, rows: &[Vec<Value>]) -> Option<Answer> {
     let rows = rows.iter();
     Some(match question {
-        Question::Totals { by, .. } => Answer::Totals(rows.map(|row| read_total(row, by)).collect::<Option<_>>()?),
-        Question::Join { .. } => {
-            Answer::Totals(rows.map(|row| read_total(row, &[Group::Service])).collect::<Option<_>>()?)
+        Question::Totals { by, .. } => {
+            Answer::Totals(rows.map(|row| read_total(row, by)).collect::<Option<_>>()?)
         }
-        Question::Latency { .. } => Answer::Latency(rows.map(|row| read_latency(row)).collect::<Option<_>>()?),
+        Question::Join { .. } => Answer::Totals(
+            rows.map(|row| read_total(row, &[Group::Service]))
+                .collect::<Option<_>>()?,
+        ),
+        Question::Latency { .. } => {
+            Answer::Latency(rows.map(|row| read_latency(row)).collect::<Option<_>>()?)
+        }
         _ => Answer::Lines(rows.map(|row| read_line(row)).collect::<Option<_>>()?),
     })
 }
@@ -34,14 +39,25 @@ fn read_total(row: &[Value], by: &[Group]) -> Option<(Label, u64)> {
 
 fn read_latency(row: &[Value]) -> Option<(Label, [f64; QUANTILES.len()])> {
     let (name, quantiles) = row.split_first()?;
-    Some((Label::new(&[name.as_str().map(str::to_owned)]), quantiles.iter().filter_map(Value::as_f64).collect_array()?))
+    Some((
+        Label::new(&[name.as_str().map(str::to_owned)]),
+        quantiles.iter().filter_map(Value::as_f64).collect_array()?,
+    ))
 }
 
 fn read_line(row: &[Value]) -> Option<Row> {
     let (time, fields) = row.split_first()?;
-    Some(Row::line(read_time(time)?, fields.iter().map(|cell| cell.as_str().unwrap_or("")).collect_array()?))
+    Some(Row::line(
+        read_time(time)?,
+        fields
+            .iter()
+            .map(|cell| cell.as_str().unwrap_or(""))
+            .collect_array()?,
+    ))
 }
 
 fn read_time(cell: &Value) -> Option<i64> {
-    DateTime::parse_from_rfc3339(cell.as_str()?).ok()?.timestamp_nanos_opt()
+    DateTime::parse_from_rfc3339(cell.as_str()?)
+        .ok()?
+        .timestamp_nanos_opt()
 }

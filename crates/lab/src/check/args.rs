@@ -45,7 +45,8 @@ pub struct Args {
     /// The cores that the servers share during an overload.
     #[arg(long, default_value_t = 1)]
     pub(super) overload_cores: usize,
-    /// Gets summary.json, and for each run a folder with its history, its verdict and its nodes' logs.
+    /// Gets summary.json, and for each run a folder with its history, its verdict and its nodes'
+    /// logs.
     #[arg(long, default_value = "target/check")]
     pub(super) out: PathBuf,
     /// The server [default: `stratum`, beside this program].
@@ -75,7 +76,8 @@ pub struct Args {
     pub(super) snapshot_lifetime: humantime::Duration,
     #[arg(long, default_value = "5s", help_heading = SERVER_FLAGS)]
     pub(super) query_timeout_max: humantime::Duration,
-    /// [default: 4s, or 15s for the failover scenario, so that queries are answered through a takeover]
+    /// [default: 4s, or 15s for the failover scenario, so that queries are answered through a
+    /// takeover]
     #[arg(long, help_heading = SERVER_FLAGS)]
     stale_limit: Option<humantime::Duration>,
 }
@@ -88,25 +90,42 @@ impl Args {
     }
 
     pub(super) fn run_dir(&self, seed: u64) -> PathBuf {
-        self.out.join(format!("{:?}-{seed}", self.scenario).to_lowercase())
+        self.out
+            .join(format!("{:?}-{seed}", self.scenario).to_lowercase())
     }
 
     pub(super) fn server(&self) -> std::io::Result<PathBuf> {
-        self.server.clone().map_or_else(|| Ok(std::env::current_exe()?.with_file_name("stratum")), Ok)
+        self.server.clone().map_or_else(
+            || Ok(std::env::current_exe()?.with_file_name("stratum")),
+            Ok,
+        )
     }
 
-    /// The other scenarios hold times and rates to limits that were set for one tenant and the everyday questions.
+    /// The other scenarios hold times and rates to limits that were set for one tenant and the
+    /// everyday questions.
     pub(super) fn has_tenants(&self) -> bool {
         self.scenario == Scenario::Mixed
     }
 
-    /// Beside `--memory 1GiB`, a server keeps 144 MiB in memory. With less, the faults of a cache disk strike an empty one.
+    /// Beside `--memory 1GiB`, a server keeps 144 MiB in memory. With less, the faults of a cache
+    /// disk strike an empty one.
     pub(super) fn cache_size(&self) -> u64 {
-        (if self.scenario == Scenario::Mixed { 208 } else { 128 }) << 20
+        (if self.scenario == Scenario::Mixed {
+            208
+        } else {
+            128
+        }) << 20
     }
 
     pub(super) fn stale_limit(&self) -> humantime::Duration {
-        self.stale_limit.unwrap_or(Duration::from_secs(if self.scenario == Scenario::Failover { 15 } else { 4 }).into())
+        self.stale_limit.unwrap_or(
+            Duration::from_secs(if self.scenario == Scenario::Failover {
+                15
+            } else {
+                4
+            })
+            .into(),
+        )
     }
 
     pub(super) fn collection_delay(&self) -> Duration {
@@ -117,11 +136,20 @@ impl Args {
         let kinds = match self.scenario {
             _ if !self.kinds.is_empty() => &self.kinds[..],
             Scenario::Mixed => FaultKind::value_variants(),
-            Scenario::Failover => &[FaultKind::KillLeader, FaultKind::TerminateLeader, FaultKind::RollingRestart],
+            Scenario::Failover => &[
+                FaultKind::KillLeader,
+                FaultKind::TerminateLeader,
+                FaultKind::RollingRestart,
+            ],
             Scenario::Overload => &[FaultKind::Overload],
             Scenario::Outage => &[FaultKind::StoreOutage],
             Scenario::Soak => &[],
         };
-        deal(seed, kinds, self.faults.unwrap_or(kinds.len()), self.scenario == Scenario::Mixed && !self.alone)
+        deal(
+            seed,
+            kinds,
+            self.faults.unwrap_or(kinds.len()),
+            self.scenario == Scenario::Mixed && !self.alone,
+        )
     }
 }

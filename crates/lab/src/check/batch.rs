@@ -1,6 +1,7 @@
 //! The records of one write request, as a function of a few numbers.
 //!
-//! A history keeps only those numbers, and the judge works out from them what any query must return.
+//! A history keeps only those numbers, and the judge works out from them what any query must
+//! return.
 
 use std::ops::Range;
 
@@ -14,9 +15,11 @@ pub const ALL_TIME: Window = 0..i64::MAX;
 pub const SECOND_NS: i64 = 1_000_000_000;
 /// A batch's times are its id plus multiples of this, so that "the newest N" has no ties.
 pub const TICK_NS: i64 = 100_000;
-/// Records whose numbers are equal modulo this share all their labels, so counts need no loop over records.
+/// Records whose numbers are equal modulo this share all their labels, so counts need no loop over
+/// records.
 pub const CLASSES: u32 = 12;
-/// A trace takes `TRACE_RECORDS` records from each of `TRACE_BATCHES` batches in a row: logs and spans, late and not.
+/// A trace takes `TRACE_RECORDS` records from each of `TRACE_BATCHES` batches in a row: logs and
+/// spans, late and not.
 const TRACE_BATCHES: u32 = 4;
 const TRACE_RECORDS: u32 = 3;
 /// The service, host and route of every loose batch. Its level is [`LOOSE_LEVEL`].
@@ -55,8 +58,12 @@ impl Label {
 
     pub fn values(self, signal: Signal) -> &'static [&'static str] {
         match (self, signal) {
-            (Self::Service, _) => &["api", "auth", "cards", "fraud", "ledger", "payouts", "refunds"],
-            (Self::Host, _) => &["h0", "h1", "h2", "h3", "h4", "h5", "h6", "h7", "h8", "h9", "h10"],
+            (Self::Service, _) => &[
+                "api", "auth", "cards", "fraud", "ledger", "payouts", "refunds",
+            ],
+            (Self::Host, _) => &[
+                "h0", "h1", "h2", "h3", "h4", "h5", "h6", "h7", "h8", "h9", "h10",
+            ],
             (Self::Level, Signal::Logs) => &["INFO", "INFO", "DEBUG", "WARN", "ERROR"],
             (Self::Level, Signal::Spans) => &["UNSET", "UNSET", "OK", "OK", "ERROR"],
             (Self::Route, _) => &["/pay", "/refund", "/login"],
@@ -78,8 +85,8 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// A loose batch has no known time or no known number of copies. It is logs, all equal, with labels of their own,
-    /// so that it blurs no other answer.
+    /// A loose batch has no known time or no known number of copies. It is logs, all equal, with
+    /// labels of their own, so that it blurs no other answer.
     pub fn is_loose(&self) -> bool {
         !matches!(self.identity, Identity::Bytes | Identity::Key)
     }
@@ -103,7 +110,11 @@ impl Batch {
 
     pub fn label(&self, label: Label, n: u32) -> &'static str {
         if self.is_loose() {
-            return if label == Label::Level { LOOSE_LEVEL } else { LOOSE };
+            return if label == Label::Level {
+                LOOSE_LEVEL
+            } else {
+                LOOSE
+            };
         }
         let values = label.values(self.signal);
         values[mix(self.id, n % CLASSES + CLASSES * label as u32) as usize % values.len()]
@@ -132,7 +143,10 @@ impl Batch {
     }
 
     pub fn trace(&self, n: u32) -> Trace {
-        Trace { group: self.id / TRACE_BATCHES, number: n / TRACE_RECORDS }
+        Trace {
+            group: self.id / TRACE_BATCHES,
+            number: n / TRACE_RECORDS,
+        }
     }
 
     pub fn span_id(&self, n: u32) -> [u8; 8] {
@@ -142,7 +156,11 @@ impl Batch {
     /// The numbers of the records that belong to `trace`.
     pub fn part_of(&self, trace: Trace) -> Range<u32> {
         let first = trace.number * TRACE_RECORDS;
-        if trace.batches().contains(&self.id) { first..self.records.min(first + TRACE_RECORDS) } else { 0..0 }
+        if trace.batches().contains(&self.id) {
+            first..self.records.min(first + TRACE_RECORDS)
+        } else {
+            0..0
+        }
     }
 }
 

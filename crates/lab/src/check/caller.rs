@@ -12,7 +12,8 @@ pub enum Caller {
     /// The same tenant, with one scope.
     Reader,
     Writer,
-    /// Another tenant, who uses the same tokens, trace ids and idempotency keys, and at times the same bytes.
+    /// Another tenant, who uses the same tokens, trace ids and idempotency keys, and at times the
+    /// same bytes.
     Neighbour,
     /// A tenant who has never written.
     Newcomer,

@@ -132,7 +132,11 @@ pub struct Reading {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Answer(Answer),
-    Failure { status: u16, error: String, retryable: Option<bool> },
+    Failure {
+        status: u16,
+        error: String,
+        retryable: Option<bool>,
+    },
     Silence(String),
 }
 
@@ -151,7 +155,11 @@ impl Reading {
     pub const SEVERAL_NODES: usize = 99;
 
     pub fn answer(&self) -> Option<&Answer> {
-        if let Reply::Answer(answer) = &self.reply { Some(answer) } else { None }
+        if let Reply::Answer(answer) = &self.reply {
+            Some(answer)
+        } else {
+            None
+        }
     }
 }
 
@@ -214,7 +222,8 @@ pub struct Inventory {
     pub data_files: u64,
     /// Of data, indexes and rollups.
     pub bytes: u64,
-    /// The sizes of objects that the checker put back after damage, perhaps after the server had rightly deleted them.
+    /// The sizes of objects that the checker put back after damage, perhaps after the server had
+    /// rightly deleted them.
     pub restored: Vec<u64>,
 }
 
@@ -226,7 +235,10 @@ impl Inventory {
         }
         let surplus = self.data_files.checked_sub(self.status.files);
         surplus.is_some_and(|files| files <= self.restored.len() as u64)
-            && self.bytes.checked_sub(self.status.bytes).is_some_and(|excess| excesses.contains(&excess))
+            && self
+                .bytes
+                .checked_sub(self.status.bytes)
+                .is_some_and(|excess| excesses.contains(&excess))
     }
 }
 
@@ -235,7 +247,8 @@ impl Inventory {
 pub struct Verification {
     pub succeeded: bool,
     pub output: String,
-    /// The bucket's data files, indexes and rollups: how many, and how many of those the checker put back.
+    /// The bucket's data files, indexes and rollups: how many, and how many of those the checker
+    /// put back.
     pub objects: [(u64, u64); 3],
 }
 
@@ -250,7 +263,9 @@ pub struct Recorder {
 impl Recorder {
     pub fn create(path: &Path) -> anyhow::Result<Self> {
         let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
-        let epoch_ns = chrono::Utc::now().timestamp_nanos_opt().context("the clock is centuries off")?;
+        let epoch_ns = chrono::Utc::now()
+            .timestamp_nanos_opt()
+            .context("the clock is centuries off")?;
         Ok(Self {
             began: Instant::now(),
             epoch_ns,
@@ -260,7 +275,10 @@ impl Recorder {
     }
 
     pub fn for_neighbour(&self) -> Self {
-        Self { is_neighbour: true, ..self.clone() }
+        Self {
+            is_neighbour: true,
+            ..self.clone()
+        }
     }
 
     pub fn now(&self) -> Moment {
@@ -272,16 +290,28 @@ impl Recorder {
     }
 
     pub fn record(&self, event: Event) {
-        let event = if self.is_neighbour { Event::Neighbour(Box::new(event)) } else { event };
+        let event = if self.is_neighbour {
+            Event::Neighbour(Box::new(event))
+        } else {
+            event
+        };
         let line = serde_json::to_string(&event).expect("events are plain data") + "\n";
-        self.file.lock().write_all(line.as_bytes()).expect("a history with holes cannot be judged");
+        self.file
+            .lock()
+            .write_all(line.as_bytes())
+            .expect("a history with holes cannot be judged");
     }
 }
 
 pub fn read(path: &Path) -> anyhow::Result<Vec<Event>> {
     let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
     let parse = |(at, line): (usize, std::io::Result<String>)| {
-        serde_json::from_str(&line?).with_context(|| format!("line {} of {}", at + 1, path.display()))
+        serde_json::from_str(&line?)
+            .with_context(|| format!("line {} of {}", at + 1, path.display()))
     };
-    BufReader::new(file).lines().enumerate().map(parse).collect()
+    BufReader::new(file)
+        .lines()
+        .enumerate()
+        .map(parse)
+        .collect()
 }

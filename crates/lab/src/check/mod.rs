@@ -1,7 +1,9 @@
-//! The checker: records what clients send and get back while faults strike, and holds that against every promise.
+//! The checker: records what clients send and get back while faults strike, and holds that against
+//! every promise.
 //!
-//! It was written from the documents alone, without sight of the server's code, and should be kept so.
-//! `load` is the clients and `rig` the cluster and its faults. Both write a `history`, which is all that the `judge` reads.
+//! It was written from the documents alone, without sight of the server's code, and should be kept
+//! so. `load` is the clients and `rig` the cluster and its faults. Both write a `history`, which is
+//! all that the `judge` reads.
 
 mod args;
 mod batch;
@@ -61,8 +63,12 @@ async fn run_and_judge(args: &Args, seed: u64) -> anyhow::Result<()> {
     if !history.exists() {
         return ran;
     }
-    let verdict = tokio::task::spawn_blocking(move || judge::judge(&history::read(&history)?)).await??;
+    let verdict =
+        tokio::task::spawn_blocking(move || judge::judge(&history::read(&history)?)).await??;
     println!("{verdict}");
     fs::write(dir.join("verdict.txt"), verdict.to_string())?;
-    Ok(fs::write(dir.join(REPORT), serde_json::to_string_pretty(&Report::of(&verdict, ran.err())?)?)?)
+    Ok(fs::write(
+        dir.join(REPORT),
+        serde_json::to_string_pretty(&Report::of(&verdict, ran.err())?)?,
+    )?)
 }

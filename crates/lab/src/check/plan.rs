@@ -58,7 +58,8 @@ impl FaultKind {
 pub enum Scenario {
     /// Every kind of fault in turn, alone and overlapping.
     Mixed,
-    /// Kills and terminations of the leader and rolling restarts, one at a time, held to their time limits.
+    /// Kills and terminations of the leader and rolling restarts, one at a time, held to their time
+    /// limits.
     Failover,
     /// Fivefold overload for `--duration`, held to its rate.
     Overload,
@@ -84,16 +85,26 @@ pub fn deal(seed: u64, kinds: &[FaultKind], faults: usize, overlap: bool) -> Vec
 
     let mut episodes = Vec::new();
     while !cards.is_empty() {
-        let size = if overlap { *[1, 1, 2, 3, 4].choose(rng).expect("not empty") } else { 1 };
+        let size = if overlap {
+            *[1, 1, 2, 3, 4].choose(rng).expect("not empty")
+        } else {
+            1
+        };
         // Only damage that strikes alone can be held to an error that names the file.
-        let damage = cards.iter().take(size).position(|card| card.family() == FaultKind::LostFile);
+        let damage = cards
+            .iter()
+            .take(size)
+            .position(|card| card.family() == FaultKind::LostFile);
         if let Some(at) = damage.filter(|_| rng.random()) {
             episodes.push(vec![(cards.remove(at), rng.random())]);
             continue;
         }
         let mut episode = Episode::new();
         cards.retain(|card| {
-            let fits = episode.len() < size && episode.iter().all(|(kind, _)| kind.family() != card.family());
+            let fits = episode.len() < size
+                && episode
+                    .iter()
+                    .all(|(kind, _)| kind.family() != card.family());
             if fits {
                 episode.push((*card, rng.random()));
             }
@@ -115,7 +126,17 @@ mod tests {
         let episodes = deal(7);
         assert_eq!(episodes, deal(7));
         assert_ne!(episodes, deal(8));
-        assert!(kinds.iter().all(|kind| episodes.iter().flatten().filter(|(dealt, _)| dealt == kind).count() == 3));
-        assert!(episodes.iter().any(|episode| episode.len() == 1) && episodes.iter().any(|episode| episode.len() > 2));
+        assert!(kinds.iter().all(|kind| {
+            episodes
+                .iter()
+                .flatten()
+                .filter(|(dealt, _)| dealt == kind)
+                .count()
+                == 3
+        }));
+        assert!(
+            episodes.iter().any(|episode| episode.len() == 1)
+                && episodes.iter().any(|episode| episode.len() > 2)
+        );
     }
 }

@@ -1,6 +1,7 @@
 //! What readers ask, and the lines that each batch adds to the answer.
 //!
-//! An answer is a list of lines, with `|` between the fields. Except in a tally, the first field is the batch's id.
+//! An answer is a list of lines, with `|` between the fields. Except in a tally, the first field is
+//! the batch's id.
 
 use std::collections::HashMap;
 use std::fmt::{self, Display, Formatter};
@@ -8,13 +9,16 @@ use std::fmt::{self, Display, Formatter};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::batch::{ALL_TIME, Batch, BatchId, CLASSES, LOOSE, Label, SECOND_NS, Signal, Trace, Window};
+use super::batch::{
+    ALL_TIME, Batch, BatchId, CLASSES, LOOSE, Label, SECOND_NS, Signal, Trace, Window,
+};
 use super::sql::{column, during, rfc3339, table};
 use super::wide_join::WideJoin;
 
 /// A census sums times modulo this prime, which cannot overflow.
 const TIME_MODULUS: i64 = 1_000_003;
-/// The records of each batch that the tail matches: few enough to keep up with, and enough for a page to part them.
+/// The records of each batch that the tail matches: few enough to keep up with, and enough for a
+/// page to part them.
 const TAILED: [u32; 3] = [0, 12, 499];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -126,10 +130,17 @@ impl Question {
             attributes['route'] AS route, trace_id, span_id, body FROM logs";
         Call::Sql(match self {
             Self::Census { signal, windows } => census_sql(*signal, windows),
-            Self::Loose => format!("SELECT attributes['req'], count(*) FROM logs WHERE service = '{LOOSE}' GROUP BY 1"),
+            Self::Loose => format!(
+                "SELECT attributes['req'], count(*) FROM logs WHERE service = '{LOOSE}' GROUP BY 1"
+            ),
             Self::Tally(tally) => tally.sql(),
             Self::Token { batch, n } => format!("{LINES} WHERE has_token(body, 'pay{batch}x{n}')"),
-            Self::Substring { batch, n, window, matcher } => {
+            Self::Substring {
+                batch,
+                n,
+                window,
+                matcher,
+            } => {
                 let condition = match matcher {
                     Matcher::Like => format!("body LIKE '%ay{batch}x{n} set%'"),
                     Matcher::Ilike => format!("body ILIKE '%AY{batch}X{n} SET%'"),
@@ -138,28 +149,65 @@ impl Question {
                 format!("{LINES} WHERE {condition} AND {}", during(window))
             }
             Self::WideJoin(join) => join.sql(),
-            Self::TraceLogs(trace) => format!("{LINES} WHERE trace_id = '{}'", hex::encode(trace.id())),
-            Self::Newest { service, window, limit } => {
-                format!("{LINES} WHERE service = '{service}' AND {} ORDER BY time DESC LIMIT {limit}", during(window))
+            Self::TraceLogs(trace) => {
+                format!("{LINES} WHERE trace_id = '{}'", hex::encode(trace.id()))
             }
-            Self::Join { spans, n, window, .. } => {
+            Self::Newest {
+                service,
+                window,
+                limit,
+            } => {
+                format!(
+                    "{LINES} WHERE service = '{service}' AND {} ORDER BY time DESC LIMIT {limit}",
+                    during(window)
+                )
+            }
+            Self::Join {
+                spans, n, window, ..
+            } => {
                 let window = during(window);
                 format!(
                     "{LINES} JOIN (SELECT trace_id FROM spans WHERE attributes['req'] = '{spans}' \
                      AND attributes['n'] = '{n}' AND {window}) AS span USING (trace_id) WHERE {window}"
                 )
             }
-            Self::Pages { service, window, .. } => {
-                let (query, from, to) = (format!("service:{service}"), rfc3339(window.start), rfc3339(window.end));
-                return Call::Search("/api/v1/search", json!({ "query": query, "from": from, "to": to }));
+            Self::Pages {
+                service, window, ..
+            } => {
+                let (query, from, to) = (
+                    format!("service:{service}"),
+                    rfc3339(window.start),
+                    rfc3339(window.end),
+                );
+                return Call::Search(
+                    "/api/v1/search",
+                    json!({ "query": query, "from": from, "to": to }),
+                );
             }
             Self::Tail { after } => {
-                let query = format!("attributes.n:({}) -service:{LOOSE}", TAILED.map(|n| n.to_string()).join(" OR "));
-                return Call::Search("/api/v1/search/tail", json!({ "query": query, "after": after, "wait_ms": 1000 }));
+                let query = format!(
+                    "attributes.n:({}) -service:{LOOSE}",
+                    TAILED.map(|n| n.to_string()).join(" OR ")
+                );
+                return Call::Search(
+                    "/api/v1/search/tail",
+                    json!({ "query": query, "after": after, "wait_ms": 1000 }),
+                );
             }
-            Self::Trace(trace) => return Call::Jaeger(format!("/api/traces/{}", hex::encode(trace.id()))),
-            Self::Search(Search { service, errors_only, window, limit }) => {
-                let tags = if *errors_only { "&tags=%7B%22error%22%3A%22true%22%7D" } else { "" };
+            Self::Trace(trace) => {
+                return Call::Jaeger(format!("/api/traces/{}", hex::encode(trace.id())));
+            }
+            Self::Search(Search {
+                service,
+                errors_only,
+                window,
+                limit,
+            }) => {
+                let tags = if *errors_only {
+                    "&tags=%7B%22error%22%3A%22true%22%7D"
+                } else {
+                    ""
+                };
                 let (start, end) = (window.start / 1000, window.end / 1000);
                 return Call::Jaeger(format!(
                     "/api/traces?service={service}&start={start}&end={end}&limit={limit}{tags}"
@@ -178,14 +226,29 @@ impl Question {
             Self::Census { windows, .. } => census_line(batch, windows).into_iter().collect(),
             Self::Token { batch: id, n } if *id == batch.id && *n < batch.records => vec![line(*n)],
             Self::Substring { batch: id, n, .. } if *id == batch.id => vec![line(*n)],
-            Self::TraceLogs(trace) | Self::Trace(trace) => batch.part_of(*trace).map(line).collect(),
-            Self::Join { trace, window, .. } => {
-                batch.part_of(*trace).filter(|n| window.contains(&batch.time_ns(*n))).map(line).collect()
+            Self::TraceLogs(trace) | Self::Trace(trace) => {
+                batch.part_of(*trace).map(line).collect()
             }
-            Self::Tail { .. } => TAILED.into_iter().filter(|n| *n < batch.records).map(line).collect(),
-            Self::Newest { service, window, .. } | Self::Pages { service, window, .. } => {
-                batch.within(window).filter(|n| batch.label(Label::Service, *n) == service).map(line).collect()
+            Self::Join { trace, window, .. } => batch
+                .part_of(*trace)
+                .filter(|n| window.contains(&batch.time_ns(*n)))
+                .map(line)
+                .collect(),
+            Self::Tail { .. } => TAILED
+                .into_iter()
+                .filter(|n| *n < batch.records)
+                .map(line)
+                .collect(),
+            Self::Newest {
+                service, window, ..
             }
+            | Self::Pages {
+                service, window, ..
+            } => batch
+                .within(window)
+                .filter(|n| batch.label(Label::Service, *n) == service)
+                .map(line)
+                .collect(),
             Self::Token { .. } | Self::Substring { .. } => Vec::new(),
             Self::Loose | Self::Tally(_) | Self::WideJoin(_) | Self::Search(_) => Vec::new(),
         }
@@ -197,17 +260,38 @@ pub type Group = (i64, [&'static str; 4]);
 
 impl Tally {
     fn sql(&self) -> String {
-        let bin = self.bin_seconds.map(|seconds| format!("date_bin(INTERVAL '{seconds} seconds', time)"));
-        let keys: Vec<_> = bin.into_iter().chain(self.by.iter().map(|by| column(*by, self.signal).into())).collect();
-        let conditions: Vec<_> = ((self.window != ALL_TIME).then(|| during(&self.window)).into_iter())
-            .chain(self.only.iter().map(|(label, value)| format!("{} = '{value}'", column(*label, self.signal))))
+        let bin = self
+            .bin_seconds
+            .map(|seconds| format!("date_bin(INTERVAL '{seconds} seconds', time)"));
+        let keys: Vec<_> = bin
+            .into_iter()
+            .chain(self.by.iter().map(|by| column(*by, self.signal).into()))
             .collect();
+        let conditions: Vec<_> = ((self.window != ALL_TIME)
+            .then(|| during(&self.window))
+            .into_iter())
+        .chain(
+            self.only
+                .iter()
+                .map(|(label, value)| format!("{} = '{value}'", column(*label, self.signal))),
+        )
+        .collect();
         let clause = |word, parts: &[String], between| {
-            if parts.is_empty() { String::new() } else { format!(" {word} {}", parts.join(between)) }
+            if parts.is_empty() {
+                String::new()
+            } else {
+                format!(" {word} {}", parts.join(between))
+            }
         };
         let selected: String = keys.iter().map(|key| format!("{key}, ")).collect();
-        let (filter, grouping) = (clause("WHERE", &conditions, " AND "), clause("GROUP BY", &keys, ", "));
-        format!("SELECT {selected}count(*) FROM {}{filter}{grouping}", table(self.signal))
+        let (filter, grouping) = (
+            clause("WHERE", &conditions, " AND "),
+            clause("GROUP BY", &keys, ", "),
+        );
+        format!(
+            "SELECT {selected}count(*) FROM {}{filter}{grouping}",
+            table(self.signal)
+        )
     }
 
     pub fn add(&self, batch: &Batch, counts: &mut HashMap<Group, u64>) {
@@ -219,9 +303,16 @@ impl Tally {
                 (bin, batch.within(&(bin..bin + width)).end.min(rest.end))
             });
             for n in rest.start..end.min(rest.start + CLASSES) {
-                if self.only.as_ref().is_none_or(|(label, value)| batch.label(*label, n) == value) {
-                    let labels = std::array::from_fn(|at| self.by.get(at).map_or("", |by| batch.label(*by, n)));
-                    *counts.entry((bin, labels)).or_default() += u64::from((end - n).div_ceil(CLASSES));
+                if self
+                    .only
+                    .as_ref()
+                    .is_none_or(|(label, value)| batch.label(*label, n) == value)
+                {
+                    let labels = std::array::from_fn(|at| {
+                        self.by.get(at).map_or("", |by| batch.label(*by, n))
+                    });
+                    *counts.entry((bin, labels)).or_default() +=
+                        u64::from((end - n).div_ceil(CLASSES));
                 }
             }
             rest.start = end;
@@ -231,13 +322,18 @@ impl Tally {
     /// A group's line, without the count at its end.
     pub fn key(&self, (bin, labels): &Group) -> String {
         let bin = self.bin_seconds.map(|_| rfc3339(*bin));
-        bin.as_deref().into_iter().chain(labels[..self.by.len()].iter().copied()).collect::<Vec<_>>().join("|")
+        bin.as_deref()
+            .into_iter()
+            .chain(labels[..self.by.len()].iter().copied())
+            .collect::<Vec<_>>()
+            .join("|")
     }
 }
 
 impl Search {
     pub fn matches(&self, batch: &Batch, n: u32) -> bool {
-        batch.label(Label::Service, n) == self.service && (!self.errors_only || batch.label(Label::Level, n) == "ERROR")
+        batch.label(Label::Service, n) == self.service
+            && (!self.errors_only || batch.label(Label::Level, n) == "ERROR")
     }
 }
 
@@ -261,7 +357,10 @@ fn census_sql(signal: Signal, windows: &[Window]) -> String {
         }
         Signal::Spans => "duration_ns = (TRY_CAST(attributes['mark'] AS BIGINT) + 1) * 1000",
     };
-    let windows: Vec<_> = windows.iter().map(|window| format!("({})", during(window))).collect();
+    let windows: Vec<_> = windows
+        .iter()
+        .map(|window| format!("({})", during(window)))
+        .collect();
     format!(
         "SELECT attributes['req'] AS req, count(*) AS records, sum(TRY_CAST(attributes['mark'] AS BIGINT)) AS marks, \
          sum(CAST(time AS BIGINT) % {TIME_MODULUS}) AS times, sum(CASE WHEN {intact} THEN 1 ELSE 0 END) AS intact \
@@ -285,11 +384,24 @@ fn census_line(batch: &Batch, windows: &[Window]) -> Option<String> {
 pub fn record_line(batch: &Batch, n: u32) -> String {
     let [service, host, level, route] = Label::ALL.map(|label| batch.label(label, n));
     let (id, time) = (batch.id, batch.time_ns(n));
-    let ids = format!("{}|{}", hex::encode(batch.trace(n).id()), hex::encode(batch.span_id(n)));
+    let ids = format!(
+        "{}|{}",
+        hex::encode(batch.trace(n).id()),
+        hex::encode(batch.span_id(n))
+    );
     match batch.signal {
-        Signal::Logs => format!("{id}|{n}|{}|{service}|{host}|{level}|{route}|{ids}|{}", rfc3339(time), batch.body(n)),
+        Signal::Logs => format!(
+            "{id}|{n}|{}|{service}|{host}|{level}|{route}|{ids}|{}",
+            rfc3339(time),
+            batch.body(n)
+        ),
         Signal::Spans => {
-            format!("{id}|{n}|{}|{service}|{host}|{ids}|{}|{}", time / 1000, batch.operation(n), batch.duration_us(n))
+            format!(
+                "{id}|{n}|{}|{service}|{host}|{ids}|{}|{}",
+                time / 1000,
+                batch.operation(n),
+                batch.duration_us(n)
+            )
         }
     }
 }

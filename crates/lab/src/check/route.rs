@@ -19,7 +19,8 @@ pub enum Route {
     Histogram,
     /// For a tally by one label, without bins.
     Values,
-    /// For a token of the last half hour, with the range counted from `now`, which a node's clock must not decide.
+    /// For a token of the last half hour, with the range counted from `now`, which a node's clock
+    /// must not decide.
     SqlFromNow,
     SearchFromNow,
 }
@@ -28,8 +29,14 @@ pub enum Route {
 pub const HISTOGRAM_S_MIN: i64 = 8;
 
 impl Route {
-    pub const OTHERS: [Self; 6] =
-        [Self::Flight, Self::JaegerV3, Self::Histogram, Self::Values, Self::SqlFromNow, Self::SearchFromNow];
+    pub const OTHERS: [Self; 6] = [
+        Self::Flight,
+        Self::JaegerV3,
+        Self::Histogram,
+        Self::Values,
+        Self::SqlFromNow,
+        Self::SearchFromNow,
+    ];
 
     pub fn call(self, question: &Question) -> Call {
         match (self, question, question.call()) {
@@ -38,7 +45,16 @@ impl Route {
             (Self::JaegerV3, Question::Trace(trace), _) => {
                 Call::Jaeger(format!("/api/v3/traces/{}", hex::encode(trace.id())))
             }
-            (Self::JaegerV3, Question::Search(Search { service, errors_only: false, window, limit }), _) => {
+            (
+                Self::JaegerV3,
+                Question::Search(Search {
+                    service,
+                    errors_only: false,
+                    window,
+                    limit,
+                }),
+                _,
+            ) => {
                 let (min, max) = (rfc3339(window.start), rfc3339(window.end));
                 Call::Jaeger(format!(
                     "/api/v3/traces?query.service_name={service}&query.start_time_min={min}\
@@ -46,9 +62,9 @@ impl Route {
                 ))
             }
             (Self::Histogram | Self::Values, Question::Tally(tally), _) => self.count(tally),
-            (Self::SqlFromNow, Question::Token { .. }, Call::Sql(sql)) => {
-                Call::Sql(sql + " AND time BETWEEN now() - INTERVAL '1 hour' AND now() + INTERVAL '1 hour'")
-            }
+            (Self::SqlFromNow, Question::Token { .. }, Call::Sql(sql)) => Call::Sql(
+                sql + " AND time BETWEEN now() - INTERVAL '1 hour' AND now() + INTERVAL '1 hour'",
+            ),
             (Self::SearchFromNow, Question::Token { batch, n }, _) => Call::Search(
                 "/api/v1/search",
                 json!({ "query": format!("pay{batch}x{n}"), "from": "now-1h", "to": "now" }),
@@ -57,11 +73,29 @@ impl Route {
         }
     }
 
-    fn count(self, Tally { signal, window, by, only, .. }: &Tally) -> Call {
-        let field = |label| if label == Label::Route { "attributes.route" } else { column(label, *signal) };
-        let query = only.as_ref().map_or(String::new(), |(label, value)| format!("{}:\"{value}\"", field(*label)));
+    fn count(
+        self,
+        Tally {
+            signal,
+            window,
+            by,
+            only,
+            ..
+        }: &Tally,
+    ) -> Call {
+        let field = |label| {
+            if label == Label::Route {
+                "attributes.route"
+            } else {
+                column(label, *signal)
+            }
+        };
+        let query = only.as_ref().map_or(String::new(), |(label, value)| {
+            format!("{}:\"{value}\"", field(*label))
+        });
         let (from, to) = (rfc3339(window.start), rfc3339(window.end));
-        let mut request = json!({ "query": query, "signal": table(*signal), "from": from, "to": to });
+        let mut request =
+            json!({ "query": query, "signal": table(*signal), "from": from, "to": to });
         if self == Self::Histogram {
             request["buckets"] = ((window.end - window.start) / SECOND_NS / 2).min(60).into();
             return Call::Search("/api/v1/search/histogram", request);

@@ -1,4 +1,5 @@
-//! One run from start to end: calm, faults with a recovery after each, and a last audit. It leaves a history.
+//! One run from start to end: calm, faults with a recovery after each, and a last audit. It leaves
+//! a history.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -31,12 +32,18 @@ pub async fn run(args: &Args, seed: u64, dir: &Path) -> anyhow::Result<()> {
         last_audit(&load).await;
         Ok(())
     };
-    let result = tokio::select! { result = script => result, failure = rig.watch(&load) => failure };
+    let result =
+        tokio::select! { result = script => result, failure = rig.watch(&load) => failure };
     load.stop().await;
     result
 }
 
-async fn start_load(args: &Args, seed: u64, dir: &Path, targets: Vec<Target>) -> anyhow::Result<Arc<Load>> {
+async fn start_load(
+    args: &Args,
+    seed: u64,
+    dir: &Path,
+    targets: Vec<Target>,
+) -> anyhow::Result<Arc<Load>> {
     let recorder = Recorder::create(&dir.join(HISTORY))?;
     let settings = Settings {
         seed,
@@ -50,14 +57,26 @@ async fn start_load(args: &Args, seed: u64, dir: &Path, targets: Vec<Target>) ->
         has_tenants: args.has_tenants(),
     };
     let load = Load::new(recorder, settings, targets);
-    let rows = load.status_of_all_tenants().await.context("no node gives its status to the keys of keys.toml")?.rows;
-    ensure!(rows == 0, "the store holds {rows} rows, which would be taken for invented ones: use an empty store");
+    let rows = load
+        .status_of_all_tenants()
+        .await
+        .context("no node gives its status to the keys of keys.toml")?
+        .rows;
+    ensure!(
+        rows == 0,
+        "the store holds {rows} rows, which would be taken for invented ones: use an empty store"
+    );
     load.start(args.rate);
     Ok(load)
 }
 
 async fn inject(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<()> {
-    sleep(if args.scenario == Scenario::Soak { args.duration.as_secs_f64() } else { CALM_S }).await;
+    sleep(if args.scenario == Scenario::Soak {
+        args.duration.as_secs_f64()
+    } else {
+        CALM_S
+    })
+    .await;
     if !recover(rig, load).await {
         return Ok(());
     }
@@ -65,14 +84,29 @@ async fn inject(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<()> 
         if turn % 10 == 0 {
             rig.remember_caches();
         }
-        if !rig.can_fill_disks() && episode.iter().any(|(kind, _)| *kind == FaultKind::FullCache) {
-            load.recorder.record(Event::Note("FullCache was left out: mounting a tmpfs is not permitted here".into()));
+        if !rig.can_fill_disks()
+            && episode
+                .iter()
+                .any(|(kind, _)| *kind == FaultKind::FullCache)
+        {
+            load.recorder.record(Event::Note(
+                "FullCache was left out: mounting a tmpfs is not permitted here".into(),
+            ));
             episode.retain(|(kind, _)| *kind != FaultKind::FullCache);
         }
         let kinds: Vec<_> = episode.iter().map(|(kind, _)| kind).collect();
-        let (seed, now, acked) = (load.settings.seed, load.recorder.now(), load.acked_records());
+        let (seed, now, acked) = (
+            load.settings.seed,
+            load.recorder.now(),
+            load.acked_records(),
+        );
         eprintln!("seed {seed} at {now:.0} s, {acked} records acked: {kinds:?}");
-        try_join_all(episode.iter().map(|(kind, seed)| rig.strike(load, *kind, *seed, episode.len() == 1))).await?;
+        try_join_all(
+            episode
+                .iter()
+                .map(|(kind, seed)| rig.strike(load, *kind, *seed, episode.len() == 1)),
+        )
+        .await?;
         if !recover(rig, load).await {
             break;
         }
@@ -80,7 +114,8 @@ async fn inject(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<()> 
     Ok(())
 }
 
-/// Waits until every node is ready and every server has acked and answered, and returns whether that happened.
+/// Waits until every node is ready and every server has acked and answered, and returns whether
+/// that happened.
 async fn recover(rig: &Rig, load: &Load) -> bool {
     let healed = load.recorder.now();
     let stuck = loop {
@@ -89,11 +124,16 @@ async fn recover(rig: &Rig, load: &Load) -> bool {
         if idle.is_empty() && unready.is_empty() {
             break None;
         } else if load.recorder.now() > healed + RECOVERY_S_MAX {
-            break Some(format!("nodes {idle:?} do not both ack and answer, and nodes {unready:?} are not ready"));
+            break Some(format!(
+                "nodes {idle:?} do not both ack and answer, and nodes {unready:?} are not ready"
+            ));
         }
     };
     let recovered = stuck.is_none();
-    load.recorder.record(Event::Recovery { at: load.recorder.now(), stuck });
+    load.recorder.record(Event::Recovery {
+        at: load.recorder.now(),
+        stuck,
+    });
     recovered
 }
 
@@ -105,7 +145,9 @@ async fn take_stock(args: &Args, rig: &Rig, load: &Load, dir: &Path) -> anyhow::
     sleep(6.0).await;
     while load.recorder.now() < deadline {
         last = rig.inventory(load).await?.or(last);
-        let settled = last.as_ref().filter(|last| last.balances() && last.status.compaction_backlog == 0);
+        let settled = last
+            .as_ref()
+            .filter(|last| last.balances() && last.status.compaction_backlog == 0);
         if let Some(settled) = settled
             && let Some(verification) = rig.verify(load, settled).await?
         {
@@ -115,31 +157,58 @@ async fn take_stock(args: &Args, rig: &Rig, load: &Load, dir: &Path) -> anyhow::
         sleep(2.0).await;
     }
     std::fs::write(dir.join("objects.txt"), rig.listing().await?)?;
-    load.recorder.record(Event::Inventory(last.context("the catalog never stood still")?));
+    load.recorder.record(Event::Inventory(
+        last.context("the catalog never stood still")?,
+    ));
     Ok(())
 }
 
 async fn last_audit(load: &Load) {
-    load.recorder.record(Event::Quiet { at: load.recorder.now() });
+    load.recorder.record(Event::Quiet {
+        at: load.recorder.now(),
+    });
     load.audit(0, None).await;
 }
 
 /// Faults must have ended by the end of `--duration`. Nodes may stay away, as long as one serves.
 async fn record_only(args: &Args, seed: u64, dir: &Path) -> anyhow::Result<()> {
-    let target =
-        |(at, url): (usize, &String)| Target::new(url, args.grpc_nodes.get(at).cloned(), *args.query_timeout_max);
-    let load =
-        start_load(args, seed, dir, args.nodes.iter().enumerate().map(target).collect::<Result<_, _>>()?).await?;
+    let target = |(at, url): (usize, &String)| {
+        Target::new(
+            url,
+            args.grpc_nodes.get(at).cloned(),
+            *args.query_timeout_max,
+        )
+    };
+    let load = start_load(
+        args,
+        seed,
+        dir,
+        args.nodes
+            .iter()
+            .enumerate()
+            .map(target)
+            .collect::<Result<_, _>>()?,
+    )
+    .await?;
     let end = args.duration.as_secs_f64();
     let none_serves = || load.idle_since(end).len() == args.nodes.len();
     while none_serves() && load.recorder.now() < end + RECOVERY_S_MAX {
         let status = load.status().await;
-        load.recorder.record(Event::Sampled(Sample { at: load.recorder.now(), status, ..Sample::default() }));
+        load.recorder.record(Event::Sampled(Sample {
+            at: load.recorder.now(),
+            status,
+            ..Sample::default()
+        }));
         sleep(1.0).await;
     }
     let stuck = none_serves().then(|| "no node both acks and answers".into());
-    load.recorder.record(Event::Recovery { at: load.recorder.now(), stuck });
-    load.recorder.record(Event::Note("faults, memory and the bucket were not seen".into()));
+    load.recorder.record(Event::Recovery {
+        at: load.recorder.now(),
+        stuck,
+    });
+    load.recorder.record(Event::Note(
+        "faults, memory and the bucket were not seen".into(),
+    ));
     load.stop().await;
     last_audit(&load).await;
     Ok(())

@@ -22,7 +22,11 @@ pub fn column(label: Label, signal: Signal) -> &'static str {
 }
 
 pub fn during(window: &Window) -> String {
-    format!("time >= '{}' AND time < '{}'", rfc3339(window.start), rfc3339(window.end))
+    format!(
+        "time >= '{}' AND time < '{}'",
+        rfc3339(window.start),
+        rfc3339(window.end)
+    )
 }
 
 pub fn rfc3339(time_ns: i64) -> String {

@@ -1,4 +1,5 @@
-//! Joins of all the logs in a window with all its spans, which have thousands of traces on either side.
+//! Joins of all the logs in a window with all its spans, which have thousands of traces on either
+//! side.
 
 use serde::{Deserialize, Serialize};
 
@@ -26,15 +27,24 @@ impl WideJoin {
     pub fn sql(&self) -> String {
         let [logs, spans] = [Signal::Logs, Signal::Spans].map(|signal| {
             let (narrowed, label, value) = &self.only;
-            let only = (*narrowed == signal).then(|| format!(" AND {} = '{value}'", column(*label, signal)));
+            let only = (*narrowed == signal)
+                .then(|| format!(" AND {} = '{value}'", column(*label, signal)));
             during(&self.window) + &only.unwrap_or_default()
         });
-        let joined = |word| (" + coalesce(s.mark, 0)", format!("{word} JOIN s ON l.trace_id = s.trace_id"));
+        let joined = |word| {
+            (
+                " + coalesce(s.mark, 0)",
+                format!("{word} JOIN s ON l.trace_id = s.trace_id"),
+            )
+        };
         let (span_mark, rest) = match self.kind {
             JoinKind::Inner => joined("INNER"),
             JoinKind::Left => joined("LEFT"),
             JoinKind::Semi => ("", "WHERE trace_id IN (SELECT trace_id FROM s)".into()),
-            JoinKind::Anti => ("", "WHERE NOT EXISTS (SELECT 1 FROM s WHERE s.trace_id = l.trace_id)".into()),
+            JoinKind::Anti => (
+                "",
+                "WHERE NOT EXISTS (SELECT 1 FROM s WHERE s.trace_id = l.trace_id)".into(),
+            ),
         };
         format!(
             "WITH l AS (SELECT trace_id, attributes['req'] AS req, TRY_CAST(attributes['mark'] AS BIGINT) AS mark \
@@ -49,7 +59,10 @@ impl WideJoin {
         let (mut rows, mut marks) = (0, 0);
         for n in logs.within(&self.window).filter(|n| self.admits(logs, *n)) {
             let partners = spans.iter().flat_map(|spans| {
-                spans.part_of(logs.trace(n)).filter(|n| self.admits(spans, *n)).map(|n| spans.mark(n))
+                spans
+                    .part_of(logs.trace(n))
+                    .filter(|n| self.admits(spans, *n))
+                    .map(|n| spans.mark(n))
             });
             let (count, sum) = partners.fold((0, 0), |(count, sum), mark| (count + 1, sum + mark));
             let (count, sum) = match self.kind {
@@ -66,6 +79,7 @@ impl WideJoin {
 
     fn admits(&self, batch: &Batch, n: u32) -> bool {
         let (signal, label, value) = &self.only;
-        self.window.contains(&batch.time_ns(n)) && (*signal != batch.signal || batch.label(*label, n) == value)
+        self.window.contains(&batch.time_ns(n))
+            && (*signal != batch.signal || batch.label(*label, n) == value)
     }
 }

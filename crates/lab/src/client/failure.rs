@@ -26,12 +26,23 @@ pub enum Failure {
 
 impl Failure {
     pub fn status(&self) -> Option<u16> {
-        if let Self::Refused { status, .. } = self { Some(*status) } else { None }
+        if let Self::Refused { status, .. } = self {
+            Some(*status)
+        } else {
+            None
+        }
     }
 
     /// Whether an OTLP client would send the request again.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::NoAnswer(_) | Self::Refused { status: 429 | 502..=504, .. })
+        matches!(
+            self,
+            Self::NoAnswer(_)
+                | Self::Refused {
+                    status: 429 | 502..=504,
+                    ..
+                }
+        )
     }
 
     pub(super) async fn of(response: Response) -> Self {
@@ -41,11 +52,24 @@ impl Failure {
             retryable: Option<bool>,
         }
         let status = response.status().as_u16();
-        let seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let seconds = response
+            .headers()
+            .get(RETRY_AFTER)
+            .and_then(|value| value.to_str().ok()?.parse().ok());
         let body = response.bytes().await.unwrap_or_default();
-        let QueryError { error: message, retryable } = serde_json::from_slice(&body)
-            .unwrap_or_else(|_| QueryError { error: String::from_utf8_lossy(&body).into_owned(), retryable: None });
-        Self::Refused { status, message, retry_after: seconds.map(Duration::from_secs), retryable }
+        let QueryError {
+            error: message,
+            retryable,
+        } = serde_json::from_slice(&body).unwrap_or_else(|_| QueryError {
+            error: String::from_utf8_lossy(&body).into_owned(),
+            retryable: None,
+        });
+        Self::Refused {
+            status,
+            message,
+            retry_after: seconds.map(Duration::from_secs),
+            retryable,
+        }
     }
 
     pub(super) fn malformed(error: impl ToString) -> Self {

@@ -1,4 +1,5 @@
-//! A load balancer's health check. A machine that is destroyed or cut off refuses nothing: it only falls silent.
+//! A load balancer's health check. A machine that is destroyed or cut off refuses nothing: it only
+//! falls silent.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,14 +23,22 @@ pub(super) struct Health {
 impl Health {
     pub fn watch(client: &Client) -> Self {
         let (verdict, is_up) = watch::channel(true);
-        let health = Self { client: client.clone(), is_up, was_silent: Arc::default() };
+        let health = Self {
+            client: client.clone(),
+            is_up,
+            was_silent: Arc::default(),
+        };
         let (checked, was_silent) = (client.clone(), health.was_silent.clone());
         tokio::spawn(async move {
             while !verdict.is_closed() {
                 let is_up = answers(&checked).await;
                 was_silent.fetch_or(!is_up, Relaxed);
                 if verdict.send_if_modified(|was_up| std::mem::replace(was_up, is_up) != is_up) {
-                    eprintln!("{} is {}", checked.url(), if is_up { "back" } else { "silent" });
+                    eprintln!(
+                        "{} is {}",
+                        checked.url(),
+                        if is_up { "back" } else { "silent" }
+                    );
                 }
                 tokio::time::sleep(INTERVAL).await;
             }
@@ -57,5 +66,10 @@ impl Health {
 
 /// Any answer will do: a node that refuses work says so itself.
 async fn answers(client: &Client) -> bool {
-    client.get("/ready").timeout(SILENCE_MAX).send().await.is_ok()
+    client
+        .get("/ready")
+        .timeout(SILENCE_MAX)
+        .send()
+        .await
+        .is_ok()
 }

@@ -53,13 +53,26 @@ pub struct Client {
 impl Client {
     /// `url` is like `http://127.0.0.1:4318`.
     pub fn new(url: &str) -> Self {
-        // Without roots of trust: the lab speaks plain HTTP, and loading them is slow, or fails on a bare machine.
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().expect("these settings are valid");
-        Self { http, url: url.trim_end_matches('/').to_owned(), key: None, timeout: Duration::from_secs(120) }
+        // Without roots of trust: the lab speaks plain HTTP, and loading them is slow, or fails on
+        // a bare machine.
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .tls_certs_only([])
+            .build()
+            .expect("these settings are valid");
+        Self {
+            http,
+            url: url.trim_end_matches('/').to_owned(),
+            key: None,
+            timeout: Duration::from_secs(120),
+        }
     }
 
     pub fn with_key(self, key: impl Into<String>) -> Self {
-        Self { key: Some(key.into()), ..self }
+        Self {
+            key: Some(key.into()),
+            ..self
+        }
     }
 
     pub fn without_key(self) -> Self {
@@ -80,7 +93,9 @@ impl Client {
     }
 
     pub async fn is_ready(&self) -> bool {
-        send(self.get("/ready").timeout(Duration::from_secs(2))).await.is_ok()
+        send(self.get("/ready").timeout(Duration::from_secs(2)))
+            .await
+            .is_ok()
     }
 
     pub async fn status(&self) -> Result<Status, Failure> {
@@ -93,14 +108,22 @@ impl Client {
     }
 
     pub async fn send(&self, export: &Export) -> Result<Ack, Failure> {
-        let mut request = self.post(export.signal.path()).header(CONTENT_TYPE, export.content_type);
+        let mut request = self
+            .post(export.signal.path())
+            .header(CONTENT_TYPE, export.content_type);
         if let Some(encoding) = export.content_encoding {
             request = request.header(CONTENT_ENCODING, encoding);
         }
         if let Some(key) = &export.idempotency_key {
             request = request.header("Idempotency-Key", key);
         }
-        Ack::decode(export, &send(request.body(export.body.clone())).await?.bytes().await?)
+        Ack::decode(
+            export,
+            &send(request.body(export.body.clone()))
+                .await?
+                .bytes()
+                .await?,
+        )
     }
 
     pub async fn sql(&self, sql: &str) -> Result<Answer, Failure> {
@@ -126,7 +149,8 @@ impl Client {
         jaeger(self.get(&format!("/api/v3/traces/{id}"))).await
     }
 
-    /// Takes Jaeger's parameters: `service`, `operation`, `start` and `end` in µs, `tags`, `minDuration`, `limit`...
+    /// Takes Jaeger's parameters: `service`, `operation`, `start` and `end` in µs, `tags`,
+    /// `minDuration`, `limit`...
     pub async fn search_traces(&self, parameters: &[(&str, String)]) -> Result<Traced, Failure> {
         jaeger(self.get("/api/traces").query(parameters)).await
     }
@@ -150,14 +174,21 @@ impl Client {
     }
 
     fn request(&self, method: reqwest::Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.url)).timeout(self.timeout);
+        let request = self
+            .http
+            .request(method, format!("{}{path}", self.url))
+            .timeout(self.timeout);
         self.key.iter().fold(request, RequestBuilder::bearer_auth)
     }
 }
 
 async fn send(request: RequestBuilder) -> Result<Response, Failure> {
     let response = request.send().await?;
-    if response.status() == 200 { Ok(response) } else { Err(Failure::of(response).await) }
+    if response.status() == 200 {
+        Ok(response)
+    } else {
+        Err(Failure::of(response).await)
+    }
 }
 
 async fn json<T: DeserializeOwned>(response: Response) -> Result<T, Failure> {
@@ -167,7 +198,10 @@ async fn json<T: DeserializeOwned>(response: Response) -> Result<T, Failure> {
 async fn jaeger(request: RequestBuilder) -> Result<Traced, Failure> {
     let response = send(request).await?;
     let header = |name: &str| {
-        let number = response.headers().get(name).and_then(|value| value.to_str().ok()?.parse().ok());
+        let number = response
+            .headers()
+            .get(name)
+            .and_then(|value| value.to_str().ok()?.parse().ok());
         number.ok_or_else(|| Failure::Malformed(format!("no number in the header {name}")))
     };
     Ok(Traced {

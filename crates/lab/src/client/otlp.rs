@@ -3,7 +3,9 @@
 use std::io::Write;
 
 use bytes::Bytes;
-use opentelemetry_proto::tonic::collector::logs::v1::{ExportLogsServiceRequest, ExportLogsServiceResponse};
+use opentelemetry_proto::tonic::collector::logs::v1::{
+    ExportLogsServiceRequest, ExportLogsServiceResponse,
+};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use prost::Message;
 use serde_json::Value;
@@ -47,26 +49,49 @@ impl Export {
     }
 
     pub fn protobuf(signal: Signal, body: impl Into<Bytes>) -> Self {
-        Self { signal, body: body.into(), content_type: PROTOBUF, content_encoding: None, idempotency_key: None }
+        Self {
+            signal,
+            body: body.into(),
+            content_type: PROTOBUF,
+            content_encoding: None,
+            idempotency_key: None,
+        }
     }
 
     pub fn json(signal: Signal, body: impl Into<Bytes>) -> Self {
-        Self { content_type: "application/json", ..Self::protobuf(signal, body) }
+        Self {
+            content_type: "application/json",
+            ..Self::protobuf(signal, body)
+        }
     }
 
     pub fn gzip(self) -> Self {
         let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
-        let body = encoder.write_all(&self.body).and_then(|()| encoder.finish()).expect("writing to memory");
-        Self { body: body.into(), content_encoding: Some("gzip"), ..self }
+        let body = encoder
+            .write_all(&self.body)
+            .and_then(|()| encoder.finish())
+            .expect("writing to memory");
+        Self {
+            body: body.into(),
+            content_encoding: Some("gzip"),
+            ..self
+        }
     }
 
     pub fn zstd(self) -> Self {
         let body = zstd::encode_all(&self.body[..], 1).expect("writing to memory");
-        Self { body: body.into(), content_encoding: Some("zstd"), ..self }
+        Self {
+            body: body.into(),
+            content_encoding: Some("zstd"),
+            ..self
+        }
     }
 
     pub fn with_key(self, key: impl Into<String>) -> Self {
-        Self { idempotency_key: Some(key.into()), ..self }
+        Self {
+            idempotency_key: Some(key.into()),
+            ..self
+        }
     }
 }
 
@@ -82,16 +107,31 @@ impl Ack {
     pub(super) fn decode(export: &Export, body: &[u8]) -> Result<Self, Failure> {
         if export.content_type == PROTOBUF {
             // The replies of both signals have the same layout.
-            let partial = ExportLogsServiceResponse::decode(body).map_err(Failure::malformed)?.partial_success;
+            let partial = ExportLogsServiceResponse::decode(body)
+                .map_err(Failure::malformed)?
+                .partial_success;
             let partial = partial.unwrap_or_default();
-            return Ok(Self { rejected: partial.rejected_log_records as u64, reason: partial.error_message });
+            return Ok(Self {
+                rejected: partial.rejected_log_records as u64,
+                reason: partial.error_message,
+            });
         }
         let reply: Value = serde_json::from_slice(body).map_err(Failure::malformed)?;
         let partial = &reply["partialSuccess"];
-        let count = &partial[if export.signal == Signal::Logs { "rejectedLogRecords" } else { "rejectedSpans" }];
+        let count = &partial[if export.signal == Signal::Logs {
+            "rejectedLogRecords"
+        } else {
+            "rejectedSpans"
+        }];
         Ok(Self {
-            rejected: count.as_u64().or_else(|| count.as_str()?.parse().ok()).unwrap_or(0),
-            reason: partial["errorMessage"].as_str().unwrap_or_default().to_owned(),
+            rejected: count
+                .as_u64()
+                .or_else(|| count.as_str()?.parse().ok())
+                .unwrap_or(0),
+            reason: partial["errorMessage"]
+                .as_str()
+                .unwrap_or_default()
+                .to_owned(),
         })
     }
 }

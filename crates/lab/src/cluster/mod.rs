@@ -44,10 +44,17 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// A cluster without nodes. Their caches and logs go to a temporary folder that is deleted with it.
+    /// A cluster without nodes. Their caches and logs go to a temporary folder that is deleted with
+    /// it.
     pub fn new(binary: impl Into<PathBuf>, store: Store) -> anyhow::Result<Self> {
         let scratch = TempDir::with_prefix("stratum-cluster-")?;
-        Ok(Self { nodes: Vec::new(), binary: binary.into(), store, logs: scratch.path().into(), scratch })
+        Ok(Self {
+            nodes: Vec::new(),
+            binary: binary.into(),
+            store,
+            logs: scratch.path().into(),
+            scratch,
+        })
     }
 
     /// Nodes added from now on write their logs to `dir`, where they stay.
@@ -62,12 +69,19 @@ impl Cluster {
         self.scratch.path()
     }
 
-    /// Gives a node its ports but does not start it, so that proxies can be put in front of it first.
+    /// Gives a node its ports but does not start it, so that proxies can be put in front of it
+    /// first.
     pub fn add(&mut self, spec: NodeSpec) -> anyhow::Result<&mut Node> {
         let index = self.nodes.len();
         let cache = self.scratch.path().join(format!("node{index}-cache"));
         let log = self.logs.join(format!("node{index}.log"));
-        self.nodes.push(Node::new(self.binary.clone(), self.store.clone(), spec, cache, log)?);
+        self.nodes.push(Node::new(
+            self.binary.clone(),
+            self.store.clone(),
+            spec,
+            cache,
+            log,
+        )?);
         Ok(&mut self.nodes[index])
     }
 
@@ -78,7 +92,9 @@ impl Cluster {
                 node.start()?;
             }
         }
-        try_join_all(self.nodes.iter_mut().map(Node::wait_ready)).await.map(drop)
+        try_join_all(self.nodes.iter_mut().map(Node::wait_ready))
+            .await
+            .map(drop)
     }
 
     pub fn kill_all(&mut self) {
@@ -89,14 +105,25 @@ impl Cluster {
 
     /// Clients of the nodes that have `role`, running or not.
     pub fn fleet(&self, role: &str) -> Fleet {
-        Fleet::new(self.nodes.iter().filter(|node| node.spec.has_role(role)).map(|node| node.client().clone()))
+        Fleet::new(
+            self.nodes
+                .iter()
+                .filter(|node| node.spec.has_role(role))
+                .map(|node| node.client().clone()),
+        )
     }
 
-    /// The index of the node that the status call names as the leader, according to the first node that answers.
+    /// The index of the node that the status call names as the leader, according to the first node
+    /// that answers.
     pub async fn leader(&self) -> Option<usize> {
-        let statuses = self.nodes.iter().map(|node| Box::pin(node.client().status()));
+        let statuses = self
+            .nodes
+            .iter()
+            .map(|node| Box::pin(node.client().status()));
         let leader = futures::future::select_ok(statuses).await.ok()?.0.leader?;
-        self.nodes.iter().position(|node| node.advertised() == leader)
+        self.nodes
+            .iter()
+            .position(|node| node.advertised() == leader)
     }
 
     pub fn cpu_seconds(&self) -> f64 {
@@ -108,7 +135,9 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            self.nodes.iter().for_each(|node| eprintln!("{}", node.log_tail()));
+            self.nodes
+                .iter()
+                .for_each(|node| eprintln!("{}", node.log_tail()));
         }
     }
 }

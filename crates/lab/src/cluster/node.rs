@@ -22,7 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct NodeSpec {
     /// The value of `--role`.
     pub roles: String,
-    /// Anything but the store, the roles, the addresses and the cache folder, which the launcher sets.
+    /// Anything but the store, the roles, the addresses and the cache folder, which the launcher
+    /// sets.
     pub flags: Vec<String>,
     pub env: Vec<(String, String)>,
     /// The CPUs that the node may use; empty for all.
@@ -37,7 +38,10 @@ pub struct NodeSpec {
 
 impl NodeSpec {
     pub fn new(roles: &str) -> Self {
-        Self { roles: roles.to_owned(), ..Self::default() }
+        Self {
+            roles: roles.to_owned(),
+            ..Self::default()
+        }
     }
 
     /// `.flag("memory", "1GiB")` passes `--memory=1GiB`.
@@ -85,7 +89,19 @@ impl Node {
         let (http, grpc, peer) = (reserve(4318)?, reserve(4317)?, Port::reserve()?);
         let client = Client::new(&format!("http://{}", http.address()));
         let (process, spent_cpu_seconds) = (None, 0.0);
-        Ok(Self { spec, binary, store, http, grpc, peer, cache_dir, log_path, client, process, spent_cpu_seconds })
+        Ok(Self {
+            spec,
+            binary,
+            store,
+            http,
+            grpc,
+            peer,
+            cache_dir,
+            log_path,
+            client,
+            process,
+            spent_cpu_seconds,
+        })
     }
 
     pub fn http(&self) -> SocketAddr {
@@ -118,40 +134,62 @@ impl Node {
         &self.log_path
     }
 
-    /// `stratum SUBCOMMAND --store=...`, with the environment that this node reaches its store through.
+    /// `stratum SUBCOMMAND --store=...`, with the environment that this node reaches its store
+    /// through.
     pub fn command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.binary);
-        command.arg(subcommand).arg(format!("--store={}", self.store.url)).stdin(Stdio::null());
+        command
+            .arg(subcommand)
+            .arg(format!("--store={}", self.store.url))
+            .stdin(Stdio::null());
         // The caller's own settings must not reach the node, least of all real credentials.
         for (name, _) in std::env::vars_os() {
-            if name.to_str().is_some_and(|name| name.starts_with("STRATUM_") || name.starts_with("AWS_")) {
+            if name
+                .to_str()
+                .is_some_and(|name| name.starts_with("STRATUM_") || name.starts_with("AWS_"))
+            {
                 command.env_remove(name);
             }
         }
-        let endpoint = self.spec.s3_endpoint.as_deref().or(self.store.s3_endpoint.as_deref());
+        let endpoint = self
+            .spec
+            .s3_endpoint
+            .as_deref()
+            .or(self.store.s3_endpoint.as_deref());
         command.envs(endpoint.into_iter().flat_map(crate::s3::client_env));
         command.envs(self.spec.env.iter().cloned());
         command
     }
 
-    /// Starts the process, with the cache that the last one left. One that still runs is killed first.
+    /// Starts the process, with the cache that the last one left. One that still runs is killed
+    /// first.
     pub fn start(&mut self) -> anyhow::Result<()> {
         self.kill();
         fs::create_dir_all(&self.cache_dir)?;
-        let log = File::options().create(true).append(true).open(&self.log_path)?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(&self.log_path)?;
         let mut command = self.command("serve");
         command
             .arg(format!("--role={}", self.spec.roles))
             .arg(format!("--http={}", self.http()))
             .arg(format!("--grpc={}", self.grpc()))
             .arg(format!("--peer={}", self.peer()))
-            .args(self.spec.advertise.map(|address| format!("--advertise={address}")))
+            .args(
+                self.spec
+                    .advertise
+                    .map(|address| format!("--advertise={address}")),
+            )
             .arg(format!("--cache-dir={}", self.cache_dir.display()))
             .args(&self.spec.flags)
             .stdout(log.try_clone()?)
             .stderr(log);
         let process = Process::spawn(command, &self.spec.cpus);
-        self.process = Some(process.with_context(|| format!("running {} (try `make build`)", self.binary.display()))?);
+        self.process =
+            Some(process.with_context(|| {
+                format!("running {} (try `make build`)", self.binary.display())
+            })?);
         Ok(())
     }
 
@@ -167,9 +205,16 @@ impl Node {
         let started = Instant::now();
         while !self.client.is_ready().await {
             if let Some(status) = self.exit_status() {
-                bail!("a node ended before it was ready ({status})\n{}", self.log_tail());
+                bail!(
+                    "a node ended before it was ready ({status})\n{}",
+                    self.log_tail()
+                );
             }
-            ensure!(started.elapsed() < TIMEOUT, "a node was not ready in {TIMEOUT:?}\n{}", self.log_tail());
+            ensure!(
+                started.elapsed() < TIMEOUT,
+                "a node was not ready in {TIMEOUT:?}\n{}",
+                self.log_tail()
+            );
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())
@@ -191,7 +236,11 @@ impl Node {
                 self.kill();
                 return Ok(status);
             }
-            ensure!(started.elapsed() < TIMEOUT, "a node ignored SIGTERM for {TIMEOUT:?}\n{}", self.log_tail());
+            ensure!(
+                started.elapsed() < TIMEOUT,
+                "a node ignored SIGTERM for {TIMEOUT:?}\n{}",
+                self.log_tail()
+            );
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
@@ -205,7 +254,9 @@ impl Node {
     }
 
     fn signal(&self, signal: Signal) {
-        self.process.iter().for_each(|process| process.signal(signal));
+        self.process
+            .iter()
+            .for_each(|process| process.signal(signal));
     }
 
     pub fn pid(&self) -> Option<u32> {
@@ -229,13 +280,22 @@ impl Node {
     /// The CPU time of all its runs, and the memory of the current one.
     pub fn usage(&self) -> Usage {
         let current = self.pid().and_then(Usage::of).unwrap_or_default();
-        Usage { cpu_seconds: self.spent_cpu_seconds + current.cpu_seconds, ..current }
+        Usage {
+            cpu_seconds: self.spent_cpu_seconds + current.cpu_seconds,
+            ..current
+        }
     }
 
     pub fn log_tail(&self) -> String {
         let log = fs::read(&self.log_path).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let start = log.rmatch_indices('\n').nth(30).map_or(0, |(at, _)| at + 1);
-        format!("--- {} ({}, {})\n{}", self.log_path.display(), self.spec.roles, self.advertised(), &log[start..])
+        format!(
+            "--- {} ({}, {})\n{}",
+            self.log_path.display(),
+            self.spec.roles,
+            self.advertised(),
+            &log[start..]
+        )
     }
 }

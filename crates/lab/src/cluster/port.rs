@@ -7,8 +7,8 @@ use anyhow::Context;
 
 /// A TCP port that no other lab process will choose while this value lives.
 ///
-/// Asking the kernel for any port will not do: it lends those to outgoing connections, so a node that restarts under load
-/// would sooner or later find its own port taken.
+/// Asking the kernel for any port will not do: it lends those to outgoing connections, so a node
+/// that restarts under load would sooner or later find its own port taken.
 pub struct Port {
     address: SocketAddr,
     /// The UDP port of the same number serves as a machine-wide lock.
@@ -26,12 +26,22 @@ impl Port {
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, number));
             let lock = UdpSocket::bind(address).ok()?;
             TcpListener::bind(address).ok()?;
-            Some(Self { address, _lock: lock })
+            Some(Self {
+                address,
+                _lock: lock,
+            })
         };
         let drawn = (0..10_000).map(|_| rand::random_range(10_000..=u16::MAX));
         // On a machine that lends them all, a lent one has to do.
-        let drawn = drawn.clone().filter(|number| !lent.contains(number)).chain(drawn);
-        preferred.into_iter().chain(drawn).find_map(attempt).context("found no free loopback port")
+        let drawn = drawn
+            .clone()
+            .filter(|number| !lent.contains(number))
+            .chain(drawn);
+        preferred
+            .into_iter()
+            .chain(drawn)
+            .find_map(attempt)
+            .context("found no free loopback port")
     }
 
     pub fn address(&self) -> SocketAddr {

@@ -14,10 +14,16 @@ impl Store {
     pub const S3_PREFIX: &str = "stratum/store/";
 
     pub fn s3(endpoint: impl Into<String>) -> Self {
-        Self { url: format!("s3://{}", Self::S3_PREFIX.trim_end_matches('/')), s3_endpoint: Some(endpoint.into()) }
+        Self {
+            url: format!("s3://{}", Self::S3_PREFIX.trim_end_matches('/')),
+            s3_endpoint: Some(endpoint.into()),
+        }
     }
 
     pub fn folder(path: impl Into<PathBuf>) -> Self {
-        Self { url: path.into().display().to_string(), s3_endpoint: None }
+        Self {
+            url: path.into().display().to_string(),
+            s3_endpoint: None,
+        }
     }
 }

@@ -1,4 +1,5 @@
-//! A record's attributes. Each value is first a number, which is cheap to compare and group by, and text only on demand.
+//! A record's attributes. Each value is first a number, which is cheap to compare and group by, and
+//! text only on demand.
 
 use super::company::{Operation, Service, noun};
 use super::context::{self, CURRENCIES};
@@ -76,7 +77,8 @@ impl Attribute {
         self.is_on(record).then(|| self.about(record))
     }
 
-    /// The value that the record would have. For an id, it is the one that the body names, if the body names one.
+    /// The value that the record would have. For an id, it is the one that the body names, if the
+    /// body names one.
     pub fn about(self, record: &Record) -> u64 {
         let (service, context) = (record.pod.service, record.context);
         let mut dice = Dice::new(record.noise, 1 + self as u64);
@@ -86,13 +88,17 @@ impl Attribute {
             Method | Route | Statement => {
                 let operation = match record.detail {
                     Detail::Span { operation, .. } => operation,
-                    Detail::Log { .. } => Operation::endpoint(&mut Dice::new(context.0, service.0.into())),
+                    Detail::Log { .. } => {
+                        Operation::endpoint(&mut Dice::new(context.0, service.0.into()))
+                    }
                 };
                 u64::from(operation.0) << 16 | u64::from(service.0)
             }
             StatusCode if record.is_error() => dice.pick(&[500, 500, 502, 503, 504]),
             StatusCode => [200, 200, 200, 200, 201, 204, 404, 429][dice.skewed(8) as usize],
-            Peer => Service::by_traffic(&mut Dice::new(call_site(record), dice.below(3))).0.into(),
+            Peer => Service::by_traffic(&mut Dice::new(call_site(record), dice.below(3)))
+                .0
+                .into(),
             PaymentId => context.payment(),
             UserId => context.user(),
             ClientAddress => context.client_address(),
@@ -109,11 +115,21 @@ impl Attribute {
     pub fn text(self, value: u64) -> String {
         let (service, operation) = (Service(value as u16), Operation((value >> 16) as u8));
         match self {
-            Logger => ["com.kestrel.", service.domain(), ".", noun(&mut Dice::new(value, 0))].concat(),
+            Logger => [
+                "com.kestrel.",
+                service.domain(),
+                ".",
+                noun(&mut Dice::new(value, 0)),
+            ]
+            .concat(),
             Thread => format!("worker-{value}"),
             Method => operation.method().to_owned(),
             Route => operation.route(service),
-            Statement => [&operation.name(service), " WHERE id = $1 AND merchant_id = $2"].concat(),
+            Statement => [
+                &operation.name(service),
+                " WHERE id = $1 AND merchant_id = $2",
+            ]
+            .concat(),
             Peer => service.name().to_owned(),
             PaymentId => context::payment_id(value),
             UserId => context::user_id(value),
@@ -140,7 +156,10 @@ impl Attribute {
                 Method | Statement | Peer => 0,
             },
             Detail::Span { operation, .. } => match (operation.0, self) {
-                (0..7, Method | Route | StatusCode) | (8..11, Statement) | (11, CacheHit) | (12, Peer) => 100,
+                (0..7, Method | Route | StatusCode)
+                | (8..11, Statement)
+                | (11, CacheHit)
+                | (12, Peer) => 100,
                 (0..8, MerchantId | AmountCents | Currency) => 35,
                 (0..8, PaymentId | UserId | ClientAddress) => 15,
                 (14.., RiskScore | Thread) => 50,
@@ -160,12 +179,15 @@ impl Attribute {
 fn call_site(record: &Record) -> u64 {
     match record.detail {
         Detail::Log { template, .. } => template.call_site(record.pod.service),
-        Detail::Span { operation, .. } => 1 << 48 | u64::from(record.pod.service.0) << 8 | u64::from(operation.0),
+        Detail::Span { operation, .. } => {
+            1 << 48 | u64::from(record.pod.service.0) << 8 | u64::from(operation.0)
+        }
     }
 }
 
 /// One record in 300 has a key that almost no other has, out of half a million.
 pub(super) fn rare_key(record: &Record) -> Option<String> {
     let mut dice = Dice::new(record.noise, 99);
-    dice.chance(1.0 / 300.0).then(|| format!("experiment.{}_{}", noun(&mut dice), dice.below(10_000)))
+    dice.chance(1.0 / 300.0)
+        .then(|| format!("experiment.{}_{}", noun(&mut dice), dice.below(10_000)))
 }

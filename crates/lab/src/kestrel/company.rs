@@ -1,4 +1,5 @@
-//! What runs where: 3,000 services on 40,000 hosts. The company is the same for every seed; only its traffic differs.
+//! What runs where: 3,000 services on 40,000 hosts. The company is the same for every seed; only
+//! its traffic differs.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -25,8 +26,18 @@ static DOMAINS: LazyLock<Vec<&str>> = LazyLock::new(|| {
         .split(' ')
         .collect()
 });
-const ROLES: [&str; 10] =
-    ["api", "gateway", "worker", "store", "router", "scheduler", "sync", "cache", "stream", "admin"];
+const ROLES: [&str; 10] = [
+    "api",
+    "gateway",
+    "worker",
+    "store",
+    "router",
+    "scheduler",
+    "sync",
+    "cache",
+    "stream",
+    "admin",
+];
 const MARKETS: [&str; 6] = ["", "-eu", "-uk", "-apac", "-latam", "-ca"];
 
 struct Company {
@@ -41,7 +52,12 @@ static COMPANY: LazyLock<Company> = LazyLock::new(|| {
     let name = |rank: usize| {
         let (domain, round) = (rank % DOMAINS.len(), rank / DOMAINS.len());
         let role = round + domain / 4;
-        format!("{}-{}{}", DOMAINS[domain], ROLES[role % ROLES.len()], MARKETS[round / ROLES.len()])
+        format!(
+            "{}-{}{}",
+            DOMAINS[domain],
+            ROLES[role % ROLES.len()],
+            MARKETS[round / ROLES.len()]
+        )
     };
     let traffic_shares = zipf_shares(1.0);
     let mut traffic_tickets = Vec::with_capacity(TRAFFIC_TICKETS);
@@ -49,11 +65,19 @@ static COMPANY: LazyLock<Company> = LazyLock::new(|| {
     let (mut traffic, mut fleet) = (0.0, 0.0);
     for (rank, fleet_share) in zipf_shares(0.8).into_iter().enumerate() {
         traffic += traffic_shares[rank];
-        traffic_tickets.resize((traffic * TRAFFIC_TICKETS as f64).round() as usize, Service(rank as u16));
+        traffic_tickets.resize(
+            (traffic * TRAFFIC_TICKETS as f64).round() as usize,
+            Service(rank as u16),
+        );
         fleet += fleet_share;
         first_hosts.push((fleet * HOSTS as f64).round() as u16);
     }
-    Company { names: (0..SERVICES).map(name).collect(), first_hosts, traffic_shares, traffic_tickets }
+    Company {
+        names: (0..SERVICES).map(name).collect(),
+        first_hosts,
+        traffic_shares,
+        traffic_tickets,
+    }
 });
 
 fn zipf_shares(exponent: f64) -> Vec<f64> {
@@ -102,12 +126,19 @@ pub struct Host(pub u16);
 impl Host {
     pub fn name(self) -> String {
         // Multiplying by an odd number permutes, so no two hosts share an address.
-        let [_, high, middle, low] = (u32::from(self.0).wrapping_mul(0x9e37_79b1) & 0x3f_ffff).to_be_bytes();
+        let [_, high, middle, low] =
+            (u32::from(self.0).wrapping_mul(0x9e37_79b1) & 0x3f_ffff).to_be_bytes();
         format!("ip-10-{high}-{middle}-{low}")
     }
 
     pub(super) fn zone(self) -> &'static str {
-        ["us-east-1a", "us-east-1b", "us-east-1c", "eu-west-1a", "eu-west-1b"][usize::from(self.0) % 5]
+        [
+            "us-east-1a",
+            "us-east-1b",
+            "us-east-1c",
+            "eu-west-1a",
+            "eu-west-1b",
+        ][usize::from(self.0) % 5]
     }
 }
 
@@ -123,20 +154,34 @@ impl Pod {
     pub(super) fn running(service: Service, host: Host, time: i64) -> Self {
         let phase = Dice::new(service.0.into(), 0).below(RELEASE_EVERY_NS as u64) as i64;
         let turn = Dice::new(host.0.into(), 1).below(ROLLOUT_NS as u64) as i64;
-        Self { service, host, release: ((time + phase - turn) / RELEASE_EVERY_NS % 1_000) as u16 }
+        Self {
+            service,
+            host,
+            release: ((time + phase - turn) / RELEASE_EVERY_NS % 1_000) as u16,
+        }
     }
 
     pub fn name(self) -> String {
         let replica_set = Dice::new(self.service.0.into(), self.release.into()).bits() >> 28;
-        format!("{}-{replica_set:09x}-{:05x}", self.service.name(), (u32::from(self.host.0) * 40_503) & 0xf_ffff)
+        format!(
+            "{}-{replica_set:09x}-{:05x}",
+            self.service.name(),
+            (u32::from(self.host.0) * 40_503) & 0xf_ffff
+        )
     }
 
     pub fn version(self) -> String {
-        format!("{}.{}.{}", 1 + self.service.0 % 7, self.release / 10, self.release % 10)
+        format!(
+            "{}.{}.{}",
+            1 + self.service.0 % 7,
+            self.release / 10,
+            self.release % 10
+        )
     }
 }
 
-/// What a span does. Every service has sixteen operations: eight endpoints, then the calls that it makes.
+/// What a span does. Every service has sixteen operations: eight endpoints, then the calls that it
+/// makes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Operation(pub u8);
 
@@ -166,7 +211,16 @@ impl Operation {
     }
 
     pub(super) fn route(self, service: Service) -> String {
-        let path = ["", "/{id}", "/{id}/status", "/{id}/confirm", "/{id}/limits", "/search", "/{id}/hold", "/events"];
+        let path = [
+            "",
+            "/{id}",
+            "/{id}/status",
+            "/{id}/confirm",
+            "/{id}/limits",
+            "/search",
+            "/{id}/hold",
+            "/events",
+        ];
         ["/v2/", service.domain(), path[usize::from(self.0) % 8]].concat()
     }
 
@@ -175,7 +229,11 @@ impl Operation {
         match self.0 {
             0..7 => [self.method(), " ", &self.route(service)].concat(),
             7 => ["process ", domain, ".events"].concat(),
-            8..11 => [["SELECT ", "INSERT ", "UPDATE "][usize::from(self.0) - 8], domain].concat(),
+            8..11 => [
+                ["SELECT ", "INSERT ", "UPDATE "][usize::from(self.0) - 8],
+                domain,
+            ]
+            .concat(),
             11 => "redis GET".to_owned(),
             12 => ["kestrel.", domain, ".v2/Authorize"].concat(),
             13 => ["publish ", domain, ".events"].concat(),
@@ -194,9 +252,19 @@ mod tests {
     #[test]
     fn every_service_and_host_has_its_own_name() {
         let services = (0..SERVICES as u16).map(Service);
-        assert_eq!(services.clone().map(Service::name).collect::<HashSet<_>>().len(), SERVICES);
+        assert_eq!(
+            services
+                .clone()
+                .map(Service::name)
+                .collect::<HashSet<_>>()
+                .len(),
+            SERVICES
+        );
         assert!(services.clone().all(|service| !service.hosts().is_empty()));
-        let hosts: HashSet<_> = services.flat_map(Service::hosts).map(|host| Host(host).name()).collect();
+        let hosts: HashSet<_> = services
+            .flat_map(Service::hosts)
+            .map(|host| Host(host).name())
+            .collect();
         assert_eq!(hosts.len(), HOSTS);
     }
 }

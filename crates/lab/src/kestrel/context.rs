@@ -1,4 +1,5 @@
-//! The piece of work that a record is about. All records of a trace share one, and so name the same payment and user.
+//! The piece of work that a record is about. All records of a trace share one, and so name the same
+//! payment and user.
 
 use super::dice::Dice;
 
@@ -65,5 +66,9 @@ pub(super) fn address(bits: u64) -> String {
 pub(super) fn uuid(request: u64) -> String {
     let rest = Dice::new(request, 9).bits();
     let (first, second, third) = (request >> 32, (request >> 16) & 0xffff, request & 0xfff);
-    format!("{first:08x}-{second:04x}-4{third:03x}-{:04x}-{:012x}", 0x8000 | (rest >> 50), rest & 0xffff_ffff_ffff)
+    format!(
+        "{first:08x}-{second:04x}-4{third:03x}-{:04x}-{:012x}",
+        0x8000 | (rest >> 50),
+        rest & 0xffff_ffff_ffff
+    )
 }

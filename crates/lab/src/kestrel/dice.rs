@@ -1,5 +1,6 @@
-//! SplitMix64. It is written out, not borrowed from `rand`, because a store loaded today must match what a later build
-//! generates, and `rand` does not promise the same numbers from one release to the next.
+//! SplitMix64. It is written out, not borrowed from `rand`, because a store loaded today must match
+//! what a later build generates, and `rand` does not promise the same numbers from one release to
+//! the next.
 
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -10,7 +11,9 @@ pub struct Dice(u64);
 impl Dice {
     /// One seed gives an unrelated sequence for each `purpose`.
     pub fn new(seed: u64, purpose: u64) -> Self {
-        Self(scramble(seed ^ scramble(purpose.wrapping_add(GOLDEN_RATIO))))
+        Self(scramble(
+            seed ^ scramble(purpose.wrapping_add(GOLDEN_RATIO)),
+        ))
     }
 
     pub fn bits(&mut self) -> u64 {

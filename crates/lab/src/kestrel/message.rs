@@ -1,4 +1,5 @@
-//! Log messages: about a thousand templates, each a sentence and a tail, of which every service favours its own few.
+//! Log messages: about a thousand templates, each a sentence and a tail, of which every service
+//! favours its own few.
 
 use std::fmt::Write;
 use std::sync::LazyLock;
@@ -135,14 +136,18 @@ impl Level {
     }
 }
 
-/// Each level's sentences with each tail, cut at the braces: text and the names of blanks alternate.
+/// Each level's sentences with each tail, cut at the braces: text and the names of blanks
+/// alternate.
 static TEMPLATES: LazyLock<[Vec<Vec<String>>; 4]> = LazyLock::new(|| {
     [DEBUG, INFO, WARN, ERROR].map(|sentences| {
         let joined = sentences.lines().flat_map(|sentence| {
-            let (text, stack) = sentence.split_at(sentence.find("{stack}").unwrap_or(sentence.len()));
+            let (text, stack) =
+                sentence.split_at(sentence.find("{stack}").unwrap_or(sentence.len()));
             TAILS.map(|tail| [text, tail, stack].concat())
         });
-        joined.map(|text| text.split(['{', '}']).map(str::to_owned).collect()).collect()
+        joined
+            .map(|text| text.split(['{', '}']).map(str::to_owned).collect())
+            .collect()
     })
 });
 
@@ -158,11 +163,16 @@ impl Template {
 
     pub(super) fn draw(service: Service, level: Level, dice: &mut Dice) -> Self {
         let favourite = dice.skewed(Self::FAVOURITES[level as usize]);
-        let index = Dice::new(service.0.into(), favourite).below(TEMPLATES[level as usize].len() as u64);
-        Self { level, index: index as u16 }
+        let index =
+            Dice::new(service.0.into(), favourite).below(TEMPLATES[level as usize].len() as u64);
+        Self {
+            level,
+            index: index as u16,
+        }
     }
 
-    /// Seeds what is the same whenever `service` logs this message: its nouns, its stack and its attribute keys.
+    /// Seeds what is the same whenever `service` logs this message: its nouns, its stack and its
+    /// attribute keys.
     pub(super) fn call_site(self, service: Service) -> u64 {
         (u64::from(service.0) << 24) | ((self.level as u64) << 16) | u64::from(self.index)
     }
@@ -173,21 +183,38 @@ impl Template {
         for pair in TEMPLATES[self.level as usize][usize::from(self.index)].chunks(2) {
             body.push_str(&pair[0]);
             if let Some(blank) = pair.get(1) {
-                fill(&mut body, blank, context, &mut fixed, &mut varying).expect("a string takes any text");
+                fill(&mut body, blank, context, &mut fixed, &mut varying)
+                    .expect("a string takes any text");
             }
         }
         body
     }
 }
 
-fn fill(body: &mut String, blank: &str, context: Context, fixed: &mut Dice, varying: &mut Dice) -> std::fmt::Result {
+fn fill(
+    body: &mut String,
+    blank: &str,
+    context: Context,
+    fixed: &mut Dice,
+    varying: &mut Dice,
+) -> std::fmt::Result {
     match blank {
         "noun" => body.write_str(noun(fixed)),
         "count" => write!(body, "{}", varying.skewed(100)),
         "millis" => write!(body, "{}", 1 + varying.skewed(900)),
         "number" => write!(body, "{}", 100 + varying.skewed(30_000)),
-        "offset" => write!(body, "{}", fixed.below(900) * 10_000 + varying.below(10_000)),
-        "peer" => write!(body, "10.{}.{}.{}", fixed.below(64), fixed.below(256), 1 + varying.below(16)),
+        "offset" => write!(
+            body,
+            "{}",
+            fixed.below(900) * 10_000 + varying.below(10_000)
+        ),
+        "peer" => write!(
+            body,
+            "10.{}.{}.{}",
+            fixed.below(64),
+            fixed.below(256),
+            1 + varying.below(16)
+        ),
         "payment" => body.write_str(&context::payment_id(context.payment())),
         "user" => body.write_str(&context::user_id(context.user())),
         "merchant" => body.write_str(&context::merchant_id(context.merchant())),
@@ -195,7 +222,13 @@ fn fill(body: &mut String, blank: &str, context: Context, fixed: &mut Dice, vary
         "request" => body.write_str(&context::uuid(context.request())),
         "amount" => {
             let cents = context.amount_cents();
-            write!(body, "{}.{:02} {}", cents / 100, cents % 100, CURRENCIES[context.currency() as usize])
+            write!(
+                body,
+                "{}.{:02} {}",
+                cents / 100,
+                cents % 100,
+                CURRENCIES[context.currency() as usize]
+            )
         }
         "stack" => write_stack(body, fixed),
         unknown => unreachable!("a template has the unknown blank {unknown}"),
@@ -205,9 +238,19 @@ fn fill(body: &mut String, blank: &str, context: Context, fixed: &mut Dice, vary
 pub(super) fn write_stack(text: &mut String, dice: &mut Dice) -> std::fmt::Result {
     write!(text, "\n{}", dice.pick(&EXCEPTIONS))?;
     (0..6 + dice.below(14)).try_for_each(|_| {
-        let class = dice.pick(&["Client", "Repository", "Handler", "Processor", "Interceptor", "Executor"]);
+        let class = dice.pick(&[
+            "Client",
+            "Repository",
+            "Handler",
+            "Processor",
+            "Interceptor",
+            "Executor",
+        ]);
         let method = dice.pick(&["apply", "execute", "handle", "load", "invoke", "commit"]);
         let (package, module, line) = (noun(dice), noun(dice), 20 + dice.below(900));
-        write!(text, "\n\tat com.kestrel.{package}.{module}.{class}.{method}({class}.java:{line})")
+        write!(
+            text,
+            "\n\tat com.kestrel.{package}.{module}.{class}.{method}({class}.java:{line})"
+        )
     })
 }

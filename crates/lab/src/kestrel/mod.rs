@@ -1,8 +1,9 @@
 //! Kestrel Pay, a made-up payments company, and the logs and traces that it sends.
 //!
-//! Everything is a pure function of a seed, in two steps. A [`Slice`] holds the *facts* of a few thousand records
-//! (when, where, which message) and is cheap to make; *text* is rendered from the facts only when it is needed. So
-//! nothing has to be remembered: whoever knows a [`Stream`] can replay any part of it.
+//! Everything is a pure function of a seed, in two steps. A [`Slice`] holds the *facts* of a few
+//! thousand records (when, where, which message) and is cheap to make; *text* is rendered from the
+//! facts only when it is needed. So nothing has to be remembered: whoever knows a [`Stream`] can
+//! replay any part of it.
 
 mod attribute;
 mod company;

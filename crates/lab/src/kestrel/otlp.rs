@@ -1,4 +1,5 @@
-//! A slice as the OTLP requests that gateway Collectors would send: a few thousand records from hundreds of pods each.
+//! A slice as the OTLP requests that gateway Collectors would send: a few thousand records from
+//! hundreds of pods each.
 
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
@@ -30,31 +31,54 @@ pub struct Batch {
 pub fn batches(slice: &Slice) -> Vec<Batch> {
     let mut records: Vec<&Record> = slice.records.iter().collect();
     records.sort_by_cached_key(|record| (record.part(), record.pod.host, record.time));
-    records.chunk_by(|a, b| a.part() == b.part()).map(batch).collect()
+    records
+        .chunk_by(|a, b| a.part() == b.part())
+        .map(batch)
+        .collect()
 }
 
 fn batch(records: &[&Record]) -> Batch {
     let (part, signal) = (records[0].part(), records[0].signal());
     let mut protobuf = Vec::with_capacity(records.len() * 256);
-    // Protobuf messages join by concatenation. Encoding a pod at a time keeps the work in the processor's cache.
+    // Protobuf messages join by concatenation. Encoding a pod at a time keeps the work in the
+    // processor's cache.
     for of_pod in records.chunk_by(|a, b| a.pod == b.pod) {
         let resource = Some(resource(of_pod[0].pod));
         match signal {
             Signal::Logs => {
                 let log_records = of_pod.iter().copied().filter_map(log_record).collect();
-                let scope_logs = vec![ScopeLogs { log_records, ..Default::default() }];
-                let resource_logs = vec![ResourceLogs { resource, scope_logs, ..Default::default() }];
+                let scope_logs = vec![ScopeLogs {
+                    log_records,
+                    ..Default::default()
+                }];
+                let resource_logs = vec![ResourceLogs {
+                    resource,
+                    scope_logs,
+                    ..Default::default()
+                }];
                 ExportLogsServiceRequest { resource_logs }.encode_raw(&mut protobuf);
             }
             Signal::Spans => {
                 let spans = of_pod.iter().copied().filter_map(span).collect();
-                let scope_spans = vec![ScopeSpans { spans, ..Default::default() }];
-                let resource_spans = vec![ResourceSpans { resource, scope_spans, ..Default::default() }];
+                let scope_spans = vec![ScopeSpans {
+                    spans,
+                    ..Default::default()
+                }];
+                let resource_spans = vec![ResourceSpans {
+                    resource,
+                    scope_spans,
+                    ..Default::default()
+                }];
                 ExportTraceServiceRequest { resource_spans }.encode_raw(&mut protobuf);
             }
         }
     }
-    Batch { part, signal, records: records.len() as u64, protobuf }
+    Batch {
+        part,
+        signal,
+        records: records.len() as u64,
+        protobuf,
+    }
 }
 
 fn resource(pod: Pod) -> Resource {
@@ -65,26 +89,45 @@ fn resource(pod: Pod) -> Resource {
         ("k8s.pod.name", pod.name()),
         ("cloud.availability_zone", pod.host.zone().to_owned()),
     ];
-    let attributes = attributes.map(|(key, text)| key_value(key, Value::StringValue(text))).into();
-    Resource { attributes, ..Default::default() }
+    let attributes = attributes
+        .map(|(key, text)| key_value(key, Value::StringValue(text)))
+        .into();
+    Resource {
+        attributes,
+        ..Default::default()
+    }
 }
 
 fn log_record(record: &Record) -> Option<LogRecord> {
-    let Detail::Log { level, .. } = record.detail else { return None };
+    let Detail::Log { level, .. } = record.detail else {
+        return None;
+    };
     Some(LogRecord {
         time_unix_nano: record.time as u64,
         severity_number: level.severity_number(),
         severity_text: level.name().to_owned(),
-        body: Some(AnyValue { value: Some(Value::StringValue(record.body())) }),
+        body: Some(AnyValue {
+            value: Some(Value::StringValue(record.body())),
+        }),
         attributes: attributes(record),
-        trace_id: record.trace_id().map_or_else(Vec::new, |id| id.to_be_bytes().into()),
+        trace_id: record
+            .trace_id()
+            .map_or_else(Vec::new, |id| id.to_be_bytes().into()),
         span_id: span_id(record.span_id),
         ..Default::default()
     })
 }
 
 fn span(record: &Record) -> Option<Span> {
-    let Detail::Span { operation, parent_span_id, duration_ns, failed } = record.detail else { return None };
+    let Detail::Span {
+        operation,
+        parent_span_id,
+        duration_ns,
+        failed,
+    } = record.detail
+    else {
+        return None;
+    };
     let end_time_unix_nano = (record.time + duration_ns) as u64;
     Some(Span {
         trace_id: record.context.trace_id().to_be_bytes().into(),
@@ -95,22 +138,40 @@ fn span(record: &Record) -> Option<Span> {
         start_time_unix_nano: record.time as u64,
         end_time_unix_nano,
         attributes: attributes(record),
-        events: failed.then(|| exception(record, end_time_unix_nano)).into_iter().collect(),
-        status: failed.then(|| Status { code: StatusCode::Error.into(), message: "the call failed".to_owned() }),
+        events: failed
+            .then(|| exception(record, end_time_unix_nano))
+            .into_iter()
+            .collect(),
+        status: failed.then(|| Status {
+            code: StatusCode::Error.into(),
+            message: "the call failed".to_owned(),
+        }),
         ..Default::default()
     })
 }
 
 fn exception(record: &Record, time_unix_nano: u64) -> span::Event {
     let mut stack = String::new();
-    write_stack(&mut stack, &mut Dice::new(record.pod.service.0.into(), record.noise % 4))
-        .expect("a string takes any text");
+    write_stack(
+        &mut stack,
+        &mut Dice::new(record.pod.service.0.into(), record.noise % 4),
+    )
+    .expect("a string takes any text");
     let attributes = vec![key_value("exception.stacktrace", Value::StringValue(stack))];
-    span::Event { time_unix_nano, name: "exception".to_owned(), attributes, ..Default::default() }
+    span::Event {
+        time_unix_nano,
+        name: "exception".to_owned(),
+        attributes,
+        ..Default::default()
+    }
 }
 
 fn span_id(id: u64) -> Vec<u8> {
-    if id == 0 { Vec::new() } else { id.to_be_bytes().into() }
+    if id == 0 {
+        Vec::new()
+    } else {
+        id.to_be_bytes().into()
+    }
 }
 
 fn attributes(record: &Record) -> Vec<KeyValue> {
@@ -124,11 +185,19 @@ fn attributes(record: &Record) -> Vec<KeyValue> {
         };
         Some(key_value(attribute.key(), typed))
     });
-    usual.chain(rare_key(record).map(|key| key_value(&key, Value::StringValue("treatment".to_owned())))).collect()
+    usual
+        .chain(
+            rare_key(record).map(|key| key_value(&key, Value::StringValue("treatment".to_owned()))),
+        )
+        .collect()
 }
 
 fn key_value(key: &str, value: Value) -> KeyValue {
-    KeyValue { key: key.to_owned(), value: Some(AnyValue { value: Some(value) }), ..Default::default() }
+    KeyValue {
+        key: key.to_owned(),
+        value: Some(AnyValue { value: Some(value) }),
+        ..Default::default()
+    }
 }
 
 #[cfg(test)]
@@ -143,18 +212,35 @@ mod tests {
         assert_eq!(batches.len(), PARTS);
         for batch in &batches {
             let per_resource: Vec<usize> = match batch.signal {
-                Signal::Logs => (ExportLogsServiceRequest::decode(&*batch.protobuf).unwrap().resource_logs.iter())
-                    .map(|resource| resource.scope_logs[0].log_records.len())
-                    .collect(),
-                Signal::Spans => (ExportTraceServiceRequest::decode(&*batch.protobuf).unwrap().resource_spans.iter())
-                    .map(|resource| resource.scope_spans[0].spans.len())
-                    .collect(),
+                Signal::Logs => (ExportLogsServiceRequest::decode(&*batch.protobuf)
+                    .unwrap()
+                    .resource_logs
+                    .iter())
+                .map(|resource| resource.scope_logs[0].log_records.len())
+                .collect(),
+                Signal::Spans => (ExportTraceServiceRequest::decode(&*batch.protobuf)
+                    .unwrap()
+                    .resource_spans
+                    .iter())
+                .map(|resource| resource.scope_spans[0].spans.len())
+                .collect(),
             };
             assert!(per_resource.len() > 200);
-            let expected = slice.records.iter().filter(|record| record.part() == batch.part).count();
-            assert_eq!((per_resource.iter().sum::<usize>(), batch.records as usize), (expected, expected));
+            let expected = slice
+                .records
+                .iter()
+                .filter(|record| record.part() == batch.part)
+                .count();
+            assert_eq!(
+                (per_resource.iter().sum::<usize>(), batch.records as usize),
+                (expected, expected)
+            );
         }
-        let bytes = batches.iter().map(|batch| batch.protobuf.len()).sum::<usize>() / slice.records.len();
+        let bytes = batches
+            .iter()
+            .map(|batch| batch.protobuf.len())
+            .sum::<usize>()
+            / slice.records.len();
         assert!((200..=225).contains(&bytes), "{bytes} bytes a record");
     }
 }

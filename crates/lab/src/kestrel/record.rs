@@ -23,7 +23,8 @@ pub struct Record {
     pub time: i64,
     pub pod: Pod,
     pub context: Context,
-    /// Where the spans of this record's trace are in its slice, root first. Empty for a line outside any trace.
+    /// Where the spans of this record's trace are in its slice, root first. Empty for a line
+    /// outside any trace.
     pub trace: Range<u32>,
     /// 0 outside a trace.
     pub span_id: u64,
@@ -34,8 +35,16 @@ pub struct Record {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Detail {
-    Log { level: Level, template: Template },
-    Span { operation: Operation, parent_span_id: u64, duration_ns: i64, failed: bool },
+    Log {
+        level: Level,
+        template: Template,
+    },
+    Span {
+        operation: Operation,
+        parent_span_id: u64,
+        duration_ns: i64,
+        failed: bool,
+    },
 }
 
 impl Record {
@@ -48,7 +57,13 @@ impl Record {
 
     /// A line at level `ERROR`, or a span with that status.
     pub fn is_error(&self) -> bool {
-        matches!(self.detail, Detail::Log { level: Level::Error, .. } | Detail::Span { failed: true, .. })
+        matches!(
+            self.detail,
+            Detail::Log {
+                level: Level::Error,
+                ..
+            } | Detail::Span { failed: true, .. }
+        )
     }
 
     pub fn trace_id(&self) -> Option<u128> {
@@ -58,7 +73,9 @@ impl Record {
     /// A log line's text; empty for a span.
     pub fn body(&self) -> String {
         match self.detail {
-            Detail::Log { template, .. } => template.render(self.pod.service, self.context, self.noise),
+            Detail::Log { template, .. } => {
+                template.render(self.pod.service, self.context, self.noise)
+            }
             Detail::Span { .. } => String::new(),
         }
     }

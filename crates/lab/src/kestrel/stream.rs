@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::dice::Dice;
 use super::slice::{LATE_MAX_NS, Slice};
 
-/// Makes each gateway's request for logs about 6,500 lines, near a Collector's default batch of 8,192.
+/// Makes each gateway's request for logs about 6,500 lines, near a Collector's default batch of
+/// 8,192.
 const SLICE_RECORDS_MAX: u64 = 32_768;
 const INCIDENT_MAX: Duration = Duration::from_secs(30 * 60);
 
@@ -21,7 +22,8 @@ pub fn nanos(duration: Duration) -> i64 {
     i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX)
 }
 
-/// All that it takes to generate the same records again. Streams that start at different times share no ids.
+/// All that it takes to generate the same records again. Streams that start at different times
+/// share no ids.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stream {
     pub seed: u64,
@@ -40,7 +42,14 @@ impl Stream {
         let slice_ns = (nanos(span) / slices as i64).max(1);
         let incident_start = end - nanos(INCIDENT_MAX.min(span / 4));
         let start = end - slice_ns * slices as i64;
-        Self { seed, records, start, slice_records: records.div_ceil(slices).max(1), slice_ns, incident_start }
+        Self {
+            seed,
+            records,
+            start,
+            slice_records: records.div_ceil(slices).max(1),
+            slice_ns,
+            incident_start,
+        }
     }
 
     /// `rate` records a second from `start`, without end. The incident goes on throughout.
@@ -52,12 +61,22 @@ impl Stream {
     pub fn live_in_slices(seed: u64, rate: u64, start: i64, slice_records: u64) -> Self {
         let slice_records = slice_records.max(1);
         let slice_ns = (slice_records * 1_000_000_000 / rate.max(1)) as i64;
-        Self { seed, records: u64::MAX, start, slice_records, slice_ns, incident_start: start }
+        Self {
+            seed,
+            records: u64::MAX,
+            start,
+            slice_records,
+            slice_ns,
+            incident_start: start,
+        }
     }
 
     /// The same stream, ended after its first `slices` slices.
     pub fn cut(&self, slices: u64) -> Self {
-        Self { records: self.records.min(slices * self.slice_records), ..self.clone() }
+        Self {
+            records: self.records.min(slices * self.slice_records),
+            ..self.clone()
+        }
     }
 
     pub fn slices(&self) -> u64 {
@@ -69,7 +88,10 @@ impl Stream {
     }
 
     pub fn end(&self) -> i64 {
-        self.start.saturating_add(self.slice_ns.saturating_mul(self.slices().try_into().unwrap_or(i64::MAX)))
+        self.start.saturating_add(
+            self.slice_ns
+                .saturating_mul(self.slices().try_into().unwrap_or(i64::MAX)),
+        )
     }
 
     /// When the work that a slice records was finished. The slice can be sent at the end of it.
@@ -86,8 +108,15 @@ impl Stream {
 
     pub fn slice(&self, slice: u64) -> Slice {
         let dice = Dice::new(Dice::new(self.seed, self.start as u64).bits(), slice);
-        let records = self.slice_records.min(self.records - slice * self.slice_records);
-        Slice::generate(dice, records as usize, self.period(slice), self.incident_start)
+        let records = self
+            .slice_records
+            .min(self.records - slice * self.slice_records);
+        Slice::generate(
+            dice,
+            records as usize,
+            self.period(slice),
+            self.incident_start,
+        )
     }
 }
 
@@ -101,24 +130,39 @@ mod tests {
     const END: i64 = 1_800_000_000_000_000_000;
 
     fn records(stream: &Stream) -> Vec<Record> {
-        (0..stream.slices()).flat_map(|slice| stream.slice(slice).records).collect()
+        (0..stream.slices())
+            .flat_map(|slice| stream.slice(slice).records)
+            .collect()
     }
 
     #[test]
     fn history_has_exactly_the_size_asked_for_and_stays_in_reach() {
         for size in [0, 1, 19, 32_768, 32_769, 100_003] {
             let stream = Stream::history(1, size, Duration::from_secs(3_600), END);
-            assert_eq!((records(&stream).len() as u64, stream.end() <= END), (size, true));
+            assert_eq!(
+                (records(&stream).len() as u64, stream.end() <= END),
+                (size, true)
+            );
             for slice in 0..stream.slices() {
-                assert!(stream.slice(slice).records.iter().all(|record| stream.reach(slice).contains(&record.time)));
+                assert!(
+                    stream
+                        .slice(slice)
+                        .records
+                        .iter()
+                        .all(|record| stream.reach(slice).contains(&record.time))
+                );
             }
         }
     }
 
     #[test]
     fn the_seed_decides_everything() {
-        let bodies =
-            |seed| records(&Stream::live(seed, 1_000, END).cut(2)).iter().map(Record::body).collect::<Vec<_>>();
+        let bodies = |seed| {
+            records(&Stream::live(seed, 1_000, END).cut(2))
+                .iter()
+                .map(Record::body)
+                .collect::<Vec<_>>()
+        };
         assert_eq!(bodies(1), bodies(1));
         assert_ne!(bodies(1), bodies(2));
     }
@@ -127,16 +171,38 @@ mod tests {
     fn traffic_looks_like_kestrels() {
         let stream = Stream::history(1, 190_000, Duration::from_secs(7_200), END);
         let all = records(&stream);
-        let share = |test: &dyn Fn(&Record) -> bool| all.iter().filter(|r| test(r)).count() as f64 / all.len() as f64;
+        let share = |test: &dyn Fn(&Record) -> bool| {
+            all.iter().filter(|r| test(r)).count() as f64 / all.len() as f64
+        };
         assert!((0.21..0.211).contains(&share(&|record| record.signal() == Signal::Spans)));
         assert!((0.08..0.14).contains(&share(&|record| record.pod.service == Service(0))));
-        assert!((0.3..0.5).contains(&share(&|record| record.signal() == Signal::Logs && record.trace_id().is_some())));
-        assert!(share(&|record| record.time < stream.start - 60_000_000_000) > 0.0, "some records are late");
-        assert!(share(&|record| record.body().contains("\n\tat ")) > 0.001, "some lines hold a stack");
-        assert!(all.iter().map(|record| record.pod.service).collect::<HashSet<_>>().len() > 2_900);
+        assert!((0.3..0.5).contains(&share(
+            &|record| record.signal() == Signal::Logs && record.trace_id().is_some()
+        )));
+        assert!(
+            share(&|record| record.time < stream.start - 60_000_000_000) > 0.0,
+            "some records are late"
+        );
+        assert!(
+            share(&|record| record.body().contains("\n\tat ")) > 0.001,
+            "some lines hold a stack"
+        );
+        assert!(
+            all.iter()
+                .map(|record| record.pod.service)
+                .collect::<HashSet<_>>()
+                .len()
+                > 2_900
+        );
 
-        let errors =
-            |start| share(&|record| record.is_error() && (start..start + nanos(INCIDENT_MAX)).contains(&record.time));
-        assert!(errors(stream.incident_start) > 2.0 * errors(stream.start), "the incident shows");
+        let errors = |start| {
+            share(&|record| {
+                record.is_error() && (start..start + nanos(INCIDENT_MAX)).contains(&record.time)
+            })
+        };
+        assert!(
+            errors(stream.incident_start) > 2.0 * errors(stream.start),
+            "the incident shows"
+        );
     }
 }

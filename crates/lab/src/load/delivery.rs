@@ -1,4 +1,5 @@
-//! Turns a slice into requests, and sends each as a Collector does: the same bytes again until some node acks them.
+//! Turns a slice into requests, and sends each as a Collector does: the same bytes again until some
+//! node acks them.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -18,7 +19,11 @@ const STAGGER: Duration = Duration::from_millis(60);
 pub(super) type Encode = fn(Export) -> Export;
 
 pub(super) fn otlp(gzip: bool) -> Encode {
-    if gzip { Export::gzip } else { std::convert::identity }
+    if gzip {
+        Export::gzip
+    } else {
+        std::convert::identity
+    }
 }
 
 /// One request's passage.
@@ -63,25 +68,52 @@ pub(super) async fn deliver(
     slice: u64,
     due: Option<Instant>,
 ) -> Result<Delivery> {
-    // Large and small requests alternate, so strict turns would give one of two nodes all the large ones.
+    // Large and small requests alternate, so strict turns would give one of two nodes all the large
+    // ones.
     for _ in 0..rand::random_range(0..fleet.clients().len()) {
         fleet.pick();
     }
     let stream = stream.clone();
     let requests = tokio::task::spawn_blocking(move || prepare(&stream, slice, encode)).await?;
     let attempts = AtomicU64::new(0);
-    let receipts = try_join_all(requests.iter().map(|request| send(fleet, request, due, &attempts))).await?;
+    let receipts = try_join_all(
+        requests
+            .iter()
+            .map(|request| send(fleet, request, due, &attempts)),
+    )
+    .await?;
     let raw_bytes = requests.iter().map(|request| request.raw_bytes).sum();
-    Ok(Delivery { retries: attempts.into_inner() - receipts.len() as u64, receipts, raw_bytes })
+    Ok(Delivery {
+        retries: attempts.into_inner() - receipts.len() as u64,
+        receipts,
+        raw_bytes,
+    })
 }
 
 fn prepare(stream: &Stream, slice: u64, encode: Encode) -> Vec<Request> {
-    let request = |kestrel::Batch { part, signal, records, protobuf }| {
-        let signal = if signal == Signal::Logs { client::Signal::Logs } else { client::Signal::Traces };
+    let request = |kestrel::Batch {
+                       part,
+                       signal,
+                       records,
+                       protobuf,
+                   }| {
+        let signal = if signal == Signal::Logs {
+            client::Signal::Logs
+        } else {
+            client::Signal::Traces
+        };
         let (raw_bytes, export) = (protobuf.len() as u64, Export::protobuf(signal, protobuf));
-        Request { part, records, raw_bytes, export: encode(export) }
+        Request {
+            part,
+            records,
+            raw_bytes,
+            export: encode(export),
+        }
     };
-    kestrel::batches(&stream.slice(slice)).into_iter().map(request).collect()
+    kestrel::batches(&stream.slice(slice))
+        .into_iter()
+        .map(request)
+        .collect()
 }
 
 async fn send(
@@ -100,8 +132,21 @@ async fn send(
         client.send(&request.export).inspect_err(show_some)
     });
     let ack = sending.await.context("sending records")?;
-    ensure!(ack.rejected == 0, "the store rejected {} records: {}", ack.rejected, ack.reason);
-    Ok((request.part, Receipt { records: request.records, due: due.unwrap_or(sent), sent, acked: Instant::now() }))
+    ensure!(
+        ack.rejected == 0,
+        "the store rejected {} records: {}",
+        ack.rejected,
+        ack.reason
+    );
+    Ok((
+        request.part,
+        Receipt {
+            records: request.records,
+            due: due.unwrap_or(sent),
+            sent,
+            acked: Instant::now(),
+        },
+    ))
 }
 
 /// The first few, and then ever fewer, so that a lone one is explained and a flood is no trouble.

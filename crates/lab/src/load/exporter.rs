@@ -11,7 +11,8 @@ use super::sender;
 use crate::client::{Client, Fleet};
 use crate::kestrel::Stream;
 
-/// About 2 GB in each process. A store that falls further behind than this holds up the sender, which shows in the waits for acks.
+/// About 2 GB in each process. A store that falls further behind than this holds up the sender,
+/// which shows in the waits for acks.
 const RECORDS_IN_FLIGHT_MAX: u64 = 8 << 20;
 
 /// Clones share their connections and counts.
@@ -45,19 +46,29 @@ impl Exporter {
         Self { encode, ..self }
     }
 
-    /// How long each attempt may take, if that is not a Collector's default. Senders cannot do this.
+    /// How long each attempt may take, if that is not a Collector's default. Senders cannot do
+    /// this.
     pub fn with_timeout(self, timeout: Duration) -> Self {
-        Self { fleet: self.fleet.with_timeout(timeout), ..self }
+        Self {
+            fleet: self.fleet.with_timeout(timeout),
+            ..self
+        }
     }
 
     /// How many live records each process may hold unacked, if not the usual.
     pub fn holding(self, records: Option<u64>) -> Self {
-        Self { records_in_flight_max: records.unwrap_or(self.records_in_flight_max), ..self }
+        Self {
+            records_in_flight_max: records.unwrap_or(self.records_in_flight_max),
+            ..self
+        }
     }
 
     /// Leaves the work to `stratum-lab sender` processes, if there are any.
     pub fn through(self, senders: &[String]) -> Self {
-        Self { senders: senders.iter().map(|url| Client::new(url)).collect(), ..self }
+        Self {
+            senders: senders.iter().map(|url| Client::new(url)).collect(),
+            ..self
+        }
     }
 
     /// How many attempts were refused or got no answer.
@@ -87,7 +98,9 @@ impl Exporter {
         due: Option<Instant>,
     ) -> Result<Vec<(usize, Receipt)>> {
         let delivery = match self.senders.get(slice as usize % self.processes()) {
-            Some(sender) => sender::order(sender, &self.fleet, self.gzip, stream, slice, due).await?,
+            Some(sender) => {
+                sender::order(sender, &self.fleet, self.gzip, stream, slice, due).await?
+            }
             None => deliver(&self.fleet, self.encode, stream, slice, due).await?,
         };
         self.retries.fetch_add(delivery.retries, Relaxed);

@@ -1,4 +1,5 @@
-//! Sends Kestrel Pay's traffic to a store: history as fast as the store takes it, or live at a fixed rate.
+//! Sends Kestrel Pay's traffic to a store: history as fast as the store takes it, or live at a
+//! fixed rate.
 
 mod delivery;
 mod exporter;
@@ -19,13 +20,18 @@ pub use live::{Ledger, live};
 use crate::client::{Client, Fleet};
 use crate::kestrel::{self, Stream};
 
-/// A million records and 220 MB: acks take about a second, so this allows about a million records a second.
+/// A million records and 220 MB: acks take about a second, so this allows about a million records a
+/// second.
 const SLICES_IN_FLIGHT: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The nodes to send to.
-    #[arg(long = "url", value_delimiter = ',', default_value = "http://127.0.0.1:4318")]
+    #[arg(
+        long = "url",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:4318"
+    )]
     urls: Vec<String>,
     /// Records of history, such as 20M.
     #[arg(long, default_value = "1M", value_parser = parse_count)]
@@ -44,31 +50,61 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let exporter = Exporter::new(&Fleet::new(args.urls.iter().map(|url| Client::new(url))), args.gzip);
-    load(&exporter, &Stream::history(args.seed, args.records, args.span, kestrel::now())).await?;
+    let exporter = Exporter::new(
+        &Fleet::new(args.urls.iter().map(|url| Client::new(url))),
+        args.gzip,
+    );
+    load(
+        &exporter,
+        &Stream::history(args.seed, args.records, args.span, kestrel::now()),
+    )
+    .await?;
     if args.rate > 0 {
         eprintln!("sending {} records a second; Ctrl-C stops", args.rate);
         let stream = Stream::live(args.seed, args.rate, kestrel::now());
-        live(&exporter, &stream, &Ledger::default(), &CancellationToken::new()).await?;
+        live(
+            &exporter,
+            &stream,
+            &Ledger::default(),
+            &CancellationToken::new(),
+        )
+        .await?;
     }
     Ok(())
 }
 
-/// Sends all of `stream`, oldest first, and returns when it is acked. Shows its progress on standard error.
+/// Sends all of `stream`, oldest first, and returns when it is acked. Shows its progress on
+/// standard error.
 pub async fn load(exporter: &Exporter, stream: &Stream) -> Result<()> {
-    let style = ProgressStyle::with_template("loading {wide_bar} {human_pos}/{human_len} records, {eta} left")?;
+    let style = ProgressStyle::with_template(
+        "loading {wide_bar} {human_pos}/{human_len} records, {eta} left",
+    )?;
     let progress = ProgressBar::new(stream.records).with_style(style);
     let (started, retries) = (Instant::now(), exporter.retries());
     let progress = &progress;
     let send_slice = |slice| async move {
-        progress.inc(exporter.export(stream, slice, None).await?.iter().map(|(_, receipt)| receipt.records).sum());
+        progress.inc(
+            exporter
+                .export(stream, slice, None)
+                .await?
+                .iter()
+                .map(|(_, receipt)| receipt.records)
+                .sum(),
+        );
         anyhow::Ok(())
     };
     let in_flight = SLICES_IN_FLIGHT * exporter.processes();
-    futures::stream::iter(0..stream.slices()).map(Ok).try_for_each_concurrent(in_flight, send_slice).await?;
+    futures::stream::iter(0..stream.slices())
+        .map(Ok)
+        .try_for_each_concurrent(in_flight, send_slice)
+        .await?;
     progress.finish_and_clear();
     let seconds = started.elapsed().as_secs_f64();
-    eprintln!("loaded {} records in {seconds:.1} s, with {} retries", stream.records, exporter.retries() - retries);
+    eprintln!(
+        "loaded {} records in {seconds:.1} s, with {} retries",
+        stream.records,
+        exporter.retries() - retries
+    );
     Ok(())
 }
 

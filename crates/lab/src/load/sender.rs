@@ -1,8 +1,10 @@
-//! Generates and sends slices for a benchmark on another machine, when one machine cannot make all the load.
+//! Generates and sends slices for a benchmark on another machine, when one machine cannot make all
+//! the load.
 //!
-//! The two share no clock. A sender says how long after the order arrived each request left, and how long before the
-//! reply it was acked. The benchmark counts the first from before it gave the order and the second from after it had the
-//! reply, so a request can only seem to have been in flight longer than it was.
+//! The two share no clock. A sender says how long after the order arrived each request left, and
+//! how long before the reply it was acked. The benchmark counts the first from before it gave the
+//! order and the second from after it had the reply, so a request can only seem to have been in
+//! flight longer than it was.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -59,29 +61,57 @@ type Known = Arc<Mutex<Option<(Vec<String>, Fleet)>>>;
 pub async fn run(args: Args) -> Result<()> {
     let listener = tokio::net::TcpListener::bind(args.listen).await?;
     println!("sender at http://{}", listener.local_addr()?);
-    Ok(axum::serve(listener, Router::new().route("/slice", post(carry_out)).with_state(Known::default())).await?)
+    Ok(axum::serve(
+        listener,
+        Router::new()
+            .route("/slice", post(carry_out))
+            .with_state(Known::default()),
+    )
+    .await?)
 }
 
-async fn carry_out(known: State<Known>, Json(order): Json<Order>) -> Result<Json<Report>, (StatusCode, String)> {
+async fn carry_out(
+    known: State<Known>,
+    Json(order): Json<Order>,
+) -> Result<Json<Report>, (StatusCode, String)> {
     let ordered = Instant::now();
     let fleet = {
         let mut known = known.lock();
         known.take_if(|(urls, _)| *urls != order.urls);
         let clients = order.urls.iter().map(|url| Client::new(url));
-        let connect = || (order.urls.clone(), Fleet::new(clients).checked().with_timeout(ATTEMPT_TIMEOUT));
+        let connect = || {
+            (
+                order.urls.clone(),
+                Fleet::new(clients).checked().with_timeout(ATTEMPT_TIMEOUT),
+            )
+        };
         known.get_or_insert_with(connect).1.clone()
     };
-    let delivery =
-        deliver(&fleet, otlp(order.gzip), &order.stream, order.slice, order.due_in.map(|wait| ordered + wait));
-    let Delivery { receipts, retries, raw_bytes } =
-        delivery.await.map_err(|error| (StatusCode::BAD_GATEWAY, format!("{error:#}")))?;
+    let delivery = deliver(
+        &fleet,
+        otlp(order.gzip),
+        &order.stream,
+        order.slice,
+        order.due_in.map(|wait| ordered + wait),
+    );
+    let Delivery {
+        receipts,
+        retries,
+        raw_bytes,
+    } = delivery
+        .await
+        .map_err(|error| (StatusCode::BAD_GATEWAY, format!("{error:#}")))?;
     let passage = |(part, receipt): (usize, Receipt)| Passage {
         part,
         records: receipt.records,
         sent_after_order: receipt.sent - ordered,
         acked_before_reply: receipt.acked.elapsed(),
     };
-    Ok(Json(Report { passages: receipts.into_iter().map(passage).collect(), retries, raw_bytes }))
+    Ok(Json(Report {
+        passages: receipts.into_iter().map(passage).collect(),
+        retries,
+        raw_bytes,
+    }))
 }
 
 /// As [`deliver`], but by `sender`.
@@ -93,15 +123,60 @@ pub(super) async fn order(
     slice: u64,
     due: Option<Instant>,
 ) -> Result<Delivery> {
-    let (ordered, urls) = (Instant::now(), fleet.clients().iter().map(|client| client.url().to_owned()).collect());
-    let order = Order { urls, gzip, stream: stream.clone(), slice, due_in: due.map(|due| due - ordered) };
-    let reply = sender.post("/slice").timeout(ORDER_TIMEOUT).json(&order).send().await.context("calling a sender")?;
-    ensure!(reply.status().is_success(), "{} failed: {}", sender.url(), reply.text().await?);
-    let Report { passages, retries, raw_bytes } = reply.json().await?;
-    let replied = Instant::now();
-    let receipt = |Passage { part, records, sent_after_order, acked_before_reply }| {
-        let (sent, acked) = (ordered + sent_after_order, replied - acked_before_reply);
-        (part, Receipt { records, due: Receipt::due(due, part).unwrap_or(sent), sent, acked })
+    let (ordered, urls) = (
+        Instant::now(),
+        fleet
+            .clients()
+            .iter()
+            .map(|client| client.url().to_owned())
+            .collect(),
+    );
+    let order = Order {
+        urls,
+        gzip,
+        stream: stream.clone(),
+        slice,
+        due_in: due.map(|due| due - ordered),
     };
-    Ok(Delivery { receipts: passages.into_iter().map(receipt).collect(), retries, raw_bytes })
+    let reply = sender
+        .post("/slice")
+        .timeout(ORDER_TIMEOUT)
+        .json(&order)
+        .send()
+        .await
+        .context("calling a sender")?;
+    ensure!(
+        reply.status().is_success(),
+        "{} failed: {}",
+        sender.url(),
+        reply.text().await?
+    );
+    let Report {
+        passages,
+        retries,
+        raw_bytes,
+    } = reply.json().await?;
+    let replied = Instant::now();
+    let receipt = |Passage {
+                       part,
+                       records,
+                       sent_after_order,
+                       acked_before_reply,
+                   }| {
+        let (sent, acked) = (ordered + sent_after_order, replied - acked_before_reply);
+        (
+            part,
+            Receipt {
+                records,
+                due: Receipt::due(due, part).unwrap_or(sent),
+                sent,
+                acked,
+            },
+        )
+    };
+    Ok(Delivery {
+        receipts: passages.into_iter().map(receipt).collect(),
+        retries,
+        raw_bytes,
+    })
 }

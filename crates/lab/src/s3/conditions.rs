@@ -26,16 +26,31 @@ impl Conditions {
     /// S3 Standard on an ordinary day.
     pub fn cloud() -> Self {
         Self {
-            read_latency: Latency { p50_ms: 30.0, p99_ms: 150.0 },
-            write_latency: Latency { p50_ms: 60.0, p99_ms: 250.0 },
+            read_latency: Latency {
+                p50_ms: 30.0,
+                p99_ms: 150.0,
+            },
+            write_latency: Latency {
+                p50_ms: 60.0,
+                p99_ms: 250.0,
+            },
             bytes_per_second: Some(90_000_000),
             gets_per_second_per_prefix: Some(5_500),
-            faults: Faults { errors: 0.0005, resets: 0.0005, ..Faults::default() },
+            faults: Faults {
+                errors: 0.0005,
+                resets: 0.0005,
+                ..Faults::default()
+            },
         }
     }
 
     pub(super) fn latency(&self, operation: Operation, rng: &mut impl Rng) -> Duration {
-        if operation.writes() { self.write_latency } else { self.read_latency }.sample(rng)
+        if operation.writes() {
+            self.write_latency
+        } else {
+            self.read_latency
+        }
+        .sample(rng)
     }
 }
 
@@ -62,11 +77,13 @@ impl Latency {
 pub struct Faults {
     /// Answered 500 and not applied.
     pub errors: f64,
-    /// The connection closes: before anything is applied or, for half of the GETs, in the middle of the body.
+    /// The connection closes: before anything is applied or, for half of the GETs, in the middle of
+    /// the body.
     pub resets: f64,
     /// Applied, and then the connection closes in place of the reply.
     pub lost_replies: f64,
-    /// Held for `hang_ms` and then served. A held write is applied even if its client has long gone.
+    /// Held for `hang_ms` and then served. A held write is applied even if its client has long
+    /// gone.
     pub hangs: f64,
     pub hang_ms: u64,
     pub outage: Option<Outage>,
@@ -104,14 +121,23 @@ pub(super) enum Fault {
 }
 
 impl Faults {
-    pub(super) fn draw(&self, operation: Operation, path: &str, rng: &mut impl Rng) -> Option<Fault> {
+    pub(super) fn draw(
+        &self,
+        operation: Operation,
+        path: &str,
+        rng: &mut impl Rng,
+    ) -> Option<Fault> {
         if !path.contains(&self.path_contains) {
             return None;
         }
         if let Some(outage) = self.outage {
             return Some(Fault::Outage(outage));
         }
-        let reset = if operation == Operation::Get && rng.random() { Fault::CutBody } else { Fault::Reset };
+        let reset = if operation == Operation::Get && rng.random() {
+            Fault::CutBody
+        } else {
+            Fault::Reset
+        };
         let shares = [
             (self.errors, Fault::Error),
             (self.resets, reset),
@@ -136,19 +162,42 @@ mod tests {
     #[test]
     fn latency_has_the_stated_percentiles() {
         let mut rng = SmallRng::seed_from_u64(1);
-        let mut waits: Vec<_> = (0..100_000).map(|_| Conditions::cloud().latency(Operation::Get, &mut rng)).collect();
+        let mut waits: Vec<_> = (0..100_000)
+            .map(|_| Conditions::cloud().latency(Operation::Get, &mut rng))
+            .collect();
         waits.sort();
-        assert!((29..=30).contains(&waits[50_000].as_millis()), "{:?}", waits[50_000]);
-        assert!((145..=155).contains(&waits[99_000].as_millis()), "{:?}", waits[99_000]);
-        assert!((0..100).all(|_| Conditions::default().latency(Operation::Put, &mut rng).is_zero()));
+        assert!(
+            (29..=30).contains(&waits[50_000].as_millis()),
+            "{:?}",
+            waits[50_000]
+        );
+        assert!(
+            (145..=155).contains(&waits[99_000].as_millis()),
+            "{:?}",
+            waits[99_000]
+        );
+        assert!((0..100).all(|_| {
+            Conditions::default()
+                .latency(Operation::Put, &mut rng)
+                .is_zero()
+        }));
     }
 
     #[test]
     fn faults_come_in_their_shares_and_only_on_chosen_paths() {
         let mut rng = SmallRng::seed_from_u64(1);
-        let faults = Faults { errors: 0.1, lost_replies: 0.3, path_contains: "/data/".into(), ..Faults::default() };
+        let faults = Faults {
+            errors: 0.1,
+            lost_replies: 0.3,
+            path_contains: "/data/".into(),
+            ..Faults::default()
+        };
         let mut percent = |path, fault| {
-            ((0..100_000).filter(|_| faults.draw(Operation::Put, path, &mut rng) == fault).count() + 500) / 1000
+            ((0..100_000)
+                .filter(|_| faults.draw(Operation::Put, path, &mut rng) == fault)
+                .count()
+                + 500)
+                / 1000
         };
         assert_eq!(percent("/b/data/x", Some(Fault::Error)), 10);
         assert_eq!(percent("/b/data/x", Some(Fault::LostReply)), 30);

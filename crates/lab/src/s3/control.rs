@@ -1,4 +1,5 @@
-//! Both ends of the control API. Its calls meet no faults and are not counted. Paths are `bucket/key`.
+//! Both ends of the control API. Its calls meet no faults and are not counted. Paths are
+//! `bucket/key`.
 //!
 //! | under `/_lab/` | |
 //! |---|---|
@@ -59,7 +60,9 @@ pub(super) fn routes(gate: Arc<Gate>, objects: Arc<Objects>) -> Router {
         .route("/_lab/objects", get(list))
         .route("/_lab/object", get(read).delete(lose))
         .route("/_lab/flip", post(flip));
-    of_gate.with_state(gate).merge(of_objects.with_state(objects))
+    of_gate
+        .with_state(gate)
+        .merge(of_objects.with_state(objects))
 }
 
 async fn conditions(gate: State<Arc<Gate>>) -> Json<Conditions> {
@@ -71,7 +74,8 @@ async fn set_conditions(gate: State<Arc<Gate>>, Json(conditions): Json<Condition
 }
 
 async fn set_faults(gate: State<Arc<Gate>>, Json(faults): Json<Faults>) {
-    gate.conditions.send_modify(|conditions| conditions.faults = faults);
+    gate.conditions
+        .send_modify(|conditions| conditions.faults = faults);
 }
 
 async fn counters(gate: State<Arc<Gate>>) -> Json<Counters> {
@@ -79,21 +83,39 @@ async fn counters(gate: State<Arc<Gate>>) -> Json<Counters> {
 }
 
 async fn cpu_seconds() -> Json<f64> {
-    Json(Usage::of(std::process::id()).unwrap_or_default().cpu_seconds)
+    Json(
+        Usage::of(std::process::id())
+            .unwrap_or_default()
+            .cpu_seconds,
+    )
 }
 
 async fn list(objects: State<Arc<Objects>>, prefix: Query<Target>) -> Json<Vec<ObjectInfo>> {
     let describe = |entry| {
-        let Entry::Object(object) = entry else { return None };
+        let Entry::Object(object) = entry else {
+            return None;
+        };
         let Description { path, size, .. } = &object.description;
-        Some(ObjectInfo { path: path.clone(), size: *size, family: locate(path).0 })
+        Some(ObjectInfo {
+            path: path.clone(),
+            size: *size,
+            family: locate(path).0,
+        })
     };
-    Json(objects.list(&prefix.path, None, "", usize::MAX).into_iter().filter_map(describe).collect())
+    Json(
+        objects
+            .list(&prefix.path, None, "", usize::MAX)
+            .into_iter()
+            .filter_map(describe)
+            .collect(),
+    )
 }
 
 fn read_whole(objects: &Objects, path: &str) -> Result<(Description, Vec<u8>), StatusCode> {
     let object = objects.get(path).ok_or(StatusCode::NOT_FOUND)?;
-    let chunks = object.read(0..object.description.size).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+    let chunks = object
+        .read(0..object.description.size)
+        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
     Ok((object.description.clone(), chunks.concat()))
 }
 
@@ -102,7 +124,11 @@ async fn read(objects: State<Arc<Objects>>, target: Query<Target>) -> Result<Vec
 }
 
 async fn lose(objects: State<Arc<Objects>>, target: Query<Target>) -> StatusCode {
-    if objects.delete(&target.path) { StatusCode::OK } else { StatusCode::NOT_FOUND }
+    if objects.delete(&target.path) {
+        StatusCode::OK
+    } else {
+        StatusCode::NOT_FOUND
+    }
 }
 
 async fn flip(objects: State<Arc<Objects>>, flip: Query<Flip>) -> Result<(), StatusCode> {
@@ -114,9 +140,14 @@ async fn flip(objects: State<Arc<Objects>>, flip: Query<Flip>) -> Result<(), Sta
         .for_each(|byte| *byte = !*byte);
     let etag = description.etag.clone();
     // Must not bring back an object that was deleted or replaced meanwhile.
-    let unchanged =
-        |now: Option<&Description>| now.filter(|now| now.etag == etag).map(drop).ok_or(StatusCode::NOT_FOUND);
-    objects.put(description, vec![bytes.into()], unchanged).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?
+    let unchanged = |now: Option<&Description>| {
+        now.filter(|now| now.etag == etag)
+            .map(drop)
+            .ok_or(StatusCode::NOT_FOUND)
+    };
+    objects
+        .put(description, vec![bytes.into()], unchanged)
+        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?
 }
 
 /// Controls a stand-in, in this process or another.
@@ -128,25 +159,41 @@ pub struct Control {
 
 impl Control {
     pub fn new(endpoint: &str) -> Self {
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build();
-        Self { http: http.expect("these settings are valid"), base: format!("{}/_lab", endpoint.trim_end_matches('/')) }
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .tls_certs_only([])
+            .build();
+        Self {
+            http: http.expect("these settings are valid"),
+            base: format!("{}/_lab", endpoint.trim_end_matches('/')),
+        }
     }
 
     pub async fn conditions(&self) -> anyhow::Result<Conditions> {
-        Ok(send(self.http.get(self.url("conditions"))).await?.json().await?)
+        Ok(send(self.http.get(self.url("conditions")))
+            .await?
+            .json()
+            .await?)
     }
 
     pub async fn set_conditions(&self, conditions: &Conditions) -> anyhow::Result<()> {
-        send(self.http.put(self.url("conditions")).json(conditions)).await.map(drop)
+        send(self.http.put(self.url("conditions")).json(conditions))
+            .await
+            .map(drop)
     }
 
     /// Replaces all faults, the everyday ones of [`Conditions::cloud`] too.
     pub async fn set_faults(&self, faults: &Faults) -> anyhow::Result<()> {
-        send(self.http.put(self.url("faults")).json(faults)).await.map(drop)
+        send(self.http.put(self.url("faults")).json(faults))
+            .await
+            .map(drop)
     }
 
     pub async fn counters(&self) -> anyhow::Result<Counters> {
-        Ok(send(self.http.get(self.url("counters"))).await?.json().await?)
+        Ok(send(self.http.get(self.url("counters")))
+            .await?
+            .json()
+            .await?)
     }
 
     pub async fn cpu_seconds(&self) -> anyhow::Result<f64> {
@@ -155,20 +202,45 @@ impl Control {
 
     /// Every object whose path starts with `prefix`, in order.
     pub async fn objects(&self, prefix: &str) -> anyhow::Result<Vec<ObjectInfo>> {
-        Ok(send(self.http.get(self.url("objects")).query(&[("path", prefix)])).await?.json().await?)
+        Ok(send(
+            self.http
+                .get(self.url("objects"))
+                .query(&[("path", prefix)]),
+        )
+        .await?
+        .json()
+        .await?)
     }
 
     pub async fn read(&self, path: &str) -> anyhow::Result<Bytes> {
-        Ok(send(self.http.get(self.url("object")).query(&[("path", path)])).await?.bytes().await?)
+        Ok(
+            send(self.http.get(self.url("object")).query(&[("path", path)]))
+                .await?
+                .bytes()
+                .await?,
+        )
     }
 
     pub async fn lose(&self, path: &str) -> anyhow::Result<()> {
-        send(self.http.delete(self.url("object")).query(&[("path", path)])).await.map(drop)
+        send(
+            self.http
+                .delete(self.url("object"))
+                .query(&[("path", path)]),
+        )
+        .await
+        .map(drop)
     }
 
     /// Inverts `bytes` of an object, unnoticed by its ETag. Doing it again repairs them.
     pub async fn flip(&self, path: &str, bytes: Range<u64>) -> anyhow::Result<()> {
-        send(self.http.post(self.url("flip")).query(&[("path", path)]).query(&bytes)).await.map(drop)
+        send(
+            self.http
+                .post(self.url("flip"))
+                .query(&[("path", path)])
+                .query(&bytes),
+        )
+        .await
+        .map(drop)
     }
 
     fn url(&self, call: &str) -> String {
@@ -178,6 +250,11 @@ impl Control {
 
 async fn send(request: reqwest::RequestBuilder) -> anyhow::Result<reqwest::Response> {
     let response = request.send().await?;
-    ensure!(response.status().is_success(), "{} answered {}", response.url(), response.status());
+    ensure!(
+        response.status().is_success(),
+        "{} answered {}",
+        response.url(),
+        response.status()
+    );
     Ok(response)
 }

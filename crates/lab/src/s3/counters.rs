@@ -34,17 +34,26 @@ pub struct Counters(BTreeMap<Operation, BTreeMap<Family, Tally>>);
 
 impl Counters {
     pub(super) fn tally(&mut self, operation: Operation, family: Family) -> &mut Tally {
-        self.0.entry(operation).or_default().entry(family).or_default()
+        self.0
+            .entry(operation)
+            .or_default()
+            .entry(family)
+            .or_default()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Operation, Family, Tally)> {
-        self.0.iter().flat_map(|(operation, row)| row.iter().map(|(family, tally)| (*operation, *family, *tally)))
+        self.0.iter().flat_map(|(operation, row)| {
+            row.iter()
+                .map(|(family, tally)| (*operation, *family, *tally))
+        })
     }
 
     pub fn sum(&self, wanted: impl Fn(Operation, Family) -> bool) -> Tally {
         self.iter()
             .filter(|(operation, family, _)| wanted(*operation, *family))
-            .fold(Tally::default(), |sum, (_, _, tally)| sum.combine(tally, u64::saturating_add))
+            .fold(Tally::default(), |sum, (_, _, tally)| {
+                sum.combine(tally, u64::saturating_add)
+            })
     }
 
     pub fn plus(mut self, other: &Self) -> Self {

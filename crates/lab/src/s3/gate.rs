@@ -1,4 +1,5 @@
-//! Everything between a client and a perfect store: waiting, limits, faults, and the counting of it all.
+//! Everything between a client and a perfect store: waiting, limits, faults, and the counting of it
+//! all.
 
 use std::collections::HashMap;
 use std::io;
@@ -42,8 +43,16 @@ struct Fate {
 
 impl Gate {
     pub fn new(s3: S3Service, conditions: Conditions) -> Self {
-        let rates = Mutex::new(Rates { since: Instant::now(), gets: HashMap::new() });
-        Self { s3, conditions: watch::Sender::new(conditions), counters: Mutex::default(), rates }
+        let rates = Mutex::new(Rates {
+            since: Instant::now(),
+            gets: HashMap::new(),
+        });
+        Self {
+            s3,
+            conditions: watch::Sender::new(conditions),
+            counters: Mutex::default(),
+            rates,
+        }
     }
 
     /// An error closes the connection.
@@ -63,7 +72,11 @@ impl Gate {
             tally.faults += u64::from(fate.fault.is_some_and(|fault| fault != Fault::SlowDown));
         }
 
-        let held = if let Some(Fault::Hang(duration)) = fate.fault { duration } else { Duration::ZERO };
+        let held = if let Some(Fault::Hang(duration)) = fate.fault {
+            duration
+        } else {
+            Duration::ZERO
+        };
         let received = arrived + fate.bandwidth.time_for(body.len() as u64) + held;
         let answered = received + fate.latency;
         if let Some(failure) = self.fail(fate.fault, &head.headers).await {
@@ -76,22 +89,36 @@ impl Gate {
             head.headers.remove(name);
         }
         let s3 = self.s3.clone();
-        // Halfway, so that a write shows before its reply arrives, and a read may be out of date when it does.
+        // Halfway, so that a write shows before its reply arrives, and a read may be out of date
+        // when it does.
         let apply = async move {
             wait_until(received + fate.latency / 2).await;
             s3.call(Request::from_parts(head, body.into())).await
         };
-        // A write that has arrived is applied even if its client hangs up, which cancels this future.
-        let response = if operation.writes() { tokio::spawn(apply).await? } else { apply.await };
+        // A write that has arrived is applied even if its client hangs up, which cancels this
+        // future.
+        let response = if operation.writes() {
+            tokio::spawn(apply).await?
+        } else {
+            apply.await
+        };
         let response = response.map_err(|error| io::Error::other(format!("{error:?}")))?;
 
-        let length = if operation == Operation::Head { 0 } else { reply_length(&response) };
+        let length = if operation == Operation::Head {
+            0
+        } else {
+            reply_length(&response)
+        };
         self.counters.lock().tally(operation, family).bytes += length;
         wait_until(answered + fate.bandwidth.time_for(length.min(STEP_BYTES as u64))).await;
         match fate.fault {
             Some(Fault::LostReply) => Err(reset()),
-            Some(Fault::CutBody) => Ok(response.map(|body| paced(body, fate.bandwidth, Some(length / 2)))),
-            _ if length > STEP_BYTES as u64 => Ok(response.map(|body| paced(body, fate.bandwidth, None))),
+            Some(Fault::CutBody) => {
+                Ok(response.map(|body| paced(body, fate.bandwidth, Some(length / 2))))
+            }
+            _ if length > STEP_BYTES as u64 => {
+                Ok(response.map(|body| paced(body, fate.bandwidth, None)))
+            }
             _ => Ok(response),
         }
     }
@@ -100,25 +127,46 @@ impl Gate {
         let conditions = self.conditions.borrow();
         let rng = &mut rand::rng();
         let too_fast = matches!(operation, Operation::Get | Operation::Head)
-            && conditions.gets_per_second_per_prefix.is_some_and(|limit| self.rates.lock().count(prefix) > limit);
+            && conditions
+                .gets_per_second_per_prefix
+                .is_some_and(|limit| self.rates.lock().count(prefix) > limit);
         Fate {
             latency: conditions.latency(operation, rng),
             bandwidth: Bandwidth(conditions.bytes_per_second),
-            fault: conditions.faults.draw(operation, path, rng).or(too_fast.then_some(Fault::SlowDown)),
+            fault: conditions
+                .faults
+                .draw(operation, path, rng)
+                .or(too_fast.then_some(Fault::SlowDown)),
         }
     }
 
     /// The outcome of a fault that keeps the request from being applied.
-    async fn fail(&self, fault: Option<Fault>, headers: &HeaderMap) -> Option<io::Result<Response<Body>>> {
+    async fn fail(
+        &self,
+        fault: Option<Fault>,
+        headers: &HeaderMap,
+    ) -> Option<io::Result<Response<Body>>> {
         Some(match fault? {
-            Fault::Error => Ok(error_reply(StatusCode::INTERNAL_SERVER_ERROR, "InternalError")),
+            Fault::Error => Ok(error_reply(
+                StatusCode::INTERNAL_SERVER_ERROR,
+                "InternalError",
+            )),
             Fault::SlowDown => Ok(error_reply(StatusCode::SERVICE_UNAVAILABLE, "SlowDown")),
-            Fault::Outage(Outage::Refuse) => Ok(error_reply(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable")),
+            Fault::Outage(Outage::Refuse) => Ok(error_reply(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "ServiceUnavailable",
+            )),
             Fault::Outage(Outage::Denied) => Ok(denial(headers)),
-            Fault::Outage(Outage::NoBucket) => Ok(error_reply(StatusCode::NOT_FOUND, "NoSuchBucket")),
+            Fault::Outage(Outage::NoBucket) => {
+                Ok(error_reply(StatusCode::NOT_FOUND, "NoSuchBucket"))
+            }
             Fault::Reset | Fault::Outage(Outage::Reset) => Err(reset()),
             Fault::Outage(Outage::Silence) => {
-                self.conditions.subscribe().wait_for(|now| now.faults.outage != Some(Outage::Silence)).await.ok();
+                self.conditions
+                    .subscribe()
+                    .wait_for(|now| now.faults.outage != Some(Outage::Silence))
+                    .await
+                    .ok();
                 Err(reset())
             }
             Fault::CutBody | Fault::LostReply | Fault::Hang(_) => return None,
@@ -138,7 +186,11 @@ impl Rates {
             self.since = Instant::now();
             self.gets.clear();
         }
-        *self.gets.entry(prefix.to_owned()).and_modify(|gets| *gets += 1).or_insert(1)
+        *self
+            .gets
+            .entry(prefix.to_owned())
+            .and_modify(|gets| *gets += 1)
+            .or_insert(1)
     }
 }
 
@@ -148,7 +200,9 @@ struct Bandwidth(Option<u64>);
 
 impl Bandwidth {
     fn time_for(self, bytes: u64) -> Duration {
-        self.0.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64))
+        self.0.map_or(Duration::ZERO, |rate| {
+            Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64)
+        })
     }
 }
 
@@ -159,9 +213,11 @@ async fn wait_until(deadline: Instant) {
     }
 }
 
-/// Copies the body once: a stored slice of the connection's buffer would keep that whole buffer alive.
+/// Copies the body once: a stored slice of the connection's buffer would keep that whole buffer
+/// alive.
 pub(super) async fn read_body(headers: &HeaderMap, mut body: Body) -> io::Result<Bytes> {
-    let mut bytes = BytesMut::with_capacity(content_length(headers).unwrap_or(0).min(BODY_BYTES_MAX) as usize);
+    let mut bytes =
+        BytesMut::with_capacity(content_length(headers).unwrap_or(0).min(BODY_BYTES_MAX) as usize);
     while let Some(chunk) = body.next().await {
         bytes.extend_from_slice(&chunk.map_err(io::Error::other)?);
         if bytes.len() as u64 > BODY_BYTES_MAX {
@@ -176,49 +232,66 @@ fn content_length(headers: &HeaderMap) -> Option<u64> {
 }
 
 fn reply_length(response: &Response<Body>) -> u64 {
-    content_length(response.headers()).or_else(|| Some(response.body().bytes()?.len() as u64)).unwrap_or(0)
+    content_length(response.headers())
+        .or_else(|| Some(response.body().bytes()?.len() as u64))
+        .unwrap_or(0)
 }
 
 /// Checking would hash every body, and refuse the wrong clocks that tests set on purpose.
 /// An `aws-chunked` body keeps its signature, because `s3s` decodes it only while checking that.
 fn skip_signature_check(headers: &mut HeaderMap) {
-    if !headers.get("x-amz-content-sha256").is_some_and(|value| value.as_bytes().starts_with(b"STREAMING")) {
+    if !headers
+        .get("x-amz-content-sha256")
+        .is_some_and(|value| value.as_bytes().starts_with(b"STREAMING"))
+    {
         headers.remove(AUTHORIZATION);
     }
 }
 
-/// Sends `body` no faster than `bandwidth`, and breaks off at byte `cut_at`. The first step has been waited for already.
+/// Sends `body` no faster than `bandwidth`, and breaks off at byte `cut_at`. The first step has
+/// been waited for already.
 fn paced(body: Body, bandwidth: Bandwidth, cut_at: Option<u64>) -> Body {
     let started = Instant::now();
-    let steps = stream::try_unfold((body, Bytes::new(), 0), move |(mut body, mut rest, sent)| async move {
-        let allowed = cut_at.map_or(u64::MAX, |cut_at| cut_at - sent).min(STEP_BYTES as u64) as usize;
-        if allowed == 0 {
-            // Lets the connection flush what it holds.
-            tokio::task::yield_now().await;
-            return Err(reset());
-        }
-        if rest.is_empty() {
-            let Some(chunk) = body.next().await else { return Ok(None) };
-            rest = chunk.map_err(io::Error::other)?;
-        }
-        let step = rest.split_to(rest.len().min(allowed));
-        let sent = sent + step.len() as u64;
-        wait_until(started + bandwidth.time_for(sent.saturating_sub(STEP_BYTES as u64))).await;
-        Ok(Some((step, (body, rest, sent))))
-    });
+    let steps = stream::try_unfold(
+        (body, Bytes::new(), 0),
+        move |(mut body, mut rest, sent)| async move {
+            let allowed = cut_at
+                .map_or(u64::MAX, |cut_at| cut_at - sent)
+                .min(STEP_BYTES as u64) as usize;
+            if allowed == 0 {
+                // Lets the connection flush what it holds.
+                tokio::task::yield_now().await;
+                return Err(reset());
+            }
+            if rest.is_empty() {
+                let Some(chunk) = body.next().await else {
+                    return Ok(None);
+                };
+                rest = chunk.map_err(io::Error::other)?;
+            }
+            let step = rest.split_to(rest.len().min(allowed));
+            let sent = sent + step.len() as u64;
+            wait_until(started + bandwidth.time_for(sent.saturating_sub(STEP_BYTES as u64))).await;
+            Ok(Some((step, (body, rest, sent))))
+        },
+    );
     StreamingBlob::wrap(steps).into()
 }
 
 fn error_reply(status: StatusCode, code: &str) -> Response<Body> {
-    let mut response = Response::new(format!("<Error><Code>{code}</Code><Message>Injected.</Message></Error>").into());
+    let mut response = Response::new(
+        format!("<Error><Code>{code}</Code><Message>Injected.</Message></Error>").into(),
+    );
     *response.status_mut() = status;
     response
 }
 
 fn denial(headers: &HeaderMap) -> Response<Body> {
     let cause = "<Code>SignatureDoesNotMatch</Code><Message>Injected.</Message>";
-    let body =
-        format!("<Error>{cause}<CanonicalRequest>{:?}</CanonicalRequest></Error>", headers.get("x-amz-security-token"));
+    let body = format!(
+        "<Error>{cause}<CanonicalRequest>{:?}</CanonicalRequest></Error>",
+        headers.get("x-amz-security-token")
+    );
     error_reply(StatusCode::FORBIDDEN, "").map(|_| body.into())
 }
 

@@ -13,9 +13,15 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
 pub(super) fn bind(address: SocketAddr) -> anyhow::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
-    socket.bind(address).with_context(|| format!("listening on {address}"))?;
+    socket
+        .bind(address)
+        .with_context(|| format!("listening on {address}"))?;
     // Each request in flight is a connection, and the usual limit is 1,024.
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?;
@@ -44,7 +50,8 @@ where
         };
         stream.set_nodelay(true).ok();
         tokio::spawn(
-            hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service.clone()),
+            hyper::server::conn::http1::Builder::new()
+                .serve_connection(TokioIo::new(stream), service.clone()),
         );
     }
 }

@@ -1,8 +1,8 @@
 //! A stand-in for cloud object storage: S3's protocol, S3's latency, and faults on demand.
 //!
-//! A request passes `gate` (delays, faults, counters), then `protocol` (S3's operations), then `objects`.
-//! Every bucket exists, and signatures are not checked. Paths under `/_lab/` are the [`Control`] API.
-//! A [`router`] spreads one bucket over several stand-ins.
+//! A request passes `gate` (delays, faults, counters), then `protocol` (S3's operations), then
+//! `objects`. Every bucket exists, and signatures are not checked. Paths under `/_lab/` are the
+//! [`Control`] API. A [`router`] spreads one bucket over several stand-ins.
 
 mod conditions;
 mod control;
@@ -51,9 +51,21 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let conditions = if args.fast { Conditions::default() } else { Conditions::cloud() };
-    let server = Server::start(Config { listen: args.listen, dir: args.dir, conditions, threads: args.threads })?;
-    println!("S3 at {0}, controls at {0}/_lab/. For clients:", server.endpoint());
+    let conditions = if args.fast {
+        Conditions::default()
+    } else {
+        Conditions::cloud()
+    };
+    let server = Server::start(Config {
+        listen: args.listen,
+        dir: args.dir,
+        conditions,
+        threads: args.threads,
+    })?;
+    println!(
+        "S3 at {0}, controls at {0}/_lab/. For clients:",
+        server.endpoint()
+    );
     print_client_env(&server.endpoint());
     Ok(tokio::signal::ctrl_c().await?)
 }
@@ -87,18 +99,28 @@ pub struct Config {
 impl Config {
     /// Like the default, but with no latency and no faults.
     pub fn fast() -> Self {
-        Self { conditions: Conditions::default(), threads: 2, ..Self::default() }
+        Self {
+            conditions: Conditions::default(),
+            threads: 2,
+            ..Self::default()
+        }
     }
 }
 
 /// In memory, on a free loopback port, as slow and unreliable as the cloud.
 impl Default for Config {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 0).into(), dir: None, conditions: Conditions::cloud(), threads: 4 }
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            dir: None,
+            conditions: Conditions::cloud(),
+            threads: 4,
+        }
     }
 }
 
-/// A running stand-in, which stops when dropped. It has threads of its own, so a busy caller does not slow it.
+/// A running stand-in, which stops when dropped. It has threads of its own, so a busy caller does
+/// not slow it.
 pub struct Server {
     address: SocketAddr,
     runtime: Option<Runtime>,
@@ -107,7 +129,10 @@ pub struct Server {
 impl Server {
     pub fn start(config: Config) -> anyhow::Result<Self> {
         let objects = Arc::new(Objects::open(config.dir).context("opening the objects' folder")?);
-        let gate = Arc::new(Gate::new(protocol::service(objects.clone()), config.conditions));
+        let gate = Arc::new(Gate::new(
+            protocol::service(objects.clone()),
+            config.conditions,
+        ));
         let socket = listening::bind(config.listen)?;
 
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -115,10 +140,17 @@ impl Server {
             .thread_name("s3")
             .enable_all()
             .build()?;
-        let server = Self { address: socket.local_addr()?, runtime: Some(runtime) };
+        let server = Self {
+            address: socket.local_addr()?,
+            runtime: Some(runtime),
+        };
         let entered = server.runtime.as_ref().map(Runtime::enter);
         let listener = listening::listen(socket)?;
-        tokio::spawn(serve(listener, gate.clone(), control::routes(gate, objects)));
+        tokio::spawn(serve(
+            listener,
+            gate.clone(),
+            control::routes(gate, objects),
+        ));
         drop(entered);
         Ok(server)
     }
@@ -139,7 +171,8 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        // Waits, so that the folder can be deleted next, and on another thread, because the caller's may be a runtime's.
+        // Waits, so that the folder can be deleted next, and on another thread, because the
+        // caller's may be a runtime's.
         let runtime = self.runtime.take();
         std::thread::spawn(|| drop(runtime)).join().ok();
     }

@@ -1,6 +1,7 @@
 //! The objects of all buckets, by `bucket/key`, in memory or in a folder.
 //!
-//! An object never changes: a write replaces it, under one lock that also checks the write's condition.
+//! An object never changes: a write replaces it, under one lock that also checks the write's
+//! condition.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
@@ -31,12 +32,18 @@ pub(super) struct Description {
 impl Description {
     pub fn new(path: String, chunks: &[Bytes], metadata: Metadata) -> Self {
         let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
-        Self { path, size, etag: etag(chunks), modified: SystemTime::now(), metadata }
+        Self {
+            path,
+            size,
+            etag: etag(chunks),
+            modified: SystemTime::now(),
+            metadata,
+        }
     }
 }
 
-/// As in S3, equal bytes have equal tags, so a lease that is rewritten unchanged fools `If-Match` here too.
-/// MD5 would cost more than all the rest of a PUT.
+/// As in S3, equal bytes have equal tags, so a lease that is rewritten unchanged fools `If-Match`
+/// here too. MD5 would cost more than all the rest of a PUT.
 pub(super) fn etag(chunks: &[Bytes]) -> String {
     let mut hasher = Xxh3::new();
     chunks.iter().for_each(|chunk| hasher.update(chunk));
@@ -50,7 +57,8 @@ pub(super) struct Object {
 
 enum Content {
     Memory(Vec<Bytes>),
-    /// The bytes, then the description as JSON, then the number of bytes. An unlisted file goes with its last reader.
+    /// The bytes, then the description as JSON, then the number of bytes. An unlisted file goes
+    /// with its last reader.
     File {
         path: PathBuf,
         listed: AtomicBool,
@@ -71,7 +79,11 @@ impl Object {
             File::open(path)?.read_exact_at(&mut bytes, range.start)?;
             Ok(vec![bytes.into()])
         };
-        if length <= INLINE_BYTES_MAX { read() } else { tokio::task::block_in_place(read) }
+        if length <= INLINE_BYTES_MAX {
+            read()
+        } else {
+            tokio::task::block_in_place(read)
+        }
     }
 
     fn load(path: PathBuf) -> io::Result<Self> {
@@ -80,9 +92,20 @@ impl Object {
         let mut size = [0; 8];
         file.read_exact_at(&mut size, trailer_at)?;
         let size = u64::from_le_bytes(size);
-        let mut json = vec![0; trailer_at.checked_sub(size).ok_or(io::ErrorKind::InvalidData)? as usize];
+        let mut json = vec![
+            0;
+            trailer_at
+                .checked_sub(size)
+                .ok_or(io::ErrorKind::InvalidData)? as usize
+        ];
         file.read_exact_at(&mut json, size)?;
-        Ok(Self { description: serde_json::from_slice(&json)?, content: Content::File { path, listed: false.into() } })
+        Ok(Self {
+            description: serde_json::from_slice(&json)?,
+            content: Content::File {
+                path,
+                listed: false.into(),
+            },
+        })
     }
 
     fn set_listed(&self, value: bool) {
@@ -129,13 +152,24 @@ pub(super) struct Objects {
 impl Objects {
     /// Files are not synced: they survive the process, not the machine.
     pub fn open(dir: Option<PathBuf>) -> io::Result<Self> {
-        let objects = Self { by_path: RwLock::default(), dir, next_file: 0.into() };
-        let Some(dir) = &objects.dir else { return Ok(objects) };
+        let objects = Self {
+            by_path: RwLock::default(),
+            dir,
+            next_file: 0.into(),
+        };
+        let Some(dir) = &objects.dir else {
+            return Ok(objects);
+        };
         fs::create_dir_all(dir)?;
         let mut files = BTreeMap::new();
         for entry in fs::read_dir(dir)? {
             let path = entry?.path();
-            let Some(number) = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok()) else { continue };
+            let Some(number) = path
+                .file_stem()
+                .and_then(|stem| stem.to_str()?.parse::<u64>().ok())
+            else {
+                continue;
+            };
             objects.next_file.fetch_max(number + 1, Ordering::Relaxed);
             match path.extension().and_then(|extension| extension.to_str()) {
                 Some("object") => drop(files.insert(number, path)),
@@ -153,7 +187,8 @@ impl Objects {
         self.by_path.read().get(path).cloned()
     }
 
-    /// Stores an object if `admit` accepts the one that it would replace. The two are one atomic step.
+    /// Stores an object if `admit` accepts the one that it would replace. The two are one atomic
+    /// step.
     pub fn put<E>(
         &self,
         description: Description,
@@ -162,27 +197,50 @@ impl Objects {
     ) -> io::Result<Result<(), E>> {
         let mut content = match &self.dir {
             None => Content::Memory(chunks),
-            Some(dir) => tokio::task::block_in_place(|| self.write_file(dir, &description, &chunks))?,
+            Some(dir) => {
+                tokio::task::block_in_place(|| self.write_file(dir, &description, &chunks))?
+            }
         };
         let mut by_path = self.by_path.write();
-        if let Err(refusal) = admit(by_path.get(&description.path).map(|object| &object.description)) {
+        if let Err(refusal) = admit(
+            by_path
+                .get(&description.path)
+                .map(|object| &object.description),
+        ) {
             return Ok(Err(refusal));
         }
         if let Content::File { path, .. } = &mut content {
             fs::rename(&*path, path.with_extension("object"))?;
             path.set_extension("object");
         }
-        let replaced = install(&mut by_path, Object { description, content });
+        let replaced = install(
+            &mut by_path,
+            Object {
+                description,
+                content,
+            },
+        );
         // Freeing a large object takes a while.
         drop(by_path);
         drop(replaced);
         Ok(Ok(()))
     }
 
-    fn write_file(&self, dir: &Path, description: &Description, chunks: &[Bytes]) -> io::Result<Content> {
-        let path = dir.join(format!("{}.upload", self.next_file.fetch_add(1, Ordering::Relaxed)));
+    fn write_file(
+        &self,
+        dir: &Path,
+        description: &Description,
+        chunks: &[Bytes],
+    ) -> io::Result<Content> {
+        let path = dir.join(format!(
+            "{}.upload",
+            self.next_file.fetch_add(1, Ordering::Relaxed)
+        ));
         let mut file = File::create(&path)?;
-        let content = Content::File { path, listed: false.into() };
+        let content = Content::File {
+            path,
+            listed: false.into(),
+        };
         chunks.iter().try_for_each(|chunk| file.write_all(chunk))?;
         file.write_all(&serde_json::to_vec(description)?)?;
         file.write_all(&description.size.to_le_bytes())?;
@@ -194,12 +252,22 @@ impl Objects {
         removed.inspect(|object| object.set_listed(false)).is_some()
     }
 
-    /// Up to `limit` entries that start with `prefix` and sort after `after`. Each costs one look-up at most,
-    /// however many objects a folder holds.
-    pub fn list(&self, prefix: &str, delimiter: Option<&str>, after: &str, limit: usize) -> Vec<Entry> {
+    /// Up to `limit` entries that start with `prefix` and sort after `after`. Each costs one
+    /// look-up at most, however many objects a folder holds.
+    pub fn list(
+        &self,
+        prefix: &str,
+        delimiter: Option<&str>,
+        after: &str,
+        limit: usize,
+    ) -> Vec<Entry> {
         let by_path = self.by_path.read();
         let from = |bound: Bound<&str>| by_path.range::<str, _>((bound, Bound::Unbounded));
-        let mut paths = from(if after < prefix { Bound::Included(prefix) } else { Bound::Excluded(after) });
+        let mut paths = from(if after < prefix {
+            Bound::Included(prefix)
+        } else {
+            Bound::Excluded(after)
+        });
         let mut entries = Vec::new();
         while entries.len() < limit
             && let Some((path, object)) = paths.next()
@@ -223,5 +291,7 @@ impl Objects {
 /// Makes `object` the one at its path, and returns the one that was.
 fn install(by_path: &mut BTreeMap<String, Arc<Object>>, object: Object) -> Option<Arc<Object>> {
     object.set_listed(true);
-    by_path.insert(object.description.path.clone(), Arc::new(object)).inspect(|replaced| replaced.set_listed(false))
+    by_path
+        .insert(object.description.path.clone(), Arc::new(object))
+        .inspect(|replaced| replaced.set_listed(false))
 }

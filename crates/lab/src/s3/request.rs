@@ -1,4 +1,5 @@
-//! What a request is, judged from its method and address alone, so that it can be counted even if it is never served.
+//! What a request is, judged from its method and address alone, so that it can be counted even if
+//! it is never served.
 
 use hyper::Method;
 use hyper::http::request::Parts;
@@ -49,8 +50,9 @@ pub enum Family {
 
 /// The family of `bucket/key`, and the prefix whose request rate it counts towards.
 ///
-/// The store's own prefix may be of any depth, so the family is the first folder with a known name. S3 does not say where
-/// it splits a bucket; we assume one folder below the family, so that deeper folders earn no extra rate.
+/// The store's own prefix may be of any depth, so the family is the first folder with a known name.
+/// S3 does not say where it splits a bucket; we assume one folder below the family, so that deeper
+/// folders earn no extra rate.
 pub(super) fn locate(path: &str) -> (Family, &str) {
     let path = path.trim_start_matches('/');
     let mut folder_ends = path.match_indices('/').map(|(at, _)| at + 1);
@@ -78,10 +80,19 @@ mod tests {
 
     #[test]
     fn locates_keys() {
-        assert_eq!(locate("/b/store/data/3f/acme/x.parquet"), (Family::Data, "b/store/data/3f/"));
+        assert_eq!(
+            locate("/b/store/data/3f/acme/x.parquet"),
+            (Family::Data, "b/store/data/3f/")
+        );
         assert_eq!(locate("/b/index/x"), (Family::Index, "b/index/"));
-        assert_eq!(locate("/data/a/b/catalog/wal/1.sst"), (Family::Catalog, "data/a/b/catalog/wal/"));
-        assert_eq!(locate("/b/some/where/data"), (Family::Other, "b/some/where/"));
+        assert_eq!(
+            locate("/data/a/b/catalog/wal/1.sst"),
+            (Family::Catalog, "data/a/b/catalog/wal/")
+        );
+        assert_eq!(
+            locate("/b/some/where/data"),
+            (Family::Other, "b/some/where/")
+        );
         assert_eq!(locate("/b"), (Family::Other, ""));
     }
 }

@@ -1,4 +1,5 @@
-//! Aggregates the rows of one morsel: by counting, or else by DataFusion's own first half of the aggregation.
+//! Aggregates the rows of one morsel: by counting, or else by DataFusion's own first half of the
+//! aggregation.
 
 use std::sync::Arc;
 
@@ -43,7 +44,12 @@ impl Partial {
         operator: Arc<AggregateExec>,
         context: Arc<TaskContext>,
     ) -> Self {
-        Self { shape, input, operator, context }
+        Self {
+            shape,
+            input,
+            operator,
+            context,
+        }
     }
 
     /// The keys, then the states.
@@ -62,15 +68,23 @@ impl Partial {
     }
 
     /// Where the states of a morsel are cached, if they can be.
-    fn place<'a>(&self, query: &'a Execution, morsel: &Morsel) -> Option<(&'a AggregateCache, u128)> {
+    fn place<'a>(
+        &self,
+        query: &'a Execution,
+        morsel: &Morsel,
+    ) -> Option<(&'a AggregateCache, u128)> {
         let memory = query.resources.aggregate_cache.as_ref()?;
-        Some((memory, memory.key(self.shape.fingerprint, morsel.identity()?)))
+        Some((
+            memory,
+            memory.key(self.shape.fingerprint, morsel.identity()?),
+        ))
     }
 
     async fn aggregate(&self, morsel: Morsel) -> Result<RecordBatch> {
         let query = morsel.scan().query.clone();
         let mut fetched = morsel.fetch(self.input.columns()).await?;
-        // One CPU permit for it all, or every morsel in flight could be left waiting with its rows decoded.
+        // One CPU permit for it all, or every morsel in flight could be left waiting with its rows
+        // decoded.
         let _permit = query.cpu_permit().await;
         let (mut states, mut uncounted) = (Vec::new(), Vec::new());
         while let Some(mut rows) = fetched.next()? {
@@ -85,10 +99,14 @@ impl Partial {
         Ok(compacted(&concat_batches(&self.schema(), &states)?)?)
     }
 
-    /// Gives up on an error too: it may be in an argument of a row that its measure's `FILTER` leaves out.
+    /// Gives up on an error too: it may be in an argument of a row that its measure's `FILTER`
+    /// leaves out.
     fn count(&self, rows: &mut Selected) -> Option<RecordBatch> {
         let countable = self.countable()?;
-        let states = Weighted::of_rows(rows, &countable.columns).ok()??.states(countable).ok()?;
+        let states = Weighted::of_rows(rows, &countable.columns)
+            .ok()??
+            .states(countable)
+            .ok()?;
         RecordBatch::try_new(self.schema(), states).ok()
     }
 
@@ -119,8 +137,11 @@ impl Output for Partial {
         let states = match self.place(&scan.query, &morsel) {
             None => self.aggregate(morsel).await?,
             Some((memory, key)) => {
-                let (states, was_cached) = memory.get_or_compute(key, self.aggregate(morsel)).await?;
-                scan.steps.row_groups_from_cache.add(if was_cached { groups } else { 0 });
+                let (states, was_cached) =
+                    memory.get_or_compute(key, self.aggregate(morsel)).await?;
+                scan.steps
+                    .row_groups_from_cache
+                    .add(if was_cached { groups } else { 0 });
                 // Another query may have named its columns otherwise.
                 RecordBatch::try_new(self.schema(), states.columns().to_vec())?
             }
@@ -132,7 +153,8 @@ impl Output for Partial {
     }
 
     fn has_cached(&self, morsel: &Morsel) -> bool {
-        self.place(&morsel.scan().query, morsel).is_some_and(|(memory, key)| memory.has(key))
+        self.place(&morsel.scan().query, morsel)
+            .is_some_and(|(memory, key)| memory.has(key))
     }
 
     fn is_worth_sending(&self, _: &Morsel) -> bool {

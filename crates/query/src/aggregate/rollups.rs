@@ -21,7 +21,8 @@ use crate::{
 };
 
 const OBJECTS_AT_ONCE_MAX: usize = 256;
-/// This many cells are less to read than one more request. Errors are seldom a twentieth of all cells.
+/// This many cells are less to read than one more request. Errors are seldom a twentieth of all
+/// cells.
 const THIN_CELLS_MAX: f64 = 50_000.0;
 /// About as many, at each of two edges, in whole segments of blocks.
 const THIN_BLOCKS_MAX: usize = 128;
@@ -49,21 +50,47 @@ impl Plan {
     /// `None` if rollups can answer no part of the aggregation.
     pub fn new(scan: &Scan, partial: &Arc<Partial>) -> Option<Self> {
         let coarsest = partial.countable()?.grain?;
-        let finest = if scan.filter.severities.is_within(Severities::ERRORS) { Grain::Exact } else { Grain::Second };
-        let cells_max = if finest == Grain::Exact { THIN_CELLS_MAX * 20.0 } else { THIN_CELLS_MAX };
-        let tiles = coarsest.tile(finest, scan.filter.window, |times| cells_in(scan, times) <= cells_max);
+        let finest = if scan.filter.severities.is_within(Severities::ERRORS) {
+            Grain::Exact
+        } else {
+            Grain::Second
+        };
+        let cells_max = if finest == Grain::Exact {
+            THIN_CELLS_MAX * 20.0
+        } else {
+            THIN_CELLS_MAX
+        };
+        let tiles = coarsest.tile(finest, scan.filter.window, |times| {
+            cells_in(scan, times) <= cells_max
+        });
         let counted = tiles.iter().map(|tile| tile.1).reduce(TimeRange::hull)?;
-        let (dense_tiles, services) = (coarsest.tile(finest, scan.filter.window, |_| false), scan.filter.services());
-        Some(Self { scan: scan.clone(), partial: partial.clone(), counted, finest, tiles, dense_tiles, services })
+        let (dense_tiles, services) = (
+            coarsest.tile(finest, scan.filter.window, |_| false),
+            scan.filter.services(),
+        );
+        Some(Self {
+            scan: scan.clone(),
+            partial: partial.clone(),
+            counted,
+            finest,
+            tiles,
+            dense_tiles,
+            services,
+        })
     }
 
     pub fn run(mut self) -> BoxStream<'static, Result<RecordBatch>> {
         produce(&self.scan.query.clone(), |results| async move {
             let memory = self.scan.query.reserve("rollups");
             // Only a partial answer tells what it left out.
-            let rows = if self.scan.query.partial_at.is_some() { self.covered_rows() } else { 0 };
+            let rows = if self.scan.query.partial_at.is_some() {
+                self.covered_rows()
+            } else {
+                0
+            };
             self.scan.query.count_as_left(rows);
-            // Nothing is sent until all is here and verified, so that the files can still answer instead.
+            // Nothing is sent until all is here and verified, so that the files can still answer
+            // instead.
             match self.fetch_all(&memory).await {
                 Ok(fetched) => {
                     self.send_states(fetched, &results).await?;
@@ -72,7 +99,10 @@ impl Plan {
                 }
                 Err(_) => {
                     self.scan.query.count_as_ruled_out(rows);
-                    let mut states = self.scan.with_share(Share::Instead(self.counted)).run(self.partial.clone());
+                    let mut states = self
+                        .scan
+                        .with_share(Share::Instead(self.counted))
+                        .run(self.partial.clone());
                     while let Some(states) = states.try_next().await?
                         && results.send(states).await.is_ok()
                     {}
@@ -83,36 +113,68 @@ impl Plan {
     }
 
     fn covered_rows(&self) -> u64 {
-        let covered = self.scan.entries(Kind::Data).filter(|file| file.covered && file.times.overlaps(self.counted));
+        let covered = self
+            .scan
+            .entries(Kind::Data)
+            .filter(|file| file.covered && file.times.overlaps(self.counted));
         covered.map(|file| file.rows).sum()
     }
 
     fn times(&self, grain: Grain) -> Vec<TimeRange> {
-        self.tiles.iter().filter(|tile| tile.0 == grain).map(|tile| tile.1).collect()
+        self.tiles
+            .iter()
+            .filter(|tile| tile.0 == grain)
+            .map(|tile| tile.1)
+            .collect()
     }
 
     async fn fetch_all(&mut self, memory: &MemoryReservation) -> Result<Vec<Fetched>> {
         let mut opened = self.open_all().await?;
-        // An entry does not tell where in its times its cells are, so an edge that seemed thin may hold most of them.
+        // An entry does not tell where in its times its cells are, so an edge that seemed thin may
+        // hold most of them.
         let blocks = opened.iter().flat_map(|(_, footer)| footer.blocks());
-        if blocks.filter(|block| block.grain == self.finest && self.may_need(block)).count() > THIN_BLOCKS_MAX {
+        if blocks
+            .filter(|block| block.grain == self.finest && self.may_need(block))
+            .count()
+            > THIN_BLOCKS_MAX
+        {
             self.tiles = self.dense_tiles.clone();
             opened = self.open_all().await?;
         }
         let fetches = opened.into_iter().map(|opened| self.fetch(opened, memory));
-        stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE_MAX).boxed().try_collect().await
+        stream::iter(fetches)
+            .buffer_unordered(OBJECTS_AT_ONCE_MAX)
+            .boxed()
+            .try_collect()
+            .await
     }
 
     async fn open_all(&self) -> Result<Vec<Opened>> {
         let is_needed = |entry: &Arc<Entry>| {
-            self.tiles.iter().any(|&(grain, times)| entry.part.contains(grain as u32) && entry.times.overlaps(times))
+            self.tiles.iter().any(|&(grain, times)| {
+                entry.part.contains(grain as u32) && entry.times.overlaps(times)
+            })
         };
         let open = |entry: Arc<Entry>| async move {
-            let footer = self.scan.query.resources.footers.rollup(&entry, &self.scan.query.reads).await;
-            Ok((entry.clone(), footer.inspect_err(|error| self.report(&entry, error))?))
+            let footer = self
+                .scan
+                .query
+                .resources
+                .footers
+                .rollup(&entry, &self.scan.query.reads)
+                .await;
+            Ok((
+                entry.clone(),
+                footer.inspect_err(|error| self.report(&entry, error))?,
+            ))
         };
         let entries: Vec<_> = self.scan.entries(Kind::Rollup).filter(is_needed).collect();
-        stream::iter(entries).map(open).buffer_unordered(OBJECTS_AT_ONCE_MAX).boxed().try_collect().await
+        stream::iter(entries)
+            .map(open)
+            .buffer_unordered(OBJECTS_AT_ONCE_MAX)
+            .boxed()
+            .try_collect()
+            .await
     }
 
     /// For some service.
@@ -122,7 +184,10 @@ impl Plan {
             severities.meets(Severities::ERRORS)
         } else {
             !severities.is_within(Severities::ERRORS)
-        }) && self.tiles.iter().any(|&(grain, times)| grain == block.grain && times.overlaps(block.times))
+        }) && self
+            .tiles
+            .iter()
+            .any(|&(grain, times)| grain == block.grain && times.overlaps(block.times))
     }
 
     async fn fetch(&self, (entry, footer): Opened, memory: &MemoryReservation) -> Result<Fetched> {
@@ -131,10 +196,16 @@ impl Plan {
                 && (self.services.as_ref())
                     .is_none_or(|names| names.iter().any(|name| block.services.may_contain(name)))
         });
-        let (places, extents): (Vec<_>, Vec<_>) = wanted.map(|(place, block)| (place, block.extent)).unzip();
+        let (places, extents): (Vec<_>, Vec<_>) =
+            wanted.map(|(place, block)| (place, block.extent)).unzip();
         memory.try_grow(extents.iter().map(|extent| extent.length as usize).sum())?;
         let query = &self.scan.query;
-        let bytes = query.resources.store.read(&entry.object, &extents, &query.reads).await.map_err(QueryError::from);
+        let bytes = query
+            .resources
+            .store
+            .read(&entry.object, &extents, &query.reads)
+            .await
+            .map_err(QueryError::from);
         let bytes = bytes.inspect_err(|error| self.report(&entry, error))?;
         self.scan.steps.rollup_blocks_read.add(places.len());
         Ok((footer, places.into_iter().zip(bytes).collect()))
@@ -146,22 +217,39 @@ impl Plan {
         }
     }
 
-    async fn send_states(&self, fetched: Vec<Fetched>, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+    async fn send_states(
+        &self,
+        fetched: Vec<Fetched>,
+        results: &mpsc::Sender<RecordBatch>,
+    ) -> Result<()> {
         let is_wanted = |service: &str| {
-            self.services.as_ref().is_none_or(|names| names.binary_search_by(|name| name.as_str().cmp(service)).is_ok())
+            self.services.as_ref().is_none_or(|names| {
+                names
+                    .binary_search_by(|name| name.as_str().cmp(service))
+                    .is_ok()
+            })
         };
         let is_read = |column: &Fixed| {
             let column = Column::Fixed(*column);
-            self.partial.countable().is_some_and(|countable| countable.columns.contains(&column))
+            self.partial
+                .countable()
+                .is_some_and(|countable| countable.columns.contains(&column))
                 || self.scan.filter.reads(&column)
         };
-        let columns: Vec<_> = Counts::DIMENSIONS.into_iter().chain([Fixed::Time]).filter(is_read).collect();
+        let columns: Vec<_> = Counts::DIMENSIONS
+            .into_iter()
+            .chain([Fixed::Time])
+            .filter(is_read)
+            .collect();
         for (footer, blocks) in fetched {
             for (place, bytes) in blocks {
-                let Ok(slot) = results.reserve().await else { return Ok(()) };
+                let Ok(slot) = results.reserve().await else {
+                    return Ok(());
+                };
                 let _permit = self.scan.query.cpu_permit().await;
                 let block = &footer.blocks()[place];
-                let mut counts = footer.counts(block, &bytes, &self.times(block.grain), is_wanted)?;
+                let mut counts =
+                    footer.counts(block, &bytes, &self.times(block.grain), is_wanted)?;
                 if !columns.contains(&Fixed::Time) {
                     counts.add_up_over_time();
                 }
@@ -169,7 +257,10 @@ impl Plan {
                 self.scan.filter.test_all(&mut cells)?;
                 if let Some(countable) = self.partial.countable().filter(|_| cells.len() > 0) {
                     self.scan.steps.rollup_cells_used.add(cells.len());
-                    slot.send(RecordBatch::try_new(self.partial.schema(), cells.states(countable)?)?);
+                    slot.send(RecordBatch::try_new(
+                        self.partial.schema(),
+                        cells.states(countable)?,
+                    )?);
                 }
             }
         }
@@ -181,7 +272,12 @@ impl Plan {
 fn cells_in(scan: &Scan, times: TimeRange) -> f64 {
     let length = |range: TimeRange| range.max.abs_diff(range.min) as f64 + 1.0;
     let share = |entry: Arc<Entry>| {
-        entry.rows as f64 * length(entry.times.hull().intersection(times)) / length(entry.times.hull())
+        entry.rows as f64 * length(entry.times.hull().intersection(times))
+            / length(entry.times.hull())
     };
-    scan.query.snapshot.entries(&scan.query.tenant, scan.filter.signal, Kind::Rollup, times).map(share).sum()
+    scan.query
+        .snapshot
+        .entries(&scan.query.tenant, scan.filter.signal, Kind::Rollup, times)
+        .map(share)
+        .sum()
 }

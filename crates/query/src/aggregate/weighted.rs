@@ -1,10 +1,13 @@
-//! Partial states from rows that each stand for many: the cells of a rollup, or the distinct rows of a row group.
+//! Partial states from rows that each stand for many: the cells of a rollup, or the distinct rows
+//! of a row group.
 
 use std::sync::Arc;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array},
-    compute::{FilterBuilder, kernels::numeric::mul_wrapping, not, nullif, prep_null_mask_filter, take},
+    compute::{
+        FilterBuilder, kernels::numeric::mul_wrapping, not, nullif, prep_null_mask_filter, take,
+    },
     datatypes::{Int32Type, Int64Type},
 };
 use stratum_format::{Column, Counts, Fixed};
@@ -12,7 +15,8 @@ use stratum_format::{Column, Counts, Fixed};
 use super::shape::{Countable, Function, Measure};
 use crate::{error::Result, scan::Columns};
 
-/// So few rows are handed on as they are, since starting an aggregation would cost more than it saves.
+/// So few rows are handed on as they are, since starting an aggregation would cost more than it
+/// saves.
 const UNCOUNTED_ROWS_MAX: usize = 256;
 /// The counters must stay in the processor's cache.
 const COMBINATIONS_MAX: usize = 32_768;
@@ -24,18 +28,30 @@ pub(super) struct Weighted {
 
 impl Weighted {
     pub fn of_rollup(counts: &Counts, columns: &[Fixed]) -> Self {
-        let columns = columns.iter().map(|&column| (Column::Fixed(column), counts.column(column))).collect();
-        Self { columns, weights: Arc::new(Int64Array::from_iter_values(counts.weights())) }
+        let columns = columns
+            .iter()
+            .map(|&column| (Column::Fixed(column), counts.column(column)))
+            .collect();
+        Self {
+            columns,
+            weights: Arc::new(Int64Array::from_iter_values(counts.weights())),
+        }
     }
 
-    /// Counts rows by their dictionary codes, without looking at any text. `None` if that does not suit these rows.
+    /// Counts rows by their dictionary codes, without looking at any text. `None` if that does not
+    /// suit these rows.
     pub fn of_rows(rows: &mut impl Columns, columns: &[Column]) -> Result<Option<Self>> {
         let read = |column: &Column| Ok((column.clone(), rows.column(column)?));
         let mut columns = columns.iter().map(read).collect::<Result<Vec<_>>>()?;
         if rows.len() <= UNCOUNTED_ROWS_MAX {
-            return Ok(Some(Self { columns, weights: Arc::new(Int64Array::from_value(1, rows.len())) }));
+            return Ok(Some(Self {
+                columns,
+                weights: Arc::new(Int64Array::from_value(1, rows.len())),
+            }));
         }
-        let Some((codes, combinations)) = combined_codes(&columns, rows.len()) else { return Ok(None) };
+        let Some((codes, combinations)) = combined_codes(&columns, rows.len()) else {
+            return Ok(None);
+        };
         // For each combination, how many rows have it, and one of them.
         let mut tally = vec![(0u32, 0u32); combinations];
         for (row, code) in (0..).zip(codes) {
@@ -47,25 +63,49 @@ impl Weighted {
             *array = take(array, &examples, None)?;
         }
         let weights = Int64Array::from_iter_values(tally.iter().map(|&(count, _)| count.into()));
-        Ok(Some(Self { columns, weights: Arc::new(weights) }))
+        Ok(Some(Self {
+            columns,
+            weights: Arc::new(weights),
+        }))
     }
 
     /// The keys, then a state for each measure.
     pub fn states(&mut self, countable: &Countable) -> Result<Vec<ArrayRef>> {
-        let mut columns = countable.keys.iter().map(|key| key.evaluate(self)).collect::<Result<Vec<_>>>()?;
-        for Measure { function, argument, filter } in &countable.measures {
+        let mut columns = countable
+            .keys
+            .iter()
+            .map(|key| key.evaluate(self))
+            .collect::<Result<Vec<_>>>()?;
+        for Measure {
+            function,
+            argument,
+            filter,
+        } in &countable.measures
+        {
             let mut values = argument.evaluate(self)?;
             if let Some(filter) = filter {
-                values = nullif(&values, &not(&only_true(filter.evaluate(self)?.as_boolean()))?)?;
+                values = nullif(
+                    &values,
+                    &not(&only_true(filter.evaluate(self)?.as_boolean()))?,
+                )?;
             }
             columns.push(match function {
                 Function::Extreme => values,
                 Function::Sum => mul_wrapping(&values, &self.weights)?,
                 Function::Count => {
                     let nulls = values.logical_nulls();
-                    let weights = self.weights.as_primitive::<Int64Type>().values().iter().enumerate();
+                    let weights = self
+                        .weights
+                        .as_primitive::<Int64Type>()
+                        .values()
+                        .iter()
+                        .enumerate();
                     let count = |(row, &weight)| {
-                        if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) { 0 } else { weight }
+                        if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+                            0
+                        } else {
+                            weight
+                        }
                     };
                     Arc::new(Int64Array::from_iter_values(weights.map(count)))
                 }
@@ -75,27 +115,37 @@ impl Weighted {
     }
 }
 
-/// A number for each row that is the same only if all its columns are, and how many such numbers there can be.
+/// A number for each row that is the same only if all its columns are, and how many such numbers
+/// there can be.
 fn combined_codes(columns: &[(Column, ArrayRef)], rows: usize) -> Option<(Vec<u32>, usize)> {
     let (mut codes, mut combinations) = (vec![0u32; rows], 1);
-    for (_, array) in columns.iter().filter(|(_, array)| array.null_count() < rows) {
+    for (_, array) in columns
+        .iter()
+        .filter(|(_, array)| array.null_count() < rows)
+    {
         let dictionary = array.as_dictionary_opt::<Int32Type>()?;
         let null = dictionary.values().len() as u32;
-        combinations = Some(combinations * (null as usize + 1)).filter(|&all| all <= COMBINATIONS_MAX)?;
+        combinations =
+            Some(combinations * (null as usize + 1)).filter(|&all| all <= COMBINATIONS_MAX)?;
         let keys = dictionary.keys();
         let combine = |code: &mut u32, key: u32| *code = *code * (null + 1) + key;
         let with_keys = codes.iter_mut().zip(keys.values());
         match keys.nulls() {
             None => with_keys.for_each(|(code, &key)| combine(code, key as u32)),
-            Some(nulls) => (with_keys.zip(nulls))
-                .for_each(|((code, &key), is_valid)| combine(code, if is_valid { key as u32 } else { null })),
+            Some(nulls) => (with_keys.zip(nulls)).for_each(|((code, &key), is_valid)| {
+                combine(code, if is_valid { key as u32 } else { null })
+            }),
         }
     }
     Some((codes, combinations))
 }
 
 fn only_true(verdicts: &BooleanArray) -> BooleanArray {
-    if verdicts.null_count() > 0 { prep_null_mask_filter(verdicts) } else { verdicts.clone() }
+    if verdicts.null_count() > 0 {
+        prep_null_mask_filter(verdicts)
+    } else {
+        verdicts.clone()
+    }
 }
 
 impl Columns for Weighted {
@@ -105,13 +155,21 @@ impl Columns for Weighted {
 
     fn column(&mut self, column: &Column) -> Result<ArrayRef> {
         let found = self.columns.iter().find(|(other, _)| other == column);
-        Ok(found.expect("it was made with every column that its plan reads").1.clone())
+        Ok(found
+            .expect("it was made with every column that its plan reads")
+            .1
+            .clone())
     }
 
     fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
         if verdicts.true_count() < self.len() {
             let filter = FilterBuilder::new(verdicts).build();
-            for array in self.columns.iter_mut().map(|(_, array)| array).chain([&mut self.weights]) {
+            for array in self
+                .columns
+                .iter_mut()
+                .map(|(_, array)| array)
+                .chain([&mut self.weights])
+            {
                 *array = filter.filter(array)?;
             }
         }

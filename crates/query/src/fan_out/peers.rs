@@ -65,37 +65,64 @@ impl QueryPeers {
     }
 
     pub fn set(&self, own: &str, others: &[String]) {
-        let addresses: Arc<[_]> = [own].into_iter().chain(others.iter().map(String::as_str)).map(Arc::from).collect();
+        let addresses: Arc<[_]> = [own]
+            .into_iter()
+            .chain(others.iter().map(String::as_str))
+            .map(Arc::from)
+            .collect();
         let mut members = self.members.lock();
-        members.resting_until.retain(|_, until| Instant::now() < *until);
+        members
+            .resting_until
+            .retain(|_, until| Instant::now() < *until);
         members.addresses = addresses;
     }
 
     /// This node first, then the others. `None` if none of them is worth asking now.
     pub fn addresses(&self) -> Option<Arc<[Arc<str>]>> {
         let addresses = self.members.lock().addresses.clone();
-        addresses.iter().skip(1).any(|peer| !self.is_resting(peer)).then_some(addresses)
+        addresses
+            .iter()
+            .skip(1)
+            .any(|peer| !self.is_resting(peer))
+            .then_some(addresses)
     }
 
     /// Spares every query on this node from finding out the same thing.
     pub fn rest(&self, peer: &Arc<str>, time: Duration) {
-        self.members.lock().resting_until.insert(peer.clone(), Instant::now() + time);
+        self.members
+            .lock()
+            .resting_until
+            .insert(peer.clone(), Instant::now() + time);
     }
 
     pub fn is_resting(&self, peer: &str) -> bool {
-        self.members.lock().resting_until.get(peer).is_some_and(|until| Instant::now() < *until)
+        self.members
+            .lock()
+            .resting_until
+            .get(peer)
+            .is_some_and(|until| Instant::now() < *until)
     }
 
     /// Dropping the future closes the connection, which stops the peer's work.
-    pub async fn call(&self, peer: &str, task: &Task, memory: &MemoryReservation) -> Result<TaskReply, TaskFailure> {
+    pub async fn call(
+        &self,
+        peer: &str,
+        task: &Task,
+        memory: &MemoryReservation,
+    ) -> Result<TaskReply, TaskFailure> {
         let _call = self.calls.acquire().await;
         let lost = |error: &dyn std::error::Error| TaskFailure::Lost(error.to_string());
         let request = postcard::to_stdvec(task).map_err(|error| lost(&error))?;
         let response = self.peers.post(peer, PATH).body(request).send().await;
-        let response = response.and_then(|response| response.error_for_status()).map_err(|error| lost(&error))?;
+        let response = response
+            .and_then(|response| response.error_for_status())
+            .map_err(|error| lost(&error))?;
         // Once as it came, and once decoded.
-        memory.try_grow(2 * response.content_length().unwrap_or(0) as usize).map_err(|_| TaskFailure::NoRoom)?;
+        memory
+            .try_grow(2 * response.content_length().unwrap_or(0) as usize)
+            .map_err(|_| TaskFailure::NoRoom)?;
         // Every list states its length, so a reply that ends early does not parse.
-        postcard::from_bytes(&response.bytes().await.map_err(|error| lost(&error))?).map_err(|error| lost(&error))
+        postcard::from_bytes(&response.bytes().await.map_err(|error| lost(&error))?)
+            .map_err(|error| lost(&error))
     }
 }

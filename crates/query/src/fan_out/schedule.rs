@@ -1,8 +1,8 @@
 //! Which node gets which morsels, and when. It does no I/O.
 //!
-//! Each morsel has a home, by rendezvous hashing, so whichever node is asked, the same one reads it and has it cached.
-//! A node is given only a few tasks at a time. One that has finished its own takes from the longest queue, so a slow
-//! or absent node holds up no more than it was given.
+//! Each morsel has a home, by rendezvous hashing, so whichever node is asked, the same one reads it
+//! and has it cached. A node is given only a few tasks at a time. One that has finished its own
+//! takes from the longest queue, so a slow or absent node holds up no more than it was given.
 
 use std::{collections::VecDeque, hash::Hash, sync::Arc};
 
@@ -10,7 +10,8 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 /// The place of the asking node among the nodes.
 pub(crate) const HERE: usize = 0;
-/// Tens of milliseconds of work, beside which a call costs little. A task ends with the morsel that reaches this.
+/// Tens of milliseconds of work, beside which a call costs little. A task ends with the morsel that
+/// reaches this.
 const TASK_WEIGHT: usize = 2 << 20;
 const TASK_MORSELS_MAX: usize = 64;
 
@@ -36,15 +37,23 @@ impl<T> Schedule<T> {
             in_flight: 0,
             window,
         };
-        Self { nodes: addresses.iter().map(node).collect(), window_max: window }
+        Self {
+            nodes: addresses.iter().map(node).collect(),
+            window_max: window,
+        }
     }
 
     pub fn push(&mut self, key: impl Hash, morsel: T, weight: usize) {
         let mut hasher = Xxh3::new();
         key.hash(&mut hasher);
         let key = hasher.digest().to_le_bytes();
-        let home = self.nodes.iter_mut().max_by_key(|node| xxh3_64_with_seed(&key, node.seed));
-        home.expect("the asking node is one").queue.push_back((morsel, weight));
+        let home = self
+            .nodes
+            .iter_mut()
+            .max_by_key(|node| xxh3_64_with_seed(&key, node.seed));
+        home.expect("the asking node is one")
+            .queue
+            .push_back((morsel, weight));
     }
 
     pub fn queued(&self) -> usize {
@@ -55,20 +64,39 @@ impl<T> Schedule<T> {
         self.nodes[node].in_flight
     }
 
-    /// The next task to send, and to whom. While more morsels may come, only full ones go, and only home.
-    pub fn next(&mut self, may_grow: bool, is_open: impl Fn(usize) -> bool) -> Option<(usize, Vec<(T, usize)>)> {
+    /// The next task to send, and to whom. While more morsels may come, only full ones go, and only
+    /// home.
+    pub fn next(
+        &mut self,
+        may_grow: bool,
+        is_open: impl Fn(usize) -> bool,
+    ) -> Option<(usize, Vec<(T, usize)>)> {
         let nodes = &self.nodes;
-        let with_room = || (0..nodes.len()).filter(|&node| nodes[node].in_flight < nodes[node].window && is_open(node));
+        let with_room = || {
+            (0..nodes.len())
+                .filter(|&node| nodes[node].in_flight < nodes[node].window && is_open(node))
+        };
         let has_task = |node: &usize| match task_length(nodes[*node].queue.iter()) {
             Some(_) => true,
             None => !may_grow && !nodes[*node].queue.is_empty(),
         };
         let (node, task) = if let Some(node) = with_room().find(has_task) {
             let queue = &mut self.nodes[node].queue;
-            (node, queue.drain(..task_length(queue.iter()).unwrap_or(queue.len())).collect())
+            (
+                node,
+                queue
+                    .drain(..task_length(queue.iter()).unwrap_or(queue.len()))
+                    .collect(),
+            )
         } else {
-            let node = with_room().min_by_key(|&node| nodes[node].in_flight).filter(|_| !may_grow)?;
-            let longest = self.nodes.iter_mut().map(|node| &mut node.queue).max_by_key(|queue| queue.len());
+            let node = with_room()
+                .min_by_key(|&node| nodes[node].in_flight)
+                .filter(|_| !may_grow)?;
+            let longest = self
+                .nodes
+                .iter_mut()
+                .map(|node| &mut node.queue)
+                .max_by_key(|queue| queue.len());
             let queue = longest.filter(|queue| !queue.is_empty())?;
             let length = task_length(queue.iter().rev()).unwrap_or(queue.len());
             (node, queue.drain(queue.len() - length..).collect())
@@ -80,7 +108,11 @@ impl<T> Schedule<T> {
     pub fn done(&mut self, node: usize) {
         let node = &mut self.nodes[node];
         node.in_flight -= 1;
-        node.window = if node.window == 0 { 0 } else { self.window_max.min(node.window + 1) };
+        node.window = if node.window == 0 {
+            0
+        } else {
+            self.window_max.min(node.window + 1)
+        };
     }
 
     /// The node gets no more at a time than it still has, or than one, until it has finished some.
@@ -114,7 +146,10 @@ mod tests {
     use super::*;
 
     fn schedule(addresses: &[&str], window: usize, morsels: u32, weight: usize) -> Schedule<u32> {
-        let mut schedule = Schedule::new(&addresses.iter().copied().map(Arc::from).collect::<Vec<_>>(), window);
+        let mut schedule = Schedule::new(
+            &addresses.iter().copied().map(Arc::from).collect::<Vec<_>>(),
+            window,
+        );
         (0..morsels).for_each(|morsel| schedule.push(morsel, morsel, weight));
         schedule
     }
@@ -131,16 +166,26 @@ mod tests {
         let before = homes(&["a", "b", "c"]);
         assert_eq!(before, homes(&["c", "a", "b"]));
         let after = homes(&["a", "b", "c", "d"]);
-        let moved: Vec<_> =
-            after.iter().filter(|(morsel, home)| before[morsel] != **home).map(|(_, home)| *home).collect();
+        let moved: Vec<_> = after
+            .iter()
+            .filter(|(morsel, home)| before[morsel] != **home)
+            .map(|(_, home)| *home)
+            .collect();
         assert!((200..300).contains(&moved.len()) && moved.iter().all(|home| *home == "d"));
     }
 
     #[test]
     fn small_morsels_wait_to_share_a_task() {
         let mut schedule = schedule(&["a"], 8, 6, TASK_WEIGHT / 4);
-        let mut next = |may_grow| schedule.next(may_grow, |_| true).map(|(_, morsels)| morsels.len());
-        assert_eq!([next(true), next(true), next(false), next(false)], [Some(4), None, Some(2), None]);
+        let mut next = |may_grow| {
+            schedule
+                .next(may_grow, |_| true)
+                .map(|(_, morsels)| morsels.len())
+        };
+        assert_eq!(
+            [next(true), next(true), next(false), next(false)],
+            [Some(4), None, Some(2), None]
+        );
     }
 
     #[test]
@@ -148,7 +193,8 @@ mod tests {
         let mut schedule = schedule(&["here", "hangs", "fails", "rests"], 2, 100, TASK_WEIGHT);
         let mut read = [const { Vec::new() }; 4];
         while schedule.queued() > 0 {
-            let sent: Vec<_> = std::iter::from_fn(|| schedule.next(false, |node| node != 3)).collect();
+            let sent: Vec<_> =
+                std::iter::from_fn(|| schedule.next(false, |node| node != 3)).collect();
             for (node, task) in sent {
                 if node == 2 {
                     schedule.give_back(node, task);

@@ -39,7 +39,8 @@ pub(crate) struct Task {
     pub splits: Vec<Split>,
 }
 
-/// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a task with no splits.
+/// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a task
+/// with no splits.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum RuntimeFilter {
     Whole(Bytes),
@@ -96,7 +97,9 @@ pub(crate) struct Yield(Bytes);
 
 impl Yield {
     pub fn of(batches: &[RecordBatch]) -> Result<Self> {
-        let Some(first) = batches.first() else { return Ok(Self(Bytes::new())) };
+        let Some(first) = batches.first() else {
+            return Ok(Self(Bytes::new()));
+        };
         let mut writer = StreamWriter::try_new(Vec::new(), first.schema_ref())?;
         batches.iter().try_for_each(|batch| writer.write(batch))?;
         Ok(Self(writer.into_inner()?.into()))
@@ -104,7 +107,8 @@ impl Yield {
 
     pub fn batches(&self) -> Result<Vec<RecordBatch>> {
         // Unlike Arrow's reader, its decoder does not allocate whatever length the bytes claim.
-        let (mut decoder, mut rest, mut batches) = (StreamDecoder::new(), Buffer::from(&self.0[..]), Vec::new());
+        let (mut decoder, mut rest, mut batches) =
+            (StreamDecoder::new(), Buffer::from(&self.0[..]), Vec::new());
         while !rest.is_empty() {
             batches.extend(decoder.decode(&mut rest)?);
         }
@@ -115,6 +119,10 @@ impl Yield {
 
 impl TaskReply {
     pub fn refusing(refusal: Refusal) -> Self {
-        Self { outcome: Err(refusal), requests: 0, bytes_read: 0 }
+        Self {
+            outcome: Err(refusal),
+            requests: 0,
+            bytes_read: 0,
+        }
     }
 }

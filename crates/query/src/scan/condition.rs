@@ -1,6 +1,7 @@
 //! What a filter implies about the rows that pass it, in terms that summaries can refute.
 //!
-//! Invariant: every row for which the filter is true meets the condition. The reverse need not hold.
+//! Invariant: every row for which the filter is true meets the condition. The reverse need not
+//! hold.
 
 use std::{collections::HashMap, ops::RangeInclusive};
 
@@ -41,30 +42,50 @@ impl Condition {
         let of = |filter| Self::of(signal, filter);
         let not_null = |expr| column_of(signal, expr).map_or(Self::UNKNOWN, Self::not_null);
         match filter {
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => Self::All(vec![of(left), of(right)]),
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => Self::Any(vec![of(left), of(right)]),
+            Expr::BinaryExpr(BinaryExpr {
+                left,
+                op: Operator::And,
+                right,
+            }) => Self::All(vec![of(left), of(right)]),
+            Expr::BinaryExpr(BinaryExpr {
+                left,
+                op: Operator::Or,
+                right,
+            }) => Self::Any(vec![of(left), of(right)]),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 let swapped = || compared(signal, right, op.swap()?, left);
-                compared(signal, left, *op, right).or_else(swapped).unwrap_or(Self::UNKNOWN)
+                compared(signal, left, *op, right)
+                    .or_else(swapped)
+                    .unwrap_or(Self::UNKNOWN)
             }
             Expr::InList(list) if !list.negated => {
-                let equals = |item| compared(signal, &list.expr, Operator::Eq, item).unwrap_or(Self::UNKNOWN);
+                let equals = |item| {
+                    compared(signal, &list.expr, Operator::Eq, item).unwrap_or(Self::UNKNOWN)
+                };
                 Self::Any(list.list.iter().map(equals).collect())
             }
             Expr::IsNotNull(expr) => not_null(expr),
             // `sql::guard` has made calls of these operators.
-            Expr::ScalarFunction(call) if matches!(call.name(), "LIKE" | "ILIKE" | "NOT LIKE" | "NOT ILIKE") => {
+            Expr::ScalarFunction(call)
+                if matches!(call.name(), "LIKE" | "ILIKE" | "NOT LIKE" | "NOT ILIKE") =>
+            {
                 match column_of(signal, &call.args[0]).zip(text_of(&call.args[1])) {
                     // Unicode's case folding is not ours, and an escape could hide a wildcard.
                     Some((column, pattern)) if call.name() == "LIKE" && !pattern.contains('\\') => {
-                        Self::All(whole_tokens(pattern).map(|needle| Self::holds(column.clone(), needle)).collect())
+                        Self::All(
+                            whole_tokens(pattern)
+                                .map(|needle| Self::holds(column.clone(), needle))
+                                .collect(),
+                        )
                     }
                     _ => not_null(&call.args[0]),
                 }
             }
             Expr::ScalarFunction(call) if call.name() == "has_token" => {
                 let arguments = column_of(signal, &call.args[0]).zip(text_of(&call.args[1]));
-                arguments.map_or(Self::UNKNOWN, |(column, needle)| Self::holds(column, needle))
+                arguments.map_or(Self::UNKNOWN, |(column, needle)| {
+                    Self::holds(column, needle)
+                })
             }
             _ => Self::UNKNOWN,
         }
@@ -78,9 +99,10 @@ impl Condition {
         match &column {
             Column::Whole(_) => Self::UNKNOWN,
             Column::Fixed(_) => Self::Is(Fact::NotNull(column)),
-            Column::Attribute(attribute_map, name) => {
-                Self::All(vec![Self::key(Key::of_name(*attribute_map, name)), Self::Is(Fact::NotNull(column))])
-            }
+            Column::Attribute(attribute_map, name) => Self::All(vec![
+                Self::key(Key::of_name(*attribute_map, name)),
+                Self::Is(Fact::NotNull(column)),
+            ]),
         }
     }
 
@@ -90,7 +112,10 @@ impl Condition {
         if column == Column::Fixed(Fixed::Body) {
             Key::for_each_word(needle, |word| parts.push(Self::key(word)));
         }
-        if matches!(column, Column::Fixed(Fixed::Body) | Column::Attribute(AttributeMap::Attributes, _)) {
+        if matches!(
+            column,
+            Column::Fixed(Fixed::Body) | Column::Attribute(AttributeMap::Attributes, _)
+        ) {
             parts.extend(Key::of_needle(needle).map(Self::key));
         }
         parts.push(Self::not_null(column));
@@ -100,11 +125,18 @@ impl Condition {
     fn equals(column: Column, value: &str) -> Self {
         match column {
             Column::Fixed(Fixed::Service) => Self::Is(Fact::Service(value.to_owned())),
-            Column::Fixed(Fixed::TraceId) => {
-                Self::Any(TraceId::from_hex(value).map(Key::of_trace).map(Self::key).into_iter().collect())
-            }
+            Column::Fixed(Fixed::TraceId) => Self::Any(
+                TraceId::from_hex(value)
+                    .map(Key::of_trace)
+                    .map(Self::key)
+                    .into_iter()
+                    .collect(),
+            ),
             Column::Fixed(Fixed::Host) | Column::Attribute(AttributeMap::Resource, _) => {
-                Self::All(vec![Self::key(Key::of_resource_value(value)), Self::Is(Fact::NotNull(column))])
+                Self::All(vec![
+                    Self::key(Key::of_resource_value(value)),
+                    Self::Is(Fact::NotNull(column)),
+                ])
             }
             _ => Self::holds(column, value),
         }
@@ -126,9 +158,10 @@ impl Condition {
     /// Where it can be met, given where some keys are.
     pub fn postings(&self, of_keys: &HashMap<Key, Postings>) -> Postings {
         match self {
-            Self::All(parts) => {
-                parts.iter().map(|part| part.postings(of_keys)).fold(Postings::Anywhere, Postings::intersection)
-            }
+            Self::All(parts) => parts
+                .iter()
+                .map(|part| part.postings(of_keys))
+                .fold(Postings::Anywhere, Postings::intersection),
             Self::Any(parts) => Postings::union(parts.iter().map(|part| part.postings(of_keys))),
             Self::Is(Fact::Service(service)) => Postings::of([(service.clone(), TimeRange::ALL)]),
             Self::Is(Fact::Key(key)) => of_keys.get(key).cloned().unwrap_or(Postings::Anywhere),
@@ -148,8 +181,14 @@ impl Condition {
     /// A range that holds the time of every row that meets the condition.
     pub fn times(&self) -> TimeRange {
         match self {
-            Self::All(parts) => parts.iter().map(Self::times).fold(TimeRange::ALL, TimeRange::intersection),
-            Self::Any(parts) => parts.iter().map(Self::times).fold(TimeRange::EMPTY, TimeRange::hull),
+            Self::All(parts) => parts
+                .iter()
+                .map(Self::times)
+                .fold(TimeRange::ALL, TimeRange::intersection),
+            Self::Any(parts) => parts
+                .iter()
+                .map(Self::times)
+                .fold(TimeRange::EMPTY, TimeRange::hull),
             Self::Is(Fact::Time(range)) => *range,
             Self::Is(_) => TimeRange::ALL,
         }
@@ -158,9 +197,13 @@ impl Condition {
 
 /// The times that pass `filter`, if it is nothing but a bound on `time`.
 pub(super) fn exact_times(signal: Signal, filter: &Expr) -> Option<TimeRange> {
-    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter else { return None };
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter else {
+        return None;
+    };
     let bound = |column: &Expr, op, literal: &Expr| {
-        let ScalarValue::TimestampNanosecond(Some(time), _) = literal.as_literal()? else { return None };
+        let ScalarValue::TimestampNanosecond(Some(time), _) = literal.as_literal()? else {
+            return None;
+        };
         is_time(signal, column).then(|| times(op, *time, 0))?
     };
     bound(left, *op, right).or_else(|| bound(right, op.swap()?, left))
@@ -169,32 +212,64 @@ pub(super) fn exact_times(signal: Signal, filter: &Expr) -> Option<TimeRange> {
 /// The traces whose rows pass `filter`, if it is nothing but a list of them.
 pub(super) fn exact_traces(signal: Signal, filter: &Expr) -> Option<Vec<TraceId>> {
     let (column, items) = match filter {
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Operator::Or,
+            right,
+        }) => {
             return Some([exact_traces(signal, left)?, exact_traces(signal, right)?].concat());
         }
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => (left, std::slice::from_ref(&**right)),
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Operator::Eq,
+            right,
+        }) => (left, std::slice::from_ref(&**right)),
         Expr::InList(list) if !list.negated => (&list.expr, &list.list[..]),
         _ => return None,
     };
     column_of(signal, column).filter(|column| *column == Column::Fixed(Fixed::TraceId))?;
     // Ids are shown in lower case, so no row equals one in upper case.
-    let id = |text: &str| TraceId::from_hex(text).filter(|_| !text.bytes().any(|byte| byte.is_ascii_uppercase()));
-    Some(items.iter().map(text_of).collect::<Option<Vec<_>>>()?.into_iter().filter_map(id).collect())
+    let id = |text: &str| {
+        TraceId::from_hex(text).filter(|_| !text.bytes().any(|byte| byte.is_ascii_uppercase()))
+    };
+    Some(
+        items
+            .iter()
+            .map(text_of)
+            .collect::<Option<Vec<_>>>()?
+            .into_iter()
+            .filter_map(id)
+            .collect(),
+    )
 }
 
-/// The parts of a `LIKE` pattern that any match holds as whole tokens: not those that touch a wildcard.
+/// The parts of a `LIKE` pattern that any match holds as whole tokens: not those that touch a
+/// wildcard.
 fn whole_tokens(pattern: &str) -> impl Iterator<Item = &str> {
     let is_in_token = |c: char| !c.is_ascii() || is_token_byte(c as u8);
     let last = pattern.split(['%', '_']).count() - 1;
-    pattern.split(['%', '_']).enumerate().map(move |(position, literal)| {
-        let literal = if position > 0 { literal.trim_start_matches(is_in_token) } else { literal };
-        if position < last { literal.trim_end_matches(is_in_token) } else { literal }
-    })
+    pattern
+        .split(['%', '_'])
+        .enumerate()
+        .map(move |(position, literal)| {
+            let literal = if position > 0 {
+                literal.trim_start_matches(is_in_token)
+            } else {
+                literal
+            };
+            if position < last {
+                literal.trim_end_matches(is_in_token)
+            } else {
+                literal
+            }
+        })
 }
 
 fn compared(signal: Signal, expr: &Expr, op: Operator, literal: &Expr) -> Option<Condition> {
     if let Some(slack) = rounding_of_time(signal, expr) {
-        return times(op, nanos_of(literal.as_literal()?)?, slack).map(Fact::Time).map(Condition::Is);
+        return times(op, nanos_of(literal.as_literal()?)?, slack)
+            .map(Fact::Time)
+            .map(Condition::Is);
     }
     match (column_of(signal, expr)?, literal.as_literal()?) {
         (Column::Fixed(Fixed::Duration), ScalarValue::Int64(Some(bound))) => {
@@ -209,7 +284,8 @@ fn is_time(signal: Signal, expr: &Expr) -> bool {
     column_of(signal, expr) == Some(Column::Fixed(Fixed::Time))
 }
 
-/// How far `expr` can be from `time`, if it is that column, or a cast of it such as DataFusion adds.
+/// How far `expr` can be from `time`, if it is that column, or a cast of it such as DataFusion
+/// adds.
 fn rounding_of_time(signal: Signal, expr: &Expr) -> Option<Nanos> {
     match expr {
         Expr::Cast(cast) if is_time(signal, &cast.expr) => match cast.field.data_type() {
@@ -234,11 +310,20 @@ fn nanos_of(literal: &ScalarValue) -> Option<Nanos> {
 fn times(op: Operator, bound: Nanos, slack: Nanos) -> Option<TimeRange> {
     let (low, high) = (bound.saturating_sub(slack), bound.saturating_add(slack));
     match op {
-        Operator::Eq => Some(TimeRange { min: low, max: high }),
+        Operator::Eq => Some(TimeRange {
+            min: low,
+            max: high,
+        }),
         Operator::GtEq => Some(TimeRange::since(low)),
         Operator::LtEq => Some(TimeRange::until(high)),
-        Operator::Gt => Some(low.checked_add(1).map_or(TimeRange::EMPTY, TimeRange::since)),
-        Operator::Lt => Some(high.checked_sub(1).map_or(TimeRange::EMPTY, TimeRange::until)),
+        Operator::Gt => Some(
+            low.checked_add(1)
+                .map_or(TimeRange::EMPTY, TimeRange::since),
+        ),
+        Operator::Lt => Some(
+            high.checked_sub(1)
+                .map_or(TimeRange::EMPTY, TimeRange::until),
+        ),
         _ => None,
     }
 }

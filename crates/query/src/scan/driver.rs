@@ -1,4 +1,5 @@
-//! Keeps a scan's reads in flight: opens files, cuts their row groups into morsels, and starts as many as memory allows.
+//! Keeps a scan's reads in flight: opens files, cuts their row groups into morsels, and starts as
+//! many as memory allows.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -27,10 +28,12 @@ use crate::{error::Result, producer::produce};
 
 /// Files being opened at once by one scan.
 const OPENS_MAX: usize = 256;
-/// What one scan may have fetched and not yet decoded. At 90 MB/s a request, this feeds more cores than a node has.
+/// What one scan may have fetched and not yet decoded. At 90 MB/s a request, this feeds more cores
+/// than a node has.
 const FETCHED_BYTES_MAX: usize = 128 << 20;
 const MORSELS_MAX: usize = 2048;
-/// Their bytes are mostly here already, so more would only take memory from scans that wait for the bucket.
+/// Their bytes are mostly here already, so more would only take memory from scans that wait for the
+/// bucket.
 const FILE_BATCHES_MAX: usize = 24;
 const MORSEL_BYTES_MAX: usize = 4 << 20;
 /// Below this, a second round trip costs more than the bytes that it could save.
@@ -70,27 +73,41 @@ async fn all_at_once<O: Output>(pruner: &Arc<Pruner>, morsels: &mut Morsels<O>) 
     // Batches of small files stay on this node, which may have been told to keep nothing to itself.
     let peers = &pruner.scan.query.resources.peers;
     let shares_everything = peers.above_bytes == 0 && peers.addresses().is_some();
-    let file_batches = if shares_everything { Vec::new() } else { FileBatch::gather(&mut files) };
+    let file_batches = if shares_everything {
+        Vec::new()
+    } else {
+        FileBatch::gather(&mut files)
+    };
     let file_batches = stream::iter(file_batches).map(Either::Right);
     let mut work = stream::select(open_all(pruner, files).map(Either::Left), file_batches);
     let postings = Arc::new(Semaphore::new(FILE_BATCHES_MAX));
     while let Some(next) = work.next().await {
         match next {
             Either::Left(candidates) => morsels.start(candidates?).await?,
-            Either::Right(file_batch) => morsels.start_file_batch(file_batch, pruner, &postings).await?,
+            Either::Right(file_batch) => {
+                morsels
+                    .start_file_batch(file_batch, pruner, &postings)
+                    .await?
+            }
         }
     }
     morsels.finish().await
 }
 
-/// Reads the most promising row groups first, then whatever can still beat the rows found, in ever larger waves.
-async fn in_waves<O: Output>(pruner: &Pruner, top_k: &TopK, morsels: &mut Morsels<O>) -> Result<()> {
+/// Reads the most promising row groups first, then whatever can still beat the rows found, in ever
+/// larger waves.
+async fn in_waves<O: Output>(
+    pruner: &Pruner,
+    top_k: &TopK,
+    morsels: &mut Morsels<O>,
+) -> Result<()> {
     let (filter, top) = (&pruner.scan.filter, top_k.top());
     let bounds = filter.bounds();
     let promise = |times: TimeRange| Reverse(top.promise(times.intersection(bounds)));
     let mut files = pruner.files().await;
     files.sort_by_cached_key(|entry| promise(entry.times.hull()));
-    // An id's row groups are few and each has a hit or two. Otherwise it is a guess how many rows will pass.
+    // An id's row groups are few and each has a hit or two. Otherwise it is a guess how many rows
+    // will pass.
     let (mut groups_min, mut rows_min) = match (filter.names_ids(), filter.tests_more()) {
         (true, _) => (top.rows.clamp(8, 64), 0),
         (false, true) => (8, top.rows * 200),
@@ -116,9 +133,14 @@ async fn in_waves<O: Output>(pruner: &Pruner, top_k: &TopK, morsels: &mut Morsel
         morsels.finish().await?;
 
         let window = top_k.window();
-        let files_out = files.extract_if(.., |entry| !entry.times.overlaps(window.intersection(filter.window)));
-        let groups_out = candidates.extract_if(.., |candidate| !candidate.wanted_times().overlaps(window));
-        let rows_out = files_out.map(|file| file.rows).chain(groups_out.map(|group| group.row_count().into()));
+        let files_out = files.extract_if(.., |entry| {
+            !entry.times.overlaps(window.intersection(filter.window))
+        });
+        let groups_out =
+            candidates.extract_if(.., |candidate| !candidate.wanted_times().overlaps(window));
+        let rows_out = files_out
+            .map(|file| file.rows)
+            .chain(groups_out.map(|group| group.row_count().into()));
         pruner.scan.query.count_as_ruled_out(rows_out.sum());
         for size in [&mut groups_min, &mut rows_min] {
             *size = size.saturating_mul(WAVE_GROWTH);
@@ -128,9 +150,15 @@ async fn in_waves<O: Output>(pruner: &Pruner, top_k: &TopK, morsels: &mut Morsel
     Ok(())
 }
 
-fn open_all(pruner: &Pruner, files: Vec<Arc<Entry>>) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
+fn open_all(
+    pruner: &Pruner,
+    files: Vec<Arc<Entry>>,
+) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
     let open = move |file: Arc<Entry>| async move { pruner.readable_candidates(&file).await };
-    stream::iter(files).map(open).buffer_unordered(OPENS_MAX).boxed()
+    stream::iter(files)
+        .map(open)
+        .buffer_unordered(OPENS_MAX)
+        .boxed()
 }
 
 /// The morsels in flight. Dropping it stops them.
@@ -149,16 +177,29 @@ impl<O: Output> Morsels<O> {
     /// Candidates of one file must come together, in its order.
     async fn start(&mut self, candidates: Vec<Candidate>) -> Result<()> {
         let size = |candidate: &Candidate, output: &[Column]| -> usize {
-            extents(&self.scan, candidate, output).iter().map(|extent| extent.length as usize).sum()
+            extents(&self.scan, candidate, output)
+                .iter()
+                .map(|extent| extent.length as usize)
+                .sum()
         };
-        let sizes: Vec<_> = candidates.iter().map(|candidate| size(candidate, self.output.columns())).collect();
+        let sizes: Vec<_> = candidates
+            .iter()
+            .map(|candidate| size(candidate, self.output.columns()))
+            .collect();
         let all: usize = sizes.iter().sum();
         // Where the index sent us, the filter will leave rows nearly everywhere.
-        let has_cutoff = self.top_k.as_ref().is_some_and(|top_k| top_k.window() != TimeRange::ALL);
+        let has_cutoff = self
+            .top_k
+            .as_ref()
+            .is_some_and(|top_k| top_k.window() != TimeRange::ALL);
         let filters_first = (self.scan.filter.tests_more() || has_cutoff)
             && !self.scan.filter.names_ids()
             && all > FILTER_FIRST_BYTES_MIN
-            && all > 3 * candidates.iter().map(|candidate| size(candidate, &[])).sum::<usize>();
+            && all
+                > 3 * candidates
+                    .iter()
+                    .map(|candidate| size(candidate, &[]))
+                    .sum::<usize>();
 
         let mut candidates = candidates.into_iter().zip(sizes).peekable();
         while let Some((first, mut bytes)) = candidates.next() {
@@ -172,14 +213,24 @@ impl<O: Output> Morsels<O> {
                 morsel.push(next);
                 bytes += size;
             }
-            let morsel =
-                Morsel { scan: self.scan.clone(), top_k: self.top_k.clone(), candidates: morsel, filters_first, bytes };
-            let morsel = if morsel.announce(&*self.output) { self.scatter.offer(morsel).await? } else { Some(morsel) };
+            let morsel = Morsel {
+                scan: self.scan.clone(),
+                top_k: self.top_k.clone(),
+                candidates: morsel,
+                filters_first,
+                bytes,
+            };
+            let morsel = if morsel.announce(&*self.output) {
+                self.scatter.offer(morsel).await?
+            } else {
+                Some(morsel)
+            };
             let Some(morsel) = morsel else { continue };
             let reserved = self.make_room(bytes).await?;
             let (output, results) = (self.output.clone(), self.results.clone());
             let task = async move { morsel.deliver(&*output, &results).await.map(|()| reserved) };
-            self.tasks.spawn_on(task, &self.scan.query.account.runtime());
+            self.tasks
+                .spawn_on(task, &self.scan.query.account.runtime());
         }
         Ok(())
     }
@@ -198,16 +249,22 @@ impl<O: Output> Morsels<O> {
         let (pruner, output, results) = (pruner.clone(), self.output.clone(), self.results.clone());
         let task = async move {
             let _place = place;
-            file_batch.deliver(&pruner, &*output, &results).await.map(|()| reserved)
+            file_batch
+                .deliver(&pruner, &*output, &results)
+                .await
+                .map(|()| reserved)
         };
-        self.tasks.spawn_on(task, &self.scan.query.account.runtime());
+        self.tasks
+            .spawn_on(task, &self.scan.query.account.runtime());
         Ok(())
     }
 
-    /// Waits only for this scan's own morsels, and lets one go ahead regardless, so that scans cannot deadlock each other.
+    /// Waits only for this scan's own morsels, and lets one go ahead regardless, so that scans
+    /// cannot deadlock each other.
     async fn make_room(&mut self, bytes: usize) -> Result<usize> {
         loop {
-            let has_room = self.tasks.len() < MORSELS_MAX && self.memory.size() + bytes <= FETCHED_BYTES_MAX;
+            let has_room =
+                self.tasks.len() < MORSELS_MAX && self.memory.size() + bytes <= FETCHED_BYTES_MAX;
             if has_room && self.memory.try_grow(bytes).is_ok() {
                 return Ok(bytes);
             }
@@ -218,7 +275,9 @@ impl<O: Output> Morsels<O> {
     }
 
     async fn finish_one(&mut self) -> Result<bool> {
-        let Some(outcome) = self.tasks.join_next().await else { return Ok(false) };
+        let Some(outcome) = self.tasks.join_next().await else {
+            return Ok(false);
+        };
         self.memory.shrink(outcome??);
         Ok(true)
     }

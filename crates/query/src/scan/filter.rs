@@ -25,7 +25,8 @@ type Traces = HashSet<TraceId, ahash::RandomState>;
 #[derive(Clone)]
 pub(crate) struct Filter {
     pub signal: Signal,
-    /// The plain bounds on `time`, which are applied without DataFusion, and only to row groups that they cut through.
+    /// The plain bounds on `time`, which are applied without DataFusion, and only to row groups
+    /// that they cut through.
     pub window: TimeRange,
     /// The severities that can pass.
     pub severities: Severities,
@@ -36,7 +37,8 @@ pub(crate) struct Filter {
     service_tests: Vec<Formula>,
     /// Of the severity alone. A footer mostly settles these.
     severity_tests: Vec<Formula>,
-    /// Lists of trace ids, one of which a row must have from each. They are compared as bytes, not as hex.
+    /// Lists of trace ids, one of which a row must have from each. They are compared as bytes, not
+    /// as hex.
     trace_tests: Vec<Traces>,
     /// What a join has use for.
     pub(super) trace_bloom: Option<Arc<TraceBloom>>,
@@ -49,7 +51,8 @@ impl Filter {
     pub fn new(signal: Signal, conjuncts: &[Expr], props: &ExecutionProps) -> Result<Self> {
         let mut window = TimeRange::ALL;
         let (mut exprs, mut trace_tests) = (Vec::new(), Vec::new());
-        let (mut service_tests, mut severity_tests, mut other_tests) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut service_tests, mut severity_tests, mut other_tests) =
+            (Vec::new(), Vec::new(), Vec::new());
         for expr in conjuncts {
             if let Some(times) = exact_times(signal, expr) {
                 window = window.intersection(times);
@@ -63,7 +66,9 @@ impl Filter {
             let test = Formula::new(signal, expr, props)?;
             match test.columns[..] {
                 [Column::Fixed(Fixed::Service)] => service_tests.push(test),
-                [Column::Fixed(column)] if column == Fixed::severity(signal) => severity_tests.push(test),
+                [Column::Fixed(column)] if column == Fixed::severity(signal) => {
+                    severity_tests.push(test)
+                }
                 _ => other_tests.push(test),
             }
         }
@@ -71,11 +76,21 @@ impl Filter {
 
         let verdicts = judge(&severity_tests, Severity::NAMES.into_iter())?;
         let passing = verdicts.map_or(u16::MAX, |verdicts| {
-            verdicts.iter().enumerate().map(|(bit, verdict)| u16::from(verdict == Some(true)) << bit).sum()
+            verdicts
+                .iter()
+                .enumerate()
+                .map(|(bit, verdict)| u16::from(verdict == Some(true)) << bit)
+                .sum()
         });
         let severities = Severities(passing & Severities::of(signal).0);
-        let condition = Condition::All(exprs.iter().map(|expr| Condition::of(signal, expr)).collect());
-        let names_ids = condition.needs_key(|key| matches!(key.class(), KeyClass::Trace | KeyClass::Id));
+        let condition = Condition::All(
+            exprs
+                .iter()
+                .map(|expr| Condition::of(signal, expr))
+                .collect(),
+        );
+        let names_ids =
+            condition.needs_key(|key| matches!(key.class(), KeyClass::Trace | KeyClass::Id));
         Ok(Self {
             signal,
             window,
@@ -92,10 +107,14 @@ impl Filter {
     }
 
     pub(super) fn since(self, time: Nanos) -> Self {
-        Self { window: self.window.intersection(TimeRange::since(time)), ..self }
+        Self {
+            window: self.window.intersection(TimeRange::since(time)),
+            ..self
+        }
     }
 
-    /// Rules out the rows that the index knows to have none of these keys, if they are few enough to look up.
+    /// Rules out the rows that the index knows to have none of these keys, if they are few enough
+    /// to look up.
     pub(super) fn looking_up(&self, keys: impl ExactSizeIterator<Item = Key>) -> Self {
         let mut filter = self.clone();
         if keys.len() <= KEYS_MAX {
@@ -108,7 +127,10 @@ impl Filter {
 
     /// Passes the rows of these traces, and hardly any others.
     pub(super) fn among(self, traces: Arc<TraceBloom>) -> Self {
-        Self { trace_bloom: Some(traces), ..self }
+        Self {
+            trace_bloom: Some(traces),
+            ..self
+        }
     }
 
     /// Holds the time of every row that passes.
@@ -126,8 +148,14 @@ impl Filter {
 
     /// A guess at the share of rows that pass.
     pub(super) fn selectivity(&self) -> f64 {
-        let of_errors = if self.severities.is_within(Severities::ERRORS) { 0.02 } else { 1.0 };
-        of_errors * 0.05f64.powi(self.service_tests.len() as i32) * 0.2f64.powi(self.other_tests.len() as i32)
+        let of_errors = if self.severities.is_within(Severities::ERRORS) {
+            0.02
+        } else {
+            1.0
+        };
+        of_errors
+            * 0.05f64.powi(self.service_tests.len() as i32)
+            * 0.2f64.powi(self.other_tests.len() as i32)
     }
 
     /// Whether only rows with certain traces or other ids can pass.
@@ -143,31 +171,39 @@ impl Filter {
         }
     }
 
-    /// In order. None if the index could rule nothing out, or would only name the services that are named already.
+    /// In order. None if the index could rule nothing out, or would only name the services that are
+    /// named already.
     pub(super) fn keys_to_look_up(&self) -> Vec<Key> {
         let is_wanted = |key: Key| match key.class() {
             KeyClass::Trace | KeyClass::Id => true,
             KeyClass::Trait => !self.names_ids,
             KeyClass::Word => false,
         };
-        let is_useful = self.names_ids || self.services().is_none() && self.condition.needs_key(is_wanted);
+        let is_useful =
+            self.names_ids || self.services().is_none() && self.condition.needs_key(is_wanted);
         let mut keys = self.condition.keys();
         keys.retain(|&key| is_useful && is_wanted(key));
         keys.sort_unstable();
         keys.dedup();
-        if keys.len() > KEYS_MAX { Vec::new() } else { keys }
+        if keys.len() > KEYS_MAX {
+            Vec::new()
+        } else {
+            keys
+        }
     }
 
     pub(super) fn may_match_times(&self, times: &TimeRanges) -> bool {
-        self.condition.may_hold(&|fact| !matches!(fact, Fact::Time(range) if !times.overlaps(*range)))
+        self.condition
+            .may_hold(&|fact| !matches!(fact, Fact::Time(range) if !times.overlaps(*range)))
     }
 
     pub(super) fn may_match_group(&self, footer: &Footer, index: usize) -> bool {
         let group = &footer.groups()[index];
         self.condition.may_hold(&|fact| match fact {
             Fact::Time(range) => group.times.overlaps(*range),
-            Fact::Duration(range) => (group.durations.as_ref())
-                .is_some_and(|durations| durations.start() <= range.end() && range.start() <= durations.end()),
+            Fact::Duration(range) => (group.durations.as_ref()).is_some_and(|durations| {
+                durations.start() <= range.end() && range.start() <= durations.end()
+            }),
             Fact::NotNull(column) => footer.may_have(index, column),
             Fact::Service(_) | Fact::Key(_) => true,
         })
@@ -177,8 +213,12 @@ impl Filter {
         !self.condition.needs_key(|key| !may_have(key))
     }
 
-    /// For each service, whether its rows may pass. `None` if that does not depend on the service alone.
-    pub(super) fn judge_services<'a>(&self, services: impl Iterator<Item = &'a str>) -> Result<Option<BooleanArray>> {
+    /// For each service, whether its rows may pass. `None` if that does not depend on the service
+    /// alone.
+    pub(super) fn judge_services<'a>(
+        &self,
+        services: impl Iterator<Item = &'a str>,
+    ) -> Result<Option<BooleanArray>> {
         judge(&self.service_tests, services.map(Some))
     }
 
@@ -193,8 +233,12 @@ impl Filter {
 
     /// Those that `test_more` reads.
     pub(super) fn columns(&self) -> impl Iterator<Item = &Column> {
-        let traces = self.tests_traces().then_some(&Column::Fixed(Fixed::TraceId));
-        traces.into_iter().chain(self.other_tests.iter().flat_map(|test| &test.columns))
+        let traces = self
+            .tests_traces()
+            .then_some(&Column::Fixed(Fixed::TraceId));
+        traces
+            .into_iter()
+            .chain(self.other_tests.iter().flat_map(|test| &test.columns))
     }
 
     pub(super) fn test_severities(&self, rows: &mut Selected) -> Result<()> {
@@ -206,18 +250,30 @@ impl Filter {
             let ids = rows.column(&Column::Fixed(Fixed::TraceId))?;
             let passes = |id| {
                 self.trace_tests.iter().all(|wanted| wanted.contains(&id))
-                    && self.trace_bloom.as_ref().is_none_or(|wanted| wanted.may_contain(id))
+                    && self
+                        .trace_bloom
+                        .as_ref()
+                        .is_none_or(|wanted| wanted.may_contain(id))
             };
             let is_wanted = |id: &[u8]| TraceId::from_bytes(id).is_some_and(passes);
-            rows.keep(&BooleanArray::from_unary(ids.as_fixed_size_binary(), is_wanted))?;
+            rows.keep(&BooleanArray::from_unary(
+                ids.as_fixed_size_binary(),
+                is_wanted,
+            ))?;
         }
         apply(&self.other_tests, rows)
     }
 
     /// Whether `test_all` reads this column.
     pub fn reads(&self, column: &Column) -> bool {
-        let tests = self.service_tests.iter().chain(&self.severity_tests).chain(&self.other_tests);
-        tests.flat_map(|test| &test.columns).any(|read| read == column)
+        let tests = self
+            .service_tests
+            .iter()
+            .chain(&self.severity_tests)
+            .chain(&self.other_tests);
+        tests
+            .flat_map(|test| &test.columns)
+            .any(|read| read == column)
     }
 
     /// All but the window, for rows that no footer has judged. It must name no traces.
@@ -239,11 +295,31 @@ fn apply(tests: &[Formula], rows: &mut impl Columns) -> Result<()> {
 }
 
 /// Whether each value passes all of some tests of one column. `None` if there are no tests.
-fn judge<'a>(tests: &[Formula], values: impl Iterator<Item = Option<&'a str>>) -> Result<Option<BooleanArray>> {
-    let Some((first, others)) = tests.split_first() else { return Ok(None) };
-    let values: [ArrayRef; 1] = [Arc::new(values.collect::<Vec<_>>().into_iter().collect::<StringArray>())];
-    let verdicts = |test: &Formula| Ok(test.evaluate_on(&values, values[0].len())?.as_boolean().clone()) as Result<_>;
-    others.iter().try_fold(verdicts(first)?, |all, test| Ok(and(&all, &verdicts(test)?)?)).map(Some)
+fn judge<'a>(
+    tests: &[Formula],
+    values: impl Iterator<Item = Option<&'a str>>,
+) -> Result<Option<BooleanArray>> {
+    let Some((first, others)) = tests.split_first() else {
+        return Ok(None);
+    };
+    let values: [ArrayRef; 1] = [Arc::new(
+        values
+            .collect::<Vec<_>>()
+            .into_iter()
+            .collect::<StringArray>(),
+    )];
+    let verdicts = |test: &Formula| {
+        Ok(test
+            .evaluate_on(&values, values[0].len())?
+            .as_boolean()
+            .clone()) as Result<_>
+    };
+    others
+        .iter()
+        .try_fold(verdicts(first)?, |all, test| {
+            Ok(and(&all, &verdicts(test)?)?)
+        })
+        .map(Some)
 }
 
 /// Ranks columns by the work of decoding them.
@@ -259,10 +335,17 @@ fn cost(column: &Column) -> u8 {
 impl fmt::Display for Filter {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let time = chrono::DateTime::from_timestamp_nanos;
-        write!(formatter, "{} from {:?}", self.signal.name(), time(self.window.min))?;
+        write!(
+            formatter,
+            "{} from {:?}",
+            self.signal.name(),
+            time(self.window.min)
+        )?;
         if self.window.max != Nanos::MAX {
             write!(formatter, " to {:?}", time(self.window.max))?;
         }
-        self.exprs.iter().try_for_each(|expr| write!(formatter, ", {expr}"))
+        self.exprs
+            .iter()
+            .try_for_each(|expr| write!(formatter, ", {expr}"))
     }
 }

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array},
+    array::{
+        Array, ArrayRef, AsArray, BooleanArray, Int32Array, RecordBatch, RecordBatchOptions,
+        new_null_array,
+    },
     compute::{concat, is_not_null, take},
     datatypes::{Fields, Int32Type, Schema, SchemaRef},
 };
@@ -45,25 +48,44 @@ pub(crate) struct Formula {
 }
 
 impl Formula {
-    /// `attributes['key']` becomes a column of its own, so the rest of the attribute map is not read.
+    /// `attributes['key']` becomes a column of its own, so the rest of the attribute map is not
+    /// read.
     pub fn new(signal: Signal, expr: &Expr, props: &ExecutionProps) -> Result<Self> {
         let mut columns = Vec::new();
         let flat = expr.clone().transform_down(|node| {
-            let Some(column) = column_of(signal, &node) else { return Ok(Transformed::no(node)) };
+            let Some(column) = column_of(signal, &node) else {
+                return Ok(Transformed::no(node));
+            };
             let name = common::Column::new_unqualified(field(&column).name());
             if !columns.contains(&column) {
                 columns.push(column);
             }
-            Ok(Transformed::new(Expr::Column(name), true, TreeNodeRecursion::Jump))
+            Ok(Transformed::new(
+                Expr::Column(name),
+                true,
+                TreeNodeRecursion::Jump,
+            ))
         })?;
         let schema = Arc::new(Schema::new(columns.iter().map(field).collect::<Fields>()));
-        let physical =
-            create_physical_expr(&flat.data, &DFSchema::try_from(schema.clone())?, props, &Default::default())?;
-        Ok(Self { columns, schema, physical })
+        let physical = create_physical_expr(
+            &flat.data,
+            &DFSchema::try_from(schema.clone())?,
+            props,
+            &Default::default(),
+        )?;
+        Ok(Self {
+            columns,
+            schema,
+            physical,
+        })
     }
 
     pub fn evaluate(&self, rows: &mut impl Columns) -> Result<ArrayRef> {
-        let stored = self.columns.iter().map(|column| rows.column(column)).collect::<Result<Vec<_>>>()?;
+        let stored = self
+            .columns
+            .iter()
+            .map(|column| rows.column(column))
+            .collect::<Result<Vec<_>>>()?;
         if let ([only], Some(_)) = (
             &stored[..],
             self.physical
@@ -82,17 +104,25 @@ impl Formula {
 
     /// One array for each of `self.columns`.
     pub fn evaluate_on(&self, stored: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        let arrays =
-            stored.iter().zip(self.schema.fields()).map(|(array, field)| to_sql_type(array, field.data_type()));
+        let arrays = stored
+            .iter()
+            .zip(self.schema.fields())
+            .map(|(array, field)| to_sql_type(array, field.data_type()));
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        let batch =
-            RecordBatch::try_new_with_options(self.schema.clone(), arrays.collect::<Result<_, _>>()?, &options)?;
+        let batch = RecordBatch::try_new_with_options(
+            self.schema.clone(),
+            arrays.collect::<Result<_, _>>()?,
+            &options,
+        )?;
         Ok(self.physical.evaluate(&batch)?.into_array(rows)?)
     }
 
-    /// Evaluates once for each distinct value. Gives up on an error, since the value at fault may be in no selected row.
+    /// Evaluates once for each distinct value. Gives up on an error, since the value at fault may
+    /// be in no selected row.
     fn evaluate_by_dictionary(&self, stored: &ArrayRef) -> Option<ArrayRef> {
-        let dictionary = stored.as_dictionary_opt::<Int32Type>().filter(|all| all.values().len() < all.len())?;
+        let dictionary = stored
+            .as_dictionary_opt::<Int32Type>()
+            .filter(|all| all.values().len() < all.len())?;
         let (mut keys, mut values) = (dictionary.keys().clone(), dictionary.values().clone());
         if keys.null_count() > 0 {
             // NULL is a value like any other to `coalesce` or `IS NULL`.
@@ -100,6 +130,13 @@ impl Formula {
             keys = Int32Array::from_iter_values(keys.iter().map(|key| key.unwrap_or(null)));
             values = concat(&[&values, &new_null_array(values.data_type(), 1)]).ok()?;
         }
-        take(&self.evaluate_on(std::slice::from_ref(&values), values.len()).ok()?, &keys, None).ok()
+        take(
+            &self
+                .evaluate_on(std::slice::from_ref(&values), values.len())
+                .ok()?,
+            &keys,
+            None,
+        )
+        .ok()
     }
 }

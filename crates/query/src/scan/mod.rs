@@ -1,13 +1,16 @@
 //! Reads the rows of one signal that pass a filter.
 //!
-//! 1. The id index says in which services and seconds the filter's ids occur (`look_up`, `postings`).
-//! 2. Files are ruled out by their catalog entries, and rows by their files' footers and bloom filters (`pruner`).
-//! 3. What is left is fetched in morsels of neighbouring row groups, many at once (`driver`). If that is much, the other
-//!    query nodes take their share (`scatter`, `splits`). Tiny files are read many to a morsel (`small_files`).
+//! 1. The id index says in which services and seconds the filter's ids occur (`look_up`,
+//!    `postings`).
+//! 2. Files are ruled out by their catalog entries, and rows by their files' footers and bloom
+//!    filters (`pruner`).
+//! 3. What is left is fetched in morsels of neighbouring row groups, many at once (`driver`). If
+//!    that is much, the other query nodes take their share (`scatter`, `splits`). Tiny files are
+//!    read many to a morsel (`small_files`).
 //! 4. Each row group is filtered column by column before anything wide is decoded (`morsel`).
 //!
-//! Invariant: pruning only skips what cannot match, and a row group that cannot be read fails the scan or marks the
-//! answer partial. Tested by `pruned_answers_equal_full_scans`.
+//! Invariant: pruning only skips what cannot match, and a row group that cannot be read fails the
+//! scan or marks the answer partial. Tested by `pruned_answers_equal_full_scans`.
 
 mod condition;
 mod driver;

@@ -1,4 +1,5 @@
-//! A morsel of neighbouring row groups of one file, or those of a file batch: fetched together, then filtered one by one.
+//! A morsel of neighbouring row groups of one file, or those of a file batch: fetched together,
+//! then filtered one by one.
 
 use std::{hash::Hash, sync::Arc};
 
@@ -11,7 +12,8 @@ use tokio::sync::mpsc;
 use super::{Columns, Scan, Selected, pruner::Candidate, top_k::TopK};
 use crate::{error::Result, footer_cache::read_data};
 
-/// A morsel stays within an aligned block of this many row groups, so that different queries make the same morsels.
+/// A morsel stays within an aligned block of this many row groups, so that different queries make
+/// the same morsels.
 pub(super) const MORSEL_GROUPS_MAX: usize = 16;
 
 /// What a scan makes of the rows that it selects.
@@ -21,7 +23,11 @@ pub(crate) trait Output: Send + Sync + 'static {
     fn columns(&self) -> &[Column];
 
     /// Sends what becomes of a morsel's rows. A closed queue means that nobody wants them.
-    fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<Self::Item>) -> impl Future<Output = Result<()>> + Send;
+    fn deliver(
+        &self,
+        morsel: Morsel,
+        results: &mpsc::Sender<Self::Item>,
+    ) -> impl Future<Output = Result<()>> + Send;
 
     /// Whether it knows already what the morsel yields.
     fn has_cached(&self, _: &Morsel) -> bool {
@@ -43,8 +49,8 @@ pub(crate) struct Morsel {
     pub(super) scan: Scan,
     pub(super) top_k: Option<Arc<TopK>>,
     pub(super) candidates: Vec<Candidate>,
-    /// Whether to fetch the output's columns only after the filter has left some rows, at the price of a round trip.
-    /// Never for a file batch.
+    /// Whether to fetch the output's columns only after the filter has left some rows, at the price
+    /// of a round trip. Never for a file batch.
     pub(super) filters_first: bool,
     /// The most that it fetches.
     pub(super) bytes: usize,
@@ -60,8 +66,17 @@ pub(crate) struct Fetched {
 /// What must be fetched of a candidate to filter it, and to read `output` as well.
 pub(super) fn extents(scan: &Scan, candidate: &Candidate, output: &[Column]) -> Vec<Extent> {
     let time = (scan.top.is_some() || candidate.is_cut()).then_some(&Column::Fixed(Fixed::Time));
-    let severity = candidate.has_other_severities.then(|| Column::Fixed(Fixed::severity(scan.filter.signal)));
-    candidate.footer.extents(candidate.group, scan.filter.columns().chain(time).chain(&severity).chain(output))
+    let severity = candidate
+        .has_other_severities
+        .then(|| Column::Fixed(Fixed::severity(scan.filter.signal)));
+    candidate.footer.extents(
+        candidate.group,
+        scan.filter
+            .columns()
+            .chain(time)
+            .chain(&severity)
+            .chain(output),
+    )
 }
 
 impl Morsel {
@@ -74,26 +89,43 @@ impl Morsel {
     }
 
     pub(super) fn row_count(&self) -> u64 {
-        self.candidates.iter().map(|candidate| u64::from(candidate.row_count())).sum()
+        self.candidates
+            .iter()
+            .map(|candidate| u64::from(candidate.row_count()))
+            .sum()
     }
 
-    /// Counts it towards its query's rank, before its task is placed. Returns false if it is no work.
+    /// Counts it towards its query's rank, before its task is placed. Returns false if it is no
+    /// work.
     pub(super) fn announce(&self, output: &impl Output) -> bool {
         let is_work = !output.has_cached(self);
-        self.scan.query.account.expect_rows(if is_work { self.row_count() } else { 0 });
+        self.scan
+            .query
+            .account
+            .expect_rows(if is_work { self.row_count() } else { 0 });
         is_work
     }
 
     /// Reads it on this node.
-    pub(super) async fn deliver<O: Output>(self, output: &O, results: &mpsc::Sender<O::Item>) -> Result<()> {
+    pub(super) async fn deliver<O: Output>(
+        self,
+        output: &O,
+        results: &mpsc::Sender<O::Item>,
+    ) -> Result<()> {
         let (query, rows) = (self.scan.query.clone(), self.row_count());
         let delivered = output.deliver(self, results).await;
-        delivered.map(|()| query.count_as_searched(rows)).or_else(|error| query.tolerate(error))
+        delivered
+            .map(|()| query.count_as_searched(rows))
+            .or_else(|error| query.tolerate(error))
     }
 
-    /// Stands for exactly this morsel's rows, unless time bounds cut through them, as no other query's would do alike.
+    /// Stands for exactly this morsel's rows, unless time bounds cut through them, as no other
+    /// query's would do alike.
     pub fn identity(&self) -> Option<impl Hash> {
-        let rows = self.candidates.iter().map(|candidate| (&candidate.file.object, candidate.group, &candidate.rows));
+        let rows = self
+            .candidates
+            .iter()
+            .map(|candidate| (&candidate.file.object, candidate.group, &candidate.rows));
         (!self.candidates.iter().any(Candidate::is_cut)).then(|| rows.collect::<Vec<_>>())
     }
 
@@ -118,18 +150,30 @@ impl Morsel {
     }
 
     pub async fn fetch(self, columns: &[Column]) -> Result<Fetched> {
-        self.files().for_each(|file| self.scan.query.count_as_read(&file[0].file.object));
+        self.files()
+            .for_each(|file| self.scan.query.count_as_read(&file[0].file.object));
         self.scan.steps.row_groups_read.add(self.candidates.len());
         let (mut groups, mut wanted) = (Vec::new(), Vec::new());
         for (place, candidate) in self.candidates.iter().enumerate() {
-            let reader = GroupReader::of_rows(candidate.footer.clone(), candidate.group, &candidate.rows);
+            let reader =
+                GroupReader::of_rows(candidate.footer.clone(), candidate.group, &candidate.rows);
             groups.push((Selected::new(reader), Some(place)));
-            wanted.push(extents(&self.scan, candidate, if self.filters_first { &[] } else { columns }));
+            wanted.push(extents(
+                &self.scan,
+                candidate,
+                if self.filters_first { &[] } else { columns },
+            ));
         }
         let (mut unsupplied, mut wanted) = (&mut groups[..], wanted.into_iter());
         let supply = |file: &[Candidate]| {
-            let groups = unsupplied.split_off_mut(..file.len()).expect("there is one for each candidate");
-            self.supply(file[0].file.clone(), groups, wanted.by_ref().take(file.len()).collect())
+            let groups = unsupplied
+                .split_off_mut(..file.len())
+                .expect("there is one for each candidate");
+            self.supply(
+                file[0].file.clone(),
+                groups,
+                wanted.by_ref().take(file.len()).collect(),
+            )
         };
         try_join_all(self.files().map(supply).collect::<Vec<_>>()).await?;
         // The best rows first, so that they rule out the others.
@@ -137,7 +181,10 @@ impl Morsel {
             groups.reverse();
         }
 
-        let mut fetched = Fetched { morsel: self, groups };
+        let mut fetched = Fetched {
+            morsel: self,
+            groups,
+        };
         if fetched.morsel.filters_first {
             let mut left = Vec::new();
             while !fetched.groups.is_empty() {
@@ -147,8 +194,14 @@ impl Morsel {
                     left.push((rows, None));
                 }
             }
-            let wanted = left.iter_mut().map(|(rows, _)| rows.reader().missing(columns)).collect();
-            fetched.morsel.supply(fetched.morsel.candidates[0].file.clone(), &mut left, wanted).await?;
+            let wanted = left
+                .iter_mut()
+                .map(|(rows, _)| rows.reader().missing(columns))
+                .collect();
+            fetched
+                .morsel
+                .supply(fetched.morsel.candidates[0].file.clone(), &mut left, wanted)
+                .await?;
             fetched.groups = left;
         }
         Ok(fetched)
@@ -156,7 +209,8 @@ impl Morsel {
 
     /// The candidates of each file.
     fn files(&self) -> impl Iterator<Item = &[Candidate]> {
-        self.candidates.chunk_by(|a, b| Arc::ptr_eq(&a.footer, &b.footer))
+        self.candidates
+            .chunk_by(|a, b| Arc::ptr_eq(&a.footer, &b.footer))
     }
 
     /// One read for all the groups of a file, so that the store can join neighbouring extents.
@@ -170,8 +224,13 @@ impl Morsel {
         if all.is_empty() {
             return Ok(());
         }
-        self.scan.steps.data_bytes_fetched.add(all.iter().map(|extent| extent.length as usize).sum());
-        let mut bytes = read_data(&query.resources.store, &file, &all, &query.reads).await?.into_iter();
+        self.scan
+            .steps
+            .data_bytes_fetched
+            .add(all.iter().map(|extent| extent.length as usize).sum());
+        let mut bytes = read_data(&query.resources.store, &file, &all, &query.reads)
+            .await?
+            .into_iter();
         for ((rows, _), extents) in groups.iter_mut().zip(wanted) {
             rows.reader().supply(extents.into_iter().zip(&mut bytes));
         }
@@ -179,8 +238,15 @@ impl Morsel {
     }
 
     fn select(&self, candidate: &Candidate, rows: &mut Selected) -> Result<()> {
-        let can_lead = self.top_k.as_ref().map_or(TimeRange::ALL, |top_k| top_k.window());
-        let windows: Vec<_> = candidate.windows.iter().map(|window| window.intersection(can_lead)).collect();
+        let can_lead = self
+            .top_k
+            .as_ref()
+            .map_or(TimeRange::ALL, |top_k| top_k.window());
+        let windows: Vec<_> = candidate
+            .windows
+            .iter()
+            .map(|window| window.intersection(can_lead))
+            .collect();
         rows.keep_within(candidate.times, &windows)?;
         if candidate.has_other_severities {
             self.scan.filter.test_severities(rows)?;
@@ -208,9 +274,12 @@ impl Fetched {
 
     /// `None` if the next row group has no selected rows.
     fn take_one(&mut self) -> Result<Option<Selected>> {
-        let Some((mut rows, unfiltered)) = self.groups.pop() else { return Ok(None) };
+        let Some((mut rows, unfiltered)) = self.groups.pop() else {
+            return Ok(None);
+        };
         if let Some(place) = unfiltered {
-            self.morsel.select(&self.morsel.candidates[place], &mut rows)?;
+            self.morsel
+                .select(&self.morsel.candidates[place], &mut rows)?;
         }
         Ok((rows.len() > 0).then_some(rows))
     }

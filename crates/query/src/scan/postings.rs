@@ -14,7 +14,9 @@ pub(super) enum Postings {
 impl Postings {
     pub fn of(postings: impl IntoIterator<Item = (String, TimeRange)>) -> Self {
         let mut services: BTreeMap<String, Vec<TimeRange>> = BTreeMap::new();
-        postings.into_iter().for_each(|(service, times)| services.entry(service).or_default().push(times));
+        postings
+            .into_iter()
+            .for_each(|(service, times)| services.entry(service).or_default().push(times));
         services.values_mut().for_each(join_overlaps);
         Self::Only(services)
     }
@@ -22,7 +24,9 @@ impl Postings {
     pub fn union(all: impl IntoIterator<Item = Self>) -> Self {
         let mut postings = Vec::new();
         for some in all {
-            let Self::Only(services) = some else { return Self::Anywhere };
+            let Self::Only(services) = some else {
+                return Self::Anywhere;
+            };
             for (service, ranges) in services {
                 postings.extend(ranges.into_iter().map(|times| (service.clone(), times)));
             }
@@ -59,14 +63,18 @@ pub(super) fn join_overlaps(ranges: &mut Vec<TimeRange>) {
 
 /// `sorted` is in order and without overlaps. It may hold thousands, for an id that recurs.
 pub(super) fn overlaps(sorted: &[TimeRange], times: TimeRange) -> bool {
-    sorted.get(sorted.partition_point(|range| range.max < times.min)).is_some_and(|range| range.overlaps(times))
+    sorted
+        .get(sorted.partition_point(|range| range.max < times.min))
+        .is_some_and(|range| range.overlaps(times))
 }
 
 /// The times that are in both. `sorted` is in order and without overlaps.
 pub(super) fn common(ranges: &[TimeRange], sorted: &[TimeRange]) -> Vec<TimeRange> {
     let within = |&range: &TimeRange| {
         let from = &sorted[sorted.partition_point(|other| other.max < range.min)..];
-        from.iter().map(move |other| other.intersection(range)).take_while(|both| !both.is_empty())
+        from.iter()
+            .map(move |other| other.intersection(range))
+            .take_while(|both| !both.is_empty())
     };
     ranges.iter().flat_map(within).collect()
 }

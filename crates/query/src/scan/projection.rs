@@ -20,17 +20,36 @@ pub(crate) struct Projection {
 }
 
 impl Projection {
-    pub fn new(signal: Signal, exprs: &[Expr], schema: SchemaRef, props: &ExecutionProps) -> Result<Self> {
-        let formulas = exprs.iter().map(|expr| Formula::new(signal, expr, props)).collect::<Result<Vec<_>>>()?;
-        let columns = formulas.iter().flat_map(|formula| formula.columns.clone()).collect();
-        Ok(Self { schema, formulas, columns })
+    pub fn new(
+        signal: Signal,
+        exprs: &[Expr],
+        schema: SchemaRef,
+        props: &ExecutionProps,
+    ) -> Result<Self> {
+        let formulas = exprs
+            .iter()
+            .map(|expr| Formula::new(signal, expr, props))
+            .collect::<Result<Vec<_>>>()?;
+        let columns = formulas
+            .iter()
+            .flat_map(|formula| formula.columns.clone())
+            .collect();
+        Ok(Self {
+            schema,
+            formulas,
+            columns,
+        })
     }
 
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
     }
     pub fn project(&self, rows: &mut Selected) -> Result<RecordBatch> {
-        let arrays = self.formulas.iter().map(|formula| formula.evaluate(rows)).collect::<Result<_>>()?;
+        let arrays = self
+            .formulas
+            .iter()
+            .map(|formula| formula.evaluate(rows))
+            .collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?;
         let is_sparse = rows.len() * 4 < rows.group().rows as usize;
@@ -46,7 +65,9 @@ impl Output for Projection {
     }
 
     async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
-        morsel.send_each(&self.columns, results, |rows| self.project(rows)).await
+        morsel
+            .send_each(&self.columns, results, |rows| self.project(rows))
+            .await
     }
 
     /// Rows that all pass cost as much to receive as to decode.

@@ -1,6 +1,8 @@
-//! The morsels of a large scan, on their way to every query node and back. `fan_out` tells the whole story.
+//! The morsels of a large scan, on their way to every query node and back. `fan_out` tells the
+//! whole story.
 //!
-//! The future that carries a task owns its morsels, and either delivers all that they yield or returns them untouched.
+//! The future that carries a task owns its morsels, and either delivers all that they yield or
+//! returns them untouched.
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,7 +22,8 @@ use crate::{
     fan_out::{Done, HERE, Refusal, RuntimeFilter, Schedule, Task, TaskFailure, Yield},
 };
 
-/// Enough that a core has work while the other tasks wait for the bucket, and so few that nodes finish together.
+/// Enough that a core has work while the other tasks wait for the bucket, and so few that nodes
+/// finish together.
 const TASKS_PER_CORE: usize = 8;
 const TASKS_PER_NODE_MAX: usize = 48;
 /// Pruning waits while this many morsels are queued.
@@ -68,12 +71,19 @@ struct TaskResult {
 
 impl<O: Output> ScatterGather<O> {
     pub fn new(scan: Scan, output: Arc<O>, results: mpsc::Sender<O::Item>) -> Self {
-        Self { scan, output, results, weight: 0, dispatch: None }
+        Self {
+            scan,
+            output,
+            results,
+            weight: 0,
+            dispatch: None,
+        }
     }
 
     /// Gives the morsel back if it is better read here and now.
     pub async fn offer(&mut self, morsel: Morsel) -> Result<Option<Morsel>> {
-        // Finding an id is a matter of round trips, to which a peer would only add. A join may have thousands.
+        // Finding an id is a matter of round trips, to which a peer would only add. A join may have
+        // thousands.
         let is_look_up = self.scan.filter.names_ids() && self.scan.filter.trace_bloom.is_none();
         if self.scan.name.is_none() || is_look_up || !self.output.is_worth_sending(&morsel) {
             return Ok(Some(morsel));
@@ -82,64 +92,112 @@ impl<O: Output> ScatterGather<O> {
         self.weight += weight;
         let resources = &self.scan.query.resources;
         if self.dispatch.is_none() && self.weight > resources.peers.above_bytes {
-            self.dispatch = resources.peers.addresses().map(|addresses| Dispatch::new(addresses, resources.cores));
+            self.dispatch = resources
+                .peers
+                .addresses()
+                .map(|addresses| Dispatch::new(addresses, resources.cores));
         }
-        let Some(dispatch) = &mut self.dispatch else { return Ok(Some(morsel)) };
+        let Some(dispatch) = &mut self.dispatch else {
+            return Ok(Some(morsel));
+        };
         self.scan.query.reads.expect(self.weight as u64);
         dispatch.schedule.push(morsel.block(), morsel, weight);
         while let Some(result) = dispatch.in_flight.try_join_next() {
             dispatch.land(&self.scan, result??);
         }
         self.dispatch(true);
-        self.work_until(|dispatch| dispatch.schedule.queued() < QUEUED_MORSELS_MAX).await?;
+        self.work_until(|dispatch| dispatch.schedule.queued() < QUEUED_MORSELS_MAX)
+            .await?;
         Ok(None)
     }
 
     /// Ends when every morsel taken so far is delivered.
     pub async fn finish(&mut self) -> Result<()> {
-        self.work_until(|dispatch| dispatch.schedule.queued() == 0 && dispatch.in_flight.is_empty()).await
+        self.work_until(|dispatch| dispatch.schedule.queued() == 0 && dispatch.in_flight.is_empty())
+            .await
     }
 
     async fn work_until(&mut self, is_enough: impl Fn(&Dispatch) -> bool) -> Result<()> {
-        while self.dispatch.as_ref().is_some_and(|dispatch| !is_enough(dispatch)) {
+        while self
+            .dispatch
+            .as_ref()
+            .is_some_and(|dispatch| !is_enough(dispatch))
+        {
             self.dispatch(false);
-            let Some(dispatch) = &mut self.dispatch else { break };
+            let Some(dispatch) = &mut self.dispatch else {
+                break;
+            };
             match timeout(TICK, dispatch.in_flight.join_next()).await {
                 Ok(Some(result)) => dispatch.land(&self.scan, result??),
-                Ok(None) | Err(_) => dispatch.recall_overdue(self.scan.query.resources.peers.timeout),
+                Ok(None) | Err(_) => {
+                    dispatch.recall_overdue(self.scan.query.resources.peers.timeout)
+                }
             }
         }
         Ok(())
     }
 
     fn dispatch(&mut self, may_grow: bool) {
-        let (Some(dispatch), resources) = (&mut self.dispatch, &self.scan.query.resources) else { return };
-        let is_open = |node: usize| node == HERE || !resources.peers.is_resting(&dispatch.addresses[node]);
+        let (Some(dispatch), resources) = (&mut self.dispatch, &self.scan.query.resources) else {
+            return;
+        };
+        let is_open =
+            |node: usize| node == HERE || !resources.peers.is_resting(&dispatch.addresses[node]);
         while let Some((node, morsels)) = dispatch.schedule.next(may_grow, is_open) {
-            let (scan, output, results) = (self.scan.clone(), self.output.clone(), self.results.clone());
+            let (scan, output, results) =
+                (self.scan.clone(), self.output.clone(), self.results.clone());
             let (sent, (last_sent, peer_state)) = (Instant::now(), &mut dispatch.peer_states[node]);
-            scan.steps.nodes_used.add(usize::from(last_sent.replace(sent).is_none()));
+            scan.steps
+                .nodes_used
+                .add(usize::from(last_sent.replace(sent).is_none()));
             if node != HERE {
-                let (peer, peer_state, weight) = (dispatch.addresses[node].clone(), peer_state.clone(), self.weight);
+                let (peer, peer_state, weight) = (
+                    dispatch.addresses[node].clone(),
+                    peer_state.clone(),
+                    self.weight,
+                );
                 let flight = async move {
-                    let undone = read_there(&scan, &peer, &peer_state, weight, morsels, &*output, &results).await?;
+                    let undone = read_there(
+                        &scan,
+                        &peer,
+                        &peer_state,
+                        weight,
+                        morsels,
+                        &*output,
+                        &results,
+                    )
+                    .await?;
                     Ok(TaskResult { node, sent, undone })
                 };
-                dispatch.in_flight.spawn_on(flight, &self.scan.query.account.runtime());
+                dispatch
+                    .in_flight
+                    .spawn_on(flight, &self.scan.query.account.runtime());
                 continue;
             }
             // One task goes ahead regardless, so that scans cannot deadlock each other.
             let memory = MemoryConsumer::new("scan").register(&resources.read_ahead);
-            if memory.try_grow(bytes_of(&morsels)).is_err() && dispatch.schedule.in_flight(HERE) > 1 {
+            if memory.try_grow(bytes_of(&morsels)).is_err() && dispatch.schedule.in_flight(HERE) > 1
+            {
                 dispatch.schedule.give_back(HERE, morsels);
                 continue;
             }
             let flight = async move {
-                try_join_all(morsels.into_iter().map(|(morsel, _)| morsel.deliver(&*output, &results))).await?;
+                try_join_all(
+                    morsels
+                        .into_iter()
+                        .map(|(morsel, _)| morsel.deliver(&*output, &results)),
+                )
+                .await?;
                 drop(memory);
-                Ok(TaskResult { node, sent, undone: None })
+                Ok(TaskResult {
+                    node,
+                    sent,
+                    undone: None,
+                })
             };
-            dispatch.in_flight.spawn_on(flight, &self.scan.query.account.runtime());
+            dispatch
+                .in_flight
+                .spawn_on(flight, &self.scan.query.account.runtime());
         }
     }
 }
@@ -156,14 +214,18 @@ impl Dispatch {
     }
 
     fn land(&mut self, scan: &Scan, TaskResult { node, sent, undone }: TaskResult) {
-        let outcome = undone.as_ref().map_or("done", |(_, failure)| failure.name());
-        metrics::counter!("stratum_query_tasks_total", "outcome" => outcome).increment(u64::from(node != HERE));
+        let outcome = undone
+            .as_ref()
+            .map_or("done", |(_, failure)| failure.name());
+        metrics::counter!("stratum_query_tasks_total", "outcome" => outcome)
+            .increment(u64::from(node != HERE));
         let Some((morsels, failure)) = undone else {
             self.done = (self.done.0 + 1, self.done.1 + sent.elapsed());
             return self.schedule.done(node);
         };
         let (peers, peer) = (&scan.query.resources.peers, &self.addresses[node]);
-        if let TaskFailure::Lost(reason) | TaskFailure::Refused(Refusal::Failed(reason)) = &failure {
+        if let TaskFailure::Lost(reason) | TaskFailure::Refused(Refusal::Failed(reason)) = &failure
+        {
             tracing::debug!(%peer, reason, "a task came back undone");
         }
         scan.steps.tasks_taken_back.add(1);
@@ -180,11 +242,13 @@ impl Dispatch {
         }
     }
 
-    /// Overdue is three times what a task usually takes. But while this node has work, waiting costs nothing.
+    /// Overdue is three times what a task usually takes. But while this node has work, waiting
+    /// costs nothing.
     fn recall_overdue(&mut self, timeout_min: Duration) {
         let timeout = timeout_min.max(3 * self.done.1 / self.done.0.max(1));
         for (node, (last_sent, peer_state)) in self.peer_states.iter().enumerate().skip(HERE + 1) {
-            let is_overdue = self.schedule.in_flight(node) > 0 && last_sent.is_some_and(|at| at.elapsed() > timeout);
+            let is_overdue = self.schedule.in_flight(node) > 0
+                && last_sent.is_some_and(|at| at.elapsed() > timeout);
             if is_overdue && self.schedule.in_flight(HERE) == 0 {
                 peer_state.recall.cancel();
                 self.schedule.dismiss(node);
@@ -208,14 +272,18 @@ async fn read_there<O: Output>(
     results: &mpsc::Sender<O::Item>,
 ) -> Result<Option<(Morsels, TaskFailure)>> {
     let memory = scan.query.reserve("reply");
-    let asked =
-        peer_state.recall.run_until_cancelled(ask(scan, peer, peer_state, scan_weight, &morsels, &memory)).await;
+    let asked = peer_state
+        .recall
+        .run_until_cancelled(ask(scan, peer, peer_state, scan_weight, &morsels, &memory))
+        .await;
     let (done, yields) = match asked.unwrap_or(Err(TaskFailure::Overdue)) {
         Ok(answer) => answer,
         Err(failure) => return Ok(Some((morsels, failure))),
     };
     scan.steps.add(&done.steps);
-    done.files_read.iter().for_each(|file| scan.query.count_as_read(file));
+    done.files_read
+        .iter()
+        .for_each(|file| scan.query.count_as_read(file));
     if let Some(top_k) = &morsels[0].0.top_k {
         top_k.offer(&done.top_k);
     }
@@ -238,7 +306,10 @@ async fn ask(
     memory: &MemoryReservation,
 ) -> Result<(Done, Vec<Vec<RecordBatch>>), TaskFailure> {
     let query = &scan.query;
-    let (name, statement) = scan.name.zip(query.statement.get()).expect("only the scans of SQL have names");
+    let (name, statement) = scan
+        .name
+        .zip(query.statement.get())
+        .expect("only the scans of SQL have names");
     let task = |runtime_filter, splits| Task {
         tenant: query.tenant.clone(),
         statement: statement.clone(),
@@ -256,12 +327,31 @@ async fn ask(
             .get_or_try_init(async || peers.call(peer, &whole(), memory).await.map(drop))
             .await?;
     }
-    let splits = morsels.iter().map(|(morsel, _)| morsel.to_split()).collect();
-    let reply = peers.call(peer, &task(traces.map(|traces| RuntimeFilter::Named(traces.name)), splits), memory).await?;
+    let splits = morsels
+        .iter()
+        .map(|(morsel, _)| morsel.to_split())
+        .collect();
+    let reply = peers
+        .call(
+            peer,
+            &task(
+                traces.map(|traces| RuntimeFilter::Named(traces.name)),
+                splits,
+            ),
+            memory,
+        )
+        .await?;
     query.reads.add(reply.requests, reply.bytes_read);
     let done = reply.outcome.map_err(TaskFailure::Refused)?;
-    match done.yields.iter().map(Yield::batches).collect::<Result<Vec<_>>>() {
+    match done
+        .yields
+        .iter()
+        .map(Yield::batches)
+        .collect::<Result<Vec<_>>>()
+    {
         Ok(yields) if yields.len() == morsels.len() => Ok((done, yields)),
-        _ => Err(TaskFailure::Lost("the reply does not answer the task".to_owned())),
+        _ => Err(TaskFailure::Lost(
+            "the reply does not answer the task".to_owned(),
+        )),
     }
 }

@@ -1,4 +1,5 @@
-//! The rows of one row group that are still in the running, and the columns decoded for them so far.
+//! The rows of one row group that are still in the running, and the columns decoded for them so
+//! far.
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder},
@@ -14,8 +15,8 @@ use crate::error::Result;
 
 pub(crate) struct Selected {
     reader: GroupReader,
-    /// Which of the reader's rows are left, if it has not been told. Parquet skips short runs of rows slowly, so
-    /// while many are left, a narrow column is decoded whole and then filtered.
+    /// Which of the reader's rows are left, if it has not been told. Parquet skips short runs of
+    /// rows slowly, so while many are left, a narrow column is decoded whole and then filtered.
     untold: Option<BooleanArray>,
     rows: usize,
     decoded: Vec<(Column, ArrayRef)>,
@@ -23,7 +24,12 @@ pub(crate) struct Selected {
 
 impl Selected {
     pub(super) fn new(reader: GroupReader) -> Self {
-        Self { rows: reader.rows(), reader, untold: None, decoded: Vec::new() }
+        Self {
+            rows: reader.rows(),
+            reader,
+            untold: None,
+            decoded: Vec::new(),
+        }
     }
 
     pub fn group(&self) -> &Group {
@@ -44,7 +50,11 @@ impl Selected {
     }
 
     pub(super) fn times(&mut self) -> Result<ScalarBuffer<Nanos>> {
-        Ok(self.column(&Column::Fixed(Fixed::Time))?.as_primitive::<TimestampNanosecondType>().values().clone())
+        Ok(self
+            .column(&Column::Fixed(Fixed::Time))?
+            .as_primitive::<TimestampNanosecondType>()
+            .values()
+            .clone())
     }
 
     /// `hull` holds the times of all the rows. They are read only if it does not settle the matter.
@@ -77,7 +87,9 @@ impl Columns for Selected {
             Column::Whole(_) => true,
         };
         let array = match &self.untold {
-            Some(left) if !is_wide && self.rows * 32 >= left.len() => filter(&self.reader.read(column)?, left)?,
+            Some(left) if !is_wide && self.rows * 32 >= left.len() => {
+                filter(&self.reader.read(column)?, left)?
+            }
             _ => self.reader().read(column)?,
         };
         self.decoded.push((column.clone(), array.clone()));
@@ -85,7 +97,11 @@ impl Columns for Selected {
     }
 
     fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
-        let verdicts = if verdicts.null_count() > 0 { &prep_null_mask_filter(verdicts) } else { verdicts };
+        let verdicts = if verdicts.null_count() > 0 {
+            &prep_null_mask_filter(verdicts)
+        } else {
+            verdicts
+        };
         let kept = verdicts.true_count();
         if kept != 0 && kept != self.rows {
             self.untold = Some(match self.untold.take() {
@@ -93,7 +109,10 @@ impl Columns for Selected {
                 Some(left) => {
                     let mut still = BooleanBufferBuilder::new(left.len());
                     still.append_n(left.len(), false);
-                    left.values().set_indices().zip(verdicts.values()).for_each(|(row, kept)| still.set_bit(row, kept));
+                    left.values()
+                        .set_indices()
+                        .zip(verdicts.values())
+                        .for_each(|(row, kept)| still.set_bit(row, kept));
                     still.finish().into()
                 }
             });

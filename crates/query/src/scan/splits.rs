@@ -21,36 +21,75 @@ use crate::{
 impl Morsel {
     /// The same for any query's morsel of these row groups.
     pub(super) fn block(&self) -> impl Hash + use<> {
-        (self.candidates[0].file.object.unique, self.candidates[0].group / MORSEL_GROUPS_MAX)
+        (
+            self.candidates[0].file.object.unique,
+            self.candidates[0].group / MORSEL_GROUPS_MAX,
+        )
     }
 
-    /// Stands for its work: the bytes that it is sure to fetch, and one more for each row, since some pack to nothing.
+    /// Stands for its work: the bytes that it is sure to fetch, and one more for each row, since
+    /// some pack to nothing.
     pub(super) fn weight(&self) -> usize {
-        let to_filter = self.candidates.iter().flat_map(|candidate| extents(&self.scan, candidate, &[]));
-        let bytes = if self.filters_first { to_filter.map(|extent| extent.length as usize).sum() } else { self.bytes };
+        let to_filter = self
+            .candidates
+            .iter()
+            .flat_map(|candidate| extents(&self.scan, candidate, &[]));
+        let bytes = if self.filters_first {
+            to_filter.map(|extent| extent.length as usize).sum()
+        } else {
+            self.bytes
+        };
         bytes + self.row_count() as usize
     }
 
     pub(super) fn to_split(&self) -> Split {
-        let can_lead = self.top_k.as_ref().map_or(TimeRange::ALL, |top_k| top_k.window());
+        let can_lead = self
+            .top_k
+            .as_ref()
+            .map_or(TimeRange::ALL, |top_k| top_k.window());
         // Every field is named, so that a new one cannot be left behind.
-        let Self { scan: _, top_k: _, candidates, filters_first, bytes } = self;
-        let rows =
-            |Candidate { file: _, footer: _, group, rows, times, windows, has_other_severities }: &_| GroupRows {
-                group: *group,
-                rows: rows.clone(),
-                times: *times,
-                windows: windows.iter().map(|window| window.intersection(can_lead)).collect(),
-                has_other_severities: *has_other_severities,
-            };
+        let Self {
+            scan: _,
+            top_k: _,
+            candidates,
+            filters_first,
+            bytes,
+        } = self;
+        let rows = |Candidate {
+                        file: _,
+                        footer: _,
+                        group,
+                        rows,
+                        times,
+                        windows,
+                        has_other_severities,
+                    }: &_| GroupRows {
+            group: *group,
+            rows: rows.clone(),
+            times: *times,
+            windows: windows
+                .iter()
+                .map(|window| window.intersection(can_lead))
+                .collect(),
+            has_other_severities: *has_other_severities,
+        };
         let file = candidates[0].file.clone();
-        Split { file, groups: candidates.iter().map(rows).collect(), filters_first: *filters_first, bytes: *bytes }
+        Split {
+            file,
+            groups: candidates.iter().map(rows).collect(),
+            filters_first: *filters_first,
+            bytes: *bytes,
+        }
     }
 }
 
 impl Scan {
     /// Reads these splits, and nothing else. `TooLarge` if they yield more than a reply may hold.
-    pub async fn read_splits<O: Output<Item = RecordBatch>>(&self, output: &O, splits: Vec<Split>) -> Result<Done> {
+    pub async fn read_splits<O: Output<Item = RecordBatch>>(
+        &self,
+        output: &O,
+        splits: Vec<Split>,
+    ) -> Result<Done> {
         let top_k = self.top.and_then(TopK::new).map(Arc::new);
         let memory = self.query.reserve("yield");
         let read = async |split| {
@@ -68,7 +107,13 @@ impl Scan {
                 }
                 Yield::of(&batches)
             };
-            Ok::<_, QueryError>(tokio::try_join!(async move { output.deliver(morsel, &sender).await }, collect)?.1)
+            Ok::<_, QueryError>(
+                tokio::try_join!(
+                    async move { output.deliver(morsel, &sender).await },
+                    collect
+                )?
+                .1,
+            )
         };
         Ok(Done {
             yields: try_join_all(splits.into_iter().map(read)).await?,
@@ -79,14 +124,41 @@ impl Scan {
     }
 
     async fn morsel_of(&self, split: Split, top_k: Option<Arc<TopK>>) -> Result<Morsel> {
-        let Split { file, groups, filters_first, bytes } = split;
+        let Split {
+            file,
+            groups,
+            filters_first,
+            bytes,
+        } = split;
         if file.object.tenant != self.query.tenant {
-            return Err(QueryError::Internal(format!("{} is another tenant's", file.object)));
+            return Err(QueryError::Internal(format!(
+                "{} is another tenant's",
+                file.object
+            )));
         }
-        let footer = self.query.resources.footers.data(&file, &self.query.reads).await?;
-        let candidate = |GroupRows { group, rows, times, windows, has_other_severities }| {
+        let footer = self
+            .query
+            .resources
+            .footers
+            .data(&file, &self.query.reads)
+            .await?;
+        let candidate = |GroupRows {
+                             group,
+                             rows,
+                             times,
+                             windows,
+                             has_other_severities,
+                         }| {
             let (file, footer) = (file.clone(), footer.clone());
-            Candidate { file, footer, group, rows, times, windows, has_other_severities }
+            Candidate {
+                file,
+                footer,
+                group,
+                rows,
+                times,
+                windows,
+                has_other_severities,
+            }
         };
         Ok(Morsel {
             scan: self.clone(),

@@ -1,6 +1,8 @@
 //! What each step of a scan skipped and read, as `EXPLAIN ANALYZE` shows it.
 
-use datafusion::physical_plan::metrics::{Count, ExecutionPlanMetricsSet, MetricBuilder, MetricsSet};
+use datafusion::physical_plan::metrics::{
+    Count, ExecutionPlanMetricsSet, MetricBuilder, MetricsSet,
+};
 
 macro_rules! steps {
     ($($name:ident),+ $(,)?) => {
@@ -50,13 +52,18 @@ impl Steps {
     }
 
     pub fn counts(&self) -> Vec<(String, usize)> {
-        self.each().map(|(name, count)| (name.to_owned(), count.value())).filter(|(_, count)| *count > 0).collect()
+        self.each()
+            .map(|(name, count)| (name.to_owned(), count.value()))
+            .filter(|(_, count)| *count > 0)
+            .collect()
     }
 
     /// Takes a peer's `counts`.
     pub fn add(&self, counts: &[(String, usize)]) {
         for (name, more) in counts {
-            self.each().filter(|(step, _)| step == name).for_each(|(_, count)| count.add(*more));
+            self.each()
+                .filter(|(step, _)| step == name)
+                .for_each(|(_, count)| count.add(*more));
         }
     }
 }

@@ -14,7 +14,8 @@ pub(crate) struct Scan {
     pub query: Arc<Execution>,
     pub filter: Arc<Filter>,
     pub steps: Arc<Steps>,
-    /// The same on any node that makes the same scan of the same SQL. `None` if the plan was built in code.
+    /// The same on any node that makes the same scan of the same SQL. `None` if the plan was built
+    /// in code.
     pub name: Option<u128>,
     pub top: Option<Top>,
     pub(super) share: Share,
@@ -34,27 +35,50 @@ pub(crate) enum Share {
 impl Scan {
     pub fn new(query: Arc<Execution>, filter: Filter, top: Option<Top>) -> Self {
         let filter = Arc::new(filter.since(query.snapshot.expired_before()));
-        Self { query, filter, steps: Arc::default(), name: None, top, share: Share::All, runtime_filter: None }
+        Self {
+            query,
+            filter,
+            steps: Arc::default(),
+            name: None,
+            top,
+            share: Share::All,
+            runtime_filter: None,
+        }
     }
 
     /// Adds to what its name stands for.
     pub fn named(&self, description: impl Hash) -> Self {
         let mut hasher = Xxh3::new();
         (self.name, description).hash(&mut hasher);
-        Self { name: self.query.statement.get().map(|_| hasher.digest128()), ..self.clone() }
+        Self {
+            name: self.query.statement.get().map(|_| hasher.digest128()),
+            ..self.clone()
+        }
     }
 
     pub fn charged_to(&self, query: Arc<Execution>) -> Self {
-        Self { query, steps: Arc::default(), ..self.clone() }
+        Self {
+            query,
+            steps: Arc::default(),
+            ..self.clone()
+        }
     }
 
     pub fn with_share(&self, share: Share) -> Self {
-        Self { share, ..self.clone() }
+        Self {
+            share,
+            ..self.clone()
+        }
     }
 
     /// The entries of one kind that overlap the filter's times.
     pub fn entries(&self, kind: Kind) -> impl Iterator<Item = Arc<Entry>> {
-        self.query.snapshot.entries(&self.query.tenant, self.filter.signal, kind, self.filter.bounds())
+        self.query.snapshot.entries(
+            &self.query.tenant,
+            self.filter.signal,
+            kind,
+            self.filter.bounds(),
+        )
     }
 
     /// The times that are wanted of a file that is covered, or is not. Either may be empty.

@@ -26,7 +26,12 @@ impl Top {
 
 impl fmt::Display for Top {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{} {}", if self.newest { "newest" } else { "oldest" }, self.rows)
+        write!(
+            formatter,
+            "{} {}",
+            if self.newest { "newest" } else { "oldest" },
+            self.rows
+        )
     }
 }
 
@@ -41,14 +46,18 @@ impl TopK {
     const ROWS_MAX: usize = 1_000_000;
 
     pub fn new(top: Top) -> Option<Self> {
-        (top.rows <= Self::ROWS_MAX).then(|| Self { top, ranks: Mutex::default() })
+        (top.rows <= Self::ROWS_MAX).then(|| Self {
+            top,
+            ranks: Mutex::default(),
+        })
     }
 
     pub fn top(&self) -> Top {
         self.top
     }
 
-    /// The times that can still be among the first. Ties with the last leader stay in, for later sort keys to settle.
+    /// The times that can still be among the first. Ties with the last leader stay in, for later
+    /// sort keys to settle.
     pub fn window(&self) -> TimeRange {
         let ranks = self.ranks.lock();
         match ranks.peek().filter(|_| ranks.len() == self.top.rows) {
@@ -59,12 +68,19 @@ impl TopK {
     }
 
     pub fn times(&self) -> Vec<Nanos> {
-        self.ranks.lock().iter().map(|&Reverse(rank)| self.top.rank(rank)).collect()
+        self.ranks
+            .lock()
+            .iter()
+            .map(|&Reverse(rank)| self.top.rank(rank))
+            .collect()
     }
 
     /// Each matching row may be offered only once.
     pub fn offer(&self, times: &[Nanos]) {
-        let mut offered: Vec<_> = times.iter().map(|&time| Reverse(self.top.rank(time))).collect();
+        let mut offered: Vec<_> = times
+            .iter()
+            .map(|&time| Reverse(self.top.rank(time)))
+            .collect();
         if offered.len() > self.top.rows {
             offered.select_nth_unstable(self.top.rows);
             offered.truncate(self.top.rows);

@@ -1,7 +1,8 @@
-//! Many traces in few bytes, for a scan that may pass more rows than it needs. Small enough to send to a peer.
+//! Many traces in few bytes, for a scan that may pass more rows than it needs. Small enough to send
+//! to a peer.
 //!
-//! A bloom filter that keeps each trace in one word. A join tests every span of its window against it, and Parquet's
-//! filter, which spreads a key over eight, was then a quarter of a node's work.
+//! A bloom filter that keeps each trace in one word. A join tests every span of its window against
+//! it, and Parquet's filter, which spreads a key over eight, was then a quarter of a node's work.
 
 use bytes::Bytes;
 use stratum_model::TraceId;
@@ -31,14 +32,19 @@ impl TraceBloom {
     }
 
     pub fn decode(bytes: Bytes) -> Self {
-        Self { name: xxh3_128(&bytes), bytes }
+        Self {
+            name: xxh3_128(&bytes),
+            bytes,
+        }
     }
 
     /// A filter without words rules nothing out.
     pub fn may_contain(&self, trace: TraceId) -> bool {
         let (words, _) = self.bytes.as_chunks();
         let (word, bits) = place(trace, words.len());
-        words.get(word).is_none_or(|&word| u64::from_le_bytes(word) & bits == bits)
+        words
+            .get(word)
+            .is_none_or(|&word| u64::from_le_bytes(word) & bits == bits)
     }
 }
 
@@ -59,9 +65,13 @@ mod tests {
         for members in [0, 1, 5, 100_000] {
             let traces = TraceBloom::decode(TraceBloom::of((0..members).map(trace)).bytes);
             assert!((0..members).all(|number| traces.may_contain(trace(number))));
-            let false_positives =
-                (members..members + 100_000).filter(|&number| traces.may_contain(trace(number))).count();
-            assert!(false_positives < 300, "{false_positives} passed among {members}");
+            let false_positives = (members..members + 100_000)
+                .filter(|&number| traces.may_contain(trace(number)))
+                .count();
+            assert!(
+                false_positives < 300,
+                "{false_positives} passed among {members}"
+            );
         }
     }
 }

@@ -22,7 +22,10 @@ pub(crate) struct HasToken(Signature);
 
 impl Default for HasToken {
     fn default() -> Self {
-        Self(Signature::exact(vec![DataType::Utf8View; 2], Volatility::Immutable))
+        Self(Signature::exact(
+            vec![DataType::Utf8View; 2],
+            Volatility::Immutable,
+        ))
     }
 }
 
@@ -54,15 +57,25 @@ impl ScalarUDFImpl for HasToken {
         let texts = texts.as_string_view();
         let mut scratch = Vec::new();
         let found = match &call.args[1] {
-            ColumnarValue::Scalar(value) => match value.try_as_str().flatten().map(needle).transpose()? {
-                Some(needle) => BooleanArray::from_unary(texts, |text| needle.is_in(text, &mut scratch)),
-                None => BooleanArray::new_null(call.number_rows),
-            },
+            ColumnarValue::Scalar(value) => {
+                match value.try_as_str().flatten().map(needle).transpose()? {
+                    Some(needle) => {
+                        BooleanArray::from_unary(texts, |text| needle.is_in(text, &mut scratch))
+                    }
+                    None => BooleanArray::new_null(call.number_rows),
+                }
+            }
             ColumnarValue::Array(needles) => {
                 let search = |(text, wanted): (Option<&str>, Option<&str>)| {
-                    text.zip(wanted).map(|(text, wanted)| Ok(needle(wanted)?.is_in(text, &mut scratch))).transpose()
+                    text.zip(wanted)
+                        .map(|(text, wanted)| Ok(needle(wanted)?.is_in(text, &mut scratch)))
+                        .transpose()
                 };
-                texts.iter().zip(needles.as_string_view()).map(search).collect::<Result<_>>()?
+                texts
+                    .iter()
+                    .zip(needles.as_string_view())
+                    .map(search)
+                    .collect::<Result<_>>()?
             }
         };
         Ok(ColumnarValue::Array(Arc::new(found)))

@@ -51,13 +51,20 @@ enum Yields {
 
 impl Leaf {
     pub fn new(scan: Scan, projection: Projection, shape: Option<Shape>) -> Self {
-        Self::of(scan, projection.schema().clone(), Yields::Rows(Arc::new(projection), shape.map(Arc::new)))
+        Self::of(
+            scan,
+            projection.schema().clone(),
+            Yields::Rows(Arc::new(projection), shape.map(Arc::new)),
+        )
     }
 
     pub fn find(plan: &Arc<dyn ExecutionPlan>, name: u128) -> Option<Self> {
         match plan.downcast_ref::<Self>() {
             Some(leaf) => (leaf.scan.name == Some(name)).then(|| leaf.clone()),
-            None => plan.children().into_iter().find_map(|child| Self::find(child, name)),
+            None => plan
+                .children()
+                .into_iter()
+                .find_map(|child| Self::find(child, name)),
         }
     }
 
@@ -68,7 +75,9 @@ impl Leaf {
         traces: Option<Arc<TraceBloom>>,
         splits: Vec<Split>,
     ) -> Result<Done, QueryError> {
-        let scan = traces.into_iter().fold(self.scan.charged_to(query.clone()), Scan::among);
+        let scan = traces
+            .into_iter()
+            .fold(self.scan.charged_to(query.clone()), Scan::among);
         match &self.yields {
             Yields::Rows(projection, _) => scan.read_splits(&**projection, splits).await,
             Yields::States(partial) => scan.read_splits(&**partial, splits).await,
@@ -82,11 +91,16 @@ impl Leaf {
             EmissionType::Incremental,
             Boundedness::Bounded,
         );
-        Self { scan, yields, properties: Arc::new(properties) }
+        Self {
+            scan,
+            yields,
+            properties: Arc::new(properties),
+        }
     }
 }
 
-/// Moves the first half of an aggregation into the leaf below it. It must run before the rules that rearrange the halves.
+/// Moves the first half of an aggregation into the leaf below it. It must run before the rules that
+/// rearrange the halves.
 #[derive(Debug)]
 pub(super) struct AggregateInLeaf(pub Arc<TaskContext>);
 
@@ -99,17 +113,38 @@ impl PhysicalOptimizerRule for AggregateInLeaf {
         true
     }
 
-    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
+    fn optimize(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        _: &ConfigOptions,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
         let absorb = |step: &Arc<dyn ExecutionPlan>| {
-            let operator = step.downcast_ref::<AggregateExec>().filter(|it| *it.mode() == AggregateMode::Partial)?;
-            let Leaf { scan, yields: Yields::Rows(input, Some(shape)), .. } = operator.input().downcast_ref()? else {
+            let operator = step
+                .downcast_ref::<AggregateExec>()
+                .filter(|it| *it.mode() == AggregateMode::Partial)?;
+            let Leaf {
+                scan,
+                yields: Yields::Rows(input, Some(shape)),
+                ..
+            } = operator.input().downcast_ref()?
+            else {
                 return None;
             };
-            let partial = Partial::new(shape.clone(), input.clone(), Arc::new(operator.clone()), self.0.clone());
-            Some(Arc::new(Leaf::of(scan.named("aggregating"), step.schema(), Yields::States(Arc::new(partial)))))
+            let partial = Partial::new(
+                shape.clone(),
+                input.clone(),
+                Arc::new(operator.clone()),
+                self.0.clone(),
+            );
+            Some(Arc::new(Leaf::of(
+                scan.named("aggregating"),
+                step.schema(),
+                Yields::States(Arc::new(partial)),
+            )))
         };
-        let absorbed =
-            plan.transform_up(|step| Ok(absorb(&step).map_or(Transformed::no(step), |leaf| Transformed::yes(leaf))));
+        let absorbed = plan.transform_up(|step| {
+            Ok(absorb(&step).map_or(Transformed::no(step), |leaf| Transformed::yes(leaf)))
+        });
         Ok(absorbed?.data)
     }
 }
@@ -155,7 +190,10 @@ impl ExecutionPlan for Leaf {
         Ok(TreeNodeRecursion::Continue)
     }
 
-    fn with_new_children(self: Arc<Self>, _: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
+    fn with_new_children(
+        self: Arc<Self>,
+        _: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
         Ok(self)
     }
 
@@ -165,7 +203,10 @@ impl ExecutionPlan for Leaf {
             Yields::States(partial) => aggregate::states(&self.scan, partial),
         };
         let batches = batches.map_err(Into::into);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(TableProvider::schema(self), batches)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(
+            TableProvider::schema(self),
+            batches,
+        )))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {
@@ -175,7 +216,9 @@ impl ExecutionPlan for Leaf {
     /// Enough for a join to build its table from the smaller side.
     fn partition_statistics(&self, _: Option<usize>) -> Result<Arc<Statistics>> {
         let unknown = Statistics::new_unknown(&TableProvider::schema(self));
-        Ok(Arc::new(unknown.with_num_rows(Precision::Inexact(self.scan.rows_expected() as usize))))
+        Ok(Arc::new(unknown.with_num_rows(Precision::Inexact(
+            self.scan.rows_expected() as usize,
+        ))))
     }
 }
 
@@ -187,7 +230,11 @@ impl DisplayAs for Leaf {
 
 impl fmt::Debug for Leaf {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let aggregating = if matches!(self.yields, Yields::States(_)) { ", aggregating" } else { "" };
+        let aggregating = if matches!(self.yields, Yields::States(_)) {
+            ", aggregating"
+        } else {
+            ""
+        };
         write!(formatter, "Scan: {}{aggregating}", self.scan)
     }
 }

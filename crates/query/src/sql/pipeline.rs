@@ -1,4 +1,5 @@
-//! Folds the filters and projections that stand over a table into one step, in terms of the table's own columns.
+//! Folds the filters and projections that stand over a table into one step, in terms of the table's
+//! own columns.
 
 use std::sync::Arc;
 
@@ -12,8 +13,8 @@ use datafusion::{
     },
     datasource::source_as_provider,
     logical_expr::{
-        Aggregate, Expr, LogicalPlan, TableProviderFilterPushDown, TableType, expr::AggregateFunction,
-        utils::split_conjunction_owned,
+        Aggregate, Expr, LogicalPlan, TableProviderFilterPushDown, TableType,
+        expr::AggregateFunction, utils::split_conjunction_owned,
     },
     physical_plan::ExecutionPlan,
 };
@@ -21,7 +22,8 @@ use stratum_model::Signal;
 
 use crate::table;
 
-/// Folding repeats an expression for each use of it, which nested subqueries could make exponential.
+/// Folding repeats an expression for each use of it, which nested subqueries could make
+/// exponential.
 const NODES_MAX: usize = 20_000;
 
 /// Stands for `logs` or `spans` until the plan is optimised.
@@ -33,7 +35,10 @@ pub(super) struct SignalTable {
 
 impl SignalTable {
     pub fn new(signal: Signal) -> Self {
-        Self { signal, schema: Arc::new(table::schema(signal)) }
+        Self {
+            signal,
+            schema: Arc::new(table::schema(signal)),
+        }
     }
 }
 
@@ -47,9 +52,21 @@ impl TableProvider for SignalTable {
         TableType::Base
     }
 
-    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> Result<Vec<TableProviderFilterPushDown>> {
         use TableProviderFilterPushDown::{Exact, Unsupported};
-        Ok(filters.iter().map(|filter| if depends_on_row_alone(filter) { Exact } else { Unsupported }).collect())
+        Ok(filters
+            .iter()
+            .map(|filter| {
+                if depends_on_row_alone(filter) {
+                    Exact
+                } else {
+                    Unsupported
+                }
+            })
+            .collect())
     }
 
     async fn scan(
@@ -80,14 +97,26 @@ impl Pipeline {
     pub fn of(plan: &LogicalPlan) -> Option<Self> {
         match plan {
             LogicalPlan::TableScan(scan) => {
-                let signal = source_as_provider(&scan.source).ok()?.downcast_ref::<SignalTable>()?.signal;
+                let signal = source_as_provider(&scan.source)
+                    .ok()?
+                    .downcast_ref::<SignalTable>()?
+                    .signal;
                 let column = |name: &str| Expr::Column(Column::new_unqualified(name));
-                let unqualified = |filter| substitute(filter, |qualified| Some(column(&qualified.name)));
+                let unqualified =
+                    |filter| substitute(filter, |qualified| Some(column(&qualified.name)));
                 let filters: Option<Vec<_>> = scan.filters.iter().map(unqualified).collect();
-                let outputs = scan.projected_schema.fields().iter().map(|field| column(field.name())).collect();
+                let outputs = scan
+                    .projected_schema
+                    .fields()
+                    .iter()
+                    .map(|field| column(field.name()))
+                    .collect();
                 Some(Self {
                     signal,
-                    filters: filters?.into_iter().flat_map(split_conjunction_owned).collect(),
+                    filters: filters?
+                        .into_iter()
+                        .flat_map(split_conjunction_owned)
+                        .collect(),
                     outputs,
                 })
             }
@@ -100,18 +129,27 @@ impl Pipeline {
             }
             LogicalPlan::Projection(projection) => {
                 let input = Self::of(&projection.input)?;
-                let outputs = projection.expr.iter().map(|expr| input.inline(expr, projection.input.schema()));
-                Some(Self { outputs: outputs.collect::<Option<_>>()?, ..input })
+                let outputs = projection
+                    .expr
+                    .iter()
+                    .map(|expr| input.inline(expr, projection.input.schema()));
+                Some(Self {
+                    outputs: outputs.collect::<Option<_>>()?,
+                    ..input
+                })
             }
             _ => None,
         }
     }
 
-    /// An aggregation of this pipeline's outputs, restated over the table. `None` if it depends on more than each row.
+    /// An aggregation of this pipeline's outputs, restated over the table. `None` if it depends on
+    /// more than each row.
     pub fn inline_aggregate(&self, aggregate: &Aggregate) -> Option<Aggregation> {
         let inline = |expr: &Expr| self.inline(expr, aggregate.input.schema());
         let call = |expr: &Expr| {
-            let Expr::AggregateFunction(mut call) = expr.clone().unalias_nested().data else { return None };
+            let Expr::AggregateFunction(mut call) = expr.clone().unalias_nested().data else {
+                return None;
+            };
             let params = &mut call.params;
             for expr in params.args.iter_mut().chain(params.filter.as_deref_mut()) {
                 *expr = inline(expr)?;
@@ -128,7 +166,8 @@ impl Pipeline {
         table::column_of(self.signal, &self.inline(expr, schema)?)
     }
 
-    /// Restates an expression over this pipeline's outputs, which `schema` names, as one over the table.
+    /// Restates an expression over this pipeline's outputs, which `schema` names, as one over the
+    /// table.
     pub fn inline(&self, expr: &Expr, schema: &DFSchema) -> Option<Expr> {
         let mut budget = NODES_MAX;
         let definition = |column: &Column| {
@@ -168,9 +207,10 @@ fn depends_on_row_alone(expr: &Expr) -> bool {
     let is_foreign = |node: &Expr| {
         Ok(match node {
             ScalarFunction(_) => node.is_volatile_node(),
-            Alias(_) | Column(_) | Literal(..) | BinaryExpr(_) | Like(_) | SimilarTo(_) | Not(_) | IsNotNull(_)
-            | IsNull(_) | IsTrue(_) | IsFalse(_) | IsUnknown(_) | IsNotTrue(_) | IsNotFalse(_) | IsNotUnknown(_)
-            | Negative(_) | Between(_) | Case(_) | Cast(_) | TryCast(_) | InList(_) => false,
+            Alias(_) | Column(_) | Literal(..) | BinaryExpr(_) | Like(_) | SimilarTo(_)
+            | Not(_) | IsNotNull(_) | IsNull(_) | IsTrue(_) | IsFalse(_) | IsUnknown(_)
+            | IsNotTrue(_) | IsNotFalse(_) | IsNotUnknown(_) | Negative(_) | Between(_)
+            | Case(_) | Cast(_) | TryCast(_) | InList(_) => false,
             _ => true,
         })
     };

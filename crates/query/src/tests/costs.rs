@@ -11,7 +11,9 @@ use super::{
 async fn an_hour_of_logs() -> Fixture {
     let mut fixture = Fixture::new(1).await;
     for minute in 0..60 {
-        fixture.flush(Signal::Logs, 2000, minute..minute + 1, 1_000_000).await;
+        fixture
+            .flush(Signal::Logs, 2000, minute..minute + 1, 1_000_000)
+            .await;
     }
     fixture
 }
@@ -20,15 +22,28 @@ async fn an_hour_of_logs() -> Fixture {
 async fn files_outside_the_time_range_are_not_read() {
     let fixture = an_hour_of_logs().await;
     let (from, to) = (fixture.time(10 * MINUTE), fixture.time(13 * MINUTE));
-    let stats =
-        fixture.sql(&format!("SELECT max(body) FROM logs WHERE time >= {from} AND time < {to}")).await.unwrap().stats;
+    let stats = fixture
+        .sql(&format!(
+            "SELECT max(body) FROM logs WHERE time >= {from} AND time < {to}"
+        ))
+        .await
+        .unwrap()
+        .stats;
     assert_eq!((stats.files_total, stats.files_read), (60, 3));
-    assert_eq!(stats.requests, 6, "a footer and a run of chunks for each file");
+    assert_eq!(
+        stats.requests, 6,
+        "a footer and a run of chunks for each file"
+    );
 }
 
 #[tokio::test]
 async fn a_newest_first_query_stops_early() {
-    let stats = an_hour_of_logs().await.sql("SELECT * FROM logs ORDER BY time DESC LIMIT 100").await.unwrap().stats;
+    let stats = an_hour_of_logs()
+        .await
+        .sql("SELECT * FROM logs ORDER BY time DESC LIMIT 100")
+        .await
+        .unwrap()
+        .stats;
     assert!(stats.files_read <= 8, "{stats:?}");
 }
 
@@ -43,18 +58,29 @@ async fn only_the_columns_and_row_groups_needed_are_read() {
     assert!(share("SELECT * FROM logs").await > 0.9);
     assert!(share("SELECT * FROM logs WHERE service = 'zebra'").await < 0.2);
     assert!(share("SELECT attributes['code'], count(*) FROM logs GROUP BY 1").await < 0.1);
-    assert!(share(&format!("SELECT * FROM logs WHERE trace_id = '{}'", "12".repeat(16))).await < 0.2);
+    assert!(
+        share(&format!(
+            "SELECT * FROM logs WHERE trace_id = '{}'",
+            "12".repeat(16)
+        ))
+        .await
+            < 0.2
+    );
 }
 
 /// Forty files of ten minutes each, under one index and one rollup.
 async fn covered_logs() -> Fixture {
     let mut fixture = Fixture::new(3).await;
     for file in 0..40 {
-        let flushed = fixture.flush(Signal::Logs, 5000, file * 10..file * 10 + 10, 40_000).await;
+        let flushed = fixture
+            .flush(Signal::Logs, 5000, file * 10..file * 10 + 10, 40_000)
+            .await;
         fixture.merge(vec![flushed.into()], false).await;
     }
     for kind in [Kind::Index, Kind::Rollup] {
-        fixture.merge(fixture.entries(Signal::Logs, kind).await, false).await;
+        fixture
+            .merge(fixture.entries(Signal::Logs, kind).await, false)
+            .await;
     }
     fixture
 }
@@ -70,9 +96,16 @@ async fn an_id_is_read_only_where_it_is() {
             format!("attributes['rare.{number}x'] IS NOT NULL"),
         ];
         for filter in filters {
-            let stats = fixture.sql(&format!("SELECT * FROM logs WHERE {filter}")).await.unwrap().stats;
+            let stats = fixture
+                .sql(&format!("SELECT * FROM logs WHERE {filter}"))
+                .await
+                .unwrap()
+                .stats;
             let (files_max, requests_max) = if number < 50_000 { (8, 18) } else { (0, 1) };
-            assert!(stats.files_read <= files_max && stats.requests <= requests_max, "{filter}: {stats:?}");
+            assert!(
+                stats.files_read <= files_max && stats.requests <= requests_max,
+                "{filter}: {stats:?}"
+            );
         }
     }
 }
@@ -80,20 +113,37 @@ async fn an_id_is_read_only_where_it_is() {
 #[tokio::test]
 async fn rollups_count_errors_at_any_bounds_and_other_rows_but_for_the_edges() {
     let fixture = covered_logs().await;
-    let during = format!("time > {} AND time <= {}", fixture.time(13 * MINUTE + 1234), fixture.time(377 * MINUTE - 55));
+    let during = format!(
+        "time > {} AND time <= {}",
+        fixture.time(13 * MINUTE + 1234),
+        fixture.time(377 * MINUTE - 55)
+    );
     for (sql, files) in [
-        (format!("SELECT service, count(*) FROM logs WHERE level = 'ERROR' AND {during} GROUP BY 1"), 0),
+        (
+            format!(
+                "SELECT service, count(*) FROM logs WHERE level = 'ERROR' AND {during} GROUP BY 1"
+            ),
+            0,
+        ),
         (
             format!(
                 "WITH e AS (SELECT upper(service) s FROM logs WHERE level IN ('ERROR', 'FATAL') AND {during}) SELECT count(DISTINCT s) FROM e"
             ),
             0,
         ),
-        (format!("SELECT date_bin('5 minutes', time), level, sum(1) FROM logs WHERE {during} GROUP BY 1, 2"), 2),
+        (
+            format!(
+                "SELECT date_bin('5 minutes', time), level, sum(1) FROM logs WHERE {during} GROUP BY 1, 2"
+            ),
+            2,
+        ),
         ("SELECT DISTINCT service FROM logs".to_owned(), 0),
     ] {
         let stats = fixture.sql(&sql).await.unwrap().stats;
-        assert!(stats.files_read == files && stats.requests <= 3 + 2 * files, "{sql}: {stats:?}");
+        assert!(
+            stats.files_read == files && stats.requests <= 3 + 2 * files,
+            "{sql}: {stats:?}"
+        );
     }
 }
 
@@ -101,14 +151,26 @@ async fn rollups_count_errors_at_any_bounds_and_other_rows_but_for_the_edges() {
 async fn a_storm_of_errors_at_the_edge_of_a_count_is_read_by_the_minute() {
     let mut fixture = Fixture::new(4).await;
     let error = |number: i64| {
-        let log = Log { time: fixture.start + 10 * MINUTE + number * 400_000, severity_number: 17, ..Log::default() };
+        let log = Log {
+            time: fixture.start + 10 * MINUTE + number * 400_000,
+            severity_number: 17,
+            ..Log::default()
+        };
         Record::Log(Origin::default(), log)
     };
-    let flushed = fixture.commit(Signal::Logs, (0..300_000).map(error).collect()).await;
+    let flushed = fixture
+        .commit(Signal::Logs, (0..300_000).map(error).collect())
+        .await;
     fixture.merge(vec![flushed.into()], false).await;
-    let sql = format!("SELECT count(*) FROM logs WHERE level = 'ERROR' AND time < {}", fixture.time(50 * MINUTE + 7));
+    let sql = format!(
+        "SELECT count(*) FROM logs WHERE level = 'ERROR' AND time < {}",
+        fixture.time(50 * MINUTE + 7)
+    );
     assert_eq!(fixture.lines(&sql).await, ["300000"]);
-    let plan = fixture.lines(&format!("EXPLAIN ANALYZE {sql}")).await.concat();
+    let plan = fixture
+        .lines(&format!("EXPLAIN ANALYZE {sql}"))
+        .await
+        .concat();
     assert!(plan.contains("rollup_blocks_read=1,"), "{plan}");
 }
 
@@ -126,15 +188,33 @@ async fn an_aggregate_is_cached_but_for_its_edges() {
 #[tokio::test]
 async fn a_lost_index_or_rollup_costs_time_and_is_given_up_for_rebuilding() {
     for (kind, sql) in [
-        (Kind::Index, format!("SELECT span_id FROM logs WHERE trace_id = '{}' ORDER BY 1", trace_id(1))),
-        (Kind::Rollup, "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1".to_owned()),
+        (
+            Kind::Index,
+            format!(
+                "SELECT span_id FROM logs WHERE trace_id = '{}' ORDER BY 1",
+                trace_id(1)
+            ),
+        ),
+        (
+            Kind::Rollup,
+            "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1".to_owned(),
+        ),
     ] {
         let fixture = covered_logs().await;
         let expected = fixture.lines(&sql).await;
         let mut changes = fixture.catalog.changes();
-        fixture.store.delete(&[fixture.entries(Signal::Logs, kind).await[0].object.clone()]).await.unwrap();
+        fixture
+            .store
+            .delete(&[fixture.entries(Signal::Logs, kind).await[0].object.clone()])
+            .await
+            .unwrap();
         assert_eq!(fixture.lines(&sql).await, expected);
-        while fixture.entries(Signal::Logs, Kind::Data).await.iter().any(|file| file.covered) {
+        while fixture
+            .entries(Signal::Logs, Kind::Data)
+            .await
+            .iter()
+            .any(|file| file.covered)
+        {
             changes.changed().await.unwrap();
         }
         assert_eq!(fixture.lines(&sql).await, expected);
@@ -155,18 +235,36 @@ async fn a_new_file_is_opened_before_a_query_needs_it() {
     let mut fixture = Fixture::new(4).await;
     fixture.lines("SELECT count(*) FROM logs").await;
     let minute = (fixture.catalog.clock().unwrap().now - fixture.start) / MINUTE;
-    let file = fixture.flush(Signal::Logs, 10, minute - 1..minute, 10).await;
+    let file = fixture
+        .flush(Signal::Logs, 10, minute - 1..minute, 10)
+        .await;
     while !fixture.engine.has_opened(&file) {
         tokio::time::sleep(std::time::Duration::from_millis(10)).await;
     }
-    assert_eq!(fixture.sql("SELECT max(body) FROM logs").await.unwrap().stats.requests, 1);
+    assert_eq!(
+        fixture
+            .sql("SELECT max(body) FROM logs")
+            .await
+            .unwrap()
+            .stats
+            .requests,
+        1
+    );
 }
 
 #[tokio::test]
 async fn explain_analyze_shows_what_each_step_skipped_and_read() {
-    let sql = format!("EXPLAIN ANALYZE SELECT body FROM logs WHERE trace_id = '{}'", trace_id(50_000));
+    let sql = format!(
+        "EXPLAIN ANALYZE SELECT body FROM logs WHERE trace_id = '{}'",
+        trace_id(50_000)
+    );
     let plan = covered_logs().await.lines(&sql).await.concat();
-    for step in ["index_blocks_read=1", "index_hits=0", "files_opened=0", "row_groups_read=0"] {
+    for step in [
+        "index_blocks_read=1",
+        "index_hits=0",
+        "files_opened=0",
+        "row_groups_read=0",
+    ] {
         assert!(plan.contains(step), "no {step} in {plan}");
     }
 }

@@ -21,9 +21,11 @@ use crate::{Config, Coverage, QueryError, SqlRequest};
 
 const FILES: i64 = 60;
 const FILE_ROWS: usize = 2000;
-const COUNTS: &str = "SELECT host, count(*) FROM logs WHERE body LIKE '%card%' GROUP BY 1 ORDER BY 1";
+const COUNTS: &str =
+    "SELECT host, count(*) FROM logs WHERE body LIKE '%card%' GROUP BY 1 ORDER BY 1";
 /// Only its large side is worth sharing.
-const JOIN: &str = "SELECT b.span_id FROM logs a JOIN logs b ON a.trace_id = b.trace_id AND a.span_id != b.span_id
+const JOIN: &str =
+    "SELECT b.span_id FROM logs a JOIN logs b ON a.trace_id = b.trace_id AND a.span_id != b.span_id
     WHERE a.level = 'ERROR' AND b.body LIKE '%card%' ORDER BY 1";
 /// States, rows, the newest rows, and rows that only a file's footer tells from their neighbours.
 pub const QUERIES: [&str; 5] = [
@@ -37,7 +39,9 @@ pub const QUERIES: [&str; 5] = [
 async fn logs() -> Fixture {
     let mut fixture = Fixture::new(1).await;
     for minute in 0..FILES {
-        fixture.flush(Signal::Logs, FILE_ROWS, minute..minute + 1, 1_000_000).await;
+        fixture
+            .flush(Signal::Logs, FILE_ROWS, minute..minute + 1, 1_000_000)
+            .await;
     }
     fixture
 }
@@ -49,18 +53,38 @@ async fn check(conducts: &'static [Conduct], engine_refuses: bool) {
         fixture.fan_out_to([]);
         let alone = fixture.lines(sql).await;
         let peers = [fixture.peer(conducts).await, fixture.peer(&[Sound]).await];
-        let peer_timeout = if conducts == [IsPaused] { Duration::from_millis(750) } else { config().peer_timeout };
-        fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 0, peer_timeout, ..config() });
+        let peer_timeout = if conducts == [IsPaused] {
+            Duration::from_millis(750)
+        } else {
+            config().peer_timeout
+        };
+        fixture.fan_out_with(
+            &peers,
+            Config {
+                fan_out_above_bytes: 0,
+                peer_timeout,
+                ..config()
+            },
+        );
         assert_eq!(fixture.lines(sql).await, alone, "{sql}");
-        assert!(peers.iter().all(|peer| peer.asked.load(Relaxed) > 0), "{sql}");
-        assert_eq!(peers.each_ref().map(|peer| peer.failed.load(Relaxed) > 0), [engine_refuses, false], "{sql}");
+        assert!(
+            peers.iter().all(|peer| peer.asked.load(Relaxed) > 0),
+            "{sql}"
+        );
+        assert_eq!(
+            peers.each_ref().map(|peer| peer.failed.load(Relaxed) > 0),
+            [engine_refuses, false],
+            "{sql}"
+        );
     }
 }
 
 /// Of the last scan in a plan.
 fn step(plan: &str, name: &str) -> u64 {
     let after = plan.rsplit_once(&format!("{name}=")).unwrap().1;
-    after[..after.find(|letter: char| !letter.is_ascii_digit()).unwrap()].parse().unwrap()
+    after[..after.find(|letter: char| !letter.is_ascii_digit()).unwrap()]
+        .parse()
+        .unwrap()
 }
 
 macro_rules! checks {
@@ -93,14 +117,30 @@ async fn costs_count_every_node_and_explain_shows_the_peers() {
 
     let peers = [fixture.peer(&[Sound]).await];
     fixture.fan_out_to(&peers);
-    let plan = fixture.lines(&format!("EXPLAIN ANALYZE {COUNTS}")).await.concat();
+    let plan = fixture
+        .lines(&format!("EXPLAIN ANALYZE {COUNTS}"))
+        .await
+        .concat();
     let step = |name| step(&plan, name);
-    assert_eq!((step("nodes_used"), step("row_groups_read"), step("tasks_taken_back")), (2, FILES as u64, 0));
-    assert!((1..FILES as u64).contains(&step("row_groups_on_peers")), "{plan}");
+    assert_eq!(
+        (
+            step("nodes_used"),
+            step("row_groups_read"),
+            step("tasks_taken_back")
+        ),
+        (2, FILES as u64, 0)
+    );
+    assert!(
+        (1..FILES as u64).contains(&step("row_groups_on_peers")),
+        "{plan}"
+    );
 
     assert_eq!(shared.files_read, FILES as u64);
     // The peer reads the footers of its files again, and nothing else twice.
-    assert!((1..FILES as u64).contains(&(shared.requests - alone.requests)), "{shared:?} {alone:?}");
+    assert!(
+        (1..FILES as u64).contains(&(shared.requests - alone.requests)),
+        "{shared:?} {alone:?}"
+    );
     assert!(shared.bytes_read > alone.bytes_read);
 }
 
@@ -108,9 +148,19 @@ async fn costs_count_every_node_and_explain_shows_the_peers() {
 async fn peers_filter_the_large_side_of_a_join_or_leave_it_alone() {
     let mut fixture = logs().await;
     let explain = format!("EXPLAIN ANALYZE {JOIN}");
-    let (alone, plan_alone) = (fixture.lines(JOIN).await, fixture.lines(&explain).await.concat());
+    let (alone, plan_alone) = (
+        fixture.lines(JOIN).await,
+        fixture.lines(&explain).await.concat(),
+    );
     assert!(alone.len() > 10);
-    let rows_selected = |plan: &str| plan.rsplit_once("rows_selected=").unwrap().1.split(',').next().map(str::to_owned);
+    let rows_selected = |plan: &str| {
+        plan.rsplit_once("rows_selected=")
+            .unwrap()
+            .1
+            .split(',')
+            .next()
+            .map(str::to_owned)
+    };
     for (conducts, is_shared) in [(&[Sound], true), (&[Forgets], false)] {
         let peers = [fixture.peer(conducts).await];
         fixture.fan_out_to(&peers);
@@ -126,14 +176,23 @@ async fn peers_filter_the_large_side_of_a_join_or_leave_it_alone() {
 async fn what_is_small_or_cached_asks_nobody() {
     let mut fixture = logs().await;
     let peers = [fixture.peer(&[Sound]).await];
-    fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 400_000, ..config() });
+    fixture.fan_out_with(
+        &peers,
+        Config {
+            fan_out_above_bytes: 400_000,
+            ..config()
+        },
+    );
     let tasks = async |sql: &str| {
         fixture.lines(sql).await;
         peers[0].asked.swap(0, Relaxed)
     };
     let recent = format!("time >= {} AND body", fixture.time(57 * MINUTE));
     assert_eq!(tasks(&COUNTS.replace("body", &recent)).await, 0);
-    assert_eq!(tasks("SELECT body FROM logs WHERE body LIKE '%card%' ORDER BY time DESC LIMIT 10").await, 0);
+    assert_eq!(
+        tasks("SELECT body FROM logs WHERE body LIKE '%card%' ORDER BY time DESC LIMIT 10").await,
+        0
+    );
     assert_eq!(tasks("SELECT time, host FROM logs").await, 0);
     assert_ne!(tasks(COUNTS).await, 0);
     assert_eq!(tasks(COUNTS).await, 0);
@@ -146,7 +205,10 @@ async fn a_yield_too_large_to_send_is_made_here() {
     let sql = "SELECT count(*), sum(length(text)) FROM (SELECT DISTINCT repeat(span_id, 50) AS text FROM logs)";
     fixture.fan_out_to(&peers);
     assert_eq!(fixture.lines(sql).await, ["120000 | 96000000"]);
-    let plan = fixture.lines(&format!("EXPLAIN ANALYZE {sql}")).await.concat();
+    let plan = fixture
+        .lines(&format!("EXPLAIN ANALYZE {sql}"))
+        .await
+        .concat();
     assert!(!plan.contains("tasks_taken_back=0"), "{plan}");
 }
 
@@ -154,18 +216,52 @@ async fn a_yield_too_large_to_send_is_made_here() {
 async fn a_lost_file_is_an_error_or_is_counted_as_left_whoever_was_to_read_it() {
     let mut fixture = logs().await;
     let peers = [fixture.peer(&[Sound]).await];
-    fixture.fan_out_with(&peers, Config { fan_out_above_bytes: 0, cache_bytes: 0, ..config() });
+    fixture.fan_out_with(
+        &peers,
+        Config {
+            fan_out_above_bytes: 0,
+            cache_bytes: 0,
+            ..config()
+        },
+    );
     // The asking node then has the footers, so the loss is met by whoever reads the rows.
-    fixture.lines("SELECT count(*) FROM logs WHERE service = 'nobody here'").await;
+    fixture
+        .lines("SELECT count(*) FROM logs WHERE service = 'nobody here'")
+        .await;
     let files = fixture.entries(Signal::Logs, Kind::Data).await;
-    fixture.store.delete(&files[..30].iter().map(|file| file.object.clone()).collect::<Vec<_>>()).await.unwrap();
+    fixture
+        .store
+        .delete(
+            &files[..30]
+                .iter()
+                .map(|file| file.object.clone())
+                .collect::<Vec<_>>(),
+        )
+        .await
+        .unwrap();
 
     let sql = "SELECT count(span_id) FROM logs";
-    assert!(matches!(fixture.sql(sql).await, Err(QueryError::Damaged(_))));
-    let request = SqlRequest { allow_partial: true, ..Fixture::request(sql) };
-    let answer = fixture.engine.sql(&Tenant::default(), request).await.unwrap();
+    assert!(matches!(
+        fixture.sql(sql).await,
+        Err(QueryError::Damaged(_))
+    ));
+    let request = SqlRequest {
+        allow_partial: true,
+        ..Fixture::request(sql)
+    };
+    let answer = fixture
+        .engine
+        .sql(&Tenant::default(), request)
+        .await
+        .unwrap();
     assert_eq!(lines(&answer.value.batches), ["60000"]);
-    assert_eq!(answer.stats.coverage, Some(Coverage { rows_searched: 60_000, rows_left: 60_000 }));
+    assert_eq!(
+        answer.stats.coverage,
+        Some(Coverage {
+            rows_searched: 60_000,
+            rows_left: 60_000
+        })
+    );
     assert!(peers[0].failed.load(Relaxed) > 0);
 }
 
@@ -175,15 +271,35 @@ async fn lateness_makes_no_answer_partial_but_one_that_is_stops_in_time_and_says
     let peers = [fixture.peer(&[IsPaused]).await];
     fixture.fan_out_to(&peers);
     let sql = "SELECT count(span_id) FROM logs";
-    let request = SqlRequest { allow_partial: true, timeout: Duration::from_millis(900), ..Fixture::request(sql) };
-    assert_eq!(fixture.engine.sql(&Tenant::default(), request.clone()).await.unwrap_err(), QueryError::Deadline);
+    let request = SqlRequest {
+        allow_partial: true,
+        timeout: Duration::from_millis(900),
+        ..Fixture::request(sql)
+    };
+    assert_eq!(
+        fixture
+            .engine
+            .sql(&Tenant::default(), request.clone())
+            .await
+            .unwrap_err(),
+        QueryError::Deadline
+    );
 
-    let lost = fixture.entries(Signal::Logs, Kind::Data).await[0].object.clone();
+    let lost = fixture.entries(Signal::Logs, Kind::Data).await[0]
+        .object
+        .clone();
     fixture.store.delete(&[lost]).await.unwrap();
     // A new engine, which has not opened the file yet.
     fixture.fan_out_to(&peers);
-    let answer = fixture.engine.sql(&Tenant::default(), request).await.unwrap();
-    let Coverage { rows_searched, rows_left } = answer.stats.coverage.unwrap();
+    let answer = fixture
+        .engine
+        .sql(&Tenant::default(), request)
+        .await
+        .unwrap();
+    let Coverage {
+        rows_searched,
+        rows_left,
+    } = answer.stats.coverage.unwrap();
     assert!(answer.partial && rows_left > FILE_ROWS as u64);
     assert_eq!(rows_searched + rows_left, 120_000);
     assert_eq!(lines(&answer.value.batches), [rows_searched.to_string()]);
@@ -192,9 +308,18 @@ async fn lateness_makes_no_answer_partial_but_one_that_is_stops_in_time_and_says
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_that_is_given_up_stops_on_its_peers() {
     let mut fixture = logs().await;
-    let (bucket, runtime) = (Arc::new(FaultyStore::default()), tokio::runtime::Runtime::new().unwrap());
+    let (bucket, runtime) = (
+        Arc::new(FaultyStore::default()),
+        tokio::runtime::Runtime::new().unwrap(),
+    );
     bucket.inject(repeat_n(Fault::Hang, 100_000));
-    let peers = [fixture.peer_on(Store::from_object_store(bucket), runtime.handle().clone(), &[Sound]).await];
+    let peers = [fixture
+        .peer_on(
+            Store::from_object_store(bucket),
+            runtime.handle().clone(),
+            &[Sound],
+        )
+        .await];
     fixture.fan_out_to(&peers);
     let until_peer_works = async |works: bool| {
         while (runtime.metrics().num_alive_tasks() > 0) != works {

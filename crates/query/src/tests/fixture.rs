@@ -16,7 +16,8 @@ use datafusion::{
 use rand::{SeedableRng, rngs::SmallRng};
 use stratum_catalog::{Catalog, CommitOutcome, SwapOutcome};
 use stratum_format::{
-    MergeOptions, RowsBuilder, encode_degraded_file, encode_file, merge_files, merge_indexes, merge_rollups,
+    MergeOptions, RowsBuilder, encode_degraded_file, encode_file, merge_files, merge_indexes,
+    merge_rollups,
 };
 use stratum_model::*;
 use stratum_store::{CacheConfig, Store};
@@ -68,15 +69,33 @@ impl Fixture {
 
     /// The engine keeps the bytes that it reads, too.
     pub async fn with_cache(self) -> Self {
-        let cache = CacheConfig { dir: std::env::temp_dir(), bytes: 64 << 20, memory_bytes_max: 64 << 20 };
+        let cache = CacheConfig {
+            dir: std::env::temp_dir(),
+            bytes: 64 << 20,
+            memory_bytes_max: 64 << 20,
+        };
         let store = self.store.clone().with_cache(cache).await.unwrap();
-        Self { engine: Engine::new(self.catalog.clone(), store, config()), ..self }
+        Self {
+            engine: Engine::new(self.catalog.clone(), store, config()),
+            ..self
+        }
     }
 
     /// Commits one file of random records from the given minutes after `start`.
-    pub async fn flush(&mut self, signal: Signal, rows: usize, minutes: std::ops::Range<i64>, ids: u64) -> Entry {
-        let times = TimeRange { min: self.start + minutes.start * MINUTE, max: self.start + minutes.end * MINUTE - 1 };
-        let records = (0..rows).map(|_| record(&mut self.random, signal, times, ids)).collect();
+    pub async fn flush(
+        &mut self,
+        signal: Signal,
+        rows: usize,
+        minutes: std::ops::Range<i64>,
+        ids: u64,
+    ) -> Entry {
+        let times = TimeRange {
+            min: self.start + minutes.start * MINUTE,
+            max: self.start + minutes.end * MINUTE - 1,
+        };
+        let records = (0..rows)
+            .map(|_| record(&mut self.random, signal, times, ids))
+            .collect();
         self.commit(signal, records).await
     }
 
@@ -91,65 +110,119 @@ impl Fixture {
             }
         }
         self.records.extend(records);
-        let encode = if self.is_degraded { encode_degraded_file } else { encode_file };
+        let encode = if self.is_degraded {
+            encode_degraded_file
+        } else {
+            encode_file
+        };
         let file = encode(&[builder.finish()]).unwrap();
-        let entry = file.entry(self.catalog.new_object(&Tenant::default(), Kind::Data).unwrap());
+        let entry = file.entry(
+            self.catalog
+                .new_object(&Tenant::default(), Kind::Data)
+                .unwrap(),
+        );
         self.store.put(&entry.object, file.bytes).await.unwrap();
-        let outcome = self.catalog.commit(entry.clone(), Vec::new()).await.unwrap();
+        let outcome = self
+            .catalog
+            .commit(entry.clone(), Vec::new())
+            .await
+            .unwrap();
         assert!(matches!(outcome, CommitOutcome::Committed(_)));
         entry
     }
 
-    /// Merges files as a compactor would, covering them if they are not, and returns what replaces them.
+    /// Merges files as a compactor would, covering them if they are not, and returns what replaces
+    /// them.
     pub async fn merge(&self, inputs: Vec<Arc<Entry>>, cut: bool) -> Vec<Arc<Entry>> {
         let mut whole = Vec::new();
         for input in &inputs {
-            whole.push((input.clone(), self.store.get(&input.object, input.bytes).await.unwrap()));
+            whole.push((
+                input.clone(),
+                self.store.get(&input.object, input.bytes).await.unwrap(),
+            ));
         }
         let window_of = &|time| TimeRange::window(time, if cut { HOUR } else { DAY });
         let outputs = match inputs[0].object.kind {
-            Kind::Data => merge_files(&whole, &MergeOptions { keep_since: 0, window_of, file_bytes_max: u64::MAX }),
+            Kind::Data => merge_files(
+                &whole,
+                &MergeOptions {
+                    keep_since: 0,
+                    window_of,
+                    file_bytes_max: u64::MAX,
+                },
+            ),
             Kind::Index => merge_indexes(&whole, cut),
             Kind::Rollup => merge_rollups(&whole, cut),
         };
         let mut entries = Vec::new();
         for output in outputs.unwrap() {
-            let object = self.catalog.new_object(&Tenant::default(), output.kind).unwrap();
+            let object = self
+                .catalog
+                .new_object(&Tenant::default(), output.kind)
+                .unwrap();
             self.store.put(&object, output.bytes.clone()).await.unwrap();
-            entries.push(Entry { merges: 1, covered: output.kind == Kind::Data, ..output.entry(object) });
+            entries.push(Entry {
+                merges: 1,
+                covered: output.kind == Kind::Data,
+                ..output.entry(object)
+            });
         }
-        assert_eq!(self.catalog.swap(inputs, entries.clone()).await.unwrap(), SwapOutcome::Swapped);
+        assert_eq!(
+            self.catalog.swap(inputs, entries.clone()).await.unwrap(),
+            SwapOutcome::Swapped
+        );
         entries.into_iter().map(Arc::new).collect()
     }
 
     pub async fn entries(&self, signal: Signal, kind: Kind) -> Vec<Arc<Entry>> {
         let snapshot = self.catalog.snapshot(None).await.unwrap();
-        let mut entries: Vec<_> = snapshot.entries(&Tenant::default(), signal, kind, TimeRange::ALL).collect();
+        let mut entries: Vec<_> = snapshot
+            .entries(&Tenant::default(), signal, kind, TimeRange::ALL)
+            .collect();
         // Names are random, and tests replay from their seeds.
         entries.sort_by_key(|entry| (entry.times.hull(), entry.part, entry.rows));
         entries
     }
 
     pub fn request(sql: &str) -> SqlRequest {
-        SqlRequest { sql: sql.to_owned(), timeout: Duration::from_secs(300), allow_partial: false, snapshot: None }
+        SqlRequest {
+            sql: sql.to_owned(),
+            timeout: Duration::from_secs(300),
+            allow_partial: false,
+            snapshot: None,
+        }
     }
 
     pub async fn sql(&self, sql: &str) -> Result<Answer<Table>, QueryError> {
-        self.engine.sql(&Tenant::default(), Self::request(sql)).await
+        self.engine
+            .sql(&Tenant::default(), Self::request(sql))
+            .await
     }
 
     pub async fn lines(&self, sql: &str) -> Vec<String> {
-        lines(&self.sql(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}")).value.batches)
+        lines(
+            &self
+                .sql(sql)
+                .await
+                .unwrap_or_else(|error| panic!("{sql}: {error}"))
+                .value
+                .batches,
+        )
     }
 
     /// An SQL literal for a time after `start`.
     pub fn time(&self, offset: Nanos) -> String {
-        format!("'{:?}'", chrono::DateTime::from_timestamp_nanos(self.start + offset))
+        format!(
+            "'{:?}'",
+            chrono::DateTime::from_timestamp_nanos(self.start + offset)
+        )
     }
 
     /// Shares none of the engine's code but `has_token`.
     pub fn plain(&self) -> SessionContext {
-        let config = SessionConfig::new().with_target_partitions(1).set_str("datafusion.execution.time_zone", "UTC");
+        let config = SessionConfig::new()
+            .with_target_partitions(1)
+            .set_str("datafusion.execution.time_zone", "UTC");
         let context = SessionContext::new_with_config(config);
         context.register_udf(ScalarUDF::from(HasToken::default()));
         let (mut logs, mut spans) = (Vec::new(), Vec::new());
@@ -159,20 +232,46 @@ impl Fixture {
                 Record::Span(origin, span) => spans.push((origin, span)),
             }
         }
-        let mut log_columns = common(logs.iter().map(|(origin, log)| (*origin, log.time, &log.attributes)).collect());
+        let mut log_columns = common(
+            logs.iter()
+                .map(|(origin, log)| (*origin, log.time, &log.attributes))
+                .collect(),
+        );
         log_columns.extend([
-            ("level", texts(&logs, |(_, log)| Level::of(log.severity_number, "").map(Level::name))),
-            ("body", texts(&logs, |(_, log)| (log.body != Value::Empty).then(|| log.body.to_text()))),
+            (
+                "level",
+                texts(&logs, |(_, log)| {
+                    Level::of(log.severity_number, "").map(Level::name)
+                }),
+            ),
+            (
+                "body",
+                texts(&logs, |(_, log)| {
+                    (log.body != Value::Empty).then(|| log.body.to_text())
+                }),
+            ),
             ("trace_id", texts(&logs, |(_, log)| log.trace_id)),
             ("span_id", texts(&logs, |(_, log)| log.span_id)),
         ]);
-        let mut span_columns =
-            common(spans.iter().map(|(origin, span)| (*origin, span.start, &span.attributes)).collect());
+        let mut span_columns = common(
+            spans
+                .iter()
+                .map(|(origin, span)| (*origin, span.start, &span.attributes))
+                .collect(),
+        );
         span_columns.extend([
             ("name", texts(&spans, |(_, span)| Some(span.name.clone()))),
             ("kind", texts(&spans, |(_, span)| Some(span.kind.name()))),
-            ("status", texts(&spans, |(_, span)| Some(span.status.name()))),
-            ("duration_ns", Arc::new(Int64Array::from_iter_values(spans.iter().map(|(_, span)| span.duration_ns)))),
+            (
+                "status",
+                texts(&spans, |(_, span)| Some(span.status.name())),
+            ),
+            (
+                "duration_ns",
+                Arc::new(Int64Array::from_iter_values(
+                    spans.iter().map(|(_, span)| span.duration_ns),
+                )),
+            ),
             ("trace_id", texts(&spans, |(_, span)| Some(span.trace_id))),
             ("span_id", texts(&spans, |(_, span)| Some(span.span_id))),
         ]);
@@ -185,8 +284,14 @@ impl Fixture {
     }
 }
 
-fn common(rows: Vec<(&Origin<'static>, Nanos, &Attributes<'static>)>) -> Vec<(&'static str, ArrayRef)> {
-    let of_resource = |key| texts(&rows, |(origin, ..)| attribute(&origin.resource, key).map(Value::to_text));
+fn common(
+    rows: Vec<(&Origin<'static>, Nanos, &Attributes<'static>)>,
+) -> Vec<(&'static str, ArrayRef)> {
+    let of_resource = |key| {
+        texts(&rows, |(origin, ..)| {
+            attribute(&origin.resource, key).map(Value::to_text)
+        })
+    };
     let times = TimestampNanosecondArray::from_iter_values(rows.iter().map(|row| row.1));
     vec![
         ("time", Arc::new(times.with_timezone("UTC"))),
@@ -198,14 +303,20 @@ fn common(rows: Vec<(&Origin<'static>, Nanos, &Attributes<'static>)>) -> Vec<(&'
 }
 
 fn texts<R, T: ToString>(rows: &[R], text: impl Fn(&R) -> Option<T>) -> ArrayRef {
-    let texts: StringArray = rows.iter().map(|row| text(row).map(|text| text.to_string())).collect();
+    let texts: StringArray = rows
+        .iter()
+        .map(|row| text(row).map(|text| text.to_string()))
+        .collect();
     cast(&texts, &DataType::Utf8View).unwrap()
 }
 
 fn map<'a>(attribute_maps: impl Iterator<Item = &'a Attributes<'static>>) -> ArrayRef {
     let mut map = MapBuilder::new(None, StringBuilder::new(), StringBuilder::new());
     for attribute_map in attribute_maps {
-        let mut pairs: Vec<_> = attribute_map.iter().map(|(key, value)| (key, value.to_text())).collect();
+        let mut pairs: Vec<_> = attribute_map
+            .iter()
+            .map(|(key, value)| (key, value.to_text()))
+            .collect();
         pairs.sort();
         for (key, value) in pairs {
             map.keys().append_value(key);
@@ -221,9 +332,18 @@ pub fn lines(batches: &[RecordBatch]) -> Vec<String> {
     let options = FormatOptions::new().with_null("NULL");
     let mut lines = Vec::new();
     for batch in batches {
-        let columns: Vec<_> =
-            batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap()).collect();
-        let line = |row| columns.iter().map(|column| column.value(row).to_string()).collect::<Vec<_>>().join(" | ");
+        let columns: Vec<_> = batch
+            .columns()
+            .iter()
+            .map(|column| ArrayFormatter::try_new(column, &options).unwrap())
+            .collect();
+        let line = |row| {
+            columns
+                .iter()
+                .map(|column| column.value(row).to_string())
+                .collect::<Vec<_>>()
+                .join(" | ")
+        };
         lines.extend((0..batch.num_rows()).map(line));
     }
     lines

@@ -1,5 +1,6 @@
-//! Random SQL, of every function that DataFusion has. With mild arguments it must get DataFusion's own answer; with
-//! extreme ones, or with its words shuffled, any answer or refusal that stays within the node's memory.
+//! Random SQL, of every function that DataFusion has. With mild arguments it must get DataFusion's
+//! own answer; with extreme ones, or with its words shuffled, any answer or refusal that stays
+//! within the node's memory.
 
 use std::{
     collections::HashMap,
@@ -34,7 +35,8 @@ const OPERATORS: &[&str] = &[
     "(@)::bytea", "TRY_CAST(@ AS BIGINT)", "(@)::timestamp", "(@)::decimal(#, #)", "(@ = ANY(@))", "(-@)",
     "(SELECT max(@) FROM t)", "(@ AT TIME ZONE 'Asia/Tokyo')",
 ];
-/// `$` is a call of an aggregate, and `^` of a window function. Each gives the same rows in whatever order it reads.
+/// `$` is a call of an aggregate, and `^` of a window function. Each gives the same rows in
+/// whatever order it reads.
 const ORDERLESS: &[&str] = &[
     "SELECT @ FROM t",
     "SELECT @ FROM t",
@@ -72,7 +74,8 @@ const EXTREME: &[&str] = &[
     "array_repeat(s, #)", "interval '# seconds'", "'#'", "'%#Y'", "'.{#}'", "to_timestamp(#)",
     "repeat('(.?)', #)", "'.*z|.'", "(SELECT range(#) FROM range(1))", "(SELECT {'a': range(#)})['a']",
 ];
-/// Those that are planned as a `CASE`, or build a type, are drawn more often than the registry would give them.
+/// Those that are planned as a `CASE`, or build a type, are drawn more often than the registry
+/// would give them.
 #[rustfmt::skip]
 const WRAPPERS: &[&str] = &[
     "coalesce(@, @)", "nvl2(@, @, @)", "nullif(@, @)", "CASE @ WHEN @ THEN @ END", "CASE WHEN @ THEN @ END", "(NOT @)",
@@ -117,7 +120,11 @@ struct Names {
 impl Names {
     fn of(state: &SessionState) -> Self {
         fn sorted<T>(all: &HashMap<String, T>, wanted: impl Fn(&str, &T) -> bool) -> Vec<String> {
-            let mut names: Vec<_> = all.iter().filter(|(name, it)| wanted(name, it)).map(|it| it.0.clone()).collect();
+            let mut names: Vec<_> = all
+                .iter()
+                .filter(|(name, it)| wanted(name, it))
+                .map(|it| it.0.clone())
+                .collect();
             names.sort();
             names
         }
@@ -161,17 +168,29 @@ impl Writer<'_> {
         match self.random.random_range(0..8) {
             0..5 if depth == 0 => self.call(&self.names.functions, 1),
             0 if depth < 3 => self.call(&self.names.functions, depth + 1),
-            1 | 5 | 6 if depth < 1 + self.random.random_range(0..2) => self.one_of(OPERATORS, depth + 1),
+            1 | 5 | 6 if depth < 1 + self.random.random_range(0..2) => {
+                self.one_of(OPERATORS, depth + 1)
+            }
             2..5 if !self.is_mild => self.one_of(EXTREME, depth),
             _ => self.one_of(MILD, depth),
         }
     }
 
     fn call(&mut self, names: &[String], depth: usize) -> String {
-        let (name, count) = (names.choose(self.random).unwrap(), *[1, 1, 2, 2, 3, 3, 4].choose(self.random).unwrap());
+        let (name, count) = (
+            names.choose(self.random).unwrap(),
+            *[1, 1, 2, 2, 3, 3, 4].choose(self.random).unwrap(),
+        );
         // The rest of what that function reports is how its argument was planned.
-        let part = if self.is_mild && name == "arrow_field" { "['data_type']" } else { "" };
-        format!("{name}({}){part}", self.fill(&["@"; 4][..count].join(", "), depth.max(1)))
+        let part = if self.is_mild && name == "arrow_field" {
+            "['data_type']"
+        } else {
+            ""
+        };
+        format!(
+            "{name}({}){part}",
+            self.fill(&["@"; 4][..count].join(", "), depth.max(1))
+        )
     }
 
     /// A few calls and operators around `@`, which if possible can be given their own result.
@@ -185,7 +204,10 @@ impl Writer<'_> {
                     1 => WRAPPERS.choose(self.random).unwrap().to_string(),
                     _ => {
                         let arguments = ["@"; 3][..self.random.random_range(1..4)].join(", ");
-                        format!("{}({arguments})", self.names.functions.choose(self.random).unwrap())
+                        format!(
+                            "{}({arguments})",
+                            self.names.functions.choose(self.random).unwrap()
+                        )
                     }
                 };
                 let places: Vec<_> = wrapper.match_indices('@').map(|(at, _)| at).collect();
@@ -208,20 +230,41 @@ impl Writer<'_> {
         let query = match self.random.random_range(0..12) {
             _ if self.is_mild => self.one_of(ORDERLESS, 0),
             0 => {
-                let chain =
-                    tower("SELECT * FROM t", &format!("SELECT v, {step} s, l, time FROM @"), height, "SELECT * FROM @");
+                let chain = tower(
+                    "SELECT * FROM t",
+                    &format!("SELECT v, {step} s, l, time FROM @"),
+                    height,
+                    "SELECT * FROM @",
+                );
                 format!("SELECT * FROM ({chain}) WHERE s IS NOT NULL")
             }
             1 if step.matches("(s").count() == 1 => {
-                format!("SELECT {} FROM t", nest(&step.replace('@', "").replace("(s", "(@"), height, "s"))
+                format!(
+                    "SELECT {} FROM t",
+                    nest(&step.replace('@', "").replace("(s", "(@"), height, "s")
+                )
             }
             10 => {
-                let floor = FLOORS.choose(self.random).unwrap().replace('?', &self.step(table).replace('@', "s"));
-                let chain =
-                    tower("SELECT * FROM t", &floor, height / self.random.random_range(1..4), "SELECT * FROM @");
+                let floor = FLOORS
+                    .choose(self.random)
+                    .unwrap()
+                    .replace('?', &self.step(table).replace('@', "s"));
+                let chain = tower(
+                    "SELECT * FROM t",
+                    &floor,
+                    height / self.random.random_range(1..4),
+                    "SELECT * FROM @",
+                );
                 format!("SELECT * FROM ({chain}) WHERE s IS NOT NULL")
             }
-            11 => format!("SELECT {} FROM t", nest(&self.step(table), height / self.random.random_range(1..4), "s")),
+            11 => format!(
+                "SELECT {} FROM t",
+                nest(
+                    &self.step(table),
+                    height / self.random.random_range(1..4),
+                    "s"
+                )
+            ),
             2..6 => self.one_of(OTHERS, 0),
             _ => self.one_of(ORDERLESS, 0),
         };
@@ -233,15 +276,24 @@ impl Writer<'_> {
 
     /// Repeats some words, and puts keywords among them.
     fn garble(&mut self, sql: &str) -> String {
-        let mut words: Vec<_> = sql.split_inclusive([' ', '(', ')', '[', ']']).map(str::to_owned).collect();
+        let mut words: Vec<_> = sql
+            .split_inclusive([' ', '(', ')', '[', ']'])
+            .map(str::to_owned)
+            .collect();
         for _ in 0..self.random.random_range(1..3) {
             let at = self.random.random_range(0..words.len());
             if self.random.random() {
                 let after = [" ", " ", "(", "<"].choose(self.random).unwrap();
-                words.insert(at, format!("{}{after}", ALL_KEYWORDS.choose(self.random).unwrap()));
+                words.insert(
+                    at,
+                    format!("{}{after}", ALL_KEYWORDS.choose(self.random).unwrap()),
+                );
             }
             let end = words.len().min(at + self.random.random_range(1..8));
-            let (some, times) = (words[at..end].concat(), *[0, 2, 20, 45, 120, 2000].choose(self.random).unwrap());
+            let (some, times) = (
+                words[at..end].concat(),
+                *[0, 2, 20, 45, 120, 2000].choose(self.random).unwrap(),
+            );
             let repeated = some.repeat(times.min(REQUEST_BYTES_MAX / some.len().max(1)));
             words.splice(at..end, [repeated]);
         }
@@ -249,12 +301,19 @@ impl Writer<'_> {
     }
 }
 
-/// Where DataFusion names a column by printing its expression, the functions that the guard put in show.
+/// Where DataFusion names a column by printing its expression, the functions that the guard put in
+/// show.
 fn is_alike(expected: &[String], given: &[String]) -> bool {
-    let names_a_check =
-        |line: &str| ["_pattern(", "checked_flags(", "searched_text("].iter().any(|it| line.contains(it));
+    let names_a_check = |line: &str| {
+        ["_pattern(", "checked_flags(", "searched_text("]
+            .iter()
+            .any(|it| line.contains(it))
+    };
     expected.len() == given.len()
-        && expected.iter().zip(given).all(|(expected, given)| expected == given || names_a_check(given))
+        && expected
+            .iter()
+            .zip(given)
+            .all(|(expected, given)| expected == given || names_a_check(given))
 }
 
 #[test]
@@ -262,32 +321,59 @@ fn fuzz_sql() {
     Target::with(|target| {
         let plain = target.fixture.plain();
         let state = plain.state();
-        // Some of DataFusion's functions answer otherwise for a constant than for a column. Then ours must be one of its two.
+        // Some of DataFusion's functions answer otherwise for a constant than for a column. Then
+        // ours must be one of its two.
         let mut row_by_row = state.clone();
-        row_by_row.config_mut().options_mut().set("datafusion.execution.batch_size", "1").unwrap();
+        row_by_row
+            .config_mut()
+            .options_mut()
+            .set("datafusion.execution.batch_size", "1")
+            .unwrap();
         let row_by_row = SessionContext::new_with_state(row_by_row);
         // Its optimiser may drop a mistake that ours keeps.
-        let unoptimised = SessionStateBuilder::from(state.clone()).with_optimizer_rules(Vec::new()).build().into();
+        let unoptimised = SessionStateBuilder::from(state.clone())
+            .with_optimizer_rules(Vec::new())
+            .build()
+            .into();
         let names = Names::of(&state);
         let is_valid = &|sql: &str| target.is_valid(&state, sql);
         stratum_fuzz::run(1500, BYTES_MAX, |random| {
-            let mut writer = Writer { is_mild: random.random_ratio(1, 3), random, names: &names, is_valid };
+            let mut writer = Writer {
+                is_mild: random.random_ratio(1, 3),
+                random,
+                names: &names,
+                is_valid,
+            };
             let mut sql = writer.query();
             if !writer.is_mild && writer.random.random_ratio(1, 4) {
                 sql = writer.garble(&sql);
             }
             stratum_fuzz::show(&sql);
-            let answer = target.ask(&sql, Duration::from_millis(if writer.is_mild { 300_000 } else { 200 }));
+            let answer = target.ask(
+                &sql,
+                Duration::from_millis(if writer.is_mild { 300_000 } else { 200 }),
+            );
             match &answer {
                 _ if !writer.is_mild => {}
                 Ok(batches) => {
                     let given = with_heading(batches);
-                    let mut references = [&plain, &row_by_row].into_iter().filter_map(|it| target.expected(it, &sql));
-                    if let Some(expected) = references.next().filter(|expected| !is_alike(expected, &given))
+                    let mut references = [&plain, &row_by_row]
+                        .into_iter()
+                        .filter_map(|it| target.expected(it, &sql));
+                    if let Some(expected) = references
+                        .next()
+                        .filter(|expected| !is_alike(expected, &given))
                         && references.all(|other| !is_alike(&other, &given))
                     {
-                        let first = expected.iter().zip(&given).find(|(expected, given)| expected != given);
-                        panic!("a wrong answer to {sql}: {} lines for {}, {first:?}", given.len(), expected.len());
+                        let first = expected
+                            .iter()
+                            .zip(&given)
+                            .find(|(expected, given)| expected != given);
+                        panic!(
+                            "a wrong answer to {sql}: {} lines for {}, {first:?}",
+                            given.len(),
+                            expected.len()
+                        );
                     }
                 }
                 Err(error) => {
@@ -301,10 +387,14 @@ fn fuzz_sql() {
     });
 }
 
-/// Only a node that holds the cluster's secret can send these, and what it says is believed. So an answer may be wrong.
+/// Only a node that holds the cluster's secret can send these, and what it says is believed. So an
+/// answer may be wrong.
 #[test]
 fn fuzz_fan_out() {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
     let mut fixture = runtime.block_on(Fixture::new(1));
     for minute in 0..24 {
         runtime.block_on(fixture.flush(Signal::Logs, 50, minute..minute + 1, 100));
@@ -316,9 +406,19 @@ fn fuzz_fan_out() {
         seed.store(random.random(), Relaxed);
         // A new engine has not learnt to shun the peer.
         let peer_timeout = Duration::from_secs(1);
-        fixture.fan_out_with([&peer], Config { fan_out_above_bytes: 0, cache_bytes: 0, peer_timeout, ..config() });
+        fixture.fan_out_with(
+            [&peer],
+            Config {
+                fan_out_above_bytes: 0,
+                cache_bytes: 0,
+                peer_timeout,
+                ..config()
+            },
+        );
         let failed = peer.failed.load(Relaxed);
-        runtime.block_on(fixture.sql(super::fan_out::QUERIES.choose(random).unwrap())).is_ok()
+        runtime
+            .block_on(fixture.sql(super::fan_out::QUERIES.choose(random).unwrap()))
+            .is_ok()
             && peer.failed.load(Relaxed) == failed
     });
 }

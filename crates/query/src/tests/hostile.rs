@@ -1,5 +1,5 @@
-//! SQL that once crashed a node, exhausted its memory or held a thread for ever, and plain SQL that the cures must
-//! leave alone.
+//! SQL that once crashed a node, exhausted its memory or held a thread for ever, and plain SQL that
+//! the cures must leave alone.
 
 use std::{panic::AssertUnwindSafe, time::Duration};
 
@@ -15,7 +15,8 @@ use crate::{Config, Engine, QueryError, SqlRequest};
 /// Of a node with `--memory 512MiB`, all that queries may use at their worst.
 pub const BYTES_MAX: usize = 320 << 20;
 
-/// The engine of a small node, on one thread with a node's stack, so that all its memory is counted.
+/// The engine of a small node, on one thread with a node's stack, so that all its memory is
+/// counted.
 pub struct Target {
     runtime: Runtime,
     pub fixture: Fixture,
@@ -24,12 +25,23 @@ pub struct Target {
 impl Target {
     pub fn with(test: impl FnOnce(&Self) + Send) {
         let run = || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()
+                .unwrap();
             let fixture = runtime.block_on(async {
                 let mut fixture = Fixture::new(1).await;
                 fixture.flush(Signal::Logs, 1000, 0..60, 100).await;
-                let config = Config { memory_bytes: 80 << 20, cache_bytes: 8 << 20, cores: 1, ..config() };
-                Fixture { engine: Engine::new(fixture.catalog.clone(), fixture.store.clone(), config), ..fixture }
+                let config = Config {
+                    memory_bytes: 80 << 20,
+                    cache_bytes: 8 << 20,
+                    cores: 1,
+                    ..config()
+                };
+                Fixture {
+                    engine: Engine::new(fixture.catalog.clone(), fixture.store.clone(), config),
+                    ..fixture
+                }
             });
             test(&Self { runtime, fixture });
         };
@@ -38,14 +50,26 @@ impl Target {
     }
 
     pub fn ask(&self, sql: &str, timeout: Duration) -> Result<Vec<RecordBatch>, QueryError> {
-        let request = SqlRequest { timeout, ..Fixture::request(sql) };
-        Ok(self.runtime.block_on(self.fixture.engine.sql(&Tenant::default(), request))?.value.batches)
+        let request = SqlRequest {
+            timeout,
+            ..Fixture::request(sql)
+        };
+        Ok(self
+            .runtime
+            .block_on(self.fixture.engine.sql(&Tenant::default(), request))?
+            .value
+            .batches)
     }
 
     /// Whether DataFusion alone finds its names and types in order. Nothing is computed.
     pub fn is_valid(&self, plain: &SessionState, sql: &str) -> bool {
         let plan = self.runtime.block_on(plain.create_logical_plan(sql));
-        plan.and_then(|plan| plain.analyzer().execute_and_check(plan, plain.config_options(), |_, _| {})).is_ok()
+        plan.and_then(|plan| {
+            plain
+                .analyzer()
+                .execute_and_check(plan, plain.config_options(), |_, _| {})
+        })
+        .is_ok()
     }
 
     /// Why DataFusion alone refuses it, if it does.
@@ -54,7 +78,11 @@ impl Target {
     }
 
     /// `None` if it panics.
-    fn collect(&self, plain: &SessionContext, sql: &str) -> Option<datafusion::error::Result<Vec<RecordBatch>>> {
+    fn collect(
+        &self,
+        plain: &SessionContext,
+        sql: &str,
+    ) -> Option<datafusion::error::Result<Vec<RecordBatch>>> {
         let answer = AssertUnwindSafe(async { plain.sql(sql).await?.collect().await });
         stratum_fuzz::uncounted(|| self.runtime.block_on(answer.catch_unwind()).ok())
     }
@@ -67,13 +95,19 @@ impl Target {
 
 /// The names and types of the columns, if there are rows, and then the rows in order of their text.
 pub fn with_heading(batches: &[RecordBatch]) -> Vec<String> {
-    let schema = batches.iter().find(|batch| batch.num_rows() > 0).map(RecordBatch::schema_ref);
+    let schema = batches
+        .iter()
+        .find(|batch| batch.num_rows() > 0)
+        .map(RecordBatch::schema_ref);
     let fields = schema.into_iter().flat_map(|schema| schema.fields());
     let heading = fields.flat_map(|field| [field.name().clone(), field.data_type().to_string()]);
     // A type can name a time zone that there is not, and then the rows have no text.
     let mut columns = batches.iter().flat_map(|batch| batch.columns());
-    let has_text = columns.all(|column| ArrayFormatter::try_new(column, &Default::default()).is_ok());
-    heading.chain(sorted_lines(if has_text { batches } else { &[] })).collect()
+    let has_text =
+        columns.all(|column| ArrayFormatter::try_new(column, &Default::default()).is_ok());
+    heading
+        .chain(sorted_lines(if has_text { batches } else { &[] }))
+        .collect()
 }
 
 fn sorted_lines(batches: &[RecordBatch]) -> Vec<String> {
@@ -90,7 +124,9 @@ pub fn nest(template: &str, depth: usize, core: &str) -> String {
 /// A chain of `WITH` tables, each made of the one before, which is `@`.
 pub fn tower(first: &str, step: &str, height: usize, last: &str) -> String {
     let on = |template: &str, floor: usize| template.replace('@', &format!("t{floor}"));
-    let steps: String = (0..height).map(|floor| format!(", t{} AS ({})", floor + 1, on(step, floor))).collect();
+    let steps: String = (0..height)
+        .map(|floor| format!(", t{} AS ({})", floor + 1, on(step, floor)))
+        .collect();
     format!("WITH t0 AS ({first}){steps} {}", on(last, height))
 }
 
@@ -102,10 +138,17 @@ const ROWS: &str = "generate_series(1, 8192) g(v)";
 const LONG: &str = "(SELECT max(repeat('x', 500000 + v)) s FROM generate_series(1, 1) g(v))";
 
 fn check(target: &Target, sql: &str, refusal: &str) {
-    let timeout = Duration::from_millis(if refusal == "out of time" { 300 } else { 300_000 });
+    let timeout = Duration::from_millis(if refusal == "out of time" {
+        300
+    } else {
+        300_000
+    });
     let (outcome, bytes) = stratum_fuzz::peak_bytes(0, || target.ask(sql, timeout).map(drop));
     let outcome = outcome.map_or_else(|error| error.to_string(), |()| "answered".to_owned());
-    assert!(outcome.contains(refusal) && bytes < BYTES_MAX, "{sql:.300}: {outcome:.300}, in {bytes} bytes");
+    assert!(
+        outcome.contains(refusal) && bytes < BYTES_MAX,
+        "{sql:.300}: {outcome:.300}, in {bytes} bytes"
+    );
 }
 
 #[test]
@@ -113,62 +156,218 @@ fn sql_that_planning_could_not_survive_is_refused() {
     let all = "SELECT * FROM @";
     Target::with(|target| {
         let check = |sql: String, refusal| check(target, &sql, refusal);
-        check(format!("SELECT 1{}", "+1".repeat(120_000)), "names and operators");
+        check(
+            format!("SELECT 1{}", "+1".repeat(120_000)),
+            "names and operators",
+        );
         check(format!("SELECT 1{}", "+1".repeat(8000)), "operators deep");
-        check(format!("SELECT 1{}", " UNION SELECT 1".repeat(4000)), "each WITH");
-        check(format!("SELECT NULL::INT{}", "[]".repeat(1000)), "nested too deeply");
-        check(format!("SELECT NULL::{}", "ARRAY<".repeat(4000)), "nested too deeply");
-        check(format!("{}SELECT 1", "EXPLAIN ".repeat(8000)), "nested too deeply");
+        check(
+            format!("SELECT 1{}", " UNION SELECT 1".repeat(4000)),
+            "each WITH",
+        );
+        check(
+            format!("SELECT NULL::INT{}", "[]".repeat(1000)),
+            "nested too deeply",
+        );
+        check(
+            format!("SELECT NULL::{}", "ARRAY<".repeat(4000)),
+            "nested too deeply",
+        );
+        check(
+            format!("{}SELECT 1", "EXPLAIN ".repeat(8000)),
+            "nested too deeply",
+        );
         for opening in ["CAST(", "position(", "ARRAY[", "INTERVAL ", "a.not-"] {
             check(format!("SELECT {}", opening.repeat(45)), "deeply nested");
         }
-        check(format!("SELECT 1 FROM {}", list(100, |at| format!("logs a{at}"))), "joins over");
-        check(format!("SELECT {}", list(30_000, |at| at.to_string())), "columns");
-        check(tower("SELECT 1 x", "SELECT * FROM @ UNION ALL SELECT * FROM @", 40, all), "each WITH");
         check(
-            format!("SELECT {} FROM logs", nest("CASE WHEN repeat(@, 9) IS NULL THEN 'a' ELSE 'b' END", 15, "body")),
+            format!("SELECT 1 FROM {}", list(100, |at| format!("logs a{at}"))),
+            "joins over",
+        );
+        check(
+            format!("SELECT {}", list(30_000, |at| at.to_string())),
+            "columns",
+        );
+        check(
+            tower(
+                "SELECT 1 x",
+                "SELECT * FROM @ UNION ALL SELECT * FROM @",
+                40,
+                all,
+            ),
+            "each WITH",
+        );
+        check(
+            format!(
+                "SELECT {} FROM logs",
+                nest(
+                    "CASE WHEN repeat(@, 9) IS NULL THEN 'a' ELSE 'b' END",
+                    15,
+                    "body"
+                )
+            ),
             "too large",
         );
-        check(tower("SELECT 1 x", "SELECT (SELECT x FROM @) + (SELECT x FROM @) x", 40, all), "each WITH");
-        check(format!("SELECT 1 FROM {ROWS} GROUP BY CUBE({})", list(30, |at| format!("v + {at}"))), "each WITH");
+        check(
+            tower(
+                "SELECT 1 x",
+                "SELECT (SELECT x FROM @) + (SELECT x FROM @) x",
+                40,
+                all,
+            ),
+            "each WITH",
+        );
+        check(
+            format!(
+                "SELECT 1 FROM {ROWS} GROUP BY CUBE({})",
+                list(30, |at| format!("v + {at}"))
+            ),
+            "each WITH",
+        );
         let ones = list(20_000, |_| "1".into());
-        check(format!("SELECT v IN ({ones}) FROM {ROWS} GROUP BY {ones}"), "each WITH");
-        check(format!("SELECT {} FROM {ROWS}", nest("(@ > ALL([true, v > 1]))", 15, "(v > 0)")), "each WITH");
-        check(format!("SELECT {}", nest("length(map(@, 'a', 'b', 'c'))", 23, "'a'")), "each WITH");
+        check(
+            format!("SELECT v IN ({ones}) FROM {ROWS} GROUP BY {ones}"),
+            "each WITH",
+        );
+        check(
+            format!(
+                "SELECT {} FROM {ROWS}",
+                nest("(@ > ALL([true, v > 1]))", 15, "(v > 0)")
+            ),
+            "each WITH",
+        );
+        check(
+            format!(
+                "SELECT {}",
+                nest("length(map(@, 'a', 'b', 'c'))", 23, "'a'")
+            ),
+            "each WITH",
+        );
         let numbers = format!("SELECT v x FROM {ROWS}");
-        check(tower(&numbers, "SELECT x+x+x+x x FROM @", 16, "SELECT * FROM @ WHERE x > 1"), "each column's");
-        check(tower(&numbers, "SELECT struct(x, x, x, x) x FROM @", 16, all), "too many fields");
-        check(format!("SELECT {} FROM {ROWS}", nest("(@ BETWEEN true AND (v > 2))", 22, "(v > 0)")), "each column's");
-        check(format!("SELECT {} FROM logs", nest("coalesce(@, host)", 24, "host")), "each column's");
-        check(tower(&numbers, &format!("SELECT {} x FROM @", nest("[@]", 10, "x")), 40, all), "could nest");
-        check(format!("SELECT {} FROM logs", nest("length(@)", 30, "body")), "each WITH");
-        check(format!("SELECT {}", nest("length(@)", 12, &format!("'{}'", "x".repeat(200_000)))), "each WITH");
+        check(
+            tower(
+                &numbers,
+                "SELECT x+x+x+x x FROM @",
+                16,
+                "SELECT * FROM @ WHERE x > 1",
+            ),
+            "each column's",
+        );
+        check(
+            tower(&numbers, "SELECT struct(x, x, x, x) x FROM @", 16, all),
+            "too many fields",
+        );
+        check(
+            format!(
+                "SELECT {} FROM {ROWS}",
+                nest("(@ BETWEEN true AND (v > 2))", 22, "(v > 0)")
+            ),
+            "each column's",
+        );
+        check(
+            format!("SELECT {} FROM logs", nest("coalesce(@, host)", 24, "host")),
+            "each column's",
+        );
+        check(
+            tower(
+                &numbers,
+                &format!("SELECT {} x FROM @", nest("[@]", 10, "x")),
+                40,
+                all,
+            ),
+            "could nest",
+        );
+        check(
+            format!("SELECT {} FROM logs", nest("length(@)", 30, "body")),
+            "each WITH",
+        );
+        check(
+            format!(
+                "SELECT {}",
+                nest("length(@)", 12, &format!("'{}'", "x".repeat(200_000)))
+            ),
+            "each WITH",
+        );
         let step = "SELECT length(x) + 1 x FROM @";
-        check(tower(&numbers, step, 30, "SELECT * FROM @ WHERE x IS NOT NULL"), "each column's");
-        check(format!("SELECT {} FROM logs", nest("(SELECT @)", 23, "body")), "each column's");
+        check(
+            tower(&numbers, step, 30, "SELECT * FROM @ WHERE x IS NOT NULL"),
+            "each column's",
+        );
+        check(
+            format!("SELECT {} FROM logs", nest("(SELECT @)", 23, "body")),
+            "each column's",
+        );
         let step = "SELECT CASE WHEN x THEN true END x FROM @ WHERE x IS NOT NULL";
-        check(tower("SELECT host > 'a' x FROM logs", step, 18, all), "each column's");
-        check(format!("SELECT {} FROM logs", nest("coalesce(@, host)", 15, "host")), "each column's");
-        for value in ["(@ IS DISTINCT FROM v)::text", "((@ IS DISTINCT FROM 'a') || 'a')"] {
-            check(format!("SELECT {} FROM {ROWS}", nest(value, 22, "(v || 'a')")), "each column's");
+        check(
+            tower("SELECT host > 'a' x FROM logs", step, 18, all),
+            "each column's",
+        );
+        check(
+            format!("SELECT {} FROM logs", nest("coalesce(@, host)", 15, "host")),
+            "each column's",
+        );
+        for value in [
+            "(@ IS DISTINCT FROM v)::text",
+            "((@ IS DISTINCT FROM 'a') || 'a')",
+        ] {
+            check(
+                format!("SELECT {} FROM {ROWS}", nest(value, 22, "(v || 'a')")),
+                "each column's",
+            );
         }
-        check(nest("WITH t AS (@) SELECT 1", 23, "SELECT 1"), "too large together");
+        check(
+            nest("WITH t AS (@) SELECT 1", 23, "SELECT 1"),
+            "too large together",
+        );
         let in_case = |call: &str| format!("CASE WHEN host IS NULL THEN {call} ELSE body END");
-        check(format!("SELECT {} FROM logs", nest(&in_case("array_repeat(@, 2)"), 20, "body")), "each WITH");
-        check(format!("SELECT {} FROM logs", nest(&in_case("lower(@)"), 20, "body")), "each WITH");
-        check(format!("SELECT {} FROM logs", nest("coalesce(host, lower(@))", 20, "body")), "each column's");
+        check(
+            format!(
+                "SELECT {} FROM logs",
+                nest(&in_case("array_repeat(@, 2)"), 20, "body")
+            ),
+            "each WITH",
+        );
+        check(
+            format!(
+                "SELECT {} FROM logs",
+                nest(&in_case("lower(@)"), 20, "body")
+            ),
+            "each WITH",
+        );
+        check(
+            format!(
+                "SELECT {} FROM logs",
+                nest("coalesce(host, lower(@))", 20, "body")
+            ),
+            "each column's",
+        );
         let step = format!("SELECT host, {} body FROM @", in_case("lower(body)"));
         check(tower("SELECT * FROM logs", &step, 12, all), "each column's");
-        check(format!("SELECT {}", list(900, |at| format!(r"'a' ~ '\w{{100}}{at}'"))), "each WITH");
+        check(
+            format!(
+                "SELECT {}",
+                list(900, |at| format!(r"'a' ~ '\w{{100}}{at}'"))
+            ),
+            "each WITH",
+        );
         check("SELECT NULL::BIGINT[1000000000]".into(), "fixed size");
-        check(format!("SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') FROM {ROWS}"), "fixed size");
-        check("SELECT * FROM generate_series(1, length(repeat('x', 2000000000)))".into(), "must be an INTEGER");
+        check(
+            format!("SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') FROM {ROWS}"),
+            "fixed size",
+        );
+        check(
+            "SELECT * FROM generate_series(1, length(repeat('x', 2000000000)))".into(),
+            "must be an INTEGER",
+        );
     });
 }
 
 #[test]
 fn sql_that_would_outgrow_the_node_is_refused() {
-    let (long_literal, texts) = (format!("'{}'", "x".repeat(200_000)), format!("SELECT 'row ' || v x FROM {ROWS}"));
+    let (long_literal, texts) = (
+        format!("'{}'", "x".repeat(200_000)),
+        format!("SELECT 'row ' || v x FROM {ROWS}"),
+    );
     Target::with(|target| {
         let check = |sql: String, refusal| check(target, &sql, refusal);
         for call in [
@@ -203,22 +402,44 @@ fn sql_that_would_outgrow_the_node_is_refused() {
             check(format!("SELECT {value} FROM {ROWS}"), "working memory");
         }
         for step in ["x || x || x || x", "concat(x, x, x, x)", "[x, x, x, x]"] {
-            check(tower(&texts, &format!("SELECT {step} x FROM @"), 6, "SELECT * FROM @"), "working memory");
+            check(
+                tower(
+                    &texts,
+                    &format!("SELECT {step} x FROM @"),
+                    6,
+                    "SELECT * FROM @",
+                ),
+                "working memory",
+            );
         }
         for sql in [
-            format!("SELECT {}", list(900, |at| format!("repeat('x', {})", 1_000_000 + at))),
-            format!("SELECT {} FROM logs", nest("nullif(repeat('%+', 8192), @)", 30, "body")),
+            format!(
+                "SELECT {}",
+                list(900, |at| format!("repeat('x', {})", 1_000_000 + at))
+            ),
+            format!(
+                "SELECT {} FROM logs",
+                nest("nullif(repeat('%+', 8192), @)", 30, "body")
+            ),
             format!(
                 "SELECT {} FROM (SELECT v, repeat('x', 2000 + v % 2) s FROM {ROWS})",
                 list(50, |at| format!("CASE WHEN v > {at} THEN s ELSE 'a' END"))
             ),
             format!("SELECT v, s FROM {LONG}, {ROWS}"),
             format!("SELECT v, s FROM {LONG} JOIN {ROWS} ON v / 100000 = length(s) % 1"),
-            format!("SELECT {}", list(40, |at| format!("(SELECT range({}) FROM range(1)) IS NULL", 1_500_000 + at))),
+            format!(
+                "SELECT {}",
+                list(40, |at| format!(
+                    "(SELECT range({}) FROM range(1)) IS NULL",
+                    1_500_000 + at
+                ))
+            ),
             format!(
                 "SELECT lower(CASE {} END) FROM range(3) g(v)",
                 (0..30)
-                    .map(|at| format!("WHEN v = {at} AND (SELECT range(1000000) FROM range(1)) IS NULL THEN 'a'"))
+                    .map(|at| format!(
+                        "WHEN v = {at} AND (SELECT range(1000000) FROM range(1)) IS NULL THEN 'a'"
+                    ))
                     .collect::<Vec<_>>()
                     .join(" ")
             ),
@@ -230,13 +451,19 @@ fn sql_that_would_outgrow_the_node_is_refused() {
                 JOIN (SELECT length(body) w, repeat('%+', 32768) s FROM logs) ON v % 7 = w"
                 .into(),
             format!("SELECT unnest(a), a FROM (SELECT array_agg(v) a FROM {ROWS})"),
-            format!("SELECT first_value(repeat('x', 500000 / (v * v))) OVER (ORDER BY v) FROM {ROWS}"),
-            "SELECT max(s) FROM (SELECT sum(v) OVER () s FROM generate_series(1, 1000000000) g(v))".into(),
+            format!(
+                "SELECT first_value(repeat('x', 500000 / (v * v))) OVER (ORDER BY v) FROM {ROWS}"
+            ),
+            "SELECT max(s) FROM (SELECT sum(v) OVER () s FROM generate_series(1, 1000000000) g(v))"
+                .into(),
         ] {
             check(sql, "working memory");
         }
         // Wherever DataFusion copies a constant to every row.
-        for constant in [&long_literal, "(SELECT max(range(60000 + v)) FROM generate_series(1, 1) g(v))"] {
+        for constant in [
+            &long_literal,
+            "(SELECT max(range(60000 + v)) FROM generate_series(1, 1) g(v))",
+        ] {
             for sql in [
                 "SELECT count(*) OVER (ORDER BY @) FROM t",
                 "SELECT count(*) OVER (PARTITION BY (SELECT @ FROM range(1))) FROM t",
@@ -248,15 +475,41 @@ fn sql_that_would_outgrow_the_node_is_refused() {
                 "SELECT (SELECT {'a': @})['a'] FROM t",
                 "SELECT count(*) FROM t GROUP BY GROUPING SETS ((@), (v))",
             ] {
-                check(format!("WITH t AS (SELECT v FROM {ROWS}) {}", sql.replace('@', constant)), "working memory");
+                check(
+                    format!(
+                        "WITH t AS (SELECT v FROM {ROWS}) {}",
+                        sql.replace('@', constant)
+                    ),
+                    "working memory",
+                );
             }
         }
-        check(format!("SELECT lag(v::text, 9000, {long_literal}) OVER (ORDER BY v) FROM {ROWS}"), "default");
-        let doubling = format!("SELECT 'x' UNION ALL SELECT {} FROM r", ["s"; 200].join(" || "));
-        check(format!("WITH RECURSIVE r(s) AS ({doubling}) SELECT count(s) FROM r"), "working memory");
-        check(format!("SELECT string_agg(body, {long_literal}) FROM logs"), "delimiter");
-        check(format!("SELECT approx_percentile_cont(v, 0.5, 100000000000) FROM {ROWS}"), "centroids");
-        check(format!("SELECT v, max(v + 1) m FROM {ROWS} GROUP BY v ORDER BY m DESC LIMIT 10000000000"), "answered");
+        check(
+            format!("SELECT lag(v::text, 9000, {long_literal}) OVER (ORDER BY v) FROM {ROWS}"),
+            "default",
+        );
+        let doubling = format!(
+            "SELECT 'x' UNION ALL SELECT {} FROM r",
+            ["s"; 200].join(" || ")
+        );
+        check(
+            format!("WITH RECURSIVE r(s) AS ({doubling}) SELECT count(s) FROM r"),
+            "working memory",
+        );
+        check(
+            format!("SELECT string_agg(body, {long_literal}) FROM logs"),
+            "delimiter",
+        );
+        check(
+            format!("SELECT approx_percentile_cont(v, 0.5, 100000000000) FROM {ROWS}"),
+            "centroids",
+        );
+        check(
+            format!(
+                "SELECT v, max(v + 1) m FROM {ROWS} GROUP BY v ORDER BY m DESC LIMIT 10000000000"
+            ),
+            "answered",
+        );
     });
 }
 
@@ -264,21 +517,49 @@ fn sql_that_would_outgrow_the_node_is_refused() {
 fn a_pattern_that_is_too_large_is_refused_however_it_comes() {
     let groups = "(a?)".repeat(10_000);
     Target::with(|target| {
-        for pattern in [format!("'{groups}'"), "repeat('(a?)', 10000)".into(), "repeat('(a?)', 10000 + v)".into()] {
-            for search in ["'a' ~ @", "'a' SIMILAR TO @", "regexp_like('a', @)", "regexp_replace('a', @, '$1')"] {
+        for pattern in [
+            format!("'{groups}'"),
+            "repeat('(a?)', 10000)".into(),
+            "repeat('(a?)', 10000 + v)".into(),
+        ] {
+            for search in [
+                "'a' ~ @",
+                "'a' SIMILAR TO @",
+                "regexp_like('a', @)",
+                "regexp_replace('a', @, '$1')",
+            ] {
                 check(
                     target,
-                    &format!("SELECT {} FROM range(3) g(v)", search.replace('@', &pattern)),
+                    &format!(
+                        "SELECT {} FROM range(3) g(v)",
+                        search.replace('@', &pattern)
+                    ),
                     "too many groups",
                 );
             }
         }
         for pattern in ["repeat('%+', 4000000)", r"repeat('\w', 30000)"] {
-            check(target, &format!("SELECT 'a' ~ {pattern}"), "a regular expression may have");
+            check(
+                target,
+                &format!("SELECT 'a' ~ {pattern}"),
+                "a regular expression may have",
+            );
         }
-        check(target, &format!("SELECT * FROM range(regexp_count('a', '{groups}'))"), "too many groups");
-        check(target, &format!("SELECT regexp_match('a', 'a', 'i){groups}(?i')"), "only letters");
-        check(target, r"SELECT regexp_match('a', '\w{10} {10}' || repeat('()', 60), 'x')", "too many groups");
+        check(
+            target,
+            &format!("SELECT * FROM range(regexp_count('a', '{groups}'))"),
+            "too many groups",
+        );
+        check(
+            target,
+            &format!("SELECT regexp_match('a', 'a', 'i){groups}(?i')"),
+            "only letters",
+        );
+        check(
+            target,
+            r"SELECT regexp_match('a', '\w{10} {10}' || repeat('()', 60), 'x')",
+            "too many groups",
+        );
     });
 }
 
@@ -305,34 +586,81 @@ fn a_search_that_could_not_be_stopped_in_time_is_refused() {
         for search in &searches {
             // The optimiser would search the second.
             for text in ["s".to_owned(), format!("'{}'", "x".repeat(200_000))] {
-                check(format!("SELECT {} FROM {LONG}", search.replace('@', &text)), "too long to search");
+                check(
+                    format!("SELECT {} FROM {LONG}", search.replace('@', &text)),
+                    "too long to search",
+                );
             }
         }
-        check("SELECT 1 FROM logs WHERE rpad(body, 20000) ~ '[a-z]{20000}'".into(), "too long to search");
-        check(format!("SELECT 1 FROM logs WHERE body ILIKE '{}'", "k_".repeat(100_000)), "LIKE may have");
-        check(format!("SELECT 'a' ~* '{}'", any_character.repeat(250)), "classes as large");
-        check(format!("SELECT 'a' ~ ('(?i)' || '{}')", any_character.repeat(30)), "classes as large");
-        check(format!("SELECT {}", list(58, |at| format!("'a' ~* '{}{at}'", any_character.repeat(30)))), "each WITH");
+        check(
+            "SELECT 1 FROM logs WHERE rpad(body, 20000) ~ '[a-z]{20000}'".into(),
+            "too long to search",
+        );
+        check(
+            format!(
+                "SELECT 1 FROM logs WHERE body ILIKE '{}'",
+                "k_".repeat(100_000)
+            ),
+            "LIKE may have",
+        );
+        check(
+            format!("SELECT 'a' ~* '{}'", any_character.repeat(250)),
+            "classes as large",
+        );
+        check(
+            format!("SELECT 'a' ~ ('(?i)' || '{}')", any_character.repeat(30)),
+            "classes as large",
+        );
+        check(
+            format!(
+                "SELECT {}",
+                list(58, |at| format!(
+                    "'a' ~* '{}{at}'",
+                    any_character.repeat(30)
+                ))
+            ),
+            "each WITH",
+        );
     });
 }
 
 #[test]
 fn a_text_is_not_copied_at_once_for_every_row_of_flags() {
-    let sql =
-        format!("SELECT regexp_like('{}', 'x', substr('is', 1 + v % 2, 1)) FROM range(2000) g(v)", "x".repeat(200_000));
+    let sql = format!(
+        "SELECT regexp_like('{}', 'x', substr('is', 1 + v % 2, 1)) FROM range(2000) g(v)",
+        "x".repeat(200_000)
+    );
     Target::with(|target| {
-        let (answer, bytes) = stratum_fuzz::peak_bytes(0, || target.ask(&sql, Duration::from_secs(300)));
-        assert!(answer.is_ok() && bytes < 64 << 20, "{:?}, in {bytes} bytes", answer.err());
+        let (answer, bytes) =
+            stratum_fuzz::peak_bytes(0, || target.ask(&sql, Duration::from_secs(300)));
+        assert!(
+            answer.is_ok() && bytes < 64 << 20,
+            "{:?}, in {bytes} bytes",
+            answer.err()
+        );
     });
 }
 
 #[test]
 fn nested_texts_do_not_multiply_their_buffers() {
     Target::with(|target| {
-        check(target, &format!("SELECT {} FROM logs", nest("MAP {'a': @}", 3, "body")), "answered");
+        check(
+            target,
+            &format!("SELECT {} FROM logs", nest("MAP {'a': @}", 3, "body")),
+            "answered",
+        );
         for step in ["MAP {'a': s}", "lag(s) OVER (ORDER BY time)"] {
             let step = format!("SELECT time, {step} s FROM @");
-            check(target, &tower("SELECT time, [body] s FROM logs", &step, 8, "SELECT * FROM @"), "answered");
+            check(
+                target,
+                &tower(
+                    "SELECT time, [body] s FROM logs",
+                    &step,
+                    8,
+                    "SELECT * FROM @",
+                ),
+                "answered",
+            );
         }
     });
 }
@@ -342,13 +670,17 @@ fn the_deadline_stops_work_within_a_batch() {
     let frame = "ORDER BY v ROWS BETWEEN 200000 PRECEDING AND 200000 FOLLOWING";
     Target::with(|target| {
         for sql in [
-            format!("SELECT max(m) FROM (SELECT median(v) OVER ({frame}) m FROM generate_series(1, 400000) g(v))"),
+            format!(
+                "SELECT max(m) FROM (SELECT median(v) OVER ({frame}) m FROM generate_series(1, 400000) g(v))"
+            ),
             format!(r"SELECT count(*) FROM {ROWS} WHERE regexp_like('a', '\w{{100}}' || v)"),
             format!(r"SELECT count(*) FROM {ROWS} WHERE 'a' ~ ('\w{{100}}' || v)"),
             format!(r"SELECT count(*) FROM {ROWS} WHERE 'a' SIMILAR TO ('\w{{100}}' || v)"),
             format!("SELECT count(*) FROM {ROWS} WHERE 'a' LIKE rpad(v::text, 2000, '_')"),
             // One batch, whose every row is within the limit.
-            format!("SELECT count(*) FROM {ROWS} WHERE repeat(md5(v::text), 100) ~ '[0-7].{{1000}}[x-z]'"),
+            format!(
+                "SELECT count(*) FROM {ROWS} WHERE repeat(md5(v::text), 100) ~ '[0-7].{{1000}}[x-z]'"
+            ),
             format!("SELECT regexp_count(s, 'x*z|x') FROM {LONG}"),
             format!("SELECT regexp_instr(s, 'x*z|x', 1, 500000) FROM {LONG}"),
             format!("SELECT regexp_replace(s, 'x*z|x', '', 'g') FROM {LONG}"),
@@ -361,7 +693,10 @@ fn the_deadline_stops_work_within_a_batch() {
 
 #[test]
 fn the_deadline_stops_the_optimiser() {
-    let patterns = (0..18).map(|at| format!("body ~ (p || {at})")).collect::<Vec<_>>().join(" OR ");
+    let patterns = (0..18)
+        .map(|at| format!("body ~ (p || {at})"))
+        .collect::<Vec<_>>()
+        .join(" OR ");
     let table = format!("SELECT body, '(?i)()(){} ' p FROM logs", "k".repeat(60_000));
     // If it went on, it would find that the needle has no token.
     let sql = format!("SELECT 1 FROM ({table}) WHERE {patterns} OR has_token(body, right(p, 1))");
@@ -373,8 +708,16 @@ fn the_optimiser_does_not_parse_a_dear_pattern() {
     Target::with(|target| {
         // It would refuse the class, even with no row to search.
         for search in [r"body ~ '\p{Nothing}'", r"regexp_like(body, '\p{Nothing}')"] {
-            check(target, &format!("SELECT {search} FROM logs WHERE service = 'none'"), "answered");
-            check(target, &format!("SELECT {search} FROM logs"), "property not found");
+            check(
+                target,
+                &format!("SELECT {search} FROM logs WHERE service = 'none'"),
+                "answered",
+            );
+            check(
+                target,
+                &format!("SELECT {search} FROM logs"),
+                "property not found",
+            );
         }
     });
 }
@@ -382,9 +725,15 @@ fn the_optimiser_does_not_parse_a_dear_pattern() {
 #[test]
 fn plain_sql_is_answered_as_datafusion_answers_it() {
     let ids = list(7000, |at| format!("'{at:032x}'"));
-    let terms = (0..400).map(|at| format!("body = 'text {at}'")).collect::<Vec<_>>().join(" OR ");
+    let terms = (0..400)
+        .map(|at| format!("body = 'text {at}'"))
+        .collect::<Vec<_>>()
+        .join(" OR ");
     let (long, any) = ("x".repeat(300), "_".repeat(500));
-    let words = (0..100).map(|at| format!("w{at}")).collect::<Vec<_>>().join("|");
+    let words = (0..100)
+        .map(|at| format!("w{at}"))
+        .collect::<Vec<_>>()
+        .join("|");
     let line = " upstream connect error or disconnect before headers".repeat(8);
     let queries = [
         format!("SELECT count(*) FROM logs WHERE trace_id IN ({ids})"),
@@ -453,9 +802,17 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
     Target::with(|target| {
         let plain = target.fixture.plain();
         for sql in queries {
-            let answer = target.ask(&sql, Duration::from_secs(300)).map(|batches| with_heading(&batches));
-            let expected = target.expected(&plain, &sql).unwrap_or_else(|| panic!("{sql:.200} is not valid"));
-            assert!(answer.as_ref() == Ok(&expected), "{sql:.200}: {:.300}", format!("{answer:?}"));
+            let answer = target
+                .ask(&sql, Duration::from_secs(300))
+                .map(|batches| with_heading(&batches));
+            let expected = target
+                .expected(&plain, &sql)
+                .unwrap_or_else(|| panic!("{sql:.200} is not valid"));
+            assert!(
+                answer.as_ref() == Ok(&expected),
+                "{sql:.200}: {:.300}",
+                format!("{answer:?}")
+            );
         }
     });
 }
@@ -464,12 +821,22 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
 fn what_fuzzing_found_wrong_is_right() {
     Target::with(|target| {
         let lines = |sql: &str| sorted_lines(&target.ask(sql, Duration::from_secs(300)).unwrap());
-        assert_eq!(lines("SELECT to_char(date '2020-01-02', f) FROM (VALUES ('%Y'), ('%d')) t(f)"), ["02", "2020"]);
-        // DataFusion can negate one time but not a column of them, and this call gives one for all rows.
-        assert_eq!(lines("SELECT DISTINCT -to_timestamp_nanos(0, body, body) FROM logs"), ["1970-01-01T00:00:00Z"]);
+        assert_eq!(
+            lines("SELECT to_char(date '2020-01-02', f) FROM (VALUES ('%Y'), ('%d')) t(f)"),
+            ["02", "2020"]
+        );
+        // DataFusion can negate one time but not a column of them, and this call gives one for all
+        // rows.
+        assert_eq!(
+            lines("SELECT DISTINCT -to_timestamp_nanos(0, body, body) FROM logs"),
+            ["1970-01-01T00:00:00Z"]
+        );
         // The second must not be given what is cached of the first.
         for list in ["NULL::text[]", "NULL::int[]"] {
-            assert_eq!(lines(&format!("SELECT {list} k, count(*) FROM logs GROUP BY k")), ["NULL | 1000"]);
+            assert_eq!(
+                lines(&format!("SELECT {list} k, count(*) FROM logs GROUP BY k")),
+                ["NULL | 1000"]
+            );
         }
     });
 }

@@ -12,23 +12,53 @@ use crate::{Config, QueryError, SqlRequest};
 async fn only_large_queries_need_the_threads_in_the_back() {
     let mut fixture = Fixture::new(1).await;
     fixture.flush(Signal::Logs, 200_000, 0..60, 1_000_000).await;
-    let union = |select: &str, times| format!("SELECT count(x) FROM ({})", vec![select; times].join(" UNION ALL "));
+    let union = |select: &str, times| {
+        format!(
+            "SELECT count(x) FROM ({})",
+            vec![select; times].join(" UNION ALL ")
+        )
+    };
     // The operators have the work of the first, and the scans that of the second.
-    let [rows, states] = ["SELECT span_id x FROM logs", "SELECT max(span_id) x FROM logs"];
-    let back = |runtime: &Handle| Config { large_queries: Some(runtime.clone()), cache_bytes: 0, ..config() };
+    let [rows, states] = [
+        "SELECT span_id x FROM logs",
+        "SELECT max(span_id) x FROM logs",
+    ];
+    let back = |runtime: &Handle| Config {
+        large_queries: Some(runtime.clone()),
+        cache_bytes: 0,
+        ..config()
+    };
 
     // Nobody drives it, so nothing that it is given ever runs.
     let stopped = Builder::new_current_thread().build().unwrap();
     fixture.fan_out_with([], back(stopped.handle()));
     assert_eq!(fixture.lines(&union(rows, 2)).await, ["400000"]);
     for sql in [union(rows, 21), union(states, 21)] {
-        let request = SqlRequest { timeout: Duration::from_secs(3), ..Fixture::request(&sql) };
-        assert!(matches!(fixture.engine.sql(&Tenant::default(), request).await, Err(QueryError::Deadline)), "{sql}");
+        let request = SqlRequest {
+            timeout: Duration::from_secs(3),
+            ..Fixture::request(&sql)
+        };
+        assert!(
+            matches!(
+                fixture.engine.sql(&Tenant::default(), request).await,
+                Err(QueryError::Deadline)
+            ),
+            "{sql}"
+        );
     }
 
-    let running = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let running = Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_all()
+        .build()
+        .unwrap();
     fixture.fan_out_with([], back(running.handle()));
-    let answers = [fixture.lines(&union(rows, 21)).await, fixture.lines(&union(states, 21)).await];
-    [stopped, running].into_iter().for_each(|runtime| runtime.shutdown_background());
+    let answers = [
+        fixture.lines(&union(rows, 21)).await,
+        fixture.lines(&union(states, 21)).await,
+    ];
+    [stopped, running]
+        .into_iter()
+        .for_each(|runtime| runtime.shutdown_background());
     assert_eq!(answers, [["4200000"], ["21"]]);
 }

@@ -1,4 +1,5 @@
-//! The engine against a slow, plain one: DataFusion over the same records in memory, with nothing pruned.
+//! The engine against a slow, plain one: DataFusion over the same records in memory, with nothing
+//! pruned.
 
 mod costs;
 mod failures;

@@ -1,4 +1,5 @@
-//! More engines on a fixture's store, reached over real connections, and ways for them to misbehave.
+//! More engines on a fixture's store, reached over real connections, and ways for them to
+//! misbehave.
 
 use std::sync::{
     Arc,
@@ -51,28 +52,48 @@ pub struct Peer {
 impl Fixture {
     /// Its conduct goes round `conducts`, task by task.
     pub async fn peer(&self, conducts: &'static [Conduct]) -> Peer {
-        self.peer_on(self.store.clone(), Handle::current(), conducts).await
+        self.peer_on(self.store.clone(), Handle::current(), conducts)
+            .await
     }
 
-    pub async fn peer_on(&self, store: Store, runtime: Handle, conducts: &'static [Conduct]) -> Peer {
+    pub async fn peer_on(
+        &self,
+        store: Store,
+        runtime: Handle,
+        conducts: &'static [Conduct],
+    ) -> Peer {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (asked, failed): (Arc<AtomicUsize>, Arc<AtomicUsize>) = Default::default();
-        let peer =
-            Peer { address: listener.local_addr().unwrap().to_string(), asked: asked.clone(), failed: failed.clone() };
+        let peer = Peer {
+            address: listener.local_addr().unwrap().to_string(),
+            asked: asked.clone(),
+            failed: failed.clone(),
+        };
         let behave = from_fn(move |request, next| {
-            behave(conducts[asked.fetch_add(1, Relaxed) % conducts.len()], failed.clone(), request, next)
+            behave(
+                conducts[asked.fetch_add(1, Relaxed) % conducts.len()],
+                failed.clone(),
+                request,
+                next,
+            )
         });
-        let routes = Engine::new(self.catalog.clone(), store, config()).peer_routes(runtime).layer(behave);
+        let routes = Engine::new(self.catalog.clone(), store, config())
+            .peer_routes(runtime)
+            .layer(behave);
         tokio::spawn(self.catalog.peers().serve(listener, routes));
         peer
     }
 
-    /// Each task, or its reply, is damaged as `seed` says at the time. `failed` counts tasks that do not parse.
+    /// Each task, or its reply, is damaged as `seed` says at the time. `failed` counts tasks that
+    /// do not parse.
     pub async fn garbling_peer(&self, seed: Arc<AtomicU64>) -> Peer {
         let failed = Arc::<AtomicUsize>::default();
         let counted = failed.clone();
         let garble = from_fn(move |request: Request, next: Next| {
-            let (mut random, failed) = (SmallRng::seed_from_u64(seed.fetch_add(1, Relaxed)), counted.clone());
+            let (mut random, failed) = (
+                SmallRng::seed_from_u64(seed.fetch_add(1, Relaxed)),
+                counted.clone(),
+            );
             async move {
                 let is_task: bool = random.random();
                 let mut pass = async |body, is_damaged| {
@@ -83,47 +104,91 @@ impl Fixture {
                     Body::from(bytes)
                 };
                 let (head, body) = request.into_parts();
-                let response = next.run(Request::from_parts(head, pass(body, is_task).await)).await;
+                let response = next
+                    .run(Request::from_parts(head, pass(body, is_task).await))
+                    .await;
                 failed.fetch_add(usize::from(!response.status().is_success()), Relaxed);
                 pass(response.into_body(), !is_task).await
             }
         });
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let routes = Engine::new(self.catalog.clone(), self.store.clone(), config()).peer_routes(Handle::current());
+        let routes = Engine::new(self.catalog.clone(), self.store.clone(), config())
+            .peer_routes(Handle::current());
         tokio::spawn(self.catalog.peers().serve(listener, routes.layer(garble)));
-        Peer { address, asked: Arc::default(), failed }
+        Peer {
+            address,
+            asked: Arc::default(),
+            failed,
+        }
     }
 
     /// Replaces the engine by a new one, which shares with these peers all that it can.
     pub fn fan_out_to<'a>(&mut self, peers: impl IntoIterator<Item = &'a Peer>) {
-        self.fan_out_with(peers, Config { fan_out_above_bytes: 0, ..config() });
+        self.fan_out_with(
+            peers,
+            Config {
+                fan_out_above_bytes: 0,
+                ..config()
+            },
+        );
     }
 
     pub fn fan_out_with<'a>(&mut self, peers: impl IntoIterator<Item = &'a Peer>, config: Config) {
         self.engine = Engine::new(self.catalog.clone(), self.store.clone(), config);
-        self.engine.set_peers("here", &peers.into_iter().map(|peer| peer.address.clone()).collect::<Vec<_>>());
+        self.engine.set_peers(
+            "here",
+            &peers
+                .into_iter()
+                .map(|peer| peer.address.clone())
+                .collect::<Vec<_>>(),
+        );
     }
 }
 
-async fn behave(conduct: Conduct, failed: Arc<AtomicUsize>, request: Request, next: Next) -> Response {
+async fn behave(
+    conduct: Conduct,
+    failed: Arc<AtomicUsize>,
+    request: Request,
+    next: Next,
+) -> Response {
     let (head, body) = request.into_parts();
     let mut task: Task = postcard::from_bytes(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
     match conduct {
-        Conduct::Panics if let Some(split) = task.splits.last_mut() => split.groups[0].group = usize::MAX,
-        Conduct::Forgets if let Some(RuntimeFilter::Named(name)) = &mut task.runtime_filter => *name += 1,
-        Conduct::PlansOtherwise => task.statement.sql = task.statement.sql.replace("card", "ok").into(),
+        Conduct::Panics if let Some(split) = task.splits.last_mut() => {
+            split.groups[0].group = usize::MAX
+        }
+        Conduct::Forgets if let Some(RuntimeFilter::Named(name)) = &mut task.runtime_filter => {
+            *name += 1
+        }
+        Conduct::PlansOtherwise => {
+            task.statement.sql = task.statement.sql.replace("card", "ok").into()
+        }
         Conduct::IsMisled => task.tenant = "other".parse().unwrap(),
-        Conduct::IsBusy => return postcard::to_stdvec(&TaskReply::refusing(Refusal::Busy)).unwrap().into_response(),
+        Conduct::IsBusy => {
+            return postcard::to_stdvec(&TaskReply::refusing(Refusal::Busy))
+                .unwrap()
+                .into_response();
+        }
         _ => {}
     }
-    let response = next.run(Request::from_parts(head, postcard::to_stdvec(&task).unwrap().into())).await;
+    let response = next
+        .run(Request::from_parts(
+            head,
+            postcard::to_stdvec(&task).unwrap().into(),
+        ))
+        .await;
     let reply = to_bytes(response.into_body(), usize::MAX).await.unwrap();
     let outcome = postcard::from_bytes::<TaskReply>(&reply).unwrap().outcome;
-    failed.fetch_add(usize::from(matches!(outcome, Err(Refusal::Failed(_)))), Relaxed);
+    failed.fetch_add(
+        usize::from(matches!(outcome, Err(Refusal::Failed(_)))),
+        Relaxed,
+    );
     let half: Bytes = reply.slice(..reply.len() / 2);
     match conduct {
-        Conduct::IsKilled => Body::from_stream(stream::iter([Ok(half), Err("killed")])).into_response(),
+        Conduct::IsKilled => {
+            Body::from_stream(stream::iter([Ok(half), Err("killed")])).into_response()
+        }
         Conduct::EndsEarly => half.into_response(),
         Conduct::IsPaused => std::future::pending().await,
         _ => reply.into_response(),

@@ -17,13 +17,18 @@ fn pick(fixture: &mut Fixture, options: &[&str]) -> String {
 }
 
 fn time(fixture: &mut Fixture) -> String {
-    let unit = *[1, SECOND, MINUTE, HOUR].choose(&mut fixture.random).unwrap();
+    let unit = *[1, SECOND, MINUTE, HOUR]
+        .choose(&mut fixture.random)
+        .unwrap();
     let offset = fixture.random.random_range(-HOUR..4 * HOUR) / unit * unit;
     fixture.time(offset)
 }
 
 fn test(fixture: &mut Fixture, signal: Signal) -> String {
-    let (service, other) = (pick(fixture, &SERVICES), pick(fixture, &["cart", "b", "zz"]));
+    let (service, other) = (
+        pick(fixture, &SERVICES),
+        pick(fixture, &["cart", "b", "zz"]),
+    );
     let comparison = pick(fixture, &["<", "<=", ">", ">=", "=", "<>"]);
     let (time, until) = (time(fixture), time(fixture));
     let number = fixture.random.random_range(0..IDS + IDS / 10);
@@ -64,7 +69,10 @@ fn test(fixture: &mut Fixture, signal: Signal) -> String {
             format!("has_token(body, '{word}')"),
             format!("has_token(body, '{id}')"),
             format!("has_token(body, '{}')", id.to_lowercase()),
-            format!("has_token(body, '{}')", &id[id.find(['_', '-', '.']).unwrap()..]),
+            format!(
+                "has_token(body, '{}')",
+                &id[id.find(['_', '-', '.']).unwrap()..]
+            ),
             format!("has_token(body, '{word} id={id}')"),
             format!("body LIKE '%{}%'", &id[2..8]),
             format!("body LIKE '% id={id}%'"),
@@ -85,7 +93,11 @@ fn test(fixture: &mut Fixture, signal: Signal) -> String {
 
 fn predicate(fixture: &mut Fixture, signal: Signal, depth: u32) -> String {
     let part = |fixture: &mut Fixture| predicate(fixture, signal, depth - 1);
-    match if depth == 0 { 0 } else { fixture.random.random_range(0..10) } {
+    match if depth == 0 {
+        0
+    } else {
+        fixture.random.random_range(0..10)
+    } {
         0..4 => test(fixture, signal),
         4..7 => format!("({} AND {})", part(fixture), part(fixture)),
         7..9 => format!("({} OR {})", part(fixture), part(fixture)),
@@ -95,8 +107,14 @@ fn predicate(fixture: &mut Fixture, signal: Signal, depth: u32) -> String {
 
 /// Each has one right answer, in one order.
 fn query(fixture: &mut Fixture) -> String {
-    let signal = *[Signal::Logs, Signal::Logs, Signal::Spans].choose(&mut fixture.random).unwrap();
-    let outcome = if signal == Signal::Logs { "level" } else { "status" };
+    let signal = *[Signal::Logs, Signal::Logs, Signal::Spans]
+        .choose(&mut fixture.random)
+        .unwrap();
+    let outcome = if signal == Signal::Logs {
+        "level"
+    } else {
+        "status"
+    };
     // Often enough only what rollups can answer.
     let mut filter = match fixture.random.random_range(0..8) {
         0 => "true".to_owned(),
@@ -105,41 +123,84 @@ fn query(fixture: &mut Fixture) -> String {
         _ => predicate(fixture, signal, 2),
     };
     if fixture.random.random_bool(0.5) {
-        filter = format!("time >= {} AND time < {} AND {filter}", fixture.time(7 * MINUTE + 123), time(fixture));
+        filter = format!(
+            "time >= {} AND time < {} AND {filter}",
+            fixture.time(7 * MINUTE + 123),
+            time(fixture)
+        );
     }
     let rows = format!("{} WHERE {filter}", signal.name());
-    let bin = pick(fixture, &["1 second", "7 seconds", "1 minute", "5 minutes", "1 hour", "1 day"]);
+    let bin = pick(
+        fixture,
+        &[
+            "1 second",
+            "7 seconds",
+            "1 minute",
+            "5 minutes",
+            "1 hour",
+            "1 day",
+        ],
+    );
     let bins = [
         format!("date_bin(INTERVAL '{bin}', time)"),
         format!("date_bin(INTERVAL '{bin}', time)"),
         format!("date_bin(INTERVAL '{bin}', time, {})", time(fixture)),
-        format!("date_trunc('{}', time)", pick(fixture, &["millisecond", "second", "minute", "hour", "day"])),
-        format!("date_part('{}', time)", pick(fixture, &["second", "minute", "hour"])),
+        format!(
+            "date_trunc('{}', time)",
+            pick(fixture, &["millisecond", "second", "minute", "hour", "day"])
+        ),
+        format!(
+            "date_part('{}', time)",
+            pick(fixture, &["second", "minute", "hour"])
+        ),
         "date_trunc('hour', time AT TIME ZONE 'Asia/Kolkata')".to_owned(),
         "CAST(time AS DATE)".to_owned(),
     ];
     let bin = bins.choose(&mut fixture.random).unwrap().clone();
-    let key = pick(fixture, &["service", outcome, "host", "resource['version']", "attributes['code']", &bin]);
-    let (order, limit) = (pick(fixture, &["DESC", "DESC", "ASC"]), pick(fixture, &["1", "20", "20 OFFSET 5", "3000"]));
+    let key = pick(
+        fixture,
+        &[
+            "service",
+            outcome,
+            "host",
+            "resource['version']",
+            "attributes['code']",
+            &bin,
+        ],
+    );
+    let (order, limit) = (
+        pick(fixture, &["DESC", "DESC", "ASC"]),
+        pick(fixture, &["1", "20", "20 OFFSET 5", "3000"]),
+    );
     let queries = [
         format!("SELECT count(*) FROM {rows}"),
         format!("SELECT {key}, count(*) FROM {rows} GROUP BY 1 ORDER BY 1"),
-        format!("SELECT {bin}, {outcome}, count(*), count(host) FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2"),
+        format!(
+            "SELECT {bin}, {outcome}, count(*), count(host) FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2"
+        ),
         format!(
             "SELECT service, count(*) FILTER (WHERE {outcome} = 'ERROR'), sum(CASE WHEN {outcome} = 'ERROR' THEN 2 END), \
              count({outcome}) FROM {rows} GROUP BY 1 ORDER BY 1"
         ),
-        format!("SELECT {bin}, {outcome}, count(*), max(service) FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2"),
+        format!(
+            "SELECT {bin}, {outcome}, count(*), max(service) FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2"
+        ),
         format!("SELECT service, min(time), max(time), count(*) FROM {rows} GROUP BY 1 ORDER BY 1"),
         format!("SELECT DISTINCT {key} FROM {rows} ORDER BY 1"),
         format!("SELECT count(DISTINCT {key}) FROM {rows}"),
-        format!("SELECT {key}, min(time), max(span_id), count(DISTINCT host) FROM {rows} GROUP BY 1 ORDER BY 1"),
+        format!(
+            "SELECT {key}, min(time), max(span_id), count(DISTINCT host) FROM {rows} GROUP BY 1 ORDER BY 1"
+        ),
         format!(
             "SELECT count(service), count({outcome}), sum(n), max(n) FROM \
              (SELECT service, {outcome}, count(*) AS n FROM {rows} GROUP BY ROLLUP (service, {outcome}))"
         ),
-        format!("SELECT time, span_id, {key} AS k, trace_id FROM {rows} ORDER BY time {order}, span_id LIMIT {limit}"),
-        format!("SELECT span_id, attributes, resource FROM {rows} ORDER BY time {order}, span_id LIMIT {limit}"),
+        format!(
+            "SELECT time, span_id, {key} AS k, trace_id FROM {rows} ORDER BY time {order}, span_id LIMIT {limit}"
+        ),
+        format!(
+            "SELECT span_id, attributes, resource FROM {rows} ORDER BY time {order}, span_id LIMIT {limit}"
+        ),
         format!("SELECT count(*) FROM (SELECT span_id FROM {rows} LIMIT {limit})"),
         format!(
             "SELECT attributes['code'], count(*) FROM (SELECT *, row_number() OVER (PARTITION BY service ORDER BY \
@@ -149,7 +210,9 @@ fn query(fixture: &mut Fixture) -> String {
             "SELECT s.attributes['code'], r.resource['version'], count(*) FROM (SELECT * FROM {rows}) r \
              JOIN spans s ON r.trace_id = s.trace_id WHERE s.status = 'ERROR' GROUP BY 1, 2 ORDER BY 1, 2"
         ),
-        format!("SELECT count(*) FROM logs WHERE time >= (SELECT max(time) FROM {rows}) AND level = 'INFO'"),
+        format!(
+            "SELECT count(*) FROM logs WHERE time >= (SELECT max(time) FROM {rows}) AND level = 'INFO'"
+        ),
         format!(
             "SELECT count(*), count(r.service), count(s.name) FROM (SELECT * FROM {rows}) r {} JOIN spans s USING (trace_id)",
             pick(fixture, &["INNER", "LEFT", "RIGHT", "FULL"])
@@ -163,11 +226,25 @@ fn query(fixture: &mut Fixture) -> String {
 /// Changes how the rows are stored, and not which there are.
 async fn disturb(fixture: &mut Fixture) {
     let signal = *Signal::ALL.choose(&mut fixture.random).unwrap();
-    let kind = *[Kind::Data, Kind::Data, Kind::Data, Kind::Index, Kind::Rollup].choose(&mut fixture.random).unwrap();
+    let kind = *[
+        Kind::Data,
+        Kind::Data,
+        Kind::Data,
+        Kind::Index,
+        Kind::Rollup,
+    ]
+    .choose(&mut fixture.random)
+    .unwrap();
     let mut entries = fixture.entries(signal, kind).await;
-    let Some(chosen) = entries.choose(&mut fixture.random).cloned() else { return };
+    let Some(chosen) = entries.choose(&mut fixture.random).cloned() else {
+        return;
+    };
     if kind != Kind::Data && fixture.random.random_bool(0.15) {
-        fixture.store.delete(std::slice::from_ref(&chosen.object)).await.unwrap();
+        fixture
+            .store
+            .delete(std::slice::from_ref(&chosen.object))
+            .await
+            .unwrap();
         for _ in 0..10 {
             let sql = query(fixture);
             compare(fixture, &fixture.plain(), &sql).await;
@@ -188,8 +265,16 @@ async fn disturb(fixture: &mut Fixture) {
 async fn compare(fixture: &Fixture, plain: &SessionContext, sql: &str) -> bool {
     let expected = lines(&plain.sql(sql).await.unwrap().collect().await.unwrap());
     let found = fixture.lines(sql).await;
-    let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
-    assert!(found == expected, "{sql}\n{} rows for {}: {difference:?}", found.len(), expected.len());
+    let difference = found
+        .iter()
+        .zip(&expected)
+        .find(|(found, expected)| found != expected);
+    assert!(
+        found == expected,
+        "{sql}\n{} rows for {}: {difference:?}",
+        found.len(),
+        expected.len()
+    );
     !expected.is_empty() && expected != ["0"]
 }
 
@@ -210,9 +295,16 @@ async fn check(mut fixture: Fixture) {
         if round % 10 == 9 {
             disturb(&mut fixture).await;
         }
-        // Some come again, to be answered from cached states, or to show that those are not mistaken for others.
-        let again = asked.choose(&mut fixture.random).cloned().filter(|_| round % 5 == 0);
-        let sql = again.map_or_else(|| query(&mut fixture), |sql| sql.replace(":07:00.000000123Z", ":31:07Z"));
+        // Some come again, to be answered from cached states, or to show that those are not
+        // mistaken for others.
+        let again = asked
+            .choose(&mut fixture.random)
+            .cloned()
+            .filter(|_| round % 5 == 0);
+        let sql = again.map_or_else(
+            || query(&mut fixture),
+            |sql| sql.replace(":07:00.000000123Z", ":31:07Z"),
+        );
         asked.push(sql.clone());
         with_rows += usize::from(compare(&fixture, &plain, &sql).await);
     }
@@ -226,8 +318,14 @@ async fn pruned_answers_equal_full_scans() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_from_files_without_filters_equal_full_scans() {
-    for_each_seed(|seed| async move { check(Fixture { is_degraded: true, ..Fixture::new(seed + 5_000).await }).await })
-        .await;
+    for_each_seed(|seed| async move {
+        check(Fixture {
+            is_degraded: true,
+            ..Fixture::new(seed + 5_000).await
+        })
+        .await
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -238,12 +336,15 @@ async fn answers_from_many_tiny_files_equal_full_scans() {
             let rows = *[1, 10, 100].choose(&mut fixture.random).unwrap();
             fixture.is_degraded = file % 5 == 0;
             let minutes_late = *[0, 0, 90].choose(&mut fixture.random).unwrap();
-            fixture.flush(signal, rows, file - minutes_late..file + 1, IDS).await;
+            fixture
+                .flush(signal, rows, file - minutes_late..file + 1, IDS)
+                .await;
         }
         let plain = fixture.plain();
         for _ in 0..60 {
             let sql = query(&mut fixture);
-            // The second meets what the first left cached, with the window's edge in another file batch.
+            // The second meets what the first left cached, with the window's edge in another file
+            // batch.
             for sql in [&sql, &sql.replace(":07:00.000000123Z", ":31:07Z")] {
                 compare(&fixture, &plain, sql).await;
             }
@@ -256,7 +357,9 @@ async fn answers_from_many_tiny_files_equal_full_scans() {
 async fn answers_shared_among_nodes_equal_full_scans() {
     for_each_seed(|seed| async move {
         let mut fixture = Fixture::new(!seed).await;
-        let fickle = &[Sound, Sound, IsBusy, Sound, Sound, Sound, IsMisled, Sound, Sound, Sound, IsKilled];
+        let fickle = &[
+            Sound, Sound, IsBusy, Sound, Sound, Sound, IsMisled, Sound, Sound, Sound, IsKilled,
+        ];
         let peers = [fixture.peer(&[Sound]).await, fixture.peer(fickle).await];
         fixture.fan_out_to(&peers);
         check(fixture).await;
@@ -270,6 +373,12 @@ async fn answers_shared_among_nodes_equal_full_scans() {
 async fn for_each_seed<F: Future<Output = ()> + Send + 'static>(check: impl Fn(u64) -> F) {
     let seeds = std::env::var("STRATUM_QUERY_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
     for round in (0..seeds).collect::<Vec<u64>>().chunks(8) {
-        round.iter().copied().map(&check).collect::<tokio::task::JoinSet<_>>().join_all().await;
+        round
+            .iter()
+            .copied()
+            .map(&check)
+            .collect::<tokio::task::JoinSet<_>>()
+            .join_all()
+            .await;
     }
 }

@@ -3,8 +3,25 @@
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use stratum_model::*;
 
-pub const SERVICES: [&str; 7] = ["api", "api-gateway", "auth", "cart", "ledger", "search", "zebra"];
-pub const WORDS: [&str; 8] = ["Timeout", "timeouts", "card", "declined", "réussi", "ok", "read_timeout", "42"];
+pub const SERVICES: [&str; 7] = [
+    "api",
+    "api-gateway",
+    "auth",
+    "cart",
+    "ledger",
+    "search",
+    "zebra",
+];
+pub const WORDS: [&str; 8] = [
+    "Timeout",
+    "timeouts",
+    "card",
+    "declined",
+    "réussi",
+    "ok",
+    "read_timeout",
+    "42",
+];
 
 #[derive(Clone)]
 pub enum Record {
@@ -13,7 +30,11 @@ pub enum Record {
 }
 
 pub fn trace_id(number: u64) -> TraceId {
-    TraceId(u128::from(number + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835).to_be_bytes())
+    TraceId(
+        u128::from(number + 1)
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835)
+            .to_be_bytes(),
+    )
 }
 
 /// Such as logs mention: payments, users, addresses and UUIDs.
@@ -23,7 +44,14 @@ pub fn id_text(number: u64) -> String {
         0 => format!("pay_{}", hex[..14].to_uppercase()),
         1 => format!("user-{}", 100_000 + number),
         2 => format!("10.{}.{}.{}", number % 3, number / 256 % 256, number % 256),
-        _ => format!("{}-{}-{}-{}-{}", &hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]),
+        _ => format!(
+            "{}-{}-{}-{}-{}",
+            &hex[..8],
+            &hex[8..12],
+            &hex[12..16],
+            &hex[16..20],
+            &hex[20..]
+        ),
     }
 }
 
@@ -36,23 +64,42 @@ fn origin(random: &mut SmallRng) -> Origin<'static> {
     let service = SERVICES[(random.random::<f64>().powi(3) * SERVICES.len() as f64) as usize];
     let mut resource = vec![("service.name".into(), service.into())];
     if random.random_bool(0.95) {
-        resource.push(("host.name".into(), text(format!("{service}-{}", random.random_range(0..4)))));
-        resource.push(("version".into(), text(format!("1.{}", random.random_range(0..2)))));
+        resource.push((
+            "host.name".into(),
+            text(format!("{service}-{}", random.random_range(0..4))),
+        ));
+        resource.push((
+            "version".into(),
+            text(format!("1.{}", random.random_range(0..2))),
+        ));
     }
-    Origin { resource, ..Origin::default() }
+    Origin {
+        resource,
+        ..Origin::default()
+    }
 }
 
 fn attributes(random: &mut SmallRng, ids: u64) -> Attributes<'static> {
     let mut attributes = Vec::new();
     if random.random_bool(0.7) {
         let code = *[200, 200, 404, 500].choose(random).unwrap();
-        attributes.push(("code".into(), if random.random_bool(0.9) { Value::Int(code) } else { "n/a".into() }));
+        attributes.push((
+            "code".into(),
+            if random.random_bool(0.9) {
+                Value::Int(code)
+            } else {
+                "n/a".into()
+            },
+        ));
     }
     if random.random_bool(0.2) {
         attributes.push(("ref".into(), text(id_text(random.random_range(0..ids)))));
     }
     if random.random_bool(0.02) {
-        attributes.push((format!("rare.{}", random.random_range(0..300)).into(), Value::Bool(random.random())));
+        attributes.push((
+            format!("rare.{}", random.random_range(0..300)).into(),
+            Value::Bool(random.random()),
+        ));
     }
     attributes
 }
@@ -61,7 +108,11 @@ fn attributes(random: &mut SmallRng, ids: u64) -> Attributes<'static> {
 pub fn record(random: &mut SmallRng, signal: Signal, times: TimeRange, ids: u64) -> Record {
     let time = random.random_range(times.min..=times.max);
     // Ties, and rows exactly on round bounds.
-    let time = if random.random_bool(0.1) { (time - time % SECOND).max(times.min) } else { time };
+    let time = if random.random_bool(0.1) {
+        (time - time % SECOND).max(times.min)
+    } else {
+        time
+    };
     let trace = trace_id(random.random_range(0..ids));
     let span_id = SpanId(random.random_range(1..u64::MAX).to_be_bytes());
     let (origin, attributes) = (origin(random), attributes(random, ids));
@@ -71,22 +122,48 @@ pub fn record(random: &mut SmallRng, signal: Signal, times: TimeRange, ids: u64)
             name: (*["GET /", "query", "charge"].choose(random).unwrap()).into(),
             kind: *SpanKind::ALL.choose(random).unwrap(),
             duration_ns: 1 << random.random_range(0..34),
-            status: if random.random_bool(0.03) { SpanStatus::Error } else { SpanStatus::Unset },
+            status: if random.random_bool(0.03) {
+                SpanStatus::Error
+            } else {
+                SpanStatus::Unset
+            },
             attributes,
             ..Span::new(trace, span_id)
         };
         return Record::Span(origin, span);
     }
-    let mut body = WORDS.choose_multiple(random, 2).copied().collect::<Vec<_>>().join(" ");
+    let mut body = WORDS
+        .choose_multiple(random, 2)
+        .copied()
+        .collect::<Vec<_>>()
+        .join(" ");
     if random.random_bool(0.3) {
-        let (before, after) =
-            *[(" id=", ""), (" ", ":80"), (" 1.", "."), ("x", " "), (" (", "-9)")].choose(random).unwrap();
-        body = format!("{body}{before}{}{after}", id_text(random.random_range(0..ids)));
+        let (before, after) = *[
+            (" id=", ""),
+            (" ", ":80"),
+            (" 1.", "."),
+            ("x", " "),
+            (" (", "-9)"),
+        ]
+        .choose(random)
+        .unwrap();
+        body = format!(
+            "{body}{before}{}{after}",
+            id_text(random.random_range(0..ids))
+        );
     }
     let log = Log {
         time,
-        severity_number: if random.random_bool(0.9) { 9 } else { *[0, 5, 13, 17, 21].choose(random).unwrap() },
-        body: if random.random_bool(0.99) { text(body) } else { Value::Empty },
+        severity_number: if random.random_bool(0.9) {
+            9
+        } else {
+            *[0, 5, 13, 17, 21].choose(random).unwrap()
+        },
+        body: if random.random_bool(0.99) {
+            text(body)
+        } else {
+            Value::Empty
+        },
         attributes,
         trace_id: random.random_bool(0.5).then_some(trace),
         span_id: Some(span_id),

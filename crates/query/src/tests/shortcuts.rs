@@ -11,11 +11,20 @@ use super::{
 use crate::TraceSearch;
 
 fn origin(service: &'static str) -> Origin<'static> {
-    Origin { resource: vec![("service.name".into(), service.into())], ..Origin::default() }
+    Origin {
+        resource: vec![("service.name".into(), service.into())],
+        ..Origin::default()
+    }
 }
 
 fn log(time: Nanos, severity_number: i32, body: &'static str) -> Record {
-    let log = Log { time, severity_number, body: body.into(), trace_id: Some(trace_id(0)), ..Log::default() };
+    let log = Log {
+        time,
+        severity_number,
+        body: body.into(),
+        trace_id: Some(trace_id(0)),
+        ..Log::default()
+    };
     Record::Log(origin("shop"), log)
 }
 
@@ -23,10 +32,16 @@ fn log(time: Nanos, severity_number: i32, body: &'static str) -> Record {
 async fn check(fixture: &Fixture, cases: &[(String, String)]) {
     for is_covered in [false, true] {
         for (sql, expected) in cases {
-            assert_eq!(fixture.lines(sql).await.join("\n"), *expected, "covered: {is_covered}: {sql}");
+            assert_eq!(
+                fixture.lines(sql).await.join("\n"),
+                *expected,
+                "covered: {is_covered}: {sql}"
+            );
         }
         if !is_covered {
-            fixture.merge(fixture.entries(Signal::Logs, Kind::Data).await, false).await;
+            fixture
+                .merge(fixture.entries(Signal::Logs, Kind::Data).await, false)
+                .await;
         }
     }
 }
@@ -35,7 +50,12 @@ async fn check(fixture: &Fixture, cases: &[(String, String)]) {
 async fn text_that_only_looks_like_an_id_is_not_looked_up() {
     let mut fixture = Fixture::new(1).await;
     let bodies = ["order 12345678 failed", "счёт я1234567 закрыт"];
-    fixture.commit(Signal::Logs, bodies.map(|body| log(fixture.start, 9, body)).into()).await;
+    fixture
+        .commit(
+            Signal::Logs,
+            bodies.map(|body| log(fixture.start, 9, body)).into(),
+        )
+        .await;
     let trace = trace_id(0).to_string();
     let cases = [
         ("body LIKE '% 12345678 %'", 1),
@@ -48,7 +68,12 @@ async fn text_that_only_looks_like_an_id_is_not_looked_up() {
         (&format!("trace_id = '{trace}'"), 2),
         (&format!("trace_id = '{}'", trace.to_uppercase()), 0),
     ];
-    let cases = cases.map(|(filter, count)| (format!("SELECT count(*) FROM logs WHERE {filter}"), count.to_string()));
+    let cases = cases.map(|(filter, count)| {
+        (
+            format!("SELECT count(*) FROM logs WHERE {filter}"),
+            count.to_string(),
+        )
+    });
     check(&fixture, &cases).await;
 }
 
@@ -56,9 +81,19 @@ async fn text_that_only_looks_like_an_id_is_not_looked_up() {
 async fn an_id_is_found_in_an_error_that_came_just_before_its_other_lines() {
     let mut fixture = Fixture::new(1).await;
     // A file has a service's errors last, so the index meets these in the wrong order.
-    let records = vec![log(fixture.start, 17, "order 12345678"), log(fixture.start + SECOND, 9, "order 12345678")];
+    let records = vec![
+        log(fixture.start, 17, "order 12345678"),
+        log(fixture.start + SECOND, 9, "order 12345678"),
+    ];
     fixture.commit(Signal::Logs, records).await;
-    check(&fixture, &[("SELECT count(*) FROM logs WHERE has_token(body, '12345678')".into(), "2".into())]).await;
+    check(
+        &fixture,
+        &[(
+            "SELECT count(*) FROM logs WHERE has_token(body, '12345678')".into(),
+            "2".into(),
+        )],
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -84,23 +119,54 @@ async fn a_join_keeps_the_rows_that_need_no_partner() {
 #[tokio::test]
 async fn equal_rows_are_taken_together_only_where_that_changes_nothing() {
     let mut fixture = Fixture::new(1).await;
-    fixture.commit(Signal::Logs, vec![log(fixture.start, 9, "hello"); 1_000]).await;
+    fixture
+        .commit(Signal::Logs, vec![log(fixture.start, 9, "hello"); 1_000])
+        .await;
     let cases = [
-        ("SELECT sum(CASE WHEN level = 'INFO' THEN 0.5 END) FROM logs", "500.0"),
-        ("SELECT count(DISTINCT n) > 900 FROM (SELECT length(service) + random() AS n FROM logs)", "true"),
-        ("SELECT count(*) FROM (SELECT random() AS n FROM logs) WHERE abs(n - n) > 0", "0"),
+        (
+            "SELECT sum(CASE WHEN level = 'INFO' THEN 0.5 END) FROM logs",
+            "500.0",
+        ),
+        (
+            "SELECT count(DISTINCT n) > 900 FROM (SELECT length(service) + random() AS n FROM logs)",
+            "true",
+        ),
+        (
+            "SELECT count(*) FROM (SELECT random() AS n FROM logs) WHERE abs(n - n) > 0",
+            "0",
+        ),
     ];
-    check(&fixture, &cases.map(|(sql, expected)| (sql.into(), expected.into()))).await;
+    check(
+        &fixture,
+        &cases.map(|(sql, expected)| (sql.into(), expected.into())),
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn expired_rows_are_gone_though_their_file_is_not() {
     let mut fixture = Fixture::new(1).await;
     let now = fixture.catalog.clock().unwrap().now;
-    fixture.commit(Signal::Logs, vec![log(now - 2 * HOUR, 9, "old"), log(now - HOUR / 2, 9, "new")]).await;
-    fixture.catalog.set_retention(Duration::from_hours(1)).await.unwrap();
-    let cases = [("SELECT body FROM logs", "new"), ("SELECT count(*) FROM logs", "1")];
-    check(&fixture, &cases.map(|(sql, expected)| (sql.into(), expected.into()))).await;
+    fixture
+        .commit(
+            Signal::Logs,
+            vec![log(now - 2 * HOUR, 9, "old"), log(now - HOUR / 2, 9, "new")],
+        )
+        .await;
+    fixture
+        .catalog
+        .set_retention(Duration::from_hours(1))
+        .await
+        .unwrap();
+    let cases = [
+        ("SELECT body FROM logs", "new"),
+        ("SELECT count(*) FROM logs", "1"),
+    ];
+    check(
+        &fixture,
+        &cases.map(|(sql, expected)| (sql.into(), expected.into())),
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -108,7 +174,13 @@ async fn one_trace_with_all_the_newest_spans_does_not_hide_the_others() {
     let mut fixture = Fixture::new(1).await;
     let span = |number: u64| {
         let span = Span::new(trace_id(number.min(1)), SpanId((number + 1).to_be_bytes()));
-        Record::Span(origin("shop"), Span { start: fixture.start + number as Nanos, ..span })
+        Record::Span(
+            origin("shop"),
+            Span {
+                start: fixture.start + number as Nanos,
+                ..span
+            },
+        )
     };
     let spans = (0..1_000).map(span).collect();
     fixture.commit(Signal::Spans, spans).await;
@@ -121,9 +193,17 @@ async fn one_trace_with_all_the_newest_spans_does_not_hide_the_others() {
         duration_max_ns: None,
         limit: 2,
     };
-    let found = fixture.engine.search_traces(&Tenant::default(), search).await.unwrap().value;
+    let found = fixture
+        .engine
+        .search_traces(&Tenant::default(), search)
+        .await
+        .unwrap()
+        .value;
     assert_eq!(
-        found.iter().map(|trace| (trace.id, trace.spans.len())).collect::<Vec<_>>(),
+        found
+            .iter()
+            .map(|trace| (trace.id, trace.spans.len()))
+            .collect::<Vec<_>>(),
         [(trace_id(1), 999), (trace_id(0), 1)]
     );
 }

@@ -22,26 +22,70 @@ async fn a_malformed_or_huge_request_stores_nothing() {
     };
     let json_after_good = |bad| {
         let records = json!([{"timeUnixNano": now().to_string()}, bad]);
-        Export::json(Signal::Logs, json!({"resourceLogs": [{"scopeLogs": [{"logRecords": records}]}]}).to_string())
+        Export::json(
+            Signal::Logs,
+            json!({"resourceLogs": [{"scopeLogs": [{"logRecords": records}]}]}).to_string(),
+        )
     };
     let gzipped = logs.clone().gzip();
     let huge = logs_of("shop", vec![log(now(), &"x".repeat(1 << 19)); 129]);
 
     for (what, export, status) in [
-        ("noise", Export::protobuf(Signal::Logs, vec![0xff; 100]), 400),
+        (
+            "noise",
+            Export::protobuf(Signal::Logs, vec![0xff; 100]),
+            400,
+        ),
         ("cut logs", cut(&logs), 400),
         ("cut spans", cut(&spans), 400),
-        ("cut JSON", Export::json(Signal::Traces, r#"{"resourceSpans": [{"#), 400),
-        ("a word for a time", json_after_good(json!({"timeUnixNano": "noon"})), 400),
-        ("a number for a list", json_after_good(json!({"attributes": 7})), 400),
-        ("not gzip", Export { content_encoding: Some("gzip"), ..logs.clone() }, 400),
-        ("not zstd", Export { content_encoding: Some("zstd"), ..logs.clone() }, 400),
-        ("cut gzip", Export { body: gzipped.body.slice(..gzipped.body.len() - 12), ..gzipped }, 400),
+        (
+            "cut JSON",
+            Export::json(Signal::Traces, r#"{"resourceSpans": [{"#),
+            400,
+        ),
+        (
+            "a word for a time",
+            json_after_good(json!({"timeUnixNano": "noon"})),
+            400,
+        ),
+        (
+            "a number for a list",
+            json_after_good(json!({"attributes": 7})),
+            400,
+        ),
+        (
+            "not gzip",
+            Export {
+                content_encoding: Some("gzip"),
+                ..logs.clone()
+            },
+            400,
+        ),
+        (
+            "not zstd",
+            Export {
+                content_encoding: Some("zstd"),
+                ..logs.clone()
+            },
+            400,
+        ),
+        (
+            "cut gzip",
+            Export {
+                body: gzipped.body.slice(..gzipped.body.len() - 12),
+                ..gzipped
+            },
+            400,
+        ),
         ("over 64 MiB", huge.clone(), 413),
         ("over 64 MiB once gunzipped", huge.clone().gzip(), 413),
         ("over 64 MiB once unpacked from zstd", huge.zstd(), 413),
     ] {
-        assert_eq!(status_of(bed.client(0).send(&export).await), status, "{what}");
+        assert_eq!(
+            status_of(bed.client(0).send(&export).await),
+            status,
+            "{what}"
+        );
     }
 
     // Whatever had been let in would be flushed no later than these.
@@ -65,19 +109,53 @@ async fn records_that_can_never_be_stored_are_counted_and_the_rest_kept() {
         ("a future log", logs_with(log(now() + 25 * HOUR, "bad"))),
         ("a log at the end of time", logs_with(log(u64::MAX, "bad"))),
         ("a large log", logs_with(log(now(), &mebibyte))),
-        ("an old span", spans_with(span(2, 2, "bad", now() - 31 * DAY))),
-        ("a future span", spans_with(span(2, 2, "bad", now() + 25 * HOUR))),
-        ("a large span", spans_with(Span { attributes: attributes(&[("k", &mebibyte)]), ..bad_span.clone() })),
+        (
+            "an old span",
+            spans_with(span(2, 2, "bad", now() - 31 * DAY)),
+        ),
+        (
+            "a future span",
+            spans_with(span(2, 2, "bad", now() + 25 * HOUR)),
+        ),
+        (
+            "a large span",
+            spans_with(Span {
+                attributes: attributes(&[("k", &mebibyte)]),
+                ..bad_span.clone()
+            }),
+        ),
         ("a trace id of zeros", spans_with(span(0, 2, "bad", now()))),
         ("a span id of zeros", spans_with(span(2, 0, "bad", now()))),
-        ("a short trace id", spans_with(Span { trace_id: vec![1; 8], ..bad_span.clone() })),
-        ("no span id", spans_with(Span { span_id: Vec::new(), ..bad_span.clone() })),
+        (
+            "a short trace id",
+            spans_with(Span {
+                trace_id: vec![1; 8],
+                ..bad_span.clone()
+            }),
+        ),
+        (
+            "no span id",
+            spans_with(Span {
+                span_id: Vec::new(),
+                ..bad_span.clone()
+            }),
+        ),
     ] {
         let ack = bed.cluster.fleet("ingest").send(&export).await.unwrap();
-        assert!(ack.rejected == 1 && !ack.reason.is_empty(), "{what}: {ack:?}");
+        assert!(
+            ack.rejected == 1 && !ack.reason.is_empty(),
+            "{what}: {ack:?}"
+        );
     }
-    assert_eq!(bed.rows("SELECT body, count(*) FROM logs GROUP BY 1").await, json!([["good", 4]]));
-    assert_eq!(bed.rows("SELECT name, count(*) FROM spans GROUP BY 1").await, json!([["good", 7]]));
+    assert_eq!(
+        bed.rows("SELECT body, count(*) FROM logs GROUP BY 1").await,
+        json!([["good", 4]])
+    );
+    assert_eq!(
+        bed.rows("SELECT name, count(*) FROM spans GROUP BY 1")
+            .await,
+        json!([["good", 7]])
+    );
 }
 
 #[tokio::test]
@@ -86,7 +164,12 @@ async fn a_request_with_nothing_to_store_writes_no_file() {
     bed.store(&Export::protobuf(Signal::Logs, "")).await;
     bed.store(&Export::json(Signal::Traces, "{}")).await;
     let old = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "1"}]}]}]});
-    let ack = bed.cluster.fleet("ingest").send(&Export::json(Signal::Logs, old.to_string())).await.unwrap();
+    let ack = bed
+        .cluster
+        .fleet("ingest")
+        .send(&Export::json(Signal::Logs, old.to_string()))
+        .await
+        .unwrap();
     assert_eq!(ack.rejected, 1);
     assert_eq!(bed.objects(&[Family::Data]).await, []);
 }
@@ -95,15 +178,38 @@ async fn a_request_with_nothing_to_store_writes_no_file() {
 async fn what_a_log_leaves_out_is_filled_in() {
     let bed = Bed::single().await;
     let observed = now() - HOUR;
-    let zero_ids = LogRecord { trace_id: vec![0; 16], span_id: vec![0; 8], ..log(0, "observed") };
-    let logs = vec![LogRecord { observed_time_unix_nano: observed, ..zero_ids }, log(0, "timeless")];
-    bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs: vec![resource_logs(&[], logs)] })).await;
+    let zero_ids = LogRecord {
+        trace_id: vec![0; 16],
+        span_id: vec![0; 8],
+        ..log(0, "observed")
+    };
+    let logs = vec![
+        LogRecord {
+            observed_time_unix_nano: observed,
+            ..zero_ids
+        },
+        log(0, "timeless"),
+    ];
+    bed.store(&Export::logs(&ExportLogsServiceRequest {
+        resource_logs: vec![resource_logs(&[], logs)],
+    }))
+    .await;
 
-    let rows = bed.rows("SELECT service, level, trace_id, span_id FROM logs").await;
-    assert_eq!(rows, json!(vec![json!(["unknown_service", null, null, null]); 2]));
-    let times = bed.rows("SELECT CAST(time AS BIGINT) FROM logs ORDER BY body").await;
+    let rows = bed
+        .rows("SELECT service, level, trace_id, span_id FROM logs")
+        .await;
+    assert_eq!(
+        rows,
+        json!(vec![json!(["unknown_service", null, null, null]); 2])
+    );
+    let times = bed
+        .rows("SELECT CAST(time AS BIGINT) FROM logs ORDER BY body")
+        .await;
     assert_eq!(times[0][0], observed);
-    assert!(times[1][0].as_u64().unwrap().abs_diff(now()) < HOUR / 2, "{times}");
+    assert!(
+        times[1][0].as_u64().unwrap().abs_diff(now()) < HOUR / 2,
+        "{times}"
+    );
 }
 
 #[tokio::test]
@@ -132,12 +238,23 @@ async fn a_bad_query_is_a_400_that_changes_nothing() {
     ] {
         let outcome = bed.client(0).sql(sql).await;
         assert!(
-            matches!(outcome, Err(Failure::Refused { status: 400, retryable: Some(false), .. })),
+            matches!(
+                outcome,
+                Err(Failure::Refused {
+                    status: 400,
+                    retryable: Some(false),
+                    ..
+                })
+            ),
             "{sql}: {outcome:?}"
         );
     }
     for body in ["{", "{}", r#"{"sql": 1}"#] {
-        let request = bed.client(0).post("/api/v1/sql").header("content-type", "application/json").body(body);
+        let request = bed
+            .client(0)
+            .post("/api/v1/sql")
+            .header("content-type", "application/json")
+            .body(body);
         assert_eq!(request.send().await.unwrap().status(), 400, "{body}");
     }
     assert!(!stolen.exists());
@@ -147,7 +264,8 @@ async fn a_bad_query_is_a_400_that_changes_nothing() {
 #[tokio::test]
 async fn a_query_too_slow_or_too_large_fails_and_the_node_lives() {
     let bed = Bed::single().await;
-    bed.store(&logs_of("shop", vec![log(now(), &"x".repeat(100)); 10_000])).await;
+    bed.store(&logs_of("shop", vec![log(now(), &"x".repeat(100)); 10_000]))
+        .await;
     let numbers = "generate_series(1, 2000000) a(x), generate_series(1, 2000000) b(y)";
     for endless in [
         "SELECT max(a.body || b.body || c.body) FROM logs a, logs b, logs c",
@@ -156,13 +274,31 @@ async fn a_query_too_slow_or_too_large_fails_and_the_node_lives() {
         &format!("SELECT x FROM {numbers} WHERE x % 2 = y % 2 AND x * y % 7 = 9"),
         "WITH RECURSIVE up(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM up) SELECT max(n) FROM up",
     ] {
-        let outcome = bed.client(0).query(&Query { timeout_ms: Some(500), ..Query::new(endless) }).await;
+        let outcome = bed
+            .client(0)
+            .query(&Query {
+                timeout_ms: Some(500),
+                ..Query::new(endless)
+            })
+            .await;
         assert_eq!(status_of(outcome), 504, "{endless}");
     }
 
-    let huge = Query { timeout_ms: Some(100_000), ..Query::new("SELECT a.body, b.time FROM logs a, logs b") };
-    match bed.client(0).query(&huge).await.map(|answer| answer.rows.len()) {
-        Err(Failure::Refused { status: 400, message, .. }) => assert!(message.contains("large"), "{message}"),
+    let huge = Query {
+        timeout_ms: Some(100_000),
+        ..Query::new("SELECT a.body, b.time FROM logs a, logs b")
+    };
+    match bed
+        .client(0)
+        .query(&huge)
+        .await
+        .map(|answer| answer.rows.len())
+    {
+        Err(Failure::Refused {
+            status: 400,
+            message,
+            ..
+        }) => assert!(message.contains("large"), "{message}"),
         other => panic!("{other:?}"),
     }
     assert_eq!(bed.count("logs").await, 10_000);

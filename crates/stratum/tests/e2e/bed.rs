@@ -21,7 +21,10 @@ pub fn node(roles: &str) -> NodeSpec {
 
 /// A node of a store that forgets snapshots, and so deletes what they held, within seconds.
 pub fn forgetful_node(roles: &str) -> NodeSpec {
-    node(roles).flag("snapshot-lifetime", "2s").flag("query-timeout-max", "10s").flag("stale-limit", "3s")
+    node(roles)
+        .flag("snapshot-lifetime", "2s")
+        .flag("query-timeout-max", "10s")
+        .flag("stale-limit", "3s")
 }
 
 pub struct Bed {
@@ -41,8 +44,14 @@ impl Bed {
 
     pub async fn start_on(config: s3::Config, nodes: impl IntoIterator<Item = NodeSpec>) -> Self {
         let s3 = s3::Server::start(config).unwrap();
-        let cluster = Cluster::start(BINARY, Store::s3(s3.endpoint()), nodes).await.unwrap();
-        Self { cluster, bucket: s3.control(), s3 }
+        let cluster = Cluster::start(BINARY, Store::s3(s3.endpoint()), nodes)
+            .await
+            .unwrap();
+        Self {
+            cluster,
+            bucket: s3.control(),
+            s3,
+        }
     }
 
     /// Its nodes have not been started.
@@ -52,12 +61,17 @@ impl Bed {
         for spec in nodes {
             cluster.add(spec).unwrap();
         }
-        Self { cluster, bucket: s3.control(), s3 }
+        Self {
+            cluster,
+            bucket: s3.control(),
+            s3,
+        }
     }
 
     /// All that a node has logged.
     pub fn log(&self, node: usize) -> String {
-        String::from_utf8_lossy(&std::fs::read(self.cluster.nodes[node].log_path()).unwrap()).into_owned()
+        String::from_utf8_lossy(&std::fs::read(self.cluster.nodes[node].log_path()).unwrap())
+            .into_owned()
     }
 
     pub fn client(&self, node: usize) -> &Client {
@@ -66,49 +80,81 @@ impl Bed {
 
     /// Retries as an OTLP client would, and expects every record to be taken.
     pub async fn store(&self, export: &Export) {
-        assert_eq!(self.cluster.fleet("ingest").send(export).await, Ok(Ack::default()));
+        assert_eq!(
+            self.cluster.fleet("ingest").send(export).await,
+            Ok(Ack::default())
+        );
     }
 
     /// The rows of a whole answer, as a JSON array of arrays.
     pub async fn rows(&self, sql: &str) -> Value {
-        let answer = self.cluster.fleet("query").with_retry_timeout(TIMEOUT).sql(sql).await;
+        let answer = self
+            .cluster
+            .fleet("query")
+            .with_retry_timeout(TIMEOUT)
+            .sql(sql)
+            .await;
         let answer = answer.unwrap_or_else(|failure| panic!("{sql}: {failure}"));
         assert!(!answer.partial, "{sql}");
         answer.rows.into()
     }
 
     pub async fn count(&self, from: &str) -> u64 {
-        self.rows(&format!("SELECT count(*) FROM {from}")).await[0][0].as_u64().unwrap()
+        self.rows(&format!("SELECT count(*) FROM {from}")).await[0][0]
+            .as_u64()
+            .unwrap()
     }
 
     /// Writes an object into the store, behind the nodes' backs.
     pub async fn put(&self, path: &str, bytes: Vec<u8>) {
-        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        let put = client.put(format!("{}/{}{path}", self.s3.endpoint(), Store::S3_PREFIX)).body(bytes);
+        let client = reqwest::Client::builder()
+            .no_proxy()
+            .tls_certs_only([])
+            .build()
+            .unwrap();
+        let put = client
+            .put(format!("{}/{}{path}", self.s3.endpoint(), Store::S3_PREFIX))
+            .body(bytes);
         put.send().await.unwrap().error_for_status().unwrap();
     }
 
     /// What the nodes of this store know each other by.
     pub async fn secret(&self) -> String {
-        let manifest = self.bucket.read(&format!("{}cluster/charter.json", Store::S3_PREFIX)).await.unwrap();
-        serde_json::from_slice::<Value>(&manifest).unwrap()["secret"].as_str().unwrap().to_owned()
+        let manifest = self
+            .bucket
+            .read(&format!("{}cluster/charter.json", Store::S3_PREFIX))
+            .await
+            .unwrap();
+        serde_json::from_slice::<Value>(&manifest).unwrap()["secret"]
+            .as_str()
+            .unwrap()
+            .to_owned()
     }
 
     pub async fn objects(&self, families: &[Family]) -> Vec<ObjectInfo> {
         let all = self.bucket.objects(Store::S3_PREFIX).await.unwrap();
-        all.into_iter().filter(|object| families.contains(&object.family)).collect()
+        all.into_iter()
+            .filter(|object| families.contains(&object.family))
+            .collect()
     }
 }
 
 /// Looks until `done` accepts what it sees, and returns that.
-pub async fn eventually<T: Debug>(what: &str, mut look: impl AsyncFnMut() -> T, done: impl Fn(&T) -> bool) -> T {
+pub async fn eventually<T: Debug>(
+    what: &str,
+    mut look: impl AsyncFnMut() -> T,
+    done: impl Fn(&T) -> bool,
+) -> T {
     let started = Instant::now();
     loop {
         let seen = look().await;
         if done(&seen) {
             return seen;
         }
-        assert!(started.elapsed() < TIMEOUT, "waited in vain until {what}; last saw {seen:?}");
+        assert!(
+            started.elapsed() < TIMEOUT,
+            "waited in vain until {what}; last saw {seen:?}"
+        );
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
@@ -116,5 +162,8 @@ pub async fn eventually<T: Debug>(what: &str, mut look: impl AsyncFnMut() -> T, 
 /// 200, or the status of the refusal.
 #[track_caller]
 pub fn status_of<T>(outcome: Result<T, Failure>) -> u16 {
-    outcome.map_or_else(|failure| failure.status().unwrap_or_else(|| panic!("{failure}")), |_| 200)
+    outcome.map_or_else(
+        |failure| failure.status().unwrap_or_else(|| panic!("{failure}")),
+        |_| 200,
+    )
 }

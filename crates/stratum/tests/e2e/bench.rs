@@ -14,7 +14,12 @@ async fn the_benchmark_gets_no_wrong_or_failed_answer() {
     // No cores are set aside, since that would move the other tests off them.
     let flags = "bench --records=100k --rate=2k --nodes=2 --cores=0 --engineers=8 --heavy-users=1 --dashboards=1 \
                  --think=50ms --duration=8s";
-    let line = flags.split_whitespace().chain(["--binary", BINARY, "--json", report.path().to_str().unwrap()]);
+    let line = flags.split_whitespace().chain([
+        "--binary",
+        BINARY,
+        "--json",
+        report.path().to_str().unwrap(),
+    ]);
     bench::run(parse(line)).await.unwrap();
 
     let report: Value = serde_json::from_slice(&std::fs::read(report.path()).unwrap()).unwrap();
@@ -33,17 +38,25 @@ async fn a_node_that_hangs_unasked_fails_the_benchmark() {
          --url={steady},{hanging}"
     );
     let hang = async {
-        eventually("live records come", async || bed.count("logs").await + bed.count("spans").await, |n| *n > 10_000)
-            .await;
+        eventually(
+            "live records come",
+            async || bed.count("logs").await + bed.count("spans").await,
+            |n| *n > 10_000,
+        )
+        .await;
         bed.cluster.nodes[1].pause();
         tokio::time::sleep(Duration::from_secs(8)).await;
         bed.cluster.nodes[1].resume();
     };
     let (outcome, ()) = tokio::join!(bench::run(parse(line.split_whitespace())), hang);
     let error = outcome.unwrap_err().to_string();
-    assert!(error.contains(hanging) && error.contains("--outside-faults"), "{error}");
+    assert!(
+        error.contains(hanging) && error.contains("--outside-faults"),
+        "{error}"
+    );
 }
 
 fn parse<'a>(line: impl Iterator<Item = &'a str>) -> Args {
-    Args::from_arg_matches(&Args::augment_args(Command::new("bench")).get_matches_from(line)).unwrap()
+    Args::from_arg_matches(&Args::augment_args(Command::new("bench")).get_matches_from(line))
+        .unwrap()
 }

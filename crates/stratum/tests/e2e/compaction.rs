@@ -14,15 +14,31 @@ const BATCH: u64 = 100;
 
 /// Each batch is a file of its own, unless it shares a flush. Every fifth is days late.
 async fn store_batch(bed: &Bed, number: u64) {
-    let lateness = if number.is_multiple_of(5) { number % 14 * DAY } else { 0 };
-    bed.store(&numbered(now() - lateness, number * BATCH..(number + 1) * BATCH)).await;
+    let lateness = if number.is_multiple_of(5) {
+        number % 14 * DAY
+    } else {
+        0
+    };
+    bed.store(&numbered(
+        now() - lateness,
+        number * BATCH..(number + 1) * BATCH,
+    ))
+    .await;
 }
 
 async fn wait_until_merged_below(bed: &Bed, files: u64) {
     let settled = |status: &Result<Status, _>| {
-        status.as_ref().is_ok_and(|status| status.compaction_backlog == 0 && status.files < files)
+        status
+            .as_ref()
+            .is_ok_and(|status| status.compaction_backlog == 0 && status.files < files)
     };
-    eventually("compaction settles", async || bed.client(0).status().await, settled).await.unwrap();
+    eventually(
+        "compaction settles",
+        async || bed.client(0).status().await,
+        settled,
+    )
+    .await
+    .unwrap();
 }
 
 #[tokio::test]
@@ -32,7 +48,12 @@ async fn counts_are_exact_while_files_are_merged_and_deleted() {
     store_batch(&bed, 0).await;
     let first_file = bed.objects(&[Family::Data]).await;
     store_batch(&bed, 1).await;
-    let second_file = bed.objects(&[Family::Data]).await.into_iter().find(|file| !first_file.contains(file)).unwrap();
+    let second_file = bed
+        .objects(&[Family::Data])
+        .await
+        .into_iter()
+        .find(|file| !first_file.contains(file))
+        .unwrap();
     let (acked, done) = (Cell::new(2), Cell::new(false));
 
     let write = async {
@@ -41,7 +62,10 @@ async fn counts_are_exact_while_files_are_merged_and_deleted() {
             acked.set(acked.get() + 1);
             bed.objects(&[Family::Data]).await.contains(&second_file)
         };
-        eventually("a replaced file is deleted", write_and_look, |is_there| !is_there).await;
+        eventually("a replaced file is deleted", write_and_look, |is_there| {
+            !is_there
+        })
+        .await;
         wait_until_merged_below(&bed, acked.get() / 2).await;
         done.set(true);
     };
@@ -52,10 +76,19 @@ async fn counts_are_exact_while_files_are_merged_and_deleted() {
             let answer = fleet.sql(CENSUS).await.unwrap();
             let count = answer.number().unwrap();
             assert_eq!(json!(answer.rows), census_of(count));
-            assert!(count.is_multiple_of(BATCH) && count <= (acked.get() + 1) * BATCH, "{count}");
-            assert!(answer.stale || count >= before * BATCH, "{count} rows after {before} batches");
+            assert!(
+                count.is_multiple_of(BATCH) && count <= (acked.get() + 1) * BATCH,
+                "{count}"
+            );
+            assert!(
+                answer.stale || count >= before * BATCH,
+                "{count} rows after {before} batches"
+            );
             // Statistics may answer this one, and must agree with the rows.
-            match fleet.query(&Query::new("SELECT count(*) FROM logs").at(answer.snapshot)).await {
+            match fleet
+                .query(&Query::new("SELECT count(*) FROM logs").at(answer.snapshot))
+                .await
+            {
                 Ok(again) => assert_eq!(again.number(), Some(count)),
                 Err(failure) => assert_eq!(failure.status(), Some(410), "{failure}"),
             }
@@ -65,10 +98,20 @@ async fn counts_are_exact_while_files_are_merged_and_deleted() {
 
     assert_eq!(bed.rows(CENSUS).await, census_of(acked.get() * BATCH));
     let held_and_live = async || {
-        let objects = bed.objects(&[Family::Data, Family::Index, Family::Rollup]).await;
-        (objects.iter().map(|object| object.size).sum::<u64>(), bed.client(0).status().await.ok().map(|now| now.bytes))
+        let objects = bed
+            .objects(&[Family::Data, Family::Index, Family::Rollup])
+            .await;
+        (
+            objects.iter().map(|object| object.size).sum::<u64>(),
+            bed.client(0).status().await.ok().map(|now| now.bytes),
+        )
     };
-    eventually("the bucket holds only live files", held_and_live, |(held, live)| Some(*held) == *live).await;
+    eventually(
+        "the bucket holds only live files",
+        held_and_live,
+        |(held, live)| Some(*held) == *live,
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -87,8 +130,15 @@ async fn a_snapshot_reads_the_same_after_writes_and_merges() {
     bed.cluster.add(node("query")).unwrap();
     bed.cluster.start_stopped().await.unwrap();
     for node in [0, 2] {
-        let again = bed.client(node).query(&Query::new(CENSUS).at(snapshot)).await.unwrap();
-        assert_eq!((again.snapshot, json!(again.rows)), (snapshot, census_of(40 * BATCH)));
+        let again = bed
+            .client(node)
+            .query(&Query::new(CENSUS).at(snapshot))
+            .await
+            .unwrap();
+        assert_eq!(
+            (again.snapshot, json!(again.rows)),
+            (snapshot, census_of(40 * BATCH))
+        );
     }
     assert_eq!(bed.rows(CENSUS).await, census_of(60 * BATCH));
 }
@@ -112,19 +162,37 @@ async fn a_file_that_was_uploaded_but_never_committed_is_deleted() {
     store_batch(&bed, 0).await;
     let committed = bed.objects(&[Family::Data]).await;
 
-    let lost_replies = Faults { lost_replies: 1.0, path_contains: "/data/".into(), ..Faults::default() };
+    let lost_replies = Faults {
+        lost_replies: 1.0,
+        path_contains: "/data/".into(),
+        ..Faults::default()
+    };
     bed.bucket.set_faults(&lost_replies).await.unwrap();
     let (client, export) = (bed.client(0).clone(), numbered(now(), BATCH..2 * BATCH));
     let unacked = tokio::spawn(async move { client.send(&export).await });
-    eventually("it is uploaded", async || bed.objects(&[Family::Data]).await, |files| *files != committed).await;
-    let orphans: Vec<_> =
-        bed.objects(&[Family::Data]).await.into_iter().filter(|file| !committed.contains(file)).collect();
+    eventually(
+        "it is uploaded",
+        async || bed.objects(&[Family::Data]).await,
+        |files| *files != committed,
+    )
+    .await;
+    let orphans: Vec<_> = bed
+        .objects(&[Family::Data])
+        .await
+        .into_iter()
+        .filter(|file| !committed.contains(file))
+        .collect();
     bed.cluster.kill_all();
     assert!(unacked.await.unwrap().is_err());
 
     bed.bucket.set_faults(&Faults::default()).await.unwrap();
     bed.cluster.start_stopped().await.unwrap();
     let gone = |files: &Vec<_>| !orphans.iter().any(|orphan| files.contains(orphan));
-    eventually("the orphan is deleted", async || bed.objects(&[Family::Data]).await, gone).await;
+    eventually(
+        "the orphan is deleted",
+        async || bed.objects(&[Family::Data]).await,
+        gone,
+    )
+    .await;
     assert_eq!(bed.rows(CENSUS).await, census_of(BATCH));
 }

@@ -15,14 +15,24 @@ use crate::records::{CENSUS, DAY, census_of, log, logs_of, now, numbered};
 async fn the_same_request_is_stored_once_whichever_node_gets_it() {
     let bed = Bed::start([node("all"), node("all"), node("all")]).await;
     let first = numbered(now() - DAY, 0..100);
-    for (node, export) in [first.clone(), first.clone().gzip(), first.zstd()].iter().enumerate() {
+    for (node, export) in [first.clone(), first.clone().gzip(), first.zstd()]
+        .iter()
+        .enumerate()
+    {
         bed.client(node).send(export).await.unwrap();
     }
     assert_eq!(bed.rows(CENSUS).await, census_of(100));
 
     let fleet = bed.cluster.fleet("ingest");
-    let racing: Vec<_> = (1..20).flat_map(|batch| vec![numbered(now(), batch * 100..(batch + 1) * 100); 6]).collect();
-    assert!(join_all(racing.iter().map(|export| fleet.send(export))).await.iter().all(Result::is_ok));
+    let racing: Vec<_> = (1..20)
+        .flat_map(|batch| vec![numbered(now(), batch * 100..(batch + 1) * 100); 6])
+        .collect();
+    assert!(
+        join_all(racing.iter().map(|export| fleet.send(export)))
+            .await
+            .iter()
+            .all(Result::is_ok)
+    );
     assert_eq!(bed.rows(CENSUS).await, census_of(2000));
 }
 
@@ -47,17 +57,32 @@ async fn what_is_not_the_same_request_is_all_kept() {
         bed.store(&export).await;
     }
     assert_eq!(
-        bed.rows("SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1").await,
-        json!([["equal records", 3], ["keys", 3], ["timeless", 2], ["timeless with a key", 1]])
+        bed.rows("SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1")
+            .await,
+        json!([
+            ["equal records", 3],
+            ["keys", 3],
+            ["timeless", 2],
+            ["timeless with a key", 1]
+        ])
     );
 }
 
 #[tokio::test]
 async fn new_nodes_with_empty_disks_have_all_that_killed_nodes_acked() {
     const BATCH: u64 = 50;
-    let mut bed = Bed::start_on(s3::Config::default(), [node("all"), node("all"), node("all")]).await;
+    let mut bed = Bed::start_on(
+        s3::Config::default(),
+        [node("all"), node("all"), node("all")],
+    )
+    .await;
     let started = now();
-    let batch = |number: u64| numbered(started - number % 14 * DAY, number * BATCH..(number + 1) * BATCH);
+    let batch = |number: u64| {
+        numbered(
+            started - number % 14 * DAY,
+            number * BATCH..(number + 1) * BATCH,
+        )
+    };
     let (fleet, sent) = (bed.cluster.fleet("ingest"), Cell::new(0));
     let send_next = |number| {
         sent.set(number + 1);
@@ -76,11 +101,22 @@ async fn new_nodes_with_empty_disks_have_all_that_killed_nodes_acked() {
     bed.cluster.nodes.drain(..3);
     bed.cluster.start_stopped().await.unwrap();
 
-    let by_batch =
-        format!("SELECT CAST(body AS BIGINT) / {BATCH}, count(*), count(DISTINCT body) FROM logs GROUP BY 1");
+    let by_batch = format!(
+        "SELECT CAST(body AS BIGINT) / {BATCH}, count(*), count(DISTINCT body) FROM logs GROUP BY 1"
+    );
     let stored: Vec<[u64; 3]> = serde_json::from_value(bed.rows(&by_batch).await).unwrap();
-    assert!(stored.iter().all(|[_, rows, distinct]| [*rows, *distinct] == [BATCH; 2]), "{stored:?}");
-    assert!(acked.iter().all(|number| stored.contains(&[*number, BATCH, BATCH])), "{acked:?} but {stored:?}");
+    assert!(
+        stored
+            .iter()
+            .all(|[_, rows, distinct]| [*rows, *distinct] == [BATCH; 2]),
+        "{stored:?}"
+    );
+    assert!(
+        acked
+            .iter()
+            .all(|number| stored.contains(&[*number, BATCH, BATCH])),
+        "{acked:?} but {stored:?}"
+    );
 
     // No client can tell which of its open requests were stored, so all are sent again.
     join_all((0..sent.get()).map(async |number| bed.store(&batch(number)).await)).await;
@@ -90,7 +126,9 @@ async fn new_nodes_with_empty_disks_have_all_that_killed_nodes_acked() {
 #[tokio::test]
 async fn another_node_takes_over_from_a_dead_or_paused_leader() {
     let mut bed = Bed::start([node("all"), node("all"), node("all")]).await;
-    let exports: Vec<Export> = (0..4).map(|batch| numbered(now(), batch * 100..(batch + 1) * 100)).collect();
+    let exports: Vec<Export> = (0..4)
+        .map(|batch| numbered(now(), batch * 100..(batch + 1) * 100))
+        .collect();
     bed.store(&exports[0]).await;
 
     let dead = leader_other_than(&bed, None).await;
@@ -111,24 +149,51 @@ async fn another_node_takes_over_from_a_dead_or_paused_leader() {
     bed.cluster.start_stopped().await.unwrap();
     for node in 0..3 {
         let fresh = |answer: &Result<_, _>| matches!(answer, Ok(Answer { stale: false, .. }));
-        let answer = eventually("the node answers", async || bed.client(node).sql(CENSUS).await, fresh).await;
+        let answer = eventually(
+            "the node answers",
+            async || bed.client(node).sql(CENSUS).await,
+            fresh,
+        )
+        .await;
         assert_eq!(json!(answer.unwrap().rows), census_of(400));
     }
 }
 
 async fn leader_other_than(bed: &Bed, former: Option<usize>) -> usize {
     let is_new = |leader: &Option<usize>| leader.is_some() && *leader != former;
-    eventually("there is a new leader", async || bed.cluster.leader().await, is_new).await.unwrap()
+    eventually(
+        "there is a new leader",
+        async || bed.cluster.leader().await,
+        is_new,
+    )
+    .await
+    .unwrap()
 }
 
 #[tokio::test]
 async fn an_outage_refuses_writes_and_loses_none() {
     let bed = Bed::single().await;
     bed.store(&numbered(now(), 0..100)).await;
-    bed.bucket.set_faults(&Faults { outage: Some(Outage::Refuse), ..Faults::default() }).await.unwrap();
+    bed.bucket
+        .set_faults(&Faults {
+            outage: Some(Outage::Refuse),
+            ..Faults::default()
+        })
+        .await
+        .unwrap();
     let export = numbered(now(), 100..200);
     let outcome = bed.client(0).send(&export).await;
-    assert!(matches!(outcome, Err(Failure::Refused { status: 429 | 503, retry_after: Some(_), .. })), "{outcome:?}");
+    assert!(
+        matches!(
+            outcome,
+            Err(Failure::Refused {
+                status: 429 | 503,
+                retry_after: Some(_),
+                ..
+            })
+        ),
+        "{outcome:?}"
+    );
 
     bed.bucket.set_faults(&Faults::default()).await.unwrap();
     bed.store(&export).await;
@@ -140,10 +205,23 @@ async fn a_lost_file_fails_a_query_or_marks_it_partial() {
     let bed = Bed::start([node("ingest,catalog"), node("query").flag("cache-size", 0)]).await;
     bed.store(&numbered(now(), 0..100)).await;
     bed.store(&numbered(now(), 100..200)).await;
-    bed.bucket.lose(&bed.objects(&[Family::Data]).await[0].path).await.unwrap();
+    bed.bucket
+        .lose(&bed.objects(&[Family::Data]).await[0].path)
+        .await
+        .unwrap();
 
     let outcome = bed.client(1).sql(CENSUS).await;
-    assert!(matches!(outcome, Err(Failure::Refused { status: 503, .. })), "{outcome:?}");
-    let answer = bed.client(1).query(&Query { allow_partial: true, ..Query::new(CENSUS) }).await.unwrap();
+    assert!(
+        matches!(outcome, Err(Failure::Refused { status: 503, .. })),
+        "{outcome:?}"
+    );
+    let answer = bed
+        .client(1)
+        .query(&Query {
+            allow_partial: true,
+            ..Query::new(CENSUS)
+        })
+        .await
+        .unwrap();
     assert_eq!((answer.partial, answer.number()), (true, Some(100)));
 }

@@ -8,8 +8,20 @@ use stratum_lab::check;
 use crate::bed::BINARY;
 
 async fn check(seed: u64) {
-    let (seed, out) = (format!("--seed={seed}"), format!("--out={}/check-{seed}", env!("CARGO_TARGET_TMPDIR")));
-    check::run(check::Args::parse_from(["check", "--rate=4000", "--server", BINARY, &seed, &out])).await.unwrap();
+    let (seed, out) = (
+        format!("--seed={seed}"),
+        format!("--out={}/check-{seed}", env!("CARGO_TARGET_TMPDIR")),
+    );
+    check::run(check::Args::parse_from([
+        "check",
+        "--rate=4000",
+        "--server",
+        BINARY,
+        &seed,
+        &out,
+    ]))
+    .await
+    .unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -16,29 +16,57 @@ fn typed_values() -> Vec<(&'static str, Value, &'static str)> {
     let array = |values| json!({"arrayValue": {"values": values}});
     let map = json!({"kvlistValue": {"values": [{"key": "k", "value": array(json!([{"boolValue": true}]))}]}});
     vec![
-        ("text", json!({"stringValue": "naïve \"雪\"\n\u{0}"}), "naïve \"雪\"\n\u{0}"),
+        (
+            "text",
+            json!({"stringValue": "naïve \"雪\"\n\u{0}"}),
+            "naïve \"雪\"\n\u{0}",
+        ),
         ("empty.text", json!({"stringValue": ""}), ""),
         ("digits", json!({"stringValue": "007"}), "007"),
         ("false", json!({"boolValue": false}), "false"),
         ("zero", json!({"intValue": "0"}), "0"),
-        ("least", json!({"intValue": i64::MIN.to_string()}), "-9223372036854775808"),
-        ("beyond doubles", json!({"intValue": "9007199254740993"}), "9007199254740993"),
-        ("double", json!({"doubleValue": 0.1 + 0.2}), "0.30000000000000004"),
+        (
+            "least",
+            json!({"intValue": i64::MIN.to_string()}),
+            "-9223372036854775808",
+        ),
+        (
+            "beyond doubles",
+            json!({"intValue": "9007199254740993"}),
+            "9007199254740993",
+        ),
+        (
+            "double",
+            json!({"doubleValue": 0.1 + 0.2}),
+            "0.30000000000000004",
+        ),
         ("whole double", json!({"doubleValue": 3.0}), "3"),
         ("bytes", json!({"bytesValue": "AP8+/w=="}), "AP8+/w=="),
-        ("array", array(json!([{"intValue": "1"}, {"doubleValue": 2.5}, {"stringValue": "3"}])), r#"[1,2.5,"3"]"#),
+        (
+            "array",
+            array(json!([{"intValue": "1"}, {"doubleValue": 2.5}, {"stringValue": "3"}])),
+            r#"[1,2.5,"3"]"#,
+        ),
         ("empty.array", array(json!([])), "[]"),
         ("map", map, r#"{"k":[true]}"#),
     ]
 }
 
 fn attributes_with(extra: &[(&str, Value)]) -> Value {
-    let typed = typed_values().into_iter().map(|(key, value, _)| (key, value));
-    typed.chain(extra.iter().cloned()).map(|(key, value)| json!({"key": key, "value": value})).collect()
+    let typed = typed_values()
+        .into_iter()
+        .map(|(key, value, _)| (key, value));
+    typed
+        .chain(extra.iter().cloned())
+        .map(|(key, value)| json!({"key": key, "value": value}))
+        .collect()
 }
 
 fn resource() -> Value {
-    let names = [("service.name", json!({"stringValue": "shop"})), ("host.name", json!({"stringValue": "web-1"}))];
+    let names = [
+        ("service.name", json!({"stringValue": "shop"})),
+        ("host.name", json!({"stringValue": "web-1"})),
+    ];
     let entity = json!({"schemaUrl": "e", "type": "host", "idKeys": ["host.name"], "descriptionKeys": ["text"]});
     json!({"attributes": attributes_with(&names), "droppedAttributesCount": 1, "entityRefs": [entity]})
 }
@@ -118,14 +146,21 @@ async fn send(bed: &Bed, transport: Transport, logs: Value, spans: Value) {
             bed.store(&pack(Export::traces(&decoded_spans))).await;
         }
         Transport::Json(pack) => {
-            bed.store(&pack(Export::json(Signal::Logs, logs.to_string()))).await;
-            bed.store(&pack(Export::json(Signal::Traces, spans.to_string()))).await;
+            bed.store(&pack(Export::json(Signal::Logs, logs.to_string())))
+                .await;
+            bed.store(&pack(Export::json(Signal::Traces, spans.to_string())))
+                .await;
         }
         Transport::Grpc(compression) => {
             let url = format!("http://{}", bed.cluster.nodes[0].grpc());
             let logs = LogsServiceClient::connect(url.clone()).await.unwrap();
             let spans = TraceServiceClient::connect(url).await.unwrap();
-            compression.into_iter().fold(logs, LogsServiceClient::send_compressed).export(decoded_logs).await.unwrap();
+            compression
+                .into_iter()
+                .fold(logs, LogsServiceClient::send_compressed)
+                .export(decoded_logs)
+                .await
+                .unwrap();
             compression
                 .into_iter()
                 .fold(spans, TraceServiceClient::send_compressed)
@@ -136,12 +171,15 @@ async fn send(bed: &Bed, transport: Transport, logs: Value, spans: Value) {
     }
 }
 
-/// Removes what OTLP's JSON leaves open: defaults may be left out, attributes are a set, and 3 is 3.0.
+/// Removes what OTLP's JSON leaves open: defaults may be left out, attributes are a set, and 3 is
+/// 3.0.
 fn canonical(value: &Value) -> Value {
     let field = |(name, value): (&String, &Value)| {
         let mut value = canonical(value);
         match (name.as_str(), &mut value) {
-            ("attributes", Value::Array(pairs)) => pairs.sort_by_key(|pair| pair["key"].to_string()),
+            ("attributes", Value::Array(pairs)) => {
+                pairs.sort_by_key(|pair| pair["key"].to_string())
+            }
             ("doubleValue", Value::Number(number)) => value = json!(number.as_f64()),
             _ => {}
         }
@@ -175,12 +213,19 @@ fn flatten(traces: &Value) -> Vec<Value> {
 async fn assert_comes_back(bed: &Bed, trace: u128, time: u64) {
     let id = trace_id(trace);
     let body = bed.client(0).trace_as_otlp(&id).await.unwrap().body;
-    assert_eq!(flatten(&body["result"]), flatten(&spans(trace, time)), "trace {trace}");
+    assert_eq!(
+        flatten(&body["result"]),
+        flatten(&spans(trace, time)),
+        "trace {trace}"
+    );
 
     let of_trace = format!("WHERE trace_id = '{id}'");
     let columns = "time, service, host, name, kind, duration_ns, status, span_id, parent_span_id, attributes['mixed']";
     assert_eq!(
-        bed.rows(&format!("SELECT {columns} FROM spans {of_trace} ORDER BY span_id")).await,
+        bed.rows(&format!(
+            "SELECT {columns} FROM spans {of_trace} ORDER BY span_id"
+        ))
+        .await,
         json!([
             [
                 rfc3339(time),
@@ -194,26 +239,67 @@ async fn assert_comes_back(bed: &Bed, trace: u128, time: u64) {
                 "00000000000000bb",
                 "5"
             ],
-            [rfc3339(time), "shop", "web-1", "", "UNSPECIFIED", 0, "UNSET", "00000000000000bb", null, "5"],
+            [
+                rfc3339(time),
+                "shop",
+                "web-1",
+                "",
+                "UNSPECIFIED",
+                0,
+                "UNSET",
+                "00000000000000bb",
+                null,
+                "5"
+            ],
         ])
     );
-    let nested = bed.rows(&format!("SELECT events, links FROM spans {of_trace} AND name = 'pay'")).await;
-    assert!(nested[0][0].to_string().contains("retry") && nested[0][1].to_string().contains("feed"), "{nested}");
+    let nested = bed
+        .rows(&format!(
+            "SELECT events, links FROM spans {of_trace} AND name = 'pay'"
+        ))
+        .await;
+    assert!(
+        nested[0][0].to_string().contains("retry") && nested[0][1].to_string().contains("feed"),
+        "{nested}"
+    );
 
-    let texts: Vec<_> = typed_values().into_iter().map(|(_, _, text)| text).collect();
-    let rows = texts
-        .iter()
-        .zip(time..)
-        .map(|(body, time)| json!([rfc3339(time), "shop", "web-1", "WARN", body, "00000000000000aa"]));
+    let texts: Vec<_> = typed_values()
+        .into_iter()
+        .map(|(_, _, text)| text)
+        .collect();
+    let rows = texts.iter().zip(time..).map(|(body, time)| {
+        json!([
+            rfc3339(time),
+            "shop",
+            "web-1",
+            "WARN",
+            body,
+            "00000000000000aa"
+        ])
+    });
     assert_eq!(
-        bed.rows(&format!("SELECT time, service, host, level, body, span_id FROM logs {of_trace} ORDER BY time")).await,
+        bed.rows(&format!(
+            "SELECT time, service, host, level, body, span_id FROM logs {of_trace} ORDER BY time"
+        ))
+        .await,
         rows.collect::<Value>()
     );
     for (table, row) in [("logs", "level = 'WARN'"), ("spans", "name = 'pay'")] {
         for map in ["attributes", "resource"] {
-            let lookups: Vec<_> = typed_values().iter().map(|(key, ..)| format!("{map}['{key}']")).collect();
-            let sql = format!("SELECT DISTINCT {} FROM {table} {of_trace} AND {row}", lookups.join(", "));
-            assert_eq!(bed.rows(&format!("{sql} AND {map}['absent'] IS NULL")).await, json!([texts]), "{sql}");
+            let lookups: Vec<_> = typed_values()
+                .iter()
+                .map(|(key, ..)| format!("{map}['{key}']"))
+                .collect();
+            let sql = format!(
+                "SELECT DISTINCT {} FROM {table} {of_trace} AND {row}",
+                lookups.join(", ")
+            );
+            assert_eq!(
+                bed.rows(&format!("{sql} AND {map}['absent'] IS NULL"))
+                    .await,
+                json!([texts]),
+                "{sql}"
+            );
         }
     }
 }
@@ -246,12 +332,25 @@ async fn every_field_and_type_survives() {
 #[tokio::test]
 async fn values_that_plain_json_lacks_survive() {
     let bed = Bed::single().await;
-    let values = [json!({"doubleValue": "NaN"}), json!({"doubleValue": "-Infinity"}), json!({})];
-    let attributes: Value =
-        values.iter().zip(0..).map(|(value, key)| json!({"key": format!("{key}"), "value": value})).collect();
+    let values = [
+        json!({"doubleValue": "NaN"}),
+        json!({"doubleValue": "-Infinity"}),
+        json!({}),
+    ];
+    let attributes: Value = values
+        .iter()
+        .zip(0..)
+        .map(|(value, key)| json!({"key": format!("{key}"), "value": value}))
+        .collect();
     let mut sent = spans(1, now());
     sent["resourceSpans"][0]["scopeSpans"][1]["spans"][0]["attributes"] = attributes;
-    bed.store(&Export::json(Signal::Traces, sent.to_string())).await;
-    let body = bed.client(0).trace_as_otlp(&trace_id(1)).await.unwrap().body;
+    bed.store(&Export::json(Signal::Traces, sent.to_string()))
+        .await;
+    let body = bed
+        .client(0)
+        .trace_as_otlp(&trace_id(1))
+        .await
+        .unwrap()
+        .body;
     assert_eq!(flatten(&body["result"]), flatten(&sent));
 }

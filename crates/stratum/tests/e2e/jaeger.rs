@@ -7,10 +7,16 @@ use serde_json::{Value, json};
 use stratum_lab::client::Export;
 
 use crate::bed::{Bed, status_of};
-use crate::records::{DAY, HOUR, SECOND, attributes, now, resource_spans, span, spans_of, trace_id};
+use crate::records::{
+    DAY, HOUR, SECOND, attributes, now, resource_spans, span, spans_of, trace_id,
+};
 
 fn tag<'a>(holder: &'a Value, key: &str) -> Option<&'a Value> {
-    holder["tags"].as_array()?.iter().find(|tag| tag["key"] == key).map(|tag| &tag["value"])
+    holder["tags"]
+        .as_array()?
+        .iter()
+        .find(|tag| tag["key"] == key)
+        .map(|tag| &tag["value"])
 }
 
 /// Jaeger leaves out an upper half of zeros.
@@ -19,46 +25,83 @@ fn jaeger_id(trace: u64) -> Value {
 }
 
 fn failed(span: Span) -> Span {
-    Span { status: Some(Status { code: StatusCode::Error.into(), message: "declined".into() }), ..span }
+    Span {
+        status: Some(Status {
+            code: StatusCode::Error.into(),
+            message: "declined".into(),
+        }),
+        ..span
+    }
 }
 
 #[tokio::test]
 async fn a_trace_comes_whole_however_long_it_ran() {
     let bed = Bed::single().await;
     let start = now() - 13 * DAY;
-    let child = Span { parent_span_id: 1_u64.to_be_bytes().into(), ..failed(span(7, 2, "settle", now())) };
-    let bank = resource_spans(&[("service.name", "bank"), ("host.name", "vault-1")], vec![child]);
-    bed.store(&Export::traces(&ExportTraceServiceRequest { resource_spans: vec![bank] })).await;
-    let root = Span { attributes: attributes(&[("http.route", "/pay")]), ..span(7, 1, "pay", start) };
-    bed.store(&spans_of("shop", [root, span(8, 1, "other", start)])).await;
+    let child = Span {
+        parent_span_id: 1_u64.to_be_bytes().into(),
+        ..failed(span(7, 2, "settle", now()))
+    };
+    let bank = resource_spans(
+        &[("service.name", "bank"), ("host.name", "vault-1")],
+        vec![child],
+    );
+    bed.store(&Export::traces(&ExportTraceServiceRequest {
+        resource_spans: vec![bank],
+    }))
+    .await;
+    let root = Span {
+        attributes: attributes(&[("http.route", "/pay")]),
+        ..span(7, 1, "pay", start)
+    };
+    bed.store(&spans_of("shop", [root, span(8, 1, "other", start)]))
+        .await;
 
     let body = bed.client(0).trace(&trace_id(7)).await.unwrap().body;
     let trace = &body["data"][0];
     let spans = trace["spans"].as_array().unwrap();
-    let named = |name: &str| spans.iter().find(|span| span["operationName"] == name).unwrap();
+    let named = |name: &str| {
+        spans
+            .iter()
+            .find(|span| span["operationName"] == name)
+            .unwrap()
+    };
     let (root, child) = (named("pay"), named("settle"));
     assert_eq!((&trace["traceID"], spans.len()), (&jaeger_id(7), 2));
     assert_eq!(
         json!([root["spanID"], root["startTime"], root["duration"]]),
         json!(["0000000000000001", start / 1000, 1000])
     );
-    assert_eq!((tag(root, "http.route"), tag(child, "error")), (Some(&json!("/pay")), Some(&json!(true))));
+    assert_eq!(
+        (tag(root, "http.route"), tag(child, "error")),
+        (Some(&json!("/pay")), Some(&json!(true)))
+    );
     assert_eq!(
         child["references"],
         json!([{"refType": "CHILD_OF", "traceID": jaeger_id(7), "spanID": root["spanID"]}])
     );
     let process = &trace["processes"][child["processID"].as_str().unwrap()];
-    assert_eq!((&process["serviceName"], tag(process, "host.name")), (&json!("bank"), Some(&json!("vault-1"))));
+    assert_eq!(
+        (&process["serviceName"], tag(process, "host.name")),
+        (&json!("bank"), Some(&json!("vault-1")))
+    );
 
     assert_eq!(status_of(bed.client(0).trace(&trace_id(9)).await), 404);
-    assert_eq!(status_of(bed.client(0).trace_as_otlp(&trace_id(9)).await), 404);
+    assert_eq!(
+        status_of(bed.client(0).trace_as_otlp(&trace_id(9)).await),
+        404
+    );
     assert_eq!(status_of(bed.client(0).trace("not-hex").await), 400);
 }
 
 #[tokio::test]
 async fn a_trace_may_have_100_000_spans() {
     let bed = Bed::single().await;
-    bed.store(&spans_of("batch", (1..=100_000).map(|id| span(1, id, "step", now())))).await;
+    bed.store(&spans_of(
+        "batch",
+        (1..=100_000).map(|id| span(1, id, "step", now())),
+    ))
+    .await;
     let body = bed.client(0).trace(&trace_id(1)).await.unwrap().body;
     assert_eq!(body["data"][0]["spans"].as_array().unwrap().len(), 100_000);
 }
@@ -68,16 +111,29 @@ async fn a_search_needs_one_span_to_meet_every_condition() {
     let bed = Bed::single().await;
     let start = now() / SECOND * SECOND - HOUR;
     let at = |seconds| start + seconds * SECOND;
-    let visa = |span| Span { attributes: attributes(&[("card", "visa")]), ..span };
+    let visa = |span| Span {
+        attributes: attributes(&[("card", "visa")]),
+        ..span
+    };
     let shop = [
         visa(failed(span(1, 1, "pay", at(1)))),
         visa(span(2, 1, "pay", at(2))),
         failed(span(2, 2, "GET /cart", at(2))),
-        Span { end_time_unix_nano: at(5), ..span(3, 1, "pay", at(3)) },
+        Span {
+            end_time_unix_nano: at(5),
+            ..span(3, 1, "pay", at(3))
+        },
         span(4, 1, "pay", start - HOUR),
     ];
     bed.store(&spans_of("shop", shop)).await;
-    bed.store(&spans_of("the bank", [failed(span(3, 2, "settle", start - DAY)), span(4, 2, "settle", at(4))])).await;
+    bed.store(&spans_of(
+        "the bank",
+        [
+            failed(span(3, 2, "settle", start - DAY)),
+            span(4, 2, "settle", at(4)),
+        ],
+    ))
+    .await;
 
     // Traces and how many spans each has, newest first.
     for (conditions, expected) in [
@@ -87,19 +143,53 @@ async fn a_search_needs_one_span_to_meet_every_condition() {
         (vec![("minDuration", "1s")], vec![(3, 2)]),
         (vec![("maxDuration", "10ms")], vec![(2, 2), (1, 1)]),
         (vec![("tags", r#"{"error": "true"}"#)], vec![(2, 2), (1, 1)]),
-        (vec![("tags", r#"{"error": "true", "card": "visa"}"#)], vec![(1, 1)]),
+        (
+            vec![("tags", r#"{"error": "true", "card": "visa"}"#)],
+            vec![(1, 1)],
+        ),
         (vec![("tags", r#"{"card": "amex"}"#)], vec![]),
     ] {
-        let range = [("start", start), ("end", at(10))].map(|(name, time)| (name, (time / 1000).to_string()));
-        let texts = conditions.iter().chain(&[("service", "shop")]).map(|(name, value)| (*name, (*value).to_owned()));
-        let body = bed.client(0).search_traces(&texts.chain(range).collect::<Vec<_>>()).await.unwrap().body;
-        let summarise = |trace: &Value| (trace["traceID"].clone(), trace["spans"].as_array().unwrap().len());
-        let found: Vec<_> = body["data"].as_array().unwrap().iter().map(summarise).collect();
-        let expected: Vec<_> = expected.into_iter().map(|(trace, spans)| (jaeger_id(trace), spans)).collect();
+        let range = [("start", start), ("end", at(10))]
+            .map(|(name, time)| (name, (time / 1000).to_string()));
+        let texts = conditions
+            .iter()
+            .chain(&[("service", "shop")])
+            .map(|(name, value)| (*name, (*value).to_owned()));
+        let body = bed
+            .client(0)
+            .search_traces(&texts.chain(range).collect::<Vec<_>>())
+            .await
+            .unwrap()
+            .body;
+        let summarise = |trace: &Value| {
+            (
+                trace["traceID"].clone(),
+                trace["spans"].as_array().unwrap().len(),
+            )
+        };
+        let found: Vec<_> = body["data"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(summarise)
+            .collect();
+        let expected: Vec<_> = expected
+            .into_iter()
+            .map(|(trace, spans)| (jaeger_id(trace), spans))
+            .collect();
         assert_eq!(found, expected, "{conditions:?}");
     }
 
-    assert_eq!(bed.client(0).services().await.unwrap().body["data"], json!(["shop", "the bank"]));
-    assert_eq!(bed.client(0).operations("shop").await.unwrap().body["data"], json!(["GET /cart", "pay"]));
-    assert_eq!(bed.client(0).operations("the bank").await.unwrap().body["data"], json!(["settle"]));
+    assert_eq!(
+        bed.client(0).services().await.unwrap().body["data"],
+        json!(["shop", "the bank"])
+    );
+    assert_eq!(
+        bed.client(0).operations("shop").await.unwrap().body["data"],
+        json!(["GET /cart", "pay"])
+    );
+    assert_eq!(
+        bed.client(0).operations("the bank").await.unwrap().body["data"],
+        json!(["settle"])
+    );
 }

@@ -14,23 +14,61 @@ async fn writes_beyond_memory_are_refused_and_succeed_later() {
     const MEMORY_MIB: u64 = 512;
     const REQUESTS: u64 = 400;
     const LOGS: u64 = 4000;
-    let bed = Bed::start([node("ingest").flag("memory", format!("{MEMORY_MIB}MiB")), node("catalog,query")]).await;
-    // 4 MB each, so three times the node's memory in all. They differ only in their keys, which spares the test's own.
-    let export = logs_of("shop", (0..LOGS).map(|number| log(now(), &format!("{number:01000}"))));
-    let exports: Vec<_> = (0..REQUESTS).map(|key| export.clone().with_key(key.to_string())).collect();
+    let bed = Bed::start([
+        node("ingest").flag("memory", format!("{MEMORY_MIB}MiB")),
+        node("catalog,query"),
+    ])
+    .await;
+    // 4 MB each, so three times the node's memory in all. They differ only in their keys, which
+    // spares the test's own.
+    let export = logs_of(
+        "shop",
+        (0..LOGS).map(|number| log(now(), &format!("{number:01000}"))),
+    );
+    let exports: Vec<_> = (0..REQUESTS)
+        .map(|key| export.clone().with_key(key.to_string()))
+        .collect();
 
-    let stuck = Faults { outage: Some(Outage::Silence), path_contains: "/data/".into(), ..Faults::default() };
+    let stuck = Faults {
+        outage: Some(Outage::Silence),
+        path_contains: "/data/".into(),
+        ..Faults::default()
+    };
     bed.bucket.set_faults(&stuck).await.unwrap();
-    let mut attempts: FuturesUnordered<_> = exports.iter().map(|export| bed.client(0).send(export)).collect();
+    let mut attempts: FuturesUnordered<_> = exports
+        .iter()
+        .map(|export| bed.client(0).send(export))
+        .collect();
     // The node cannot hold even half, so that many must come back while uploads are stuck.
-    let refusals: Vec<_> = attempts.by_ref().take(REQUESTS as usize / 2).map(Result::unwrap_err).collect().await;
+    let refusals: Vec<_> = attempts
+        .by_ref()
+        .take(REQUESTS as usize / 2)
+        .map(Result::unwrap_err)
+        .collect()
+        .await;
     for refusal in &refusals {
-        assert!(matches!(refusal, Failure::Refused { status: 429 | 503, retry_after: Some(_), .. }), "{refusal}");
+        assert!(
+            matches!(
+                refusal,
+                Failure::Refused {
+                    status: 429 | 503,
+                    retry_after: Some(_),
+                    ..
+                }
+            ),
+            "{refusal}"
+        );
     }
 
     bed.bucket.set_faults(&Faults::default()).await.unwrap();
-    assert!(attempts.all(async |outcome| outcome.map_or_else(|failure| failure.is_retryable(), |_| true)).await);
-    stream::iter(&exports).for_each_concurrent(8, |export| bed.store(export)).await;
+    assert!(
+        attempts
+            .all(async |outcome| outcome.map_or_else(|failure| failure.is_retryable(), |_| true))
+            .await
+    );
+    stream::iter(&exports)
+        .for_each_concurrent(8, |export| bed.store(export))
+        .await;
     assert_eq!(bed.count("logs").await, REQUESTS * LOGS);
     let peak_mib = bed.cluster.nodes[0].usage().peak_rss_bytes >> 20;
     assert!((1..MEMORY_MIB).contains(&peak_mib), "{peak_mib} MiB");
@@ -42,12 +80,20 @@ async fn bodies_that_have_only_begun_hold_little_memory() {
     let beginning = "POST /v1/logs HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 4000000\r\n\r\n{";
     let mut senders = Vec::new();
     for _ in 0..400 {
-        let mut sender = TcpStream::connect(bed.cluster.nodes[0].http()).await.unwrap();
+        let mut sender = TcpStream::connect(bed.cluster.nodes[0].http())
+            .await
+            .unwrap();
         sender.write_all(beginning.as_bytes()).await.unwrap();
         senders.push(sender);
     }
-    bed.store(&logs_of("shop", [log(now(), "after them all")])).await;
+    bed.store(&logs_of("shop", [log(now(), "after them all")]))
+        .await;
     let peak_mib = bed.cluster.nodes[0].usage().peak_rss_bytes >> 20;
     assert!((1..512).contains(&peak_mib), "{peak_mib} MiB");
-    assert!(senders.iter().all(|sender| sender.try_read(&mut [0]).is_err()), "some were answered, and held nothing");
+    assert!(
+        senders
+            .iter()
+            .all(|sender| sender.try_read(&mut [0]).is_err()),
+        "some were answered, and held nothing"
+    );
 }

@@ -17,7 +17,10 @@ pub const HOUR: u64 = 3600 * SECOND;
 pub const DAY: u64 = 24 * HOUR;
 
 pub fn now() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap()
+        .as_nanos() as u64
 }
 
 /// As SQL answers show a time.
@@ -26,18 +29,28 @@ pub fn rfc3339(time: u64) -> String {
 }
 
 pub fn text(value: &str) -> Option<AnyValue> {
-    Some(AnyValue { value: Some(any_value::Value::StringValue(value.to_owned())) })
+    Some(AnyValue {
+        value: Some(any_value::Value::StringValue(value.to_owned())),
+    })
 }
 
 pub fn attributes(pairs: &[(&str, &str)]) -> Vec<KeyValue> {
     pairs
         .iter()
-        .map(|(key, value)| KeyValue { key: (*key).into(), value: text(value), ..KeyValue::default() })
+        .map(|(key, value)| KeyValue {
+            key: (*key).into(),
+            value: text(value),
+            ..KeyValue::default()
+        })
         .collect()
 }
 
 pub fn log(time: u64, body: &str) -> LogRecord {
-    LogRecord { time_unix_nano: time, body: text(body), ..LogRecord::default() }
+    LogRecord {
+        time_unix_nano: time,
+        body: text(body),
+        ..LogRecord::default()
+    }
 }
 
 /// A root span that lasts a millisecond.
@@ -58,37 +71,59 @@ pub fn trace_id(trace: u128) -> String {
 
 pub fn resource_logs(resource: &[(&str, &str)], log_records: Vec<LogRecord>) -> ResourceLogs {
     ResourceLogs {
-        resource: Some(Resource { attributes: attributes(resource), ..Resource::default() }),
-        scope_logs: vec![ScopeLogs { log_records, ..ScopeLogs::default() }],
+        resource: Some(Resource {
+            attributes: attributes(resource),
+            ..Resource::default()
+        }),
+        scope_logs: vec![ScopeLogs {
+            log_records,
+            ..ScopeLogs::default()
+        }],
         ..ResourceLogs::default()
     }
 }
 
 pub fn resource_spans(resource: &[(&str, &str)], spans: Vec<Span>) -> ResourceSpans {
     ResourceSpans {
-        resource: Some(Resource { attributes: attributes(resource), ..Resource::default() }),
-        scope_spans: vec![ScopeSpans { spans, ..ScopeSpans::default() }],
+        resource: Some(Resource {
+            attributes: attributes(resource),
+            ..Resource::default()
+        }),
+        scope_spans: vec![ScopeSpans {
+            spans,
+            ..ScopeSpans::default()
+        }],
         ..ResourceSpans::default()
     }
 }
 
 pub fn logs_of(service: &str, logs: impl IntoIterator<Item = LogRecord>) -> Export {
-    let resource_logs = vec![resource_logs(&[("service.name", service)], logs.into_iter().collect())];
+    let resource_logs = vec![resource_logs(
+        &[("service.name", service)],
+        logs.into_iter().collect(),
+    )];
     Export::logs(&ExportLogsServiceRequest { resource_logs })
 }
 
 pub fn spans_of(service: &str, spans: impl IntoIterator<Item = Span>) -> Export {
-    let resource_spans = vec![resource_spans(&[("service.name", service)], spans.into_iter().collect())];
+    let resource_spans = vec![resource_spans(
+        &[("service.name", service)],
+        spans.into_iter().collect(),
+    )];
     Export::traces(&ExportTraceServiceRequest { resource_spans })
 }
 
 /// Logs whose bodies are `numbers`, so that [`CENSUS`] can tell a loss from a double.
 pub fn numbered(time: u64, numbers: Range<u64>) -> Export {
-    logs_of(&format!("service-{}", numbers.start % 7), numbers.map(|number| log(time + number, &number.to_string())))
+    logs_of(
+        &format!("service-{}", numbers.start % 7),
+        numbers.map(|number| log(time + number, &number.to_string())),
+    )
 }
 
 /// Reads every row, so no summary can answer in their place.
-pub const CENSUS: &str = "SELECT count(body), count(DISTINCT body), sum(CAST(body AS BIGINT)) FROM logs";
+pub const CENSUS: &str =
+    "SELECT count(body), count(DISTINCT body), sum(CAST(body AS BIGINT)) FROM logs";
 
 /// The answer to [`CENSUS`] when each number below `count` is stored once.
 pub fn census_of(count: u64) -> Value {

@@ -14,20 +14,31 @@ async fn shortening_the_retention_expires_and_deletes_old_records() {
     let old = now() - 10 * DAY;
     bed.store(&spans_of("shop", [span(1, 1, "old", old)])).await;
     let old_files = bed.objects(&[Family::Data]).await;
-    bed.store(&logs_of("shop", [log(old, "old"), log(now(), "new")])).await;
+    bed.store(&logs_of("shop", [log(old, "old"), log(now(), "new")]))
+        .await;
     assert_eq!((bed.count("logs").await, bed.count("spans").await), (2, 1));
 
     let mut command = bed.cluster.nodes[0].command("retention");
     let output = command.arg("5d").output().unwrap();
     assert!(output.status.success(), "{output:?}");
 
-    eventually("the old log expires", async || bed.count("logs").await, |count| *count == 1).await;
+    eventually(
+        "the old log expires",
+        async || bed.count("logs").await,
+        |count| *count == 1,
+    )
+    .await;
     assert_eq!(bed.rows("SELECT body FROM logs").await, json!([["new"]]));
     assert_eq!(bed.count("spans").await, 0);
     assert_eq!(status_of(bed.client(0).trace(&trace_id(1)).await), 404);
     assert_eq!(rejected(&bed, old).await, 1);
     let gone = |files: &Vec<_>| !files.contains(&old_files[0]);
-    eventually("the old file is deleted", async || bed.objects(&[Family::Data]).await, gone).await;
+    eventually(
+        "the old file is deleted",
+        async || bed.objects(&[Family::Data]).await,
+        gone,
+    )
+    .await;
     assert_eq!(bed.rows("SELECT body FROM logs").await, json!([["new"]]));
 }
 
@@ -48,13 +59,24 @@ async fn a_flag_sets_the_retention_of_a_new_store_only() {
 async fn a_store_named_on_the_command_line_is_the_one_that_changes() {
     let (named, other) = tokio::join!(Bed::single(), Bed::single());
     let mut command = named.cluster.nodes[0].command("retention");
-    let output = command.arg("5d").env("STRATUM_URL", other.client(0).url()).output().unwrap();
+    let output = command
+        .arg("5d")
+        .env("STRATUM_URL", other.client(0).url())
+        .output()
+        .unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(rejected(&other, now() - 10 * DAY).await, 0);
     assert_eq!(rejected(&named, now() - 10 * DAY).await, 1);
 
     let mut command = named.cluster.nodes[0].command("retention");
-    assert!(!command.args(["1d", "--url", other.client(0).url()]).output().unwrap().status.success());
+    assert!(
+        !command
+            .args(["1d", "--url", other.client(0).url()])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
 }
 
 #[tokio::test]
@@ -68,7 +90,13 @@ async fn at_a_terminal_the_retention_is_shortened_only_with_consent() {
         let plain = bed.cluster.nodes[0].command("retention");
         let mut command = Command::new("python3");
         command.args(["-c", script, typed]).arg(plain.get_program());
-        command.args(plain.get_args().take(if arguments.contains(&"--url") { 1 } else { 2 })).args(arguments);
+        command
+            .args(
+                plain
+                    .get_args()
+                    .take(if arguments.contains(&"--url") { 1 } else { 2 }),
+            )
+            .args(arguments);
         for (name, value) in plain.get_envs() {
             match value {
                 Some(value) => command.env(name, value),
@@ -76,13 +104,19 @@ async fn at_a_terminal_the_retention_is_shortened_only_with_consent() {
             };
         }
         let output = command.output().unwrap();
-        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+        (
+            output.status.success(),
+            String::from_utf8(output.stderr).unwrap(),
+        )
     };
 
     assert_eq!(typing("n\n", &["60d"]), (true, String::new()));
     for (typed, arguments) in [("\n", &["1m"][..]), ("no\n", &["1m", "--url", &url])] {
         let (has_changed, asked) = typing(typed, arguments);
-        assert!(!has_changed && asked.contains("from 60 days to 1 minute."), "{asked}");
+        assert!(
+            !has_changed && asked.contains("from 60 days to 1 minute."),
+            "{asked}"
+        );
     }
     assert_eq!(rejected(&bed, now() - 25 * DAY).await, 0);
     assert!(typing("y\n", &["20d"]).0);
@@ -92,5 +126,10 @@ async fn at_a_terminal_the_retention_is_shortened_only_with_consent() {
 }
 
 async fn rejected(bed: &Bed, time: u64) -> u64 {
-    bed.cluster.fleet("ingest").send(&logs_of("shop", [log(time, "probe")])).await.unwrap().rejected
+    bed.cluster
+        .fleet("ingest")
+        .send(&logs_of("shop", [log(time, "probe")]))
+        .await
+        .unwrap()
+        .rejected
 }

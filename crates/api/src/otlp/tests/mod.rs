@@ -110,7 +110,8 @@ proptest! {
 fn json_log(fields: &str) -> Result<Vec<String>, WriteError> {
     decode_json(
         Signal::Logs,
-        format!(r#"{{"resourceLogs":[{{"scopeLogs":[{{"logRecords":[{{{fields}}}]}}]}}]}}"#).as_bytes(),
+        format!(r#"{{"resourceLogs":[{{"scopeLogs":[{{"logRecords":[{{{fields}}}]}}]}}]}}"#)
+            .as_bytes(),
     )
 }
 
@@ -121,26 +122,77 @@ fn only(log: Log) -> Result<Vec<String>, WriteError> {
 #[test]
 fn json_in_every_allowed_spelling() {
     let check = |fields, log| assert_eq!(json_log(fields), only(log), "{fields}");
-    let body = |body| Log { body, ..Log::default() };
-    check(r#""timeUnixNano":"1700000000000000001""#, Log { time: 1_700_000_000_000_000_001, ..Log::default() });
-    check(r#""time_unix_nano":1700000000000000001"#, Log { time: 1_700_000_000_000_000_001, ..Log::default() });
-    check(r#""severityNumber":"SEVERITY_NUMBER_WARN""#, Log { severity_number: 13, ..Log::default() });
-    check(r#""spanId":"aBaBaBaBaBaBaBaB","traceId":"""#, Log { span_id: Some(SpanId([0xab; 8])), ..Log::default() });
-    check(r#""body":null,"attributes":null,"flags":null,"new":[{"a":1}]"#, Log::default());
-    check(r#""body":{"intValue":"-9223372036854775808"}"#, body(Value::Int(i64::MIN)));
+    let body = |body| Log {
+        body,
+        ..Log::default()
+    };
+    check(
+        r#""timeUnixNano":"1700000000000000001""#,
+        Log {
+            time: 1_700_000_000_000_000_001,
+            ..Log::default()
+        },
+    );
+    check(
+        r#""time_unix_nano":1700000000000000001"#,
+        Log {
+            time: 1_700_000_000_000_000_001,
+            ..Log::default()
+        },
+    );
+    check(
+        r#""severityNumber":"SEVERITY_NUMBER_WARN""#,
+        Log {
+            severity_number: 13,
+            ..Log::default()
+        },
+    );
+    check(
+        r#""spanId":"aBaBaBaBaBaBaBaB","traceId":"""#,
+        Log {
+            span_id: Some(SpanId([0xab; 8])),
+            ..Log::default()
+        },
+    );
+    check(
+        r#""body":null,"attributes":null,"flags":null,"new":[{"a":1}]"#,
+        Log::default(),
+    );
+    check(
+        r#""body":{"intValue":"-9223372036854775808"}"#,
+        body(Value::Int(i64::MIN)),
+    );
     check(r#""body":{"intValue":1e3}"#, body(Value::Int(1000)));
-    check(r#""body":{"doubleValue":"NaN"}"#, body(Value::Double(f64::NAN)));
-    check(r#""body":{"doubleValue":"-Infinity"}"#, body(Value::Double(f64::NEG_INFINITY)));
+    check(
+        r#""body":{"doubleValue":"NaN"}"#,
+        body(Value::Double(f64::NAN)),
+    );
+    check(
+        r#""body":{"doubleValue":"-Infinity"}"#,
+        body(Value::Double(f64::NEG_INFINITY)),
+    );
     check(r#""body":{"doubleValue":3}"#, body(Value::Double(3.0)));
     check(r#""body":{"doubleValue":-0.0}"#, body(Value::Double(-0.0)));
-    check(r#""body":{"bytesValue":"-_8"}"#, body(Value::Bytes(vec![0xfb, 0xff].into())));
-    check(r#""body":{"arrayValue":{}}"#, body(Value::Array(Vec::new())));
-    check(r#""body":{"stringValue":"a\ud800"}"#, body("a\u{fffd}\u{fffd}\u{fffd}".into()));
+    check(
+        r#""body":{"bytesValue":"-_8"}"#,
+        body(Value::Bytes(vec![0xfb, 0xff].into())),
+    );
+    check(
+        r#""body":{"arrayValue":{}}"#,
+        body(Value::Array(Vec::new())),
+    );
+    check(
+        r#""body":{"stringValue":"a\ud800"}"#,
+        body("a\u{fffd}\u{fffd}\u{fffd}".into()),
+    );
 }
 
 #[test]
 fn malformed_json() {
-    let nested = format!(r#""body":{}"#, r#"{"arrayValue":{"values":["#.repeat(100_000));
+    let nested = format!(
+        r#""body":{}"#,
+        r#"{"arrayValue":{"values":["#.repeat(100_000)
+    );
     let records = [
         r#""timeUnixNano":-1"#,
         r#""timeUnixNano":"soon""#,
@@ -153,9 +205,18 @@ fn malformed_json() {
         r#""attributes":{}"#,
         &nested,
     ];
-    let requests = ["", "[]", "null", "{}{}"].map(|text| decode_json(Signal::Logs, text.as_bytes()));
-    for (case, decoded) in records.map(json_log).into_iter().chain(requests).enumerate() {
-        assert!(matches!(decoded, Err(WriteError::Malformed(_))), "case {case}: {decoded:?}");
+    let requests =
+        ["", "[]", "null", "{}{}"].map(|text| decode_json(Signal::Logs, text.as_bytes()));
+    for (case, decoded) in records
+        .map(json_log)
+        .into_iter()
+        .chain(requests)
+        .enumerate()
+    {
+        assert!(
+            matches!(decoded, Err(WriteError::Malformed(_))),
+            "case {case}: {decoded:?}"
+        );
     }
 }
 
@@ -170,16 +231,32 @@ fn wrap(bytes: &[u8], path: &[u32]) -> Vec<u8> {
 
 #[test]
 fn values_nest_to_the_limit_and_no_further() {
-    let nested =
-        |depth: usize| decode(Signal::Logs, &wrap(b"", &[&[1, 5].repeat(depth - 1)[..], &[5, 2, 2, 1]].concat()));
+    let nested = |depth: usize| {
+        decode(
+            Signal::Logs,
+            &wrap(
+                b"",
+                &[&[1, 5].repeat(depth - 1)[..], &[5, 2, 2, 1]].concat(),
+            ),
+        )
+    };
     assert!(nested(Value::DEPTH_MAX).is_ok());
-    assert!(matches!(nested(Value::DEPTH_MAX + 1), Err(WriteError::Malformed(_))));
+    assert!(matches!(
+        nested(Value::DEPTH_MAX + 1),
+        Err(WriteError::Malformed(_))
+    ));
 }
 
 #[test]
 fn bad_text_is_mended() {
     let decoded = decode(Signal::Logs, &wrap(b"a\xff", &[1, 5, 2, 2, 1]));
-    assert_eq!(decoded, only(Log { body: "a\u{fffd}".into(), ..Log::default() }));
+    assert_eq!(
+        decoded,
+        only(Log {
+            body: "a\u{fffd}".into(),
+            ..Log::default()
+        })
+    );
 }
 
 #[test]
@@ -201,5 +278,8 @@ fn a_record_is_measured_with_its_resource() {
     assert_eq!(rejected(request(0, RECORD_BYTES_MAX, 2)), Ok(2));
     assert_eq!(rejected(request(20, RECORD_BYTES_MAX - 20, 2)), Ok(2));
     assert_eq!(rejected(request(RECORD_BYTES_MAX, 0, 2)), Ok(2));
-    assert!(matches!(rejected(request(RECORD_BYTES_MAX / 2, 0, 5000)), Err(WriteError::TooLarge(_))));
+    assert!(matches!(
+        rejected(request(RECORD_BYTES_MAX / 2, 0, 5000)),
+        Err(WriteError::TooLarge(_))
+    ));
 }

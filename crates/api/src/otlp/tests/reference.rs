@@ -17,15 +17,30 @@ pub fn decode(signal: Signal, bytes: &[u8]) -> Result<Vec<String>, DecodeError> 
         Signal::Logs => {
             for group in LogsData::decode(bytes)?.resource_logs {
                 for scope in group.scope_logs {
-                    let origin = origin(&group.resource, &group.schema_url, &scope.scope, &scope.schema_url);
-                    records.extend(scope.log_records.iter().map(|record| Record::Log(&origin, &log(record)).show()));
+                    let origin = origin(
+                        &group.resource,
+                        &group.schema_url,
+                        &scope.scope,
+                        &scope.schema_url,
+                    );
+                    records.extend(
+                        scope
+                            .log_records
+                            .iter()
+                            .map(|record| Record::Log(&origin, &log(record)).show()),
+                    );
                 }
             }
         }
         Signal::Spans => {
             for group in TracesData::decode(bytes)?.resource_spans {
                 for scope in group.scope_spans {
-                    let origin = origin(&group.resource, &group.schema_url, &scope.scope, &scope.schema_url);
+                    let origin = origin(
+                        &group.resource,
+                        &group.schema_url,
+                        &scope.scope,
+                        &scope.schema_url,
+                    );
                     records.extend(scope.spans.iter().map(|record| match span(record) {
                         Some(span) => Record::Span(&origin, &span).show(),
                         None => Record::Rejected(Rejection::InvalidIds).show(),
@@ -43,7 +58,10 @@ pub fn origin(
     scope: &Option<InstrumentationScope>,
     scope_schema_url: &str,
 ) -> Origin<'static> {
-    let (resource, scope) = (resource.clone().unwrap_or_default(), scope.clone().unwrap_or_default());
+    let (resource, scope) = (
+        resource.clone().unwrap_or_default(),
+        scope.clone().unwrap_or_default(),
+    );
     let entity_refs = resource.entity_refs.into_iter().map(|entity| EntityRef {
         schema_url: entity.schema_url,
         kind: entity.r#type,
@@ -65,8 +83,13 @@ pub fn origin(
 
 fn log(log: &LogRecord) -> Log<'_> {
     Log {
-        time: if log.time_unix_nano == 0 { log.observed_time_unix_nano } else { log.time_unix_nano } as Nanos,
-        observed_time: (log.observed_time_unix_nano != 0).then_some(log.observed_time_unix_nano as Nanos),
+        time: if log.time_unix_nano == 0 {
+            log.observed_time_unix_nano
+        } else {
+            log.time_unix_nano
+        } as Nanos,
+        observed_time: (log.observed_time_unix_nano != 0)
+            .then_some(log.observed_time_unix_nano as Nanos),
         severity_number: log.severity_number,
         severity_text: log.severity_text.as_str().into(),
         body: log.body.as_ref().map(value).unwrap_or_default(),
@@ -105,7 +128,9 @@ pub fn span(span: &otlp::Span) -> Option<Span<'static>> {
         name: span.name.into(),
         kind: SpanKind::from_number(span.kind),
         start: span.start_time_unix_nano as Nanos,
-        duration_ns: span.end_time_unix_nano.wrapping_sub(span.start_time_unix_nano) as i64,
+        duration_ns: span
+            .end_time_unix_nano
+            .wrapping_sub(span.start_time_unix_nano) as i64,
         attributes: attributes(&span.attributes),
         dropped_attributes: span.dropped_attributes_count,
         events: events.collect(),
@@ -118,7 +143,15 @@ pub fn span(span: &otlp::Span) -> Option<Span<'static>> {
 }
 
 fn attributes(pairs: &[KeyValue]) -> Attributes<'static> {
-    pairs.iter().map(|pair| (pair.key.clone().into(), pair.value.as_ref().map(value).unwrap_or_default())).collect()
+    pairs
+        .iter()
+        .map(|pair| {
+            (
+                pair.key.clone().into(),
+                pair.value.as_ref().map(value).unwrap_or_default(),
+            )
+        })
+        .collect()
 }
 
 fn value(any: &AnyValue) -> Value<'static> {

@@ -45,9 +45,15 @@ enum Column {
 impl Block {
     pub fn push<const N: usize>(&mut self, row: [(&'static str, Cell); N]) {
         if self.rows == 0 {
-            self.columns = row.iter().map(|(name, cell)| (*name, Column::for_cells_like(cell))).collect();
+            self.columns = row
+                .iter()
+                .map(|(name, cell)| (*name, Column::for_cells_like(cell)))
+                .collect();
         }
-        self.columns.iter_mut().zip(&row).for_each(|((_, column), (_, cell))| column.push(cell));
+        self.columns
+            .iter_mut()
+            .zip(&row)
+            .for_each(|((_, column), (_, cell))| column.push(cell));
         self.rows += 1;
     }
 
@@ -67,7 +73,10 @@ impl Block {
 
 impl Column {
     fn for_cells_like(cell: &Cell) -> Self {
-        let plain = |kind| Self::Plain { kind, bytes: Vec::new() };
+        let plain = |kind| Self::Plain {
+            kind,
+            bytes: Vec::new(),
+        };
         let nested = |kind, items: &[Cell]| Self::Nested {
             kind,
             ends: Vec::new(),
@@ -79,7 +88,11 @@ impl Column {
             Cell::Number(_) => plain("UInt64"),
             Cell::Time(_) => plain("DateTime64(9)"),
             Cell::Text(_) => plain("String"),
-            Cell::Name(_) => Self::Dictionary { positions: HashMap::default(), names: Vec::new(), rows: Vec::new() },
+            Cell::Name(_) => Self::Dictionary {
+                positions: HashMap::default(),
+                names: Vec::new(),
+                rows: Vec::new(),
+            },
             Cell::Map(_) => nested("Map", &[Cell::Name(""), Cell::Text("")]),
             Cell::Array(like, _) => nested("Array", std::slice::from_ref(like)),
         }
@@ -92,14 +105,29 @@ impl Column {
                 bytes.extend(number.to_le_bytes())
             }
             (Self::Plain { bytes, .. }, Cell::Text(text)) => write_text(text, bytes),
-            (Self::Dictionary { positions, names, rows }, Cell::Name(name)) => {
+            (
+                Self::Dictionary {
+                    positions,
+                    names,
+                    rows,
+                },
+                Cell::Name(name),
+            ) => {
                 if !positions.contains_key(*name) {
                     positions.insert((*name).to_owned(), positions.len() as u32);
                     write_text(name, names);
                 }
                 rows.extend(positions[*name].to_le_bytes());
             }
-            (Self::Nested { ends, length, items, .. }, Cell::Map(pairs)) => {
+            (
+                Self::Nested {
+                    ends,
+                    length,
+                    items,
+                    ..
+                },
+                Cell::Map(pairs),
+            ) => {
                 for (key, value) in *pairs {
                     items[0].push(&Cell::Name(key));
                     items[1].push(&Cell::Text(value));
@@ -107,7 +135,15 @@ impl Column {
                 *length += pairs.len() as u64;
                 ends.extend(length.to_le_bytes());
             }
-            (Self::Nested { ends, length, items, .. }, Cell::Array(_, cells)) => {
+            (
+                Self::Nested {
+                    ends,
+                    length,
+                    items,
+                    ..
+                },
+                Cell::Array(_, cells),
+            ) => {
                 cells.iter().for_each(|cell| items[0].push(cell));
                 *length += cells.len() as u64;
                 ends.extend(length.to_le_bytes());
@@ -121,12 +157,16 @@ impl Column {
             Self::Plain { kind, .. } => (*kind).to_owned(),
             Self::Dictionary { .. } => "LowCardinality(String)".to_owned(),
             Self::Nested { kind, items, .. } => {
-                format!("{kind}({})", items.iter().map(Self::kind).collect::<Vec<_>>().join(", "))
+                format!(
+                    "{kind}({})",
+                    items.iter().map(Self::kind).collect::<Vec<_>>().join(", ")
+                )
             }
         }
     }
 
-    /// Each dictionary's version comes before all of the column's data, however deep the dictionary lies.
+    /// Each dictionary's version comes before all of the column's data, however deep the dictionary
+    /// lies.
     fn write_versions(&self, out: &mut Vec<u8>) {
         match self {
             Self::Plain { .. } => {}
@@ -141,8 +181,16 @@ impl Column {
         match self {
             Self::Plain { bytes, .. } => out.extend(bytes),
             Self::Dictionary { rows, .. } if rows.is_empty() => {}
-            Self::Dictionary { positions, names, rows } => {
-                out.extend([DICTIONARY_FLAGS, positions.len() as u64].map(u64::to_le_bytes).as_flattened());
+            Self::Dictionary {
+                positions,
+                names,
+                rows,
+            } => {
+                out.extend(
+                    [DICTIONARY_FLAGS, positions.len() as u64]
+                        .map(u64::to_le_bytes)
+                        .as_flattened(),
+                );
                 out.extend(names);
                 out.extend((rows.len() as u64 / 4).to_le_bytes());
                 out.extend(rows);

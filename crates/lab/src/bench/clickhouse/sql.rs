@@ -1,49 +1,97 @@
-//! Each question in ClickHouse's SQL, written to use the sort keys, columns and indexes of `server/schema.sql`.
+//! Each question in ClickHouse's SQL, written to use the sort keys, columns and indexes of
+//! `server/schema.sql`.
 
 use itertools::Itertools;
 
-use crate::bench::question::{Condition, Filter, Group, Measure, Order, Place, QUANTILES, Question, Symptom, Window};
+use crate::bench::question::{
+    Condition, Filter, Group, Measure, Order, Place, QUANTILES, Question, Symptom, Window,
+};
 use crate::kestrel::{Attribute, Signal};
 
 /// For a trace search, this only finds the ids.
 pub fn phrase(question: &Question) -> String {
     match question {
         Question::Trace { id } => spans_of(&[format!("{id:032x}")]),
-        Question::TraceSearch { service, window, symptom, limit } => {
+        Question::TraceSearch {
+            service,
+            window,
+            symptom,
+            limit,
+        } => {
             let symptom = match symptom {
                 Symptom::Error => "StatusCode = 'Error'".to_owned(),
                 Symptom::SlowerThan { millis } => format!("Duration >= {}", millis * 1_000_000),
             };
-            let spans = from(&Filter::spans(Some(window.clone()), [Condition::Service(*service)]));
-            format!("SELECT TraceId {spans} AND {symptom} GROUP BY TraceId ORDER BY max(Timestamp) DESC LIMIT {limit}")
+            let spans = from(&Filter::spans(
+                Some(window.clone()),
+                [Condition::Service(*service)],
+            ));
+            format!(
+                "SELECT TraceId {spans} AND {symptom} GROUP BY TraceId ORDER BY max(Timestamp) DESC LIMIT {limit}"
+            )
         }
-        Question::Lines { filter, order, limit } => format!(
+        Question::Lines {
+            filter,
+            order,
+            limit,
+        } => format!(
             "SELECT Timestamp, ServiceName, HostName, SeverityText, Body, TraceId {} ORDER BY Timestamp {} LIMIT {limit}",
             from(filter),
-            if *order == Order::NewestFirst { "DESC" } else { "ASC" },
+            if *order == Order::NewestFirst {
+                "DESC"
+            } else {
+                "ASC"
+            },
         ),
-        Question::Totals { filter, by, measure, top } => {
+        Question::Totals {
+            filter,
+            by,
+            measure,
+            top,
+        } => {
             let measure = match *measure {
                 Measure::Count => "count()".to_owned(),
-                Measure::Sum(summed) => format!("sum(toInt64OrZero({}))", attribute(filter.signal, summed)),
-                Measure::Distinct(counted) => format!("uniqExact({})", attribute(filter.signal, counted)),
+                Measure::Sum(summed) => {
+                    format!("sum(toInt64OrZero({}))", attribute(filter.signal, summed))
+                }
+                Measure::Distinct(counted) => {
+                    format!("uniqExact({})", attribute(filter.signal, counted))
+                }
             };
             let groups = by.iter().map(|by| group(filter.signal, *by)).join(", ");
-            let order = if matches!(by[0], Group::Time { .. }) { "1" } else { "n DESC" };
+            let order = if matches!(by[0], Group::Time { .. }) {
+                "1"
+            } else {
+                "n DESC"
+            };
             let limit = top.map(|top| format!(" LIMIT {top}")).unwrap_or_default();
-            format!("SELECT {groups}, {measure} AS n {} GROUP BY ALL ORDER BY {order}{limit}", from(filter))
+            format!(
+                "SELECT {groups}, {measure} AS n {} GROUP BY ALL ORDER BY {order}{limit}",
+                from(filter)
+            )
         }
         Question::Latency { service, window } => {
             // `quantiles` samples 8,192 values, which can miss the oracle's tolerance.
-            let all = format!("quantilesTDigest({})(Duration)", QUANTILES.iter().join(", "));
-            let each = (1..=QUANTILES.len()).map(|position| format!("q[{position}]")).join(", ");
-            let spans = from(&Filter::spans(Some(window.clone()), [Condition::Service(*service)]));
+            let all = format!(
+                "quantilesTDigest({})(Duration)",
+                QUANTILES.iter().join(", ")
+            );
+            let each = (1..=QUANTILES.len())
+                .map(|position| format!("q[{position}]"))
+                .join(", ");
+            let spans = from(&Filter::spans(
+                Some(window.clone()),
+                [Condition::Service(*service)],
+            ));
             format!("WITH {all} AS q SELECT SpanName, {each} {spans} GROUP BY SpanName")
         }
         Question::Join { service, window } => format!(
             "SELECT ServiceName, count() AS n FROM otel_traces JOIN (SELECT TraceId {}) AS errors USING TraceId \
              WHERE {} GROUP BY ALL ORDER BY n DESC",
-            from(&Filter::logs(Some(window.clone()), [Condition::Service(*service), Condition::Error])),
+            from(&Filter::logs(
+                Some(window.clone()),
+                [Condition::Service(*service), Condition::Error]
+            )),
             during(window),
         ),
     }
@@ -88,22 +136,34 @@ fn from(filter: &Filter) -> String {
             }
         }
     });
-    let conditions = conditions.chain(filter.window.as_ref().map(during)).join(" AND ");
-    if conditions.is_empty() { format!("FROM {table}") } else { format!("FROM {table} WHERE {conditions}") }
+    let conditions = conditions
+        .chain(filter.window.as_ref().map(during))
+        .join(" AND ");
+    if conditions.is_empty() {
+        format!("FROM {table}")
+    } else {
+        format!("FROM {table} WHERE {conditions}")
+    }
 }
 
-/// The index finds the lines that hold all of the needle's tokens. If it has several, they must also stand together.
+/// The index finds the lines that hold all of the needle's tokens. If it has several, they must
+/// also stand together.
 fn has_token(needle: &str) -> String {
     let needle = needle.to_lowercase();
     let indexed = format!("hasAllTokens(lower(Body), '{needle}')");
     if needle.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
         return indexed;
     }
-    format!("({indexed} AND match(Body, '(?i)(^|[^a-z0-9]){}($|[^a-z0-9])'))", needle.replace('.', "[.]"))
+    format!(
+        "({indexed} AND match(Body, '(?i)(^|[^a-z0-9]){}($|[^a-z0-9])'))",
+        needle.replace('.', "[.]")
+    )
 }
 
 fn during(Window { start, end }: &Window) -> String {
-    format!("Timestamp >= fromUnixTimestamp64Nano({start}) AND Timestamp < fromUnixTimestamp64Nano({end})")
+    format!(
+        "Timestamp >= fromUnixTimestamp64Nano({start}) AND Timestamp < fromUnixTimestamp64Nano({end})"
+    )
 }
 
 fn own_column(signal: Signal, attribute: Attribute) -> Option<&'static str> {
@@ -115,8 +175,13 @@ fn own_column(signal: Signal, attribute: Attribute) -> Option<&'static str> {
 }
 
 fn attribute(signal: Signal, attribute: Attribute) -> String {
-    let map = if signal == Signal::Logs { "LogAttributes" } else { "SpanAttributes" };
-    own_column(signal, attribute).map_or_else(|| format!("{map}['{}']", attribute.key()), str::to_owned)
+    let map = if signal == Signal::Logs {
+        "LogAttributes"
+    } else {
+        "SpanAttributes"
+    };
+    own_column(signal, attribute)
+        .map_or_else(|| format!("{map}['{}']", attribute.key()), str::to_owned)
 }
 
 fn group(signal: Signal, group: Group) -> String {
@@ -126,7 +191,9 @@ fn group(signal: Signal, group: Group) -> String {
         Group::Pod => "PodName".to_owned(),
         Group::Version => "ServiceVersion".to_owned(),
         Group::Level => "SeverityText".to_owned(),
-        Group::Time { seconds } => format!("toStartOfInterval(Timestamp, INTERVAL {seconds} SECOND)"),
+        Group::Time { seconds } => {
+            format!("toStartOfInterval(Timestamp, INTERVAL {seconds} SECOND)")
+        }
         Group::Attribute(grouped) => attribute(signal, grouped),
     }
 }

@@ -7,7 +7,8 @@ use ahash::HashMap;
 use super::witness::{Presence, Witness};
 use crate::bench::question::Filter;
 
-/// Made from one answer. It sees every record that the answer could hold, in any order, and then gives its verdict.
+/// Made from one answer. It sees every record that the answer could hold, in any order, and then
+/// gives its verdict.
 pub trait Check: Send {
     fn see(&mut self, witness: &Witness);
     fn verdict(&self) -> Result<(), String>;
@@ -25,8 +26,16 @@ pub struct Bounds {
 
 impl Bounds {
     pub fn add(&mut self, amount: u64, presence: Presence) {
-        self.least += if presence == Presence::Certain { amount } else { 0 };
-        self.most += if presence == Presence::Impossible { 0 } else { amount };
+        self.least += if presence == Presence::Certain {
+            amount
+        } else {
+            0
+        };
+        self.most += if presence == Presence::Impossible {
+            0
+        } else {
+            amount
+        };
     }
 
     pub fn absorb(&mut self, other: Bounds) {
@@ -39,10 +48,15 @@ impl Bounds {
     }
 }
 
-pub fn without_repeats<K: Eq + Hash, V>(rows: impl ExactSizeIterator<Item = (K, V)>) -> Result<HashMap<K, V>, String> {
+pub fn without_repeats<K: Eq + Hash, V>(
+    rows: impl ExactSizeIterator<Item = (K, V)>,
+) -> Result<HashMap<K, V>, String> {
     let length = rows.len();
     let map: HashMap<K, V> = rows.collect();
-    require(map.len() == length, || "something is listed twice".to_owned()).map(|()| map)
+    require(map.len() == length, || {
+        "something is listed twice".to_owned()
+    })
+    .map(|()| map)
 }
 
 pub fn require(holds: bool, fault: impl FnOnce() -> String) -> Result<(), String> {

@@ -8,14 +8,22 @@ use crate::bench::answer::Label;
 use crate::bench::question::QUANTILES;
 use crate::kestrel::{Detail, Operation, Service};
 
-/// A percentile passes if a value within 1% of it has a rank within these shares of the right one...
+/// A percentile passes if a value within 1% of it has a rank within these shares of the right
+/// one...
 const VALUE_TOLERANCE: f64 = 0.01;
 const RANK_TOLERANCES: [f64; QUANTILES.len()] = [0.02, 0.01, 0.005];
 /// ...give or take this many spans, since estimators interpolate between neighbours.
 const SPANS_TOLERANCE: f64 = 2.0;
 
-pub fn of(service: Service, answered: &[(Label, [f64; QUANTILES.len()])]) -> Result<Box<dyn Check>, String> {
-    Ok(Box::new(Latency { service, answered: without_repeats(answered.iter().copied())?, ranks: HashMap::default() }))
+pub fn of(
+    service: Service,
+    answered: &[(Label, [f64; QUANTILES.len()])],
+) -> Result<Box<dyn Check>, String> {
+    Ok(Box::new(Latency {
+        service,
+        answered: without_repeats(answered.iter().copied())?,
+        ranks: HashMap::default(),
+    }))
 }
 
 struct Latency {
@@ -34,21 +42,49 @@ struct Ranks {
 
 impl Check for Latency {
     fn see(&mut self, witness: &Witness) {
-        let Detail::Span { operation, duration_ns, .. } = witness.record.detail else { return };
+        let Detail::Span {
+            operation,
+            duration_ns,
+            ..
+        } = witness.record.detail
+        else {
+            return;
+        };
         let ranks = self.ranks.entry(operation.0).or_insert_with(|| {
-            let answered = self.answered.get(&Label::new(&[Some(operation.name(self.service))])).copied();
-            Ranks { answered, ..Ranks::default() }
+            let answered = self
+                .answered
+                .get(&Label::new(&[Some(operation.name(self.service))]))
+                .copied();
+            Ranks {
+                answered,
+                ..Ranks::default()
+            }
         });
         let (duration, presence) = (duration_ns as f64, witness.presence());
         ranks.spans.add(1, presence);
         for (at, value) in ranks.answered.into_iter().flatten().enumerate() {
-            ranks.faster[at].add((duration < value * (1.0 - VALUE_TOLERANCE)).into(), presence);
-            ranks.no_slower[at].add((duration <= value * (1.0 + VALUE_TOLERANCE)).into(), presence);
+            ranks.faster[at].add(
+                (duration < value * (1.0 - VALUE_TOLERANCE)).into(),
+                presence,
+            );
+            ranks.no_slower[at].add(
+                (duration <= value * (1.0 + VALUE_TOLERANCE)).into(),
+                presence,
+            );
         }
     }
 
     fn verdict(&self) -> Result<(), String> {
-        for (operation, Ranks { answered, spans, faster, no_slower }) in &self.ranks {
+        for (
+            operation,
+            Ranks {
+                answered,
+                spans,
+                faster,
+                no_slower,
+            },
+        ) in &self.ranks
+        {
             let name = Operation(*operation).name(self.service);
             let Some(values) = answered else {
                 require(spans.least == 0, || format!("{name} is missing"))?;
@@ -56,15 +92,31 @@ impl Check for Latency {
             };
             for (at, quantile) in QUANTILES.into_iter().enumerate() {
                 let (faster, no_slower) = (faster[at], no_slower[at]);
-                let rank_max = (quantile + RANK_TOLERANCES[at]) * spans.most as f64 + SPANS_TOLERANCE;
-                let rank_min = (quantile - RANK_TOLERANCES[at]) * spans.least as f64 - SPANS_TOLERANCE;
+                let rank_max =
+                    (quantile + RANK_TOLERANCES[at]) * spans.most as f64 + SPANS_TOLERANCE;
+                let rank_min =
+                    (quantile - RANK_TOLERANCES[at]) * spans.least as f64 - SPANS_TOLERANCE;
                 let is_in_range = no_slower.most > 0 && faster.least < spans.most;
-                require(is_in_range && faster.least as f64 <= rank_max && no_slower.most as f64 >= rank_min, || {
-                    format!("quantile {quantile} of {name} is not {}: {faster:?} of {spans:?} are faster", values[at])
-                })?;
+                require(
+                    is_in_range
+                        && faster.least as f64 <= rank_max
+                        && no_slower.most as f64 >= rank_min,
+                    || {
+                        format!(
+                            "quantile {quantile} of {name} is not {}: {faster:?} of {spans:?} are faster",
+                            values[at]
+                        )
+                    },
+                )?;
             }
         }
-        let explained = self.ranks.values().filter(|ranks| ranks.answered.is_some()).count();
-        require(explained == self.answered.len(), || "an operation has no spans".to_owned())
+        let explained = self
+            .ranks
+            .values()
+            .filter(|ranks| ranks.answered.is_some())
+            .count();
+        require(explained == self.answered.len(), || {
+            "an operation has no spans".to_owned()
+        })
     }
 }

@@ -1,11 +1,11 @@
 //! Checks answers against the generator.
 //!
-//! The oracle stores no records. When the timed part of a run is over it replays the streams, once, and shows each
-//! record to the checks that it could concern. Knowing the answers in advance keeps the checks small: one of a
-//! hundred newest lines needs to see nothing older than the hundredth.
+//! The oracle stores no records. When the timed part of a run is over it replays the streams, once,
+//! and shows each record to the checks that it could concern. Knowing the answers in advance keeps
+//! the checks small: one of a hundred newest lines needs to see nothing older than the hundredth.
 //!
-//! Invariant: an answer passes only if it holds every record that was acked before it was asked for, and none that
-//! was sent after it arrived.
+//! Invariant: an answer passes only if it holds every record that was acked before it was asked
+//! for, and none that was sent after it arrived.
 
 mod check;
 mod latency;
@@ -52,16 +52,30 @@ pub fn judge(sent: &[Sent], exchanges: &[Exchange]) -> Vec<Option<String>> {
             Err(fault) => faults[index] = Some(fault),
             Ok(checks) => {
                 for (filter, check) in checks {
-                    let case = Case { index, exchange, filter, check: Mutex::new(check) };
-                    cases.entry(Scope::of_filter(&case.filter)).or_default().push(case);
+                    let case = Case {
+                        index,
+                        exchange,
+                        filter,
+                        check: Mutex::new(check),
+                    };
+                    cases
+                        .entry(Scope::of_filter(&case.filter))
+                        .or_default()
+                        .push(case);
                 }
             }
         }
     }
     for sent in sent {
-        (0..sent.stream.slices()).into_par_iter().for_each(|slice| replay(sent, slice, &cases));
+        (0..sent.stream.slices())
+            .into_par_iter()
+            .for_each(|slice| replay(sent, slice, &cases));
     }
-    let verdicts = cases.into_values().flatten().par_bridge().map(|case| (case.index, case.check.lock().verdict()));
+    let verdicts = cases
+        .into_values()
+        .flatten()
+        .par_bridge()
+        .map(|case| (case.index, case.check.lock().verdict()));
     for (index, verdict) in verdicts.collect::<Vec<_>>() {
         faults[index] = faults[index].take().or(verdict.err());
     }
@@ -82,18 +96,51 @@ fn checks(question: &Question, answer: &Answer) -> Result<Vec<Filtered>, String>
             [trace] if trace.id == *id => vec![rows::of_trace(*id, &trace.spans)],
             _ => return Err("another trace came back".to_owned()),
         },
-        (Question::TraceSearch { service, window, symptom, limit }, Answer::Traces(traces)) => {
-            let whole = traces.iter().map(|trace| rows::of_trace(trace.id, &trace.spans));
-            whole.chain([search::of(*service, window, *symptom, *limit, traces)?]).collect()
+        (
+            Question::TraceSearch {
+                service,
+                window,
+                symptom,
+                limit,
+            },
+            Answer::Traces(traces),
+        ) => {
+            let whole = traces
+                .iter()
+                .map(|trace| rows::of_trace(trace.id, &trace.spans));
+            whole
+                .chain([search::of(*service, window, *symptom, *limit, traces)?])
+                .collect()
         }
-        (Question::Lines { filter, order, limit }, Answer::Lines(lines)) => {
+        (
+            Question::Lines {
+                filter,
+                order,
+                limit,
+            },
+            Answer::Lines(lines),
+        ) => {
             vec![rows::of_lines(filter, *order, *limit, lines)?]
         }
-        (Question::Totals { filter, by, measure, top }, Answer::Totals(answered)) => {
-            vec![(filter.clone(), totals::of_groups(by, *measure, *top, answered)?)]
+        (
+            Question::Totals {
+                filter,
+                by,
+                measure,
+                top,
+            },
+            Answer::Totals(answered),
+        ) => {
+            vec![(
+                filter.clone(),
+                totals::of_groups(by, *measure, *top, answered)?,
+            )]
         }
         (Question::Join { service, window }, Answer::Totals(answered)) => {
-            let errors = Filter::logs(Some(window.clone()), [Condition::Service(*service), Condition::Error]);
+            let errors = Filter::logs(
+                Some(window.clone()),
+                [Condition::Service(*service), Condition::Error],
+            );
             vec![(errors, totals::of_join(window, answered)?)]
         }
         (Question::Latency { service, window }, Answer::Latency(answered)) => {
@@ -117,7 +164,11 @@ enum Scope {
 }
 
 impl Scope {
-    fn of_filter(Filter { signal, conditions, .. }: &Filter) -> Self {
+    fn of_filter(
+        Filter {
+            signal, conditions, ..
+        }: &Filter,
+    ) -> Self {
         let narrowed = conditions.iter().find_map(|condition| match *condition {
             Condition::Trace(id) => Some(Scope::Trace(*signal, id)),
             Condition::Id(id, value, _) => Some(Scope::Id(*signal, id, value)),
@@ -130,20 +181,29 @@ impl Scope {
 
     fn of_record(record: &Record) -> impl Iterator<Item = Self> {
         let signal = record.signal();
-        [Scope::All(signal), Scope::Service(signal, record.pod.service)]
-            .into_iter()
-            .chain(record.is_error().then_some(Scope::Errors(signal)))
-            .chain(record.trace_id().map(|id| Scope::Trace(signal, id)))
-            .chain(Attribute::IDS.map(|id| Scope::Id(signal, id, id.about(record))))
+        [
+            Scope::All(signal),
+            Scope::Service(signal, record.pod.service),
+        ]
+        .into_iter()
+        .chain(record.is_error().then_some(Scope::Errors(signal)))
+        .chain(record.trace_id().map(|id| Scope::Trace(signal, id)))
+        .chain(Attribute::IDS.map(|id| Scope::Id(signal, id, id.about(record))))
     }
 }
 
 fn replay(sent: &Sent, slice: u64, cases: &HashMap<Scope, Vec<Case>>) {
-    let (reach, replay) = (sent.stream.reach(slice), Replay::new(sent.stream.slice(slice)));
+    let (reach, replay) = (
+        sent.stream.reach(slice),
+        Replay::new(sent.stream.slice(slice)),
+    );
     let mut in_scope: HashMap<Scope, Vec<(i64, usize)>> = HashMap::default();
     for (position, record) in replay.records().iter().enumerate() {
         for scope in Scope::of_record(record).filter(|scope| cases.contains_key(scope)) {
-            in_scope.entry(scope).or_default().push((record.time, position));
+            in_scope
+                .entry(scope)
+                .or_default()
+                .push((record.time, position));
         }
     }
     for (scope, mut by_time) in in_scope {
@@ -156,12 +216,17 @@ fn replay(sent: &Sent, slice: u64, cases: &HashMap<Scope, Vec<Case>>) {
             }
             let presence = match &sent.receipts {
                 None => [Presence::Certain; PARTS],
-                Some(receipts) => receipts[slice as usize].map(|receipt| presence(receipt, case.exchange)),
+                Some(receipts) => {
+                    receipts[slice as usize].map(|receipt| presence(receipt, case.exchange))
+                }
             };
             // Matching is the slow part, so it is done before the lock is taken.
             let matches: Vec<Witness> = (by_time[from(window.start)..from(window.end)].iter())
                 .map(|(_, position)| Witness::new(&replay, *position, &presence))
-                .filter(|witness| witness.presence() != Presence::Impossible && witness.meets(&case.filter.conditions))
+                .filter(|witness| {
+                    witness.presence() != Presence::Impossible
+                        && witness.meets(&case.filter.conditions)
+                })
                 .collect();
             if !matches.is_empty() {
                 let mut check = case.check.lock();

@@ -8,20 +8,44 @@ use crate::bench::answer::Row;
 use crate::bench::question::{Condition, Filter, Order};
 
 pub fn of_trace(id: u128, spans: &[Row]) -> Filtered {
-    (Filter::spans(None, [Condition::Trace(id)]), Rows::boxed(spans, None))
+    (
+        Filter::spans(None, [Condition::Trace(id)]),
+        Rows::boxed(spans, None),
+    )
 }
 
-pub fn of_lines(filter: &Filter, order: Order, limit: usize, lines: &[Row]) -> Result<Filtered, String> {
-    require(lines.len() <= limit, || format!("{} lines, over the limit", lines.len()))?;
-    let in_order = |a: &Row, b: &Row| if order == Order::NewestFirst { a.time >= b.time } else { a.time <= b.time };
-    require(lines.is_sorted_by(in_order), || "the lines are out of order".to_owned())?;
+pub fn of_lines(
+    filter: &Filter,
+    order: Order,
+    limit: usize,
+    lines: &[Row],
+) -> Result<Filtered, String> {
+    require(lines.len() <= limit, || {
+        format!("{} lines, over the limit", lines.len())
+    })?;
+    let in_order = |a: &Row, b: &Row| {
+        if order == Order::NewestFirst {
+            a.time >= b.time
+        } else {
+            a.time <= b.time
+        }
+    };
+    require(lines.is_sorted_by(in_order), || {
+        "the lines are out of order".to_owned()
+    })?;
 
     let mut filter = filter.clone();
     let cutoff = lines.get(limit - 1).map(|last| last.time);
     if let Some(cutoff) = cutoff {
         let window = filter.window.get_or_insert(0..i64::MAX);
-        require(window.contains(&cutoff), || format!("the line at {cutoff} is outside the window"))?;
-        *window = if order == Order::NewestFirst { cutoff..window.end } else { window.start..cutoff + 1 };
+        require(window.contains(&cutoff), || {
+            format!("the line at {cutoff} is outside the window")
+        })?;
+        *window = if order == Order::NewestFirst {
+            cutoff..window.end
+        } else {
+            window.start..cutoff + 1
+        };
     }
     Ok((filter, Rows::boxed(lines, cutoff)))
 }
@@ -37,8 +61,14 @@ struct Rows {
 impl Rows {
     fn boxed(answered: &[Row], cutoff: Option<i64>) -> Box<dyn Check> {
         let mut rows: HashMap<Row, (u64, Bounds)> = HashMap::default();
-        answered.iter().for_each(|row| rows.entry(*row).or_default().0 += 1);
-        Box::new(Self { rows, cutoff, missing: None })
+        answered
+            .iter()
+            .for_each(|row| rows.entry(*row).or_default().0 += 1);
+        Box::new(Self {
+            rows,
+            cutoff,
+            missing: None,
+        })
     }
 }
 
@@ -47,7 +77,11 @@ impl Check for Rows {
         if self.missing.is_some() {
             return;
         }
-        let presence = if Some(witness.record.time) == self.cutoff { Presence::Possible } else { witness.presence() };
+        let presence = if Some(witness.record.time) == self.cutoff {
+            Presence::Possible
+        } else {
+            witness.presence()
+        };
         match self.rows.get_mut(&witness.row()) {
             Some((_, sent)) => sent.add(1, presence),
             None if presence == Presence::Certain => self.missing = Some(witness.describe()),
@@ -60,7 +94,12 @@ impl Check for Rows {
             return Err(format!("a row is missing or altered: {missing}"));
         }
         self.rows.iter().try_for_each(|(row, (answered, sent))| {
-            require(sent.allow(*answered), || format!("the row at {} came {answered} times, not {sent:?}", row.time))
+            require(sent.allow(*answered), || {
+                format!(
+                    "the row at {} came {answered} times, not {sent:?}",
+                    row.time
+                )
+            })
         })
     }
 }

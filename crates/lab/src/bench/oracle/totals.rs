@@ -1,5 +1,5 @@
-//! Checks counts, sums and distinct counts by group. All of them only grow as records arrive, so each lies between its
-//! value over the certain records and its value over the possible ones.
+//! Checks counts, sums and distinct counts by group. All of them only grow as records arrive, so
+//! each lies between its value over the certain records and its value over the possible ones.
 
 use ahash::HashMap;
 
@@ -40,14 +40,27 @@ struct Totals {
 }
 
 impl Totals {
-    fn new(by: &[Group], measure: Measure, top: Option<usize>, answered: &[(Label, u64)]) -> Result<Self, String> {
+    fn new(
+        by: &[Group],
+        measure: Measure,
+        top: Option<usize>,
+        answered: &[(Label, u64)],
+    ) -> Result<Self, String> {
         if let Some(top) = top {
             let is_ranked = answered.len() <= top && answered.is_sorted_by(|a, b| a.1 >= b.1);
             require(is_ranked, || format!("this is not the top {top} in order"))?;
         }
-        let omitted_max = top.and_then(|top| answered.get(top - 1)).map_or(0, |(_, total)| *total);
+        let omitted_max = top
+            .and_then(|top| answered.get(top - 1))
+            .map_or(0, |(_, total)| *total);
         let answered = without_repeats(answered.iter().copied())?;
-        Ok(Self { by: by.into(), measure, answered, omitted_max, sums: HashMap::default() })
+        Ok(Self {
+            by: by.into(),
+            measure,
+            answered,
+            omitted_max,
+            sums: HashMap::default(),
+        })
     }
 
     fn sum(&mut self, record: &Record, distinct_value: u64) -> &mut Bounds {
@@ -59,13 +72,25 @@ impl Totals {
     fn by_name(&self) -> HashMap<Vec<Option<String>>, Bounds> {
         let mut merged: HashMap<_, Bounds> = HashMap::default();
         for ((keys, value), bounds) in &self.sums {
-            let names: Vec<_> = self.by.iter().zip(keys).map(|(group, key)| name(*group, *key)).collect();
+            let names: Vec<_> = self
+                .by
+                .iter()
+                .zip(keys)
+                .map(|(group, key)| name(*group, *key))
+                .collect();
             merged.entry((names, value)).or_default().absorb(*bounds);
         }
         let mut totals: HashMap<_, Bounds> = HashMap::default();
         for ((names, _), Bounds { least, most }) in merged {
-            let cap = if matches!(self.measure, Measure::Distinct(_)) { 1 } else { u64::MAX };
-            totals.entry(names).or_default().absorb(Bounds { least: least.min(cap), most: most.min(cap) });
+            let cap = if matches!(self.measure, Measure::Distinct(_)) {
+                1
+            } else {
+                u64::MAX
+            };
+            totals.entry(names).or_default().absorb(Bounds {
+                least: least.min(cap),
+                most: most.min(cap),
+            });
         }
         totals
     }
@@ -80,7 +105,8 @@ impl Check for Totals {
             Measure::Distinct(attribute) => attribute.of(record).map(|value| (value, 1)),
         };
         if let Some((distinct_value, amount)) = addend {
-            self.sum(record, distinct_value).add(amount, witness.presence());
+            self.sum(record, distinct_value)
+                .add(amount, witness.presence());
         }
     }
 
@@ -88,11 +114,17 @@ impl Check for Totals {
         let mut unexplained = self.answered.len();
         for (names, bounds) in self.by_name() {
             let answered = self.answered.get(&Label::new(&names));
-            let is_right = answered.map_or(bounds.least <= self.omitted_max, |total| bounds.allow(*total));
-            require(is_right, || format!("{names:?} has {answered:?}, not {bounds:?}"))?;
+            let is_right = answered.map_or(bounds.least <= self.omitted_max, |total| {
+                bounds.allow(*total)
+            });
+            require(is_right, || {
+                format!("{names:?} has {answered:?}, not {bounds:?}")
+            })?;
             unexplained -= usize::from(answered.is_some());
         }
-        require(unexplained == 0, || format!("{unexplained} of the groups have no records"))
+        require(unexplained == 0, || {
+            format!("{unexplained} of the groups have no records")
+        })
     }
 }
 
@@ -103,8 +135,13 @@ struct Join {
 
 impl Check for Join {
     fn see(&mut self, line: &Witness) {
-        for span in line.trace().filter(|span| self.window.contains(&span.record.time)) {
-            self.pairs.sum(span.record, 0).add(1, line.presence().min(span.presence()));
+        for span in line
+            .trace()
+            .filter(|span| self.window.contains(&span.record.time))
+        {
+            self.pairs
+                .sum(span.record, 0)
+                .add(1, line.presence().min(span.presence()));
         }
     }
 
@@ -114,7 +151,11 @@ impl Check for Join {
 }
 
 fn key(group: Group, record: &Record) -> u64 {
-    let Pod { service, host, release } = record.pod;
+    let Pod {
+        service,
+        host,
+        release,
+    } = record.pod;
     let pod = |host: u16| u64::from(release) << 32 | u64::from(host) << 16 | u64::from(service.0);
     match (group, record.detail) {
         (Group::Service, _) => service.0.into(),
@@ -122,13 +163,19 @@ fn key(group: Group, record: &Record) -> u64 {
         (Group::Version, _) => pod(0),
         (Group::Level, Detail::Log { level, .. }) => level as u64,
         (Group::Level, Detail::Span { .. }) => NULL,
-        (Group::Time { seconds }, _) => (record.time - record.time % (seconds * 1_000_000_000)) as u64,
+        (Group::Time { seconds }, _) => {
+            (record.time - record.time % (seconds * 1_000_000_000)) as u64
+        }
         (Group::Attribute(attribute), _) => attribute.of(record).unwrap_or(NULL),
     }
 }
 
 fn name(group: Group, key: u64) -> Option<String> {
-    let pod = Pod { service: Service(key as u16), host: Host((key >> 16) as u16), release: (key >> 32) as u16 };
+    let pod = Pod {
+        service: Service(key as u16),
+        host: Host((key >> 16) as u16),
+        release: (key >> 32) as u16,
+    };
     (key != NULL).then(|| match group {
         Group::Service => pod.service.name().to_owned(),
         Group::Host => pod.host.name(),

@@ -1,4 +1,5 @@
-//! A replayed record, as one question stands to it: whether it matches, and whether the answer had to hold it.
+//! A replayed record, as one question stands to it: whether it matches, and whether the answer had
+//! to hold it.
 
 use std::cell::OnceCell;
 
@@ -24,7 +25,10 @@ pub struct Replay {
 
 impl Replay {
     pub fn new(slice: Slice) -> Self {
-        Self { bodies: vec![OnceCell::new(); slice.records.len()], slice }
+        Self {
+            bodies: vec![OnceCell::new(); slice.records.len()],
+            slice,
+        }
     }
 
     pub fn records(&self) -> &[Record] {
@@ -41,8 +45,17 @@ pub struct Witness<'a> {
 }
 
 impl<'a> Witness<'a> {
-    pub fn new(replay: &'a Replay, position: usize, presence_by_part: &'a [Presence; PARTS]) -> Self {
-        Self { record: &replay.records()[position], body: &replay.bodies[position], replay, presence_by_part }
+    pub fn new(
+        replay: &'a Replay,
+        position: usize,
+        presence_by_part: &'a [Presence; PARTS],
+    ) -> Self {
+        Self {
+            record: &replay.records()[position],
+            body: &replay.bodies[position],
+            replay,
+            presence_by_part,
+        }
     }
 
     pub fn presence(&self) -> Presence {
@@ -51,7 +64,10 @@ impl<'a> Witness<'a> {
 
     /// The spans of this record's trace, root first.
     pub fn trace(&self) -> impl Iterator<Item = Witness<'a>> {
-        self.record.trace.clone().map(|position| Self::new(self.replay, position as usize, self.presence_by_part))
+        self.record
+            .trace
+            .clone()
+            .map(|position| Self::new(self.replay, position as usize, self.presence_by_part))
     }
 
     pub fn meets(&self, conditions: &[Condition]) -> bool {
@@ -66,7 +82,10 @@ impl<'a> Witness<'a> {
             Condition::Substring(text) => self.body().contains(text),
             Condition::Regex(regex) => regex.is_match(self.body()),
             Condition::Id(id, value, place) => {
-                let (in_body, in_attribute) = (has_token(self.body(), &id.text(*value)), id.of(record) == Some(*value));
+                let (in_body, in_attribute) = (
+                    has_token(self.body(), &id.text(*value)),
+                    id.of(record) == Some(*value),
+                );
                 match place {
                     Place::Body => in_body,
                     Place::Attribute => in_attribute,
@@ -78,22 +97,58 @@ impl<'a> Witness<'a> {
 
     /// The record as a right answer shows it.
     pub fn row(&self) -> Row {
-        let Record { time, pod, span_id, detail, .. } = *self.record;
+        let Record {
+            time,
+            pod,
+            span_id,
+            detail,
+            ..
+        } = *self.record;
         match detail {
             Detail::Log { level, .. } => {
-                let trace_id = self.record.trace_id().map(|id| format!("{id:032x}")).unwrap_or_default();
-                Row::line(time, [pod.service.name(), &pod.host.name(), level.name(), self.body(), &trace_id])
+                let trace_id = self
+                    .record
+                    .trace_id()
+                    .map(|id| format!("{id:032x}"))
+                    .unwrap_or_default();
+                Row::line(
+                    time,
+                    [
+                        pod.service.name(),
+                        &pod.host.name(),
+                        level.name(),
+                        self.body(),
+                        &trace_id,
+                    ],
+                )
             }
-            Detail::Span { operation, parent_span_id, duration_ns, failed } => {
+            Detail::Span {
+                operation,
+                parent_span_id,
+                duration_ns,
+                failed,
+            } => {
                 let names = [pod.service.name(), &operation.name(pod.service)];
-                Row::span(time / 1_000, duration_ns / 1_000, [span_id, parent_span_id], names, failed)
+                Row::span(
+                    time / 1_000,
+                    duration_ns / 1_000,
+                    [span_id, parent_span_id],
+                    names,
+                    failed,
+                )
             }
         }
     }
 
     pub fn describe(&self) -> String {
-        let Record { time, pod, span_id, .. } = self.record;
-        format!("{time} {} span {span_id:016x} {:?}", pod.service.name(), self.body())
+        let Record {
+            time, pod, span_id, ..
+        } = self.record;
+        format!(
+            "{time} {} span {span_id:016x} {:?}",
+            pod.service.name(),
+            self.body()
+        )
     }
 
     fn body(&self) -> &'a str {
@@ -104,11 +159,21 @@ impl<'a> Witness<'a> {
 /// SQL's `has_token`, for a needle that begins and ends with a token.
 pub fn has_token(text: &str, needle: &str) -> bool {
     let (text, needle) = (text.as_bytes(), needle.as_bytes());
-    let is_token = |at: usize| text.get(at).is_some_and(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii());
-    memchr::memchr2_iter(needle[0].to_ascii_lowercase(), needle[0].to_ascii_uppercase(), text).any(|start| {
+    let is_token = |at: usize| {
+        text.get(at)
+            .is_some_and(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
+    };
+    memchr::memchr2_iter(
+        needle[0].to_ascii_lowercase(),
+        needle[0].to_ascii_uppercase(),
+        text,
+    )
+    .any(|start| {
         let end = start + needle.len();
         !is_token(start.wrapping_sub(1))
             && !is_token(end)
-            && text.get(start..end).is_some_and(|found| found.eq_ignore_ascii_case(needle))
+            && text
+                .get(start..end)
+                .is_some_and(|found| found.eq_ignore_ascii_case(needle))
     })
 }

@@ -32,13 +32,29 @@ pub fn check(facts: &Facts, knock: &Knock, findings: &mut Findings) {
         Caller::Reader | Caller::Writer => (Promise::KeysHold, is_refused_with(403)),
         Caller::Owner => (Promise::Rejections, is_refused_with(400)),
         Caller::Neighbour | Caller::Newcomer => {
-            let is_empty = CONTENTS.iter().filter_map(|place| knock.body.pointer(place)).all(is_nothing);
-            (Promise::Isolated, is_empty && (is_refused_with(200) || matches!(knock.status, 404 | 504)))
+            let is_empty = CONTENTS
+                .iter()
+                .filter_map(|place| knock.body.pointer(place))
+                .all(is_nothing);
+            (
+                Promise::Isolated,
+                is_empty && (is_refused_with(200) || matches!(knock.status, 404 | 504)),
+            )
         }
     };
-    findings.expect(promise, kept, || format!("{:.900}{}", format!("{knock:?}"), faults_at(facts, knock.at)));
+    findings.expect(promise, kept, || {
+        format!(
+            "{:.900}{}",
+            format!("{knock:?}"),
+            faults_at(facts, knock.at)
+        )
+    });
 }
 
 fn is_nothing(value: &Value) -> bool {
-    value.is_null() || *value == 0 || value.as_array().is_some_and(|items| items.iter().all(is_nothing))
+    value.is_null()
+        || *value == 0
+        || value
+            .as_array()
+            .is_some_and(|items| items.iter().all(is_nothing))
 }

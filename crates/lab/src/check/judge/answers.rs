@@ -1,4 +1,5 @@
-//! Holds the contents of one answer against the batches that its snapshot must, may and cannot hold.
+//! Holds the contents of one answer against the batches that its snapshot must, may and cannot
+//! hold.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -16,7 +17,13 @@ use crate::check::wide_join::WideJoin;
 
 pub fn check(facts: &Facts, reading: &Reading, answer: &Answer) -> Findings {
     let view = facts.view(reading, answer);
-    let mut trial = Trial { facts, reading, answer, view, findings: Findings::default() };
+    let mut trial = Trial {
+        facts,
+        reading,
+        answer,
+        view,
+        findings: Findings::default(),
+    };
     if reading.pinned.is_none() {
         trial.findings.observe(trial.freshness(), 1);
     }
@@ -24,28 +31,62 @@ pub fn check(facts: &Facts, reading: &Reading, answer: &Answer) -> Findings {
     match &reading.question {
         Question::Tally(tally) => {
             trial.tally(&Tally {
-                bin_seconds: answer.step_ms.map(|ms| (ms / 1000).max(1)).or(tally.bin_seconds),
+                bin_seconds: answer
+                    .step_ms
+                    .map(|ms| (ms / 1000).max(1))
+                    .or(tally.bin_seconds),
                 ..tally.clone()
             });
         }
         Question::WideJoin(join) => trial.wide_join(join),
         Question::Loose => trial.loose(),
         Question::Search(search) => trial.search(search, &lines),
-        Question::Newest { service, window, limit } | Question::Pages { service, window, limit } => {
-            let times: Vec<_> = lines.iter().filter_map(|line| trial.record(line)).map(|(b, n)| b.time_ns(n)).collect();
+        Question::Newest {
+            service,
+            window,
+            limit,
+        }
+        | Question::Pages {
+            service,
+            window,
+            limit,
+        } => {
+            let times: Vec<_> = lines
+                .iter()
+                .filter_map(|line| trial.record(line))
+                .map(|(b, n)| b.time_ns(n))
+                .collect();
             if lines.len() > *limit || !times.is_sorted_by(|a, b| a >= b) {
-                trial.violate(promise_of(&reading.question), "too many lines, or not newest first".into());
+                trial.violate(
+                    promise_of(&reading.question),
+                    "too many lines, or not newest first".into(),
+                );
             }
             // A full page is the whole answer for the time back to its last line.
-            let oldest = times.iter().min().filter(|_| lines.len() >= *limit).map_or(window.start, |time| *time);
+            let oldest = times
+                .iter()
+                .min()
+                .filter(|_| lines.len() >= *limit)
+                .map_or(window.start, |time| *time);
             let window = oldest.max(window.start)..window.end;
-            trial.lines(&Question::Newest { service: service.clone(), window, limit: *limit }, &lines);
+            trial.lines(
+                &Question::Newest {
+                    service: service.clone(),
+                    window,
+                    limit: *limit,
+                },
+                &lines,
+            );
         }
         // With no lines and the span itself in doubt, there may have been nothing to join.
         Question::Join { spans, .. } if lines.is_empty() && !trial.is_due(*spans) => {}
         question => trial.lines(question, &lines),
     }
-    if reading.route == Route::Usual { trial.findings } else { trial.findings.and_so(Promise::EveryRoute) }
+    if reading.route == Route::Usual {
+        trial.findings
+    } else {
+        trial.findings.and_so(Promise::EveryRoute)
+    }
 }
 
 fn promise_of(question: &Question) -> Promise {
@@ -70,7 +111,11 @@ struct Trial<'a> {
 impl<'a> Trial<'a> {
     fn lines(&mut self, question: &Question, lines: &[&str]) {
         let promise = promise_of(&self.reading.question);
-        let start = if let Question::Tail { after } = question { Some(self.facts.view_of(*after)) } else { None };
+        let start = if let Question::Tail { after } = question {
+            Some(self.facts.view_of(*after))
+        } else {
+            None
+        };
         self.findings.observe(promise, 1);
         self.findings.observe(Promise::Intact, lines.len());
         let mut by_batch = BTreeMap::<Option<BatchId>, Vec<&str>>::new();
@@ -81,13 +126,20 @@ impl<'a> Trial<'a> {
             let expected = question.lines(life.batch);
             if !expected.is_empty() {
                 let got = by_batch.remove(&Some(life.batch.id)).unwrap_or_default();
-                match start.as_ref().map_or(Presence::Absent, |start| start.presence(life)) {
+                match start
+                    .as_ref()
+                    .map_or(Presence::Absent, |start| start.presence(life))
+                {
                     Presence::Absent => self.batch_lines(promise, life, &expected, &got),
                     _ if got.is_empty() => {}
                     before if before.is_due() => {
                         self.violate(
                             promise,
-                            format!("{:?} is from before the start; {}", got[0], story(life, before)),
+                            format!(
+                                "{:?} is from before the start; {}",
+                                got[0],
+                                story(life, before)
+                            ),
                         );
                     }
                     _ => self.batch_lines(promise, life, &expected, &got),
@@ -95,7 +147,13 @@ impl<'a> Trial<'a> {
             }
         }
         if let Some(strangers) = by_batch.values().next() {
-            self.violate(Promise::Intact, format!("no record that was sent and asked for gives {:?}", strangers[0]));
+            self.violate(
+                Promise::Intact,
+                format!(
+                    "no record that was sent and asked for gives {:?}",
+                    strangers[0]
+                ),
+            );
         }
     }
 
@@ -103,22 +161,35 @@ impl<'a> Trial<'a> {
         let presence = self.view.presence(life);
         let may_be_short = self.answer.partial || presence == Presence::Expiring;
         if presence.is_due() && !may_be_short {
-            let due = if presence == Presence::Acked { Promise::Durable } else { Promise::OneSnapshot };
+            let due = if presence == Presence::Acked {
+                Promise::Durable
+            } else {
+                Promise::OneSnapshot
+            };
             self.findings.observe(due, 1);
         }
         let is_census = promise == Promise::Whole;
-        let size = |line: &str| if is_census { field(line, 1).unwrap_or(0) } else { 1 };
+        let size = |line: &str| {
+            if is_census {
+                field(line, 1).unwrap_or(0)
+            } else {
+                1
+            }
+        };
         let got_size: u64 = got.iter().map(|line| size(line)).sum();
         let expected_size: u64 = expected.iter().map(|line| size(line)).sum();
-        self.findings.observe(Promise::Once, usize::from(got_size > 0));
+        self.findings
+            .observe(Promise::Once, usize::from(got_size > 0));
 
         let broken = if got.is_empty() {
             (presence.is_due() && !may_be_short).then(|| self.why_missing(life, presence, promise))
         } else if presence == Presence::Absent {
             Some(Promise::Intact)
-        } else if got_size > expected_size || got.iter().collect::<BTreeSet<_>>().len() < got.len() {
+        } else if got_size > expected_size || got.iter().collect::<BTreeSet<_>>().len() < got.len()
+        {
             Some(Promise::Once)
-        } else if !(is_census && got_size < expected_size) && got.iter().any(|line| !expected.iter().any(|e| e == line))
+        } else if !(is_census && got_size < expected_size)
+            && got.iter().any(|line| !expected.iter().any(|e| e == line))
         {
             Some(Promise::Intact)
         } else {
@@ -127,13 +198,21 @@ impl<'a> Trial<'a> {
         if let Some(broken) = broken {
             let (expected, got) = (&expected[..expected.len().min(4)], &got[..got.len().min(4)]);
             let counts = format!("{got_size} of {expected_size} records");
-            self.violate(broken, format!("{counts}: expected {expected:?}, got {got:?}; {}", story(life, presence)));
+            self.violate(
+                broken,
+                format!(
+                    "{counts}: expected {expected:?}, got {got:?}; {}",
+                    story(life, presence)
+                ),
+            );
         }
     }
 
     /// Names the promise that best describes an absence. Whichever it is, one was broken.
     fn why_missing(&self, life: &Life, presence: Presence, of_question: Promise) -> Promise {
-        let seen_later = life.seen_from.is_some_and(|seen| self.view.snapshot.is_none_or(|snapshot| seen > snapshot));
+        let seen_later = life
+            .seen_from
+            .is_some_and(|seen| self.view.snapshot.is_none_or(|snapshot| seen > snapshot));
         match presence {
             Presence::Acked if seen_later => self.freshness(),
             _ if of_question != Promise::Whole && life.seen_from.is_some() => of_question,
@@ -143,11 +222,18 @@ impl<'a> Trial<'a> {
     }
 
     fn is_due(&self, batch: BatchId) -> bool {
-        self.facts.batches.get(&batch).is_some_and(|life| self.view.presence(life).is_due())
+        self.facts
+            .batches
+            .get(&batch)
+            .is_some_and(|life| self.view.presence(life).is_due())
     }
 
     fn freshness(&self) -> Promise {
-        if self.answer.stale { Promise::StaleBound } else { Promise::Fresh }
+        if self.answer.stale {
+            Promise::StaleBound
+        } else {
+            Promise::Fresh
+        }
     }
 
     fn tally(&mut self, tally: &Tally) {
@@ -155,27 +241,38 @@ impl<'a> Trial<'a> {
         for life in self.facts.concerned(&self.reading.question) {
             match self.view.presence(life) {
                 Presence::Absent => {}
-                presence if presence.is_due() && !self.answer.partial => tally.add(life.batch, &mut due),
+                presence if presence.is_due() && !self.answer.partial => {
+                    tally.add(life.batch, &mut due)
+                }
                 _ => tally.add(life.batch, &mut optional),
             }
         }
         self.findings.observe(Promise::ExactCounts, 1);
-        // Only an answer with no room for doubt shows that it agrees with the others to the last record.
-        self.findings.observe(Promise::OneSnapshot, usize::from(optional.is_empty()));
+        // Only an answer with no room for doubt shows that it agrees with the others to the last
+        // record.
+        self.findings
+            .observe(Promise::OneSnapshot, usize::from(optional.is_empty()));
 
         let mut groups = BTreeMap::<String, [u64; 3]>::new();
         for (column, counts) in [due, optional].iter().enumerate() {
-            counts.iter().for_each(|(group, count)| groups.entry(tally.key(group)).or_default()[column] = *count);
+            counts.iter().for_each(|(group, count)| {
+                groups.entry(tally.key(group)).or_default()[column] = *count
+            });
         }
         for line in &self.answer.lines {
             let (key, count) = line.rsplit_once('|').unwrap_or(("", line));
-            if !key.split('|').any(|value| value == LOOSE || value == LOOSE_LEVEL) {
+            if !key
+                .split('|')
+                .any(|value| value == LOOSE || value == LOOSE_LEVEL)
+            {
                 let got = &mut groups.entry(key.to_owned()).or_default()[2];
                 // A group that comes twice, or without a number, fits no range.
                 *got = count.parse().ok().filter(|_| *got == 0).unwrap_or(u64::MAX);
             }
         }
-        let mut wrong = groups.iter().filter(|(_, [due, optional, got])| !(*due..=due + optional).contains(got));
+        let mut wrong = groups
+            .iter()
+            .filter(|(_, [due, optional, got])| !(*due..=due + optional).contains(got));
         if let Some((key, [due, optional, got])) = wrong.next() {
             let (most, others) = (due + optional, wrong.count());
             self.violate(
@@ -185,50 +282,104 @@ impl<'a> Trial<'a> {
         }
     }
 
-    /// Each batch of logs must have the line that goes with some choice among the spans that are in doubt.
+    /// Each batch of logs must have the line that goes with some choice among the spans that are in
+    /// doubt.
     fn wide_join(&mut self, join: &WideJoin) {
-        let mut by_batch = self.answer.lines.iter().into_group_map_by(|line| field::<BatchId>(line, 0));
+        let mut by_batch = self
+            .answer
+            .lines
+            .iter()
+            .into_group_map_by(|line| field::<BatchId>(line, 0));
         self.findings.observe(Promise::ExactWideJoins, 1);
         let mut wrong = Vec::new();
-        for life in
-            self.facts.concerned(&self.reading.question).filter(|life| !life.batch.within(&join.window).is_empty())
+        for life in self
+            .facts
+            .concerned(&self.reading.question)
+            .filter(|life| !life.batch.within(&join.window).is_empty())
         {
             let got = by_batch.remove(&Some(life.batch.id)).unwrap_or_default();
             let presence = self.view.presence(life);
-            let spans = self.facts.batches.range(life.batch.trace(0).batches()).map(|(_, life)| life);
-            let spans =
-                spans.filter(|life| life.batch.signal == Signal::Spans && !life.batch.within(&join.window).is_empty());
-            let spans = spans.map(|life| (self.view.presence(life), life.batch)).collect_vec();
-            if presence == Presence::Expiring || spans.iter().any(|(presence, _)| *presence == Presence::Expiring) {
+            let spans = self
+                .facts
+                .batches
+                .range(life.batch.trace(0).batches())
+                .map(|(_, life)| life);
+            let spans = spans.filter(|life| {
+                life.batch.signal == Signal::Spans && !life.batch.within(&join.window).is_empty()
+            });
+            let spans = spans
+                .map(|life| (self.view.presence(life), life.batch))
+                .collect_vec();
+            if presence == Presence::Expiring
+                || spans
+                    .iter()
+                    .any(|(presence, _)| *presence == Presence::Expiring)
+            {
                 continue;
             }
-            let choices = spans.iter().map(|(presence, batch)| presence.choices(batch)).multi_cartesian_product();
-            let possible = choices.cartesian_product(presence.choices(life.batch)).map(|(spans, logs)| {
-                Vec::from_iter(logs.and_then(|logs| join.line(logs, &spans.into_iter().flatten().collect_vec())))
-            });
+            let choices = spans
+                .iter()
+                .map(|(presence, batch)| presence.choices(batch))
+                .multi_cartesian_product();
+            let possible =
+                choices
+                    .cartesian_product(presence.choices(life.batch))
+                    .map(|(spans, logs)| {
+                        Vec::from_iter(logs.and_then(|logs| {
+                            join.line(logs, &spans.into_iter().flatten().collect_vec())
+                        }))
+                    });
             let possible = possible.collect_vec();
-            if !possible.iter().any(|lines| lines.iter().eq(got.iter().copied())) {
-                wrong.push(format!("got {got:?}, not one of {possible:?}; {}", story(life, presence)));
+            if !possible
+                .iter()
+                .any(|lines| lines.iter().eq(got.iter().copied()))
+            {
+                wrong.push(format!(
+                    "got {got:?}, not one of {possible:?}; {}",
+                    story(life, presence)
+                ));
             }
         }
-        wrong.extend(by_batch.values().map(|lines| format!("no record that was sent and asked for gives {lines:?}")));
+        wrong.extend(
+            by_batch
+                .values()
+                .map(|lines| format!("no record that was sent and asked for gives {lines:?}")),
+        );
         if let Some(first) = wrong.first() {
-            self.violate(Promise::ExactWideJoins, format!("{} batches are wrong: {first}", wrong.len()));
+            self.violate(
+                Promise::ExactWideJoins,
+                format!("{} batches are wrong: {first}", wrong.len()),
+            );
         }
     }
 
     fn loose(&mut self) {
-        let counts: HashMap<BatchId, u32> =
-            self.answer.lines.iter().filter_map(|line| field(line, 0).zip(field(line, 1))).collect();
+        let counts: HashMap<BatchId, u32> = self
+            .answer
+            .lines
+            .iter()
+            .filter_map(|line| field(line, 0).zip(field(line, 1)))
+            .collect();
         for life in self.facts.concerned(&Question::Loose) {
             let (batch, presence) = (life.batch, self.view.presence(life));
-            let sent = life.attempts.iter().filter(|attempt| attempt.during.start < self.view.ended);
-            let acked = sent.clone().filter(|a| is_stored(a, batch) && a.during.end < self.view.acked_before);
-            let copies_max = if batch.identity == Identity::TimelessKeyed { 1 } else { usize::MAX };
-            let least = acked.count().max(presence.is_due().into()).min(copies_max) as u32 * batch.records;
+            let sent = life
+                .attempts
+                .iter()
+                .filter(|attempt| attempt.during.start < self.view.ended);
+            let acked = sent
+                .clone()
+                .filter(|a| is_stored(a, batch) && a.during.end < self.view.acked_before);
+            let copies_max = if batch.identity == Identity::TimelessKeyed {
+                1
+            } else {
+                usize::MAX
+            };
+            let least =
+                acked.count().max(presence.is_due().into()).min(copies_max) as u32 * batch.records;
             let most = sent.count().min(copies_max) as u32 * batch.records;
             let got = counts.get(&batch.id).copied().unwrap_or(0);
-            self.findings.observe(Promise::Distinct, usize::from(least > 0));
+            self.findings
+                .observe(Promise::Distinct, usize::from(least > 0));
             let broken = match got {
                 _ if got > most => Promise::Once,
                 _ if self.answer.partial || presence == Presence::Expiring => continue,
@@ -237,7 +388,13 @@ impl<'a> Trial<'a> {
                 _ if got % batch.records != 0 => Promise::Whole,
                 _ => continue,
             };
-            self.violate(broken, format!("{got} records, not {least}..={most}; {}", story(life, presence)));
+            self.violate(
+                broken,
+                format!(
+                    "{got} records, not {least}..={most}; {}",
+                    story(life, presence)
+                ),
+            );
         }
     }
 
@@ -246,42 +403,80 @@ impl<'a> Trial<'a> {
         for line in lines {
             match self.record(line) {
                 Some((batch, n)) => found.entry(batch.trace(n)).or_default().push(line),
-                None => self.violate(Promise::Intact, format!("no record that was sent gives {line:?}")),
+                None => self.violate(
+                    Promise::Intact,
+                    format!("no record that was sent gives {line:?}"),
+                ),
             }
         }
-        // The API's bounds are in microseconds, and nothing says on which side of them a span at the very edge falls.
+        // The API's bounds are in microseconds, and nothing says on which side of them a span at
+        // the very edge falls.
         let (start, end) = (search.window.start, search.window.end);
         let (surely, perhaps) = (start + 1000..end - 1000, start - 1000..end + 1000);
         let mut oldest_found = i64::MAX;
         for (trace, lines) in &found {
             self.lines(&Question::Trace(*trace), lines);
             let spans: Vec<_> = lines.iter().filter_map(|line| self.record(line)).collect();
-            if !spans.iter().any(|(batch, n)| search.matches(batch, *n) && perhaps.contains(&batch.time_ns(*n))) {
-                self.violate(Promise::WholeTraces, format!("no span matches in the trace of {:?}", lines[0]));
+            if !spans
+                .iter()
+                .any(|(batch, n)| search.matches(batch, *n) && perhaps.contains(&batch.time_ns(*n)))
+            {
+                self.violate(
+                    Promise::WholeTraces,
+                    format!("no span matches in the trace of {:?}", lines[0]),
+                );
             }
-            oldest_found = oldest_found.min(spans.iter().map(|(b, n)| b.time_ns(*n)).max().unwrap_or(i64::MAX));
+            oldest_found = oldest_found.min(
+                spans
+                    .iter()
+                    .map(|(b, n)| b.time_ns(*n))
+                    .max()
+                    .unwrap_or(i64::MAX),
+            );
         }
         if found.len() > search.limit {
-            self.violate(Promise::WholeTraces, format!("{} traces are over the limit", found.len()));
+            self.violate(
+                Promise::WholeTraces,
+                format!("{} traces are over the limit", found.len()),
+            );
         }
 
-        // "Newest" may go by any span of a trace, so a trace is owed only if all of it is newer than all of another.
-        let cut = if found.len() < search.limit { 0 } else { oldest_found };
+        // "Newest" may go by any span of a trace, so a trace is owed only if all of it is newer
+        // than all of another.
+        let cut = if found.len() < search.limit {
+            0
+        } else {
+            oldest_found
+        };
         let is_newer = |trace| {
             let question = Question::Trace(trace);
             let mut parts = self.facts.concerned(&question).map(|life| life.batch);
             parts.all(|batch| batch.part_of(trace).all(|n| batch.time_ns(n) > cut))
         };
-        let due = self.facts.concerned(&self.reading.question).filter(|life| self.view.presence(life).is_due());
-        let owed = due.flat_map(|life| life.batch.within(&surely).map(move |n| (life, n))).find(|(life, n)| {
-            let (batch, trace) = (life.batch, life.batch.trace(*n));
-            batch.time_ns(*n) > cut && search.matches(batch, *n) && !found.contains_key(&trace) && is_newer(trace)
-        });
+        let due = self
+            .facts
+            .concerned(&self.reading.question)
+            .filter(|life| self.view.presence(life).is_due());
+        let owed = due
+            .flat_map(|life| life.batch.within(&surely).map(move |n| (life, n)))
+            .find(|(life, n)| {
+                let (batch, trace) = (life.batch, life.batch.trace(*n));
+                batch.time_ns(*n) > cut
+                    && search.matches(batch, *n)
+                    && !found.contains_key(&trace)
+                    && is_newer(trace)
+            });
         self.findings.observe(Promise::WholeTraces, 1);
         if let Some((life, n)) = owed {
             let presence = self.view.presence(life);
             let promise = self.why_missing(life, presence, Promise::WholeTraces);
-            self.violate(promise, format!("the trace of span {n} is left out; {}", story(life, presence)));
+            self.violate(
+                promise,
+                format!(
+                    "the trace of span {n} is left out; {}",
+                    story(life, presence)
+                ),
+            );
         }
     }
 
@@ -291,12 +486,26 @@ impl<'a> Trial<'a> {
     }
 
     fn violate(&mut self, promise: Promise, what: String) {
-        self.findings.violate(promise, || format!("{what}\n{}", describe(self.facts, self.reading)));
+        self.findings.violate(promise, || {
+            format!("{what}\n{}", describe(self.facts, self.reading))
+        });
     }
 }
 
 fn story(life: &Life, presence: Presence) -> String {
-    let Life { batch, acked, seen_from, attempts, .. } = life;
-    let attempts: Vec<_> = attempts.iter().take(6).map(|a| (a.node, a.transport, &a.during, &a.outcome)).collect();
-    format!("{batch:?} is {presence:?}, acked at {acked:.3?}, first seen in {seen_from:?}, sent {attempts:.3?}")
+    let Life {
+        batch,
+        acked,
+        seen_from,
+        attempts,
+        ..
+    } = life;
+    let attempts: Vec<_> = attempts
+        .iter()
+        .take(6)
+        .map(|a| (a.node, a.transport, &a.during, &a.outcome))
+        .collect();
+    format!(
+        "{batch:?} is {presence:?}, acked at {acked:.3?}, first seen in {seen_from:?}, sent {attempts:.3?}"
+    )
 }

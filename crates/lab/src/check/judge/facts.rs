@@ -1,7 +1,8 @@
 //! What a history shows about each batch: when it was sent and acked, and which snapshots hold it.
 //!
-//! Snapshots are numbered in order, so a batch seen in one is in all later ones, and a batch missed in one is in no
-//! earlier one. That is how an answer which names batches pins down the counts in an answer which does not.
+//! Snapshots are numbered in order, so a batch seen in one is in all later ones, and a batch missed
+//! in one is in no earlier one. That is how an answer which names batches pins down the counts in
+//! an answer which does not.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -56,7 +57,11 @@ impl Presence {
 
     /// What a snapshot may hold of a batch that is not expiring: all, nothing, or either.
     pub fn choices(self, batch: &Batch) -> Vec<Option<&Batch>> {
-        (self != Self::Absent).then_some(Some(batch)).into_iter().chain((!self.is_due()).then_some(None)).collect()
+        (self != Self::Absent)
+            .then_some(Some(batch))
+            .into_iter()
+            .chain((!self.is_due()).then_some(None))
+            .collect()
     }
 }
 
@@ -71,7 +76,9 @@ pub struct View {
 impl View {
     pub fn presence(&self, life: &Life) -> Presence {
         let known = |bound: Option<u64>, holds: fn(&u64, &u64) -> bool| {
-            self.snapshot.zip(bound).is_some_and(|(snapshot, bound)| holds(&snapshot, &bound))
+            self.snapshot
+                .zip(bound)
+                .is_some_and(|(snapshot, bound)| holds(&snapshot, &bound))
         };
         if life.made > self.ended {
             Presence::Absent
@@ -91,7 +98,9 @@ impl View {
 
 impl<'a> Facts<'a> {
     pub fn gather(mut events: impl Iterator<Item = &'a Event>) -> anyhow::Result<Self> {
-        let Some(Event::Began(settings)) = events.next() else { bail!("a history must start with its settings") };
+        let Some(Event::Began(settings)) = events.next() else {
+            bail!("a history must start with its settings")
+        };
         let mut facts = Self {
             settings,
             batches: BTreeMap::new(),
@@ -104,12 +113,20 @@ impl<'a> Facts<'a> {
         for event in events {
             match event {
                 Event::Made { at, batch } => {
-                    let life =
-                        Life { batch, made: *at, attempts: vec![], acked: None, seen_from: None, missed_until: None };
+                    let life = Life {
+                        batch,
+                        made: *at,
+                        attempts: vec![],
+                        acked: None,
+                        seen_from: None,
+                        missed_until: None,
+                    };
                     facts.batches.insert(batch.id, life);
                 }
                 Event::Wrote(attempt) => {
-                    let Some(life) = facts.batches.get_mut(&attempt.batch) else { bail!("{attempt:?} has no batch") };
+                    let Some(life) = facts.batches.get_mut(&attempt.batch) else {
+                        bail!("{attempt:?} has no batch")
+                    };
                     life.attempts.push(attempt);
                     if is_stored(attempt, life.batch) {
                         life.acked = Some(attempt.during.end.min(life.acked.unwrap_or(f64::MAX)));
@@ -128,7 +145,11 @@ impl<'a> Facts<'a> {
 
     /// Records older than this may have expired, or been refused, by `moment`.
     pub fn horizon_ns(&self, moment: Moment) -> i64 {
-        let retention = self.retentions.iter().filter(|(at, _)| *at <= moment).map(|(_, seconds)| *seconds);
+        let retention = self
+            .retentions
+            .iter()
+            .filter(|(at, _)| *at <= moment)
+            .map(|(_, seconds)| *seconds);
         let seconds = moment + CLOCK_SLACK_S - retention.fold(f64::MAX, f64::min);
         self.settings.epoch_ns + (seconds * SECOND_NS as f64) as i64
     }
@@ -136,28 +157,49 @@ impl<'a> Facts<'a> {
     pub fn view(&self, reading: &Reading, answer: &Answer) -> View {
         let acked_before = match reading.pinned {
             Some(snapshot) => self.current_at.get(&snapshot).copied().unwrap_or(f64::MIN),
-            None => reading.during.start - if answer.stale { self.settings.stale_limit_s } else { 0.0 },
+            None => {
+                reading.during.start
+                    - if answer.stale {
+                        self.settings.stale_limit_s
+                    } else {
+                        0.0
+                    }
+            }
         };
         let ended = reading.during.end;
-        View { snapshot: answer.snapshot, acked_before, ended, horizon_ns: self.horizon_ns(ended) }
+        View {
+            snapshot: answer.snapshot,
+            acked_before,
+            ended,
+            horizon_ns: self.horizon_ns(ended),
+        }
     }
 
     /// What other answers show of a snapshot.
     pub fn view_of(&self, snapshot: u64) -> View {
         let acked_before = self.current_at.get(&snapshot).copied().unwrap_or(f64::MIN);
         let ended = self.first_told.get(&snapshot).copied().unwrap_or(f64::MAX);
-        View { snapshot: Some(snapshot), acked_before, ended, horizon_ns: self.horizon_ns(ended) }
+        View {
+            snapshot: Some(snapshot),
+            acked_before,
+            ended,
+            horizon_ns: self.horizon_ns(ended),
+        }
     }
 
     pub fn answers(&self) -> impl Iterator<Item = (&'a Reading, &'a Answer)> {
-        self.readings.iter().filter_map(|reading| Some((*reading, reading.answer()?)))
+        self.readings
+            .iter()
+            .filter_map(|reading| Some((*reading, reading.answer()?)))
     }
 
     /// The batches that a question could reflect.
     pub fn concerned(&self, question: &Question) -> impl Iterator<Item = &Life<'a>> {
         let ids = match question {
             Question::Token { batch, .. } | Question::Substring { batch, .. } => *batch..batch + 1,
-            Question::Trace(trace) | Question::TraceLogs(trace) | Question::Join { trace, .. } => trace.batches(),
+            Question::Trace(trace) | Question::TraceLogs(trace) | Question::Join { trace, .. } => {
+                trace.batches()
+            }
             _ => 0..BatchId::MAX,
         };
         let (signal, loose) = (question.signal(), *question == Question::Loose);
@@ -167,7 +209,10 @@ impl<'a> Facts<'a> {
 
     fn date_snapshots(&mut self) {
         let (mut current_at, mut first_told) = (BTreeMap::new(), BTreeMap::new());
-        for (reading, answer) in self.answers().filter(|(reading, _)| reading.pinned.is_none()) {
+        for (reading, answer) in self
+            .answers()
+            .filter(|(reading, _)| reading.pinned.is_none())
+        {
             if let Some(snapshot) = answer.snapshot {
                 let moment = current_at.entry(snapshot).or_insert(f64::MIN);
                 *moment = self.view(reading, answer).acked_before.max(*moment);
@@ -179,9 +224,15 @@ impl<'a> Facts<'a> {
     }
 
     fn place_batches(&mut self) {
-        let sightings: Vec<_> = self.readings.par_iter().flat_map_iter(|reading| self.sightings(reading)).collect();
+        let sightings: Vec<_> = self
+            .readings
+            .par_iter()
+            .flat_map_iter(|reading| self.sightings(reading))
+            .collect();
         for (id, snapshot, seen) in sightings {
-            let Some(life) = self.batches.get_mut(&id) else { continue };
+            let Some(life) = self.batches.get_mut(&id) else {
+                continue;
+            };
             if seen {
                 life.seen_from = Some(snapshot.min(life.seen_from.unwrap_or(u64::MAX)));
             } else {
@@ -192,20 +243,39 @@ impl<'a> Facts<'a> {
 
     /// Each batch that an answer shows to be in its snapshot, or not to be.
     fn sightings(&self, reading: &Reading) -> Vec<(BatchId, u64, bool)> {
-        let Some(answer @ Answer { snapshot: Some(snapshot), .. }) = reading.answer() else { return Vec::new() };
+        let Some(
+            answer @ Answer {
+                snapshot: Some(snapshot),
+                ..
+            },
+        ) = reading.answer()
+        else {
+            return Vec::new();
+        };
         if matches!(reading.question, Question::Tally(_)) {
             return Vec::new();
         }
-        let seen: HashSet<BatchId> = answer.lines.iter().filter_map(|line| field(line, 0)).collect();
+        let seen: HashSet<BatchId> = answer
+            .lines
+            .iter()
+            .filter_map(|line| field(line, 0))
+            .collect();
         let mut sightings: Vec<_> = seen.iter().map(|id| (*id, *snapshot, true)).collect();
         let may_leave_out = matches!(
             reading.question,
-            Question::Newest { .. } | Question::Join { .. } | Question::Pages { .. } | Question::Tail { .. }
+            Question::Newest { .. }
+                | Question::Join { .. }
+                | Question::Pages { .. }
+                | Question::Tail { .. }
         );
         if !answer.partial && !may_leave_out {
             let horizon_ns = self.horizon_ns(reading.during.end);
-            let unseen = self.concerned(&reading.question).map(|life| life.batch).filter(|b| !seen.contains(&b.id));
-            let missed = unseen.filter(|b| b.start_ns >= horizon_ns && !reading.question.lines(b).is_empty());
+            let unseen = self
+                .concerned(&reading.question)
+                .map(|life| life.batch)
+                .filter(|b| !seen.contains(&b.id));
+            let missed = unseen
+                .filter(|b| b.start_ns >= horizon_ns && !reading.question.lines(b).is_empty());
             sightings.extend(missed.map(|batch| (batch.id, *snapshot, false)));
         }
         sightings

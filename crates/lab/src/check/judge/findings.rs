@@ -41,7 +41,11 @@ impl Findings {
 
     /// Makes these findings, which are about one answer, one test of a wider promise too.
     pub fn and_so(mut self, wider: Promise) -> Self {
-        let example = self.0.values().find_map(|finding| finding.examples.first()).cloned();
+        let example = self
+            .0
+            .values()
+            .find_map(|finding| finding.examples.first())
+            .cloned();
         self.expect(wider, example.is_none(), || example.unwrap_or_default());
         self
     }
@@ -58,6 +62,10 @@ impl Findings {
     }
 
     pub fn broken(&self) -> Vec<Promise> {
-        self.0.iter().filter(|(_, finding)| finding.violations > 0).map(|(promise, _)| *promise).collect()
+        self.0
+            .iter()
+            .filter(|(_, finding)| finding.violations > 0)
+            .map(|(promise, _)| *promise)
+            .collect()
     }
 }

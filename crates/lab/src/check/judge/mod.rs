@@ -1,4 +1,5 @@
-//! Checks a history against every promise. It does no I/O and reads no clock, so a verdict can be had again.
+//! Checks a history against every promise. It does no I/O and reads no clock, so a verdict can be
+//! had again.
 
 mod access;
 mod answers;
@@ -31,17 +32,24 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         Event::Began(_) | Event::Fault(_) | Event::Retention { .. } => Some(event),
         _ => None,
     }))?;
-    let mut findings =
-        check_tenant(&facts, |one| one).merge(check_tenant(&neighbour, |one| one.and_so(Promise::Isolated)));
+    let mut findings = check_tenant(&facts, |one| one).merge(check_tenant(&neighbour, |one| {
+        one.and_so(Promise::Isolated)
+    }));
     let measures = operations::check(events, &facts, &mut findings);
 
     let mut faults = BTreeMap::new();
-    facts.faults.iter().for_each(|fault| *faults.entry(fault.kind).or_default() += 1);
+    facts
+        .faults
+        .iter()
+        .for_each(|fault| *faults.entry(fault.kind).or_default() += 1);
     let acked = facts.batches.values().filter(|life| life.acked.is_some());
     let unacked = facts.batches.values().filter(|life| life.acked.is_none());
     let totals = Totals {
         faults,
-        acked_records: acked.clone().map(|life| u64::from(life.batch.records)).sum(),
+        acked_records: acked
+            .clone()
+            .map(|life| u64::from(life.batch.records))
+            .sum(),
         acked_requests: acked.count(),
         unacked_requests: unacked.clone().count(),
         unacked_but_stored: unacked.filter(|life| life.seen_from.is_some()).count(),
@@ -50,30 +58,67 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         partial_answers: facts.answers().filter(|(_, answer)| answer.partial).count(),
         failed_queries: facts.readings.len() - facts.answers().count(),
     };
-    let fell_short = measures.overloads.iter().any(|overload| overload.offered < 4.75 * overload.peak);
+    let fell_short = measures
+        .overloads
+        .iter()
+        .any(|overload| overload.offered < 4.75 * overload.peak);
     let is_unanswered = |route| !facts.answers().any(|(reading, _)| reading.route == route);
     let has_tenants = facts.settings.has_tenants;
     let vacuous = [
-        (has_tenants && neighbour.answers().all(|(_, answer)| answer.lines.is_empty()), "the neighbour saw nothing"),
-        (has_tenants && Route::OTHERS.into_iter().any(is_unanswered), "a route gave no answer"),
         (
-            has_tenants && !facts.settings.record_only && !findings.0.contains_key(&Promise::Verified),
+            has_tenants
+                && neighbour
+                    .answers()
+                    .all(|(_, answer)| answer.lines.is_empty()),
+            "the neighbour saw nothing",
+        ),
+        (
+            has_tenants && Route::OTHERS.into_iter().any(is_unanswered),
+            "a route gave no answer",
+        ),
+        (
+            has_tenants
+                && !facts.settings.record_only
+                && !findings.0.contains_key(&Promise::Verified),
             "nothing was verified",
         ),
-        (has_tenants && measures.disk_bytes_max.is_some_and(|most| most < 64 << 10), "no cache reached its disk"),
+        (
+            has_tenants && measures.disk_bytes_max.is_some_and(|most| most < 64 << 10),
+            "no cache reached its disk",
+        ),
         (totals.acked_records == 0, "nothing was acked"),
         (totals.answers == 0, "nothing was answered"),
-        (facts.settings.scenario == Scenario::Overload && fell_short, "the overload was not fivefold"),
+        (
+            facts.settings.scenario == Scenario::Overload && fell_short,
+            "the overload was not fivefold",
+        ),
         (measures.swaps_seen == 0, "no files were seen swapped"),
-        (measures.files_deleted == Some(0), "no files were seen deleted"),
-        (!events.iter().any(|event| matches!(event, Event::Quiet { .. })), "the run ended before its last audit"),
+        (
+            measures.files_deleted == Some(0),
+            "no files were seen deleted",
+        ),
+        (
+            !events
+                .iter()
+                .any(|event| matches!(event, Event::Quiet { .. })),
+            "the run ended before its last audit",
+        ),
     ];
     Ok(Verdict {
         settings: facts.settings.clone(),
-        vacuous: vacuous.into_iter().filter_map(|(applies, why)| applies.then_some(why)).collect(),
+        vacuous: vacuous
+            .into_iter()
+            .filter_map(|(applies, why)| applies.then_some(why))
+            .collect(),
         notes: events
             .iter()
-            .filter_map(|e| if let Event::Note(note) = e { Some(note.clone()) } else { None })
+            .filter_map(|e| {
+                if let Event::Note(note) = e {
+                    Some(note.clone())
+                } else {
+                    None
+                }
+            })
             .collect(),
         totals,
         measures,

@@ -11,12 +11,26 @@ use crate::check::promise::Promise;
 use crate::check::route::Route;
 
 /// How an error says that a file is not as the catalog has it.
-const DAMAGE_WORDS: [&str; 7] = ["not found", "notfound", "nosuchkey", "missing", "damaged", "corrupt", "checksum"];
+const DAMAGE_WORDS: [&str; 7] = [
+    "not found",
+    "notfound",
+    "nosuchkey",
+    "missing",
+    "damaged",
+    "corrupt",
+    "checksum",
+];
 
 pub fn check_writes(facts: &Facts, findings: &mut Findings) {
     for life in facts.batches.values() {
         for attempt in &life.attempts {
-            let evidence = || format!("{attempt:.3?} of {:?}{}", life.batch, faults_near(facts, &attempt.during));
+            let evidence = || {
+                format!(
+                    "{attempt:.3?} of {:?}{}",
+                    life.batch,
+                    faults_near(facts, &attempt.during)
+                )
+            };
             match attempt.outcome {
                 Outcome::Acked { rejected, .. } => {
                     let unstorable = u64::from(life.batch.unstorable);
@@ -33,17 +47,34 @@ pub fn check_writes(facts: &Facts, findings: &mut Findings) {
 }
 
 pub fn check_readings(facts: &Facts, findings: &mut Findings) {
-    // An answer was given no earlier than it was asked for, so its snapshot's lifetime counts at least from then.
+    // An answer was given no earlier than it was asked for, so its snapshot's lifetime counts at
+    // least from then.
     let mut handed_out = HashMap::<u64, Vec<&Reading>>::new();
-    for (reading, answer) in facts.answers().filter(|(reading, _)| reading.pinned.is_none()) {
-        answer.snapshot.into_iter().for_each(|snapshot| handed_out.entry(snapshot).or_default().push(reading));
+    for (reading, answer) in facts
+        .answers()
+        .filter(|(reading, _)| reading.pinned.is_none())
+    {
+        answer
+            .snapshot
+            .into_iter()
+            .for_each(|snapshot| handed_out.entry(snapshot).or_default().push(reading));
     }
     let is_alive = |reading: &Reading| {
-        let earlier = reading.pinned.and_then(|snapshot| handed_out.get(&snapshot)).into_iter().flatten();
+        let earlier = reading
+            .pinned
+            .and_then(|snapshot| handed_out.get(&snapshot))
+            .into_iter()
+            .flatten();
         let mut earlier = earlier.filter(|earlier| earlier.during.end <= reading.during.start);
-        earlier.any(|earlier| reading.during.end < earlier.during.start + facts.settings.snapshot_lifetime_s)
+        earlier.any(|earlier| {
+            reading.during.end < earlier.during.start + facts.settings.snapshot_lifetime_s
+        })
     };
-    let first_fault = facts.faults.iter().map(|fault| fault.during.start).fold(Moment::MAX, Moment::min);
+    let first_fault = facts
+        .faults
+        .iter()
+        .map(|fault| fault.during.start)
+        .fold(Moment::MAX, Moment::min);
     let mut first_answers = HashMap::<_, (&Reading, Vec<&String>)>::new();
 
     for reading in &facts.readings {
@@ -60,21 +91,35 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
                 }
                 if reading.allow_partial || answer.partial {
                     let has_cause = reading.allow_partial && !is_calm;
-                    findings.expect(Promise::PartialOnRequest, !answer.partial || has_cause, evidence);
+                    findings.expect(
+                        Promise::PartialOnRequest,
+                        !answer.partial || has_cause,
+                        evidence,
+                    );
                 }
                 if reading.pinned.is_some() {
-                    findings.expect(Promise::SnapshotLifetime, answer.snapshot == reading.pinned, evidence);
+                    findings.expect(
+                        Promise::SnapshotLifetime,
+                        answer.snapshot == reading.pinned,
+                        evidence,
+                    );
                     findings.observe(Promise::FilesOutliveReaders, 1);
                 }
                 if let (Some(snapshot), false) = (answer.snapshot, answer.partial) {
                     let mut lines: Vec<_> = answer.lines.iter().collect();
                     lines.sort();
-                    if let Some((other, first)) = first_answers.get(&(snapshot, &reading.question)) {
+                    if let Some((other, first)) = first_answers.get(&(snapshot, &reading.question))
+                    {
                         findings.expect(Promise::Repeatable, lines == *first, || {
-                            let odd =
-                                |a: &[&String], b: &[&String]| a.iter().find(|x| !b.contains(x)).map(|x| x.to_string());
+                            let odd = |a: &[&String], b: &[&String]| {
+                                a.iter().find(|x| !b.contains(x)).map(|x| x.to_string())
+                            };
                             let odd = (odd(first, &lines), odd(&lines, first));
-                            format!("lines differ: {odd:?}\n{}\n{}", describe(facts, other), evidence())
+                            format!(
+                                "lines differ: {odd:?}\n{}\n{}",
+                                describe(facts, other),
+                                evidence()
+                            )
                         });
                     } else {
                         first_answers.insert((snapshot, &reading.question), (*reading, lines));
@@ -84,11 +129,20 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
             Reply::Failure { status: 410, .. } if reading.pinned.is_some() => {
                 findings.expect(Promise::SnapshotLifetime, !is_alive(reading), evidence);
             }
-            Reply::Failure { status, error, retryable } => {
+            Reply::Failure {
+                status,
+                error,
+                retryable,
+            } => {
                 let documented = matches!(status, 429 | 504) || (*status == 503 && !is_calm);
                 // A 503 for a damaged file is the one failure that a retry cannot cure.
-                let says_what_to_do = retryable.is_some_and(|retryable| retryable || *status == 503);
-                findings.expect(Promise::QueryStatus, documented && says_what_to_do, evidence);
+                let says_what_to_do =
+                    retryable.is_some_and(|retryable| retryable || *status == 503);
+                findings.expect(
+                    Promise::QueryStatus,
+                    documented && says_what_to_do,
+                    evidence,
+                );
                 if speaks_of_damage(error) && !is_during_damage(facts, reading) {
                     findings.expect(Promise::FilesOutliveReaders, false, evidence);
                 }
@@ -104,6 +158,11 @@ pub fn speaks_of_damage(error: &str) -> bool {
 }
 
 fn is_during_damage(facts: &Facts, reading: &Reading) -> bool {
-    let mut damage = facts.faults.iter().filter(|f| matches!(f.kind, FaultKind::FlippedBytes | FaultKind::LostFile));
-    damage.any(|fault| fault.during.start < reading.during.end && reading.during.start < fault.during.end)
+    let mut damage = facts
+        .faults
+        .iter()
+        .filter(|f| matches!(f.kind, FaultKind::FlippedBytes | FaultKind::LostFile));
+    damage.any(|fault| {
+        fault.during.start < reading.during.end && reading.during.start < fault.during.end
+    })
 }

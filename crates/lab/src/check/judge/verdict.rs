@@ -37,7 +37,9 @@ pub struct Totals {
 
 impl Totals {
     pub fn add(&mut self, more: &Self) {
-        more.faults.iter().for_each(|(kind, count)| *self.faults.entry(*kind).or_default() += count);
+        more.faults
+            .iter()
+            .for_each(|(kind, count)| *self.faults.entry(*kind).or_default() += count);
         self.acked_records += more.acked_records;
         self.acked_requests += more.acked_requests;
         self.unacked_requests += more.unacked_requests;
@@ -51,7 +53,12 @@ impl Totals {
 
 impl Display for Totals {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        writeln!(f, "faults:  {} {:?}", self.faults.values().sum::<usize>(), self.faults)?;
+        writeln!(
+            f,
+            "faults:  {} {:?}",
+            self.faults.values().sum::<usize>(),
+            self.faults
+        )?;
         writeln!(
             f,
             "writes:  {} records acked in {} requests; {} requests unacked, of which {} were stored",
@@ -76,7 +83,10 @@ impl Verdict {
             (_, why) if !why.is_empty() => format!("FAILED as vacuous: {why}"),
             _ => "passed".into(),
         };
-        format!("{:?} with seed {}: {outcome}", self.settings.scenario, self.settings.seed)
+        format!(
+            "{:?} with seed {}: {outcome}",
+            self.settings.scenario, self.settings.seed
+        )
     }
 }
 
@@ -85,8 +95,17 @@ impl Display for Verdict {
         writeln!(f, "{:<20} {:>9} {:>8}", "promise", "observed", "broken")?;
         let untested = Finding::default();
         for promise in Promise::ALL {
-            let Finding { observations, violations, .. } = self.findings.0.get(promise).unwrap_or(&untested);
-            writeln!(f, "{:<20} {observations:>9} {violations:>8}  {}", format!("{promise:?}"), promise.text())?;
+            let Finding {
+                observations,
+                violations,
+                ..
+            } = self.findings.0.get(promise).unwrap_or(&untested);
+            writeln!(
+                f,
+                "{:<20} {observations:>9} {violations:>8}  {}",
+                format!("{promise:?}"),
+                promise.text()
+            )?;
         }
         for (promise, finding) in &self.findings.0 {
             for example in finding.examples.iter().take(3) {
@@ -94,14 +113,34 @@ impl Display for Verdict {
             }
         }
         write!(f, "\n{}", self.totals)?;
-        let Measures { swaps_seen, largest_swap, files_deleted, batches_expired, .. } = self.measures;
+        let Measures {
+            swaps_seen,
+            largest_swap,
+            files_deleted,
+            batches_expired,
+            ..
+        } = self.measures;
         let deleted = files_deleted.map_or("unknown".into(), |files| files.to_string());
-        writeln!(f, "files:   {swaps_seen} swaps seen, the largest of {largest_swap}; {deleted} deleted")?;
+        writeln!(
+            f,
+            "files:   {swaps_seen} swaps seen, the largest of {largest_swap}; {deleted} deleted"
+        )?;
         writeln!(f, "expiry:  {batches_expired} acked requests seen gone")?;
         if !self.settings.record_only {
-            let leader: Vec<_> = self.measures.leader_resident_bytes.iter().map(|bytes| bytes >> 20).collect();
-            let (most, limit) = (self.measures.resident_bytes_max >> 20, self.settings.memory_bytes >> 20);
-            writeln!(f, "memory:  at most {most} of {limit} MiB; the leader's over time {leader:?}")?;
+            let leader: Vec<_> = self
+                .measures
+                .leader_resident_bytes
+                .iter()
+                .map(|bytes| bytes >> 20)
+                .collect();
+            let (most, limit) = (
+                self.measures.resident_bytes_max >> 20,
+                self.settings.memory_bytes >> 20,
+            );
+            writeln!(
+                f,
+                "memory:  at most {most} of {limit} MiB; the leader's over time {leader:?}"
+            )?;
         }
         self.measures
             .disk_bytes_max
@@ -114,8 +153,13 @@ impl Display for Verdict {
                 pause.kind, pause.seconds, pause.answers_meanwhile
             )?;
         }
-        self.measures.overloads.iter().try_for_each(|overload| writeln!(f, "{overload:.0?} records/s"))?;
-        self.notes.iter().try_for_each(|note| writeln!(f, "note: {note}"))?;
+        self.measures
+            .overloads
+            .iter()
+            .try_for_each(|overload| writeln!(f, "{overload:.0?} records/s"))?;
+        self.notes
+            .iter()
+            .try_for_each(|note| writeln!(f, "note: {note}"))?;
         writeln!(f, "{}", self.headline())
     }
 }

@@ -21,16 +21,31 @@ use crate::client::Failure;
 pub async fn ask(channel: Channel, key: Option<String>, sql: String) -> Result<Answer, Failure> {
     let mut client = FlightSqlServiceClient::new_from_inner(FlightServiceClient::new(channel));
     key.into_iter().for_each(|key| client.set_token(key));
-    Ok(Answer { lines: read(client, sql).await.map_err(failure)?, ..Answer::default() })
+    Ok(Answer {
+        lines: read(client, sql).await.map_err(failure)?,
+        ..Answer::default()
+    })
 }
 
-async fn read(mut client: FlightSqlServiceClient<Channel>, sql: String) -> Result<Vec<String>, FlightError> {
+async fn read(
+    mut client: FlightSqlServiceClient<Channel>,
+    sql: String,
+) -> Result<Vec<String>, FlightError> {
     let mut lines = Vec::new();
-    for ticket in client.execute(sql, None).await?.endpoint.into_iter().filter_map(|endpoint| endpoint.ticket) {
+    for ticket in client
+        .execute(sql, None)
+        .await?
+        .endpoint
+        .into_iter()
+        .filter_map(|endpoint| endpoint.ticket)
+    {
         let mut stream = client.do_get(ticket).await?;
         while let Some(batch) = stream.try_next().await? {
             let columns: Vec<_> = batch.columns().iter().map(texts).try_collect()?;
-            lines.extend((0..batch.num_rows()).map(|row| columns.iter().map(|column| &column[row]).join("|")));
+            lines.extend(
+                (0..batch.num_rows())
+                    .map(|row| columns.iter().map(|column| &column[row]).join("|")),
+            );
         }
     }
     Ok(lines)
@@ -40,13 +55,23 @@ fn texts(column: &ArrayRef) -> Result<Vec<String>, ArrowError> {
     let or_null = |text: Option<String>| text.unwrap_or_else(|| "null".into());
     if let DataType::Timestamp(..) = column.data_type() {
         let times = cast(column, &DataType::Int64)?;
-        return Ok(times.as_primitive::<Int64Type>().iter().map(|time| or_null(time.map(rfc3339))).collect());
+        return Ok(times
+            .as_primitive::<Int64Type>()
+            .iter()
+            .map(|time| or_null(time.map(rfc3339)))
+            .collect());
     }
-    Ok(cast(column, &DataType::Utf8)?.as_string::<i32>().iter().map(|text| or_null(text.map(Into::into))).collect())
+    Ok(cast(column, &DataType::Utf8)?
+        .as_string::<i32>()
+        .iter()
+        .map(|text| or_null(text.map(Into::into)))
+        .collect())
 }
 
 fn failure(error: FlightError) -> Failure {
-    let FlightError::Tonic(status) = error else { return Failure::Malformed(error.to_string()) };
+    let FlightError::Tonic(status) = error else {
+        return Failure::Malformed(error.to_string());
+    };
     let (number, retryable) = match status.code() {
         // Only a status that this side made up, for a broken connection, has a cause.
         _ if status.source().is_some() => return Failure::NoAnswer(status.message().into()),
@@ -57,5 +82,10 @@ fn failure(error: FlightError) -> Failure {
         _ => (500, false),
     };
     let message = format!("{:?}: {}", status.code(), status.message());
-    Failure::Refused { status: number, message, retry_after: None, retryable: Some(retryable) }
+    Failure::Refused {
+        status: number,
+        message,
+        retry_after: None,
+        retryable: Some(retryable),
+    }
 }

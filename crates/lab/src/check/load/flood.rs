@@ -15,7 +15,8 @@ use crate::check::history::{Event, Moment, Overload, Transport};
 use crate::client::Export;
 
 const RECORDS: u32 = 2000;
-/// Too few writers wait on the store's latency and too many are an overload already, so the peak is the best of these.
+/// Too few writers wait on the store's latency and too many are an overload already, so the peak is
+/// the best of these.
 const PEAK_WRITERS: [usize; 3] = [128, 48, 384];
 /// About 1.5 GB of requests.
 const UNDER_WAY_MAX: usize = 4096;
@@ -26,7 +27,8 @@ const RAMP_SHARE: f64 = 0.25;
 
 struct Flood {
     load: Arc<Load>,
-    /// Refused requests are offered again, as clients would, which also spares making five times the data.
+    /// Refused requests are offered again, as clients would, which also spares making five times
+    /// the data.
     refused: Mutex<Vec<(Batch, Export)>>,
     measured: Range<Moment>,
     acked_records: AtomicU64,
@@ -43,7 +45,9 @@ impl Load {
             }
         }
         let (flood, mut offers, mut offered) = (Flood::new(self, seconds), JoinSet::new(), 0.0);
-        let mut ticks = tokio::time::interval(Duration::from_secs_f64(f64::from(RECORDS) / (5.0 * peak.max(PEAK_MIN))));
+        let mut ticks = tokio::time::interval(Duration::from_secs_f64(
+            f64::from(RECORDS) / (5.0 * peak.max(PEAK_MIN)),
+        ));
         while !flood.is_over() {
             ticks.tick().await;
             while offers.try_join_next().is_some() {}
@@ -53,7 +57,11 @@ impl Load {
             }
         }
         offers.join_all().await;
-        self.recorder.record(Event::Overloaded(Overload { peak, offered, acked: flood.finish() }));
+        self.recorder.record(Event::Overloaded(Overload {
+            peak,
+            offered,
+            acked: flood.finish(),
+        }));
     }
 
     async fn measure_rate(self: &Arc<Self>, writer_count: usize, seconds: f64) -> f64 {
@@ -77,7 +85,12 @@ impl Flood {
     fn new(load: &Arc<Load>, seconds: f64) -> Arc<Self> {
         let now = load.recorder.now();
         let measured = now + seconds * RAMP_SHARE..now + seconds;
-        Arc::new(Self { load: load.clone(), refused: Mutex::default(), measured, acked_records: AtomicU64::new(0) })
+        Arc::new(Self {
+            load: load.clone(),
+            refused: Mutex::default(),
+            measured,
+            acked_records: AtomicU64::new(0),
+        })
     }
 
     fn is_over(&self) -> bool {
@@ -91,7 +104,9 @@ impl Flood {
             (batch, export(&batch))
         });
         let node = rand::random_range(0..load.targets.len());
-        let acked = load.attempt(&batch, export.clone(), node, Transport::Http, None).await;
+        let acked = load
+            .attempt(&batch, export.clone(), node, Transport::Http, None)
+            .await;
         if !acked {
             self.refused.lock().push((batch, export));
         } else if self.measured.contains(&load.recorder.now()) {
@@ -102,7 +117,10 @@ impl Flood {
 
     /// Gives up on what is still refused, and returns the acked rate.
     fn finish(&self) -> f64 {
-        self.refused.lock().drain(..).for_each(|(batch, _)| self.load.settle(&batch, 0.0));
+        self.refused
+            .lock()
+            .drain(..)
+            .for_each(|(batch, _)| self.load.settle(&batch, 0.0));
         self.acked_records.load(Relaxed) as f64 / (self.measured.end - self.measured.start)
     }
 }

@@ -23,19 +23,23 @@ use tokio::time::MissedTickBehavior;
 pub use state::{Load, sleep};
 pub use target::Target;
 
-/// Writes, or rounds of questions, under way at once. Beyond it the load waits, as a client's full queue would.
+/// Writes, or rounds of questions, under way at once. Beyond it the load waits, as a client's full
+/// queue would.
 const UNDER_WAY_MAX: usize = 256;
 const ROUNDS_PER_SECOND: f64 = 6.0;
 /// Of the owner's rates, the share that the neighbour adds.
 const NEIGHBOUR_SHARE: f64 = 0.125;
 
 impl Load {
-    /// Each kind of client has a random stream of its own, so that a new one leaves the others' choices as they were.
+    /// Each kind of client has a random stream of its own, so that a new one leaves the others'
+    /// choices as they were.
     pub fn start(self: &Arc<Self>, records_per_second: f64) {
         let writes_per_second = records_per_second / writers::RECORDS_MEAN;
         self.repeat(writes_per_second, 1, Self::write_something);
         self.repeat(ROUNDS_PER_SECOND, 2, Self::read_something);
-        let Some(neighbour) = &self.neighbour else { return };
+        let Some(neighbour) = &self.neighbour else {
+            return;
+        };
         self.repeat(0.25, 3, Self::follow_tail);
         self.repeat(0.5, 4, Self::turn_pages);
         self.repeat(1.0, 5, Self::join_something);
@@ -45,11 +49,16 @@ impl Load {
         self.repeat(0.5, 9, Self::write_wrongly);
         self.repeat(0.5, 10, Self::copy_to_neighbour);
         self.repeat(1.5, 11, Self::look_back_from_now);
-        neighbour.repeat(writes_per_second * NEIGHBOUR_SHARE, 1, Self::write_something);
+        neighbour.repeat(
+            writes_per_second * NEIGHBOUR_SHARE,
+            1,
+            Self::write_something,
+        );
         neighbour.repeat(ROUNDS_PER_SECOND * NEIGHBOUR_SHARE, 2, Self::read_something);
     }
 
-    /// Starts work at a steady rate, however slow the last was: a stuck node must not take the load off the others.
+    /// Starts work at a steady rate, however slow the last was: a stuck node must not take the load
+    /// off the others.
     fn repeat<F>(self: &Arc<Self>, per_second: f64, stream: u64, work: fn(Arc<Self>, SmallRng) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
@@ -61,7 +70,9 @@ impl Load {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         self.tasks.spawn(async move {
             while load.stop.run_until_cancelled(ticks.tick()).await.is_some() {
-                let Ok(permit) = room.clone().try_acquire_owned() else { continue };
+                let Ok(permit) = room.clone().try_acquire_owned() else {
+                    continue;
+                };
                 let work = work(load.clone(), SmallRng::from_rng(&mut seeds));
                 load.tasks.spawn(async move { (work.await, permit) });
             }

@@ -15,15 +15,23 @@ use crate::check::caller::Caller;
 use crate::check::history::{Event, Knock};
 use crate::check::question::Call;
 
-/// No run makes so many batches, so a write with this id that was stored would be taken for an invented one.
+/// No run makes so many batches, so a write with this id that was stored would be taken for an
+/// invented one.
 const UNKNOWN_BATCH: u32 = 1 << 30;
 
 impl Load {
-    /// One node is asked the same by one caller after another, while its caches still hold the owner's answer.
+    /// One node is asked the same by one caller after another, while its caches still hold the
+    /// owner's answer.
     pub(super) async fn ask_as_others(self: Arc<Self>, mut rng: SmallRng) {
         let rng = &mut rng;
-        let Some((batch, neighbour)) = self.batch_of_interest(rng).zip(self.neighbour.as_ref()) else { return };
-        let (question, node) = (draw_question(&batch, self.recorder.now_ns(), rng), self.any_node(rng));
+        let Some((batch, neighbour)) = self.batch_of_interest(rng).zip(self.neighbour.as_ref())
+        else {
+            return;
+        };
+        let (question, node) = (
+            draw_question(&batch, self.recorder.now_ns(), rng),
+            self.any_node(rng),
+        );
         self.ask(&question, node, None, false).await;
         neighbour.ask(&question, node, None, false).await;
 
@@ -35,7 +43,9 @@ impl Load {
             Call::Search("/api/v1/search/values", json!({ "field": "host" })),
             Call::Search("/api/v1/search/histogram", json!({ "buckets": 2 })),
         ];
-        let barred = *[Caller::Writer, Caller::Forger, Caller::Nobody].choose(rng).expect("not empty");
+        let barred = *[Caller::Writer, Caller::Forger, Caller::Nobody]
+            .choose(rng)
+            .expect("not empty");
         for call in [&question.call(), lists.choose(rng).expect("not empty")] {
             for caller in [Caller::Newcomer, barred] {
                 let reply = self.targets[node].as_caller(caller).knock(call).await;
@@ -46,21 +56,50 @@ impl Load {
 
     /// The owner's own request is cut short, after records that are sound.
     pub(super) async fn write_wrongly(self: Arc<Self>, mut rng: SmallRng) {
-        let callers = [Caller::Owner, Caller::Reader, Caller::Forger, Caller::Nobody];
-        let (caller, node) = (*callers.choose(&mut rng).expect("not empty"), self.any_node(&mut rng));
-        let mut export = export(&Batch { id: UNKNOWN_BATCH, ..self.plain(rng.random_range(20..200)) });
-        export.body.truncate(export.body.len() - usize::from(caller == Caller::Owner));
-        let status = self.targets[node].as_caller(caller).client.send(&export).await;
-        let reply = status.map_or_else(|failure| failure.status(), |_| Some(200)).map(|status| (status, Value::Null));
+        let callers = [
+            Caller::Owner,
+            Caller::Reader,
+            Caller::Forger,
+            Caller::Nobody,
+        ];
+        let (caller, node) = (
+            *callers.choose(&mut rng).expect("not empty"),
+            self.any_node(&mut rng),
+        );
+        let mut export = export(&Batch {
+            id: UNKNOWN_BATCH,
+            ..self.plain(rng.random_range(20..200))
+        });
+        export
+            .body
+            .truncate(export.body.len() - usize::from(caller == Caller::Owner));
+        let status = self.targets[node]
+            .as_caller(caller)
+            .client
+            .send(&export)
+            .await;
+        let reply = status
+            .map_or_else(|failure| failure.status(), |_| Some(200))
+            .map(|status| (status, Value::Null));
         self.record_knock(caller, node, "/v1/logs".into(), reply);
     }
 
     /// The neighbour sends the very bytes that the owner once did, and both must be kept.
     pub(super) async fn copy_to_neighbour(self: Arc<Self>, mut rng: SmallRng) {
-        let Some(neighbour) = &self.neighbour else { return };
+        let Some(neighbour) = &self.neighbour else {
+            return;
+        };
         let copy = {
             let mut ledger = neighbour.ledger.lock();
-            let Some((batch, _)) = self.ledger.lock().batches.get(ledger.batches.len()).copied() else { return };
+            let Some((batch, _)) = self
+                .ledger
+                .lock()
+                .batches
+                .get(ledger.batches.len())
+                .copied()
+            else {
+                return;
+            };
             neighbour.enter(&mut ledger, batch)
         };
         neighbour.deliver(&copy, &mut rng).await;
@@ -68,7 +107,14 @@ impl Load {
 
     fn record_knock(&self, caller: Caller, node: usize, call: String, reply: Option<(u16, Value)>) {
         if let Some((status, body)) = reply {
-            self.recorder.record(Event::Knocked(Knock { at: self.recorder.now(), caller, node, call, status, body }));
+            self.recorder.record(Event::Knocked(Knock {
+                at: self.recorder.now(),
+                caller,
+                node,
+                call,
+                status,
+                body,
+            }));
         }
     }
 }

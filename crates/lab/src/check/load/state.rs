@@ -32,7 +32,8 @@ pub(super) struct Ledger {
     pub(super) batches: Vec<(Batch, Moment)>,
     pub(super) acked_records: u64,
     pub(super) retention_s: f64,
-    /// For each node, when the last write that it acked began, and the last query that it answered afresh.
+    /// For each node, when the last write that it acked began, and the last query that it answered
+    /// afresh.
     pub(super) last_served: Vec<[Moment; 2]>,
 }
 
@@ -41,17 +42,49 @@ impl Load {
         recorder.record(Event::Began(settings.clone()));
         let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
         let tenant = |recorder, targets: Vec<_>, settings: Settings, neighbour| {
-            let (last_served, retention_s) = (vec![[f64::MIN; 2]; targets.len()], settings.retention_s);
-            let ledger = Mutex::new(Ledger { batches: Vec::new(), acked_records: 0, retention_s, last_served });
-            Arc::new(Self { recorder, settings, targets, ledger, neighbour, stop: stop.clone(), tasks: tasks.clone() })
+            let (last_served, retention_s) =
+                (vec![[f64::MIN; 2]; targets.len()], settings.retention_s);
+            let ledger = Mutex::new(Ledger {
+                batches: Vec::new(),
+                acked_records: 0,
+                retention_s,
+                last_served,
+            });
+            Arc::new(Self {
+                recorder,
+                settings,
+                targets,
+                ledger,
+                neighbour,
+                stop: stop.clone(),
+                tasks: tasks.clone(),
+            })
         };
         if !settings.has_tenants {
             return tenant(recorder, targets, settings, None);
         }
-        let targets_of = |caller| targets.iter().map(|target| target.as_caller(caller)).collect();
-        let unlike = Settings { seed: !settings.seed, ..settings };
-        let neighbour = tenant(recorder.for_neighbour(), targets_of(Caller::Neighbour), unlike, None);
-        tenant(recorder, targets_of(Caller::Owner), settings, Some(neighbour))
+        let targets_of = |caller| {
+            targets
+                .iter()
+                .map(|target| target.as_caller(caller))
+                .collect()
+        };
+        let unlike = Settings {
+            seed: !settings.seed,
+            ..settings
+        };
+        let neighbour = tenant(
+            recorder.for_neighbour(),
+            targets_of(Caller::Neighbour),
+            unlike,
+            None,
+        );
+        tenant(
+            recorder,
+            targets_of(Caller::Owner),
+            settings,
+            Some(neighbour),
+        )
     }
 
     /// Returns once every exchange has ended and been recorded.
@@ -68,7 +101,9 @@ impl Load {
     /// The nodes that have not both acked and answered something begun after `moment`.
     pub fn idle_since(&self, moment: Moment) -> Vec<usize> {
         let last_served = &self.ledger.lock().last_served;
-        (0..last_served.len()).filter(|node| last_served[*node].iter().any(|last| *last < moment)).collect()
+        (0..last_served.len())
+            .filter(|node| last_served[*node].iter().any(|last| *last < moment))
+            .collect()
     }
 
     /// Announces a retention that the next pocket of late records falls outside of, and returns it.
@@ -76,8 +111,12 @@ impl Load {
         const SHORTEST_S: f64 = 6.0 * 3600.0;
         let longer = self.ledger.lock().retention_s;
         let seconds = (longer * 0.75).max(SHORTEST_S).min(longer).floor();
-        self.tenants().for_each(|tenant| tenant.ledger.lock().retention_s = seconds);
-        self.recorder.record(Event::Retention { at: self.recorder.now(), seconds });
+        self.tenants()
+            .for_each(|tenant| tenant.ledger.lock().retention_s = seconds);
+        self.recorder.record(Event::Retention {
+            at: self.recorder.now(),
+            seconds,
+        });
         Duration::from_secs_f64(seconds)
     }
 
@@ -93,13 +132,41 @@ impl Load {
     /// From the first node to answer that knows of a leader: one that is starting reports zeros.
     async fn status_of(&self, wider: fn(&client::Status) -> Option<Holdings>) -> Option<Status> {
         let statuses = futures::future::select_ok(self.targets.iter().map(|target| {
-            Box::pin(async { target.client.status().await.ok().filter(|status| status.leader.is_some()).ok_or(()) })
+            Box::pin(async {
+                target
+                    .client
+                    .status()
+                    .await
+                    .ok()
+                    .filter(|status| status.leader.is_some())
+                    .ok_or(())
+            })
         }));
-        let status = tokio::time::timeout(Duration::from_secs(2), statuses).await.ok()?.ok()?.0;
-        let own = Holdings { files: status.files, bytes: status.bytes, rows: status.rows };
+        let status = tokio::time::timeout(Duration::from_secs(2), statuses)
+            .await
+            .ok()?
+            .ok()?
+            .0;
+        let own = Holdings {
+            files: status.files,
+            bytes: status.bytes,
+            rows: status.rows,
+        };
         let Holdings { files, bytes, rows } = wider(&status).unwrap_or(own);
-        let client::Status { snapshot, compaction_backlog, leader, .. } = status;
-        Some(Status { snapshot, files, bytes, rows, compaction_backlog, leader })
+        let client::Status {
+            snapshot,
+            compaction_backlog,
+            leader,
+            ..
+        } = status;
+        Some(Status {
+            snapshot,
+            files,
+            bytes,
+            rows,
+            compaction_backlog,
+            leader,
+        })
     }
 
     pub(super) fn tenants(&self) -> impl Iterator<Item = &Self> {

@@ -35,23 +35,46 @@ pub struct Page {
 }
 
 impl Target {
-    pub fn new(http_url: &str, grpc_url: Option<String>, query_timeout: Duration) -> anyhow::Result<Self> {
+    pub fn new(
+        http_url: &str,
+        grpc_url: Option<String>,
+        query_timeout: Duration,
+    ) -> anyhow::Result<Self> {
         let grpc = grpc_url.map(Endpoint::from_shared).transpose()?;
         let grpc = grpc.map(|endpoint| endpoint.connect_timeout(WRITE_TIMEOUT).connect_lazy());
-        let client = Client::new(http_url).with_timeout(WRITE_TIMEOUT.max(query_timeout + REPLY_GRACE));
-        Ok(Self { client, grpc, query_timeout })
+        let client =
+            Client::new(http_url).with_timeout(WRITE_TIMEOUT.max(query_timeout + REPLY_GRACE));
+        Ok(Self {
+            client,
+            grpc,
+            query_timeout,
+        })
     }
 
     /// The same node, over the same connections.
     pub fn as_caller(&self, caller: Caller) -> Self {
-        let client = caller.key().into_iter().fold(self.client.clone().without_key(), Client::with_key);
-        Self { client, grpc: self.grpc.clone(), ..*self }
+        let client = caller
+            .key()
+            .into_iter()
+            .fold(self.client.clone().without_key(), Client::with_key);
+        Self {
+            client,
+            grpc: self.grpc.clone(),
+            ..*self
+        }
     }
 
-    pub async fn write(&self, export: Export, transport: Transport, timeout: Option<Duration>) -> Outcome {
+    pub async fn write(
+        &self,
+        export: Export,
+        transport: Transport,
+        timeout: Option<Duration>,
+    ) -> Outcome {
         let write = async {
             match (transport, &self.grpc) {
-                (Transport::Grpc, Some(channel)) => write_grpc(channel.clone(), self.client.key(), &export).await,
+                (Transport::Grpc, Some(channel)) => {
+                    write_grpc(channel.clone(), self.client.key(), &export).await
+                }
                 (Transport::HttpGzip, _) => self.write_http(&export.gzip()).await,
                 _ => self.write_http(&export).await,
             }
@@ -62,9 +85,17 @@ impl Target {
 
     async fn write_http(&self, export: &Export) -> Outcome {
         match self.client.send(export).await {
-            Ok(ack) => Outcome::Acked { rejected: ack.rejected, reason: ack.reason },
+            Ok(ack) => Outcome::Acked {
+                rejected: ack.rejected,
+                reason: ack.reason,
+            },
             Err(Failure::NoAnswer(why)) => Outcome::Silence(why),
-            Err(Failure::Refused { status: 429 | 503, retry_after: Some(_), message, .. }) => Outcome::Refused(message),
+            Err(Failure::Refused {
+                status: 429 | 503,
+                retry_after: Some(_),
+                message,
+                ..
+            }) => Outcome::Refused(message),
             Err(failure) => Outcome::Dropped(format!("{failure:?}")),
         }
     }
@@ -74,28 +105,45 @@ impl Target {
             match call {
                 Call::Sql(sql) => {
                     let timeout_ms = Some(self.query_timeout.as_millis() as u64);
-                    self.ask_sql(&Query { sql, timeout_ms, allow_partial, snapshot }).await
+                    self.ask_sql(&Query {
+                        sql,
+                        timeout_ms,
+                        allow_partial,
+                        snapshot,
+                    })
+                    .await
                 }
                 Call::Flight(sql) => match &self.grpc {
-                    Some(channel) => flight::ask(channel.clone(), self.client.key().map(Into::into), sql).await,
-                    None => Err(Failure::NoAnswer("the node's gRPC address was not given".into())),
+                    Some(channel) => {
+                        flight::ask(channel.clone(), self.client.key().map(Into::into), sql).await
+                    }
+                    None => Err(Failure::NoAnswer(
+                        "the node's gRPC address was not given".into(),
+                    )),
                 },
                 Call::Jaeger(path) => self.ask_jaeger(&path).await,
                 Call::Search(route, request) => Ok(self.ask_search(route, request).await?.answer),
             }
         };
-        self.in_time(ask).await.map_or_else(|failure| failure, Reply::Answer)
+        self.in_time(ask)
+            .await
+            .map_or_else(|failure| failure, Reply::Answer)
     }
 
     /// The status and the body, whatever they are, if any came.
     pub async fn knock(&self, call: &Call) -> Option<(u16, Value)> {
         let request = match call {
-            Call::Sql(sql) | Call::Flight(sql) => self.client.post("/api/v1/sql").json(&json!({ "sql": sql })),
+            Call::Sql(sql) | Call::Flight(sql) => {
+                self.client.post("/api/v1/sql").json(&json!({ "sql": sql }))
+            }
             Call::Jaeger(path) => self.client.get(path),
             Call::Search(route, request) => self.client.post(route).json(request),
         };
         let response = request.send().await.ok()?;
-        Some((response.status().as_u16(), response.json().await.unwrap_or_default()))
+        Some((
+            response.status().as_u16(),
+            response.json().await.unwrap_or_default(),
+        ))
     }
 
     pub async fn page(&self, route: &str, request: Value) -> Result<Page, Reply> {
@@ -103,15 +151,28 @@ impl Target {
     }
 
     async fn in_time<T>(&self, ask: impl Future<Output = Result<T, Failure>>) -> Result<T, Reply> {
-        Err(match tokio::time::timeout(self.query_timeout + REPLY_GRACE, ask).await {
-            Ok(Ok(answer)) => return Ok(answer),
-            Ok(Err(Failure::Refused { status, message, retryable, .. })) => {
-                Reply::Failure { status, error: message, retryable }
-            }
-            Ok(Err(Failure::Malformed(error))) => Reply::Failure { status: 200, error, retryable: None },
-            Ok(Err(Failure::NoAnswer(why))) => Reply::Silence(why),
-            Err(_) => Reply::Silence("the client hung up".into()),
-        })
+        Err(
+            match tokio::time::timeout(self.query_timeout + REPLY_GRACE, ask).await {
+                Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(Failure::Refused {
+                    status,
+                    message,
+                    retryable,
+                    ..
+                })) => Reply::Failure {
+                    status,
+                    error: message,
+                    retryable,
+                },
+                Ok(Err(Failure::Malformed(error))) => Reply::Failure {
+                    status: 200,
+                    error,
+                    retryable: None,
+                },
+                Ok(Err(Failure::NoAnswer(why))) => Reply::Silence(why),
+                Err(_) => Reply::Silence("the client hung up".into()),
+            },
+        )
     }
 
     async fn ask_search(&self, route: &str, mut request: Value) -> Result<Page, Failure> {
@@ -124,27 +185,51 @@ impl Target {
             lines: lines::of_search(&body),
             step_ms: body["step_ms"].as_i64(),
         };
-        Ok(Page { answer, next: body["next"].clone(), behind: body["behind"] == true })
+        Ok(Page {
+            answer,
+            next: body["next"].clone(),
+            behind: body["behind"] == true,
+        })
     }
 
     async fn ask_sql(&self, query: &Query) -> Result<Answer, Failure> {
         let answer = self.client.query(query).await?;
-        let (snapshot, lines) = (Some(answer.snapshot), answer.rows.iter().map(lines::line).collect());
-        Ok(Answer { snapshot, stale: answer.stale, partial: answer.partial, lines, step_ms: None })
+        let (snapshot, lines) = (
+            Some(answer.snapshot),
+            answer.rows.iter().map(lines::line).collect(),
+        );
+        Ok(Answer {
+            snapshot,
+            stale: answer.stale,
+            partial: answer.partial,
+            lines,
+            step_ms: None,
+        })
     }
 
     /// Not through the client's own call, because a 404 is an answer too, and its snapshot matters.
     async fn ask_jaeger(&self, path: &str) -> Result<Answer, Failure> {
         let response = self.client.get(path).send().await?;
-        let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+        let header = |name| {
+            response
+                .headers()
+                .get(name)
+                .and_then(|value| value.to_str().ok())
+        };
         let snapshot = header("Stratum-Snapshot").and_then(|number| number.parse().ok());
         let stale = header("Stratum-Stale") == Some("true");
         let status = response.status().as_u16();
         let body = response.bytes().await?;
-        let body: Value = serde_json::from_slice(&body).map_err(|error| Failure::Malformed(error.to_string()))?;
+        let body: Value =
+            serde_json::from_slice(&body).map_err(|error| Failure::Malformed(error.to_string()))?;
         if !matches!(status, 200 | 404) {
             let (message, retryable) = (body["error"].to_string(), body["retryable"].as_bool());
-            return Err(Failure::Refused { status, message, retry_after: None, retryable });
+            return Err(Failure::Refused {
+                status,
+                message,
+                retry_after: None,
+                retryable,
+            });
         }
         Ok(Answer {
             snapshot,
@@ -157,13 +242,30 @@ impl Target {
 
 async fn write_grpc(channel: Channel, key: Option<&str>, export: &Export) -> Outcome {
     let rejection = match export.signal {
-        Signal::Logs => (LogsServiceClient::new(channel).export(grpc_request(key, export)).await)
-            .map(|reply| reply.into_inner().partial_success.map(|p| (p.rejected_log_records, p.error_message))),
-        Signal::Traces => (TraceServiceClient::new(channel).export(grpc_request(key, export)).await)
-            .map(|reply| reply.into_inner().partial_success.map(|p| (p.rejected_spans, p.error_message))),
+        Signal::Logs => (LogsServiceClient::new(channel)
+            .export(grpc_request(key, export))
+            .await)
+            .map(|reply| {
+                reply
+                    .into_inner()
+                    .partial_success
+                    .map(|p| (p.rejected_log_records, p.error_message))
+            }),
+        Signal::Traces => (TraceServiceClient::new(channel)
+            .export(grpc_request(key, export))
+            .await)
+            .map(|reply| {
+                reply
+                    .into_inner()
+                    .partial_success
+                    .map(|p| (p.rejected_spans, p.error_message))
+            }),
     };
     match rejection.map(Option::unwrap_or_default) {
-        Ok((rejected, reason)) => Outcome::Acked { rejected: rejected as u64, reason },
+        Ok((rejected, reason)) => Outcome::Acked {
+            rejected: rejected as u64,
+            reason,
+        },
         // Only a status that this side made up, for a broken connection, has a cause.
         Err(status) if status.source().is_some() => Outcome::Silence(status.message().into()),
         Err(status) if is_retryable(&status) => Outcome::Refused(status.message().into()),
@@ -172,15 +274,22 @@ async fn write_grpc(channel: Channel, key: Option<&str>, export: &Export) -> Out
 }
 
 fn is_retryable(status: &Status) -> bool {
-    status.code() == Code::Unavailable && String::from_utf8_lossy(status.details()).contains("google.rpc.RetryInfo")
+    status.code() == Code::Unavailable
+        && String::from_utf8_lossy(status.details()).contains("google.rpc.RetryInfo")
 }
 
 fn grpc_request<T: Message + Default>(key: Option<&str>, export: &Export) -> Request<T> {
-    let mut request = Request::new(T::decode(export.body.clone()).expect("only protobuf goes over gRPC"));
+    let mut request =
+        Request::new(T::decode(export.body.clone()).expect("only protobuf goes over gRPC"));
     let authorization = key.map(|key| format!("Bearer {key}"));
-    for (name, value) in [("authorization", &authorization), ("idempotency-key", &export.idempotency_key)] {
+    for (name, value) in [
+        ("authorization", &authorization),
+        ("idempotency-key", &export.idempotency_key),
+    ] {
         if let Some(value) = value {
-            request.metadata_mut().insert(name, value.parse().expect("keys are ASCII"));
+            request
+                .metadata_mut()
+                .insert(name, value.parse().expect("keys are ASCII"));
         }
     }
     request

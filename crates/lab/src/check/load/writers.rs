@@ -34,7 +34,14 @@ impl Load {
                 // Hangs up about when the upload or the commit is under way, and never comes back.
                 let batch = self.make(records, rng);
                 let timeout = Duration::from_millis(rng.random_range(1..600));
-                self.attempt(&batch, export(&batch), self.any_node(rng), transport(&batch, rng), Some(timeout)).await;
+                self.attempt(
+                    &batch,
+                    export(&batch),
+                    self.any_node(rng),
+                    transport(&batch, rng),
+                    Some(timeout),
+                )
+                .await;
                 self.settle(&batch, LOOKOUT_S);
             }
             _ => self.deliver(&self.make(records, rng), rng).await,
@@ -46,8 +53,9 @@ impl Load {
         let batch = self.make(records, rng);
         let export = export(&batch);
         let nodes = 0..self.targets.len();
-        let twins: Vec<_> =
-            nodes.map(|n| self.attempt(&batch, export.clone(), n, transport(&batch, rng), None)).collect();
+        let twins: Vec<_> = nodes
+            .map(|n| self.attempt(&batch, export.clone(), n, transport(&batch, rng), None))
+            .collect();
         if !join_all(twins).await.contains(&true) {
             self.deliver(&batch, rng).await;
         }
@@ -57,20 +65,35 @@ impl Load {
     pub fn spawn_tiny_write(self: &Arc<Self>, seed: u64) {
         let load = self.clone();
         let batch = self.register(self.plain(5));
-        self.tasks.spawn(async move { load.deliver(&batch, &mut SmallRng::seed_from_u64(seed)).await });
+        self.tasks.spawn(async move {
+            load.deliver(&batch, &mut SmallRng::seed_from_u64(seed))
+                .await
+        });
     }
 
     async fn resend_old(&self, rng: &mut SmallRng) {
-        let old = self.ledger.lock().batches.choose(rng).map(|(batch, _)| *batch);
+        let old = self
+            .ledger
+            .lock()
+            .batches
+            .choose(rng)
+            .map(|(batch, _)| *batch);
         if let Some(batch) = old {
             self.deliver(&batch, rng).await;
         }
     }
 
     async fn write_loose(&self, rng: &mut SmallRng) {
-        let identities = [Identity::TimelessKeyed, Identity::TimelessUnkeyed, Identity::KeyPerAttempt];
+        let identities = [
+            Identity::TimelessKeyed,
+            Identity::TimelessUnkeyed,
+            Identity::KeyPerAttempt,
+        ];
         let identity = *identities.choose(rng).expect("not empty");
-        let batch = self.register(Batch { identity, ..self.plain(rng.random_range(2..20)) });
+        let batch = self.register(Batch {
+            identity,
+            ..self.plain(rng.random_range(2..20))
+        });
         for _ in 0..rng.random_range(1..=3) {
             self.deliver(&batch, rng).await;
         }
@@ -79,7 +102,16 @@ impl Load {
     /// Retries, on any node and by any transport, until acked or out of time.
     pub(super) async fn deliver(&self, batch: &Batch, rng: &mut SmallRng) {
         let (export, deadline) = (export(batch), self.recorder.now() + PERSISTENCE_S);
-        while !self.attempt(batch, export.clone(), self.any_node(rng), transport(batch, rng), None).await {
+        while !self
+            .attempt(
+                batch,
+                export.clone(),
+                self.any_node(rng),
+                transport(batch, rng),
+                None,
+            )
+            .await
+        {
             if self.stop.is_cancelled() || self.recorder.now() > deadline {
                 return self.settle(batch, LOOKOUT_S);
             }
@@ -98,13 +130,26 @@ impl Load {
     ) -> bool {
         let export = match batch.identity {
             Identity::Bytes | Identity::TimelessUnkeyed => export,
-            Identity::Key | Identity::TimelessKeyed => export.with_key(format!("batch-{}", batch.id)),
-            Identity::KeyPerAttempt => export.with_key(format!("attempt-{}", rand::random::<u128>())),
+            Identity::Key | Identity::TimelessKeyed => {
+                export.with_key(format!("batch-{}", batch.id))
+            }
+            Identity::KeyPerAttempt => {
+                export.with_key(format!("attempt-{}", rand::random::<u128>()))
+            }
         };
         let start = self.recorder.now();
         let outcome = self.targets[node].write(export, transport, timeout).await;
-        let (during, acked) = (start..self.recorder.now(), matches!(outcome, Outcome::Acked { .. }));
-        self.recorder.record(Event::Wrote(Attempt { batch: batch.id, node, transport, during, outcome }));
+        let (during, acked) = (
+            start..self.recorder.now(),
+            matches!(outcome, Outcome::Acked { .. }),
+        );
+        self.recorder.record(Event::Wrote(Attempt {
+            batch: batch.id,
+            node,
+            transport,
+            during,
+            outcome,
+        }));
         if acked {
             let mut ledger = self.ledger.lock();
             ledger.last_served[node][0] = start.max(ledger.last_served[node][0]);
@@ -124,21 +169,39 @@ impl Load {
     fn make(&self, records: u32, rng: &mut SmallRng) -> Batch {
         let (mut age_s, mut step_ns) = (0.0, TICK_NS * rng.random_range(1..=10));
         if rng.random_bool(0.12) {
-            // Late records come in a few pockets, so that their files can be merged. The oldest is the next to expire.
+            // Late records come in a few pockets, so that their files can be merged. The oldest is
+            // the next to expire.
             let retention_s = self.ledger.lock().retention_s;
-            age_s = retention_s * [0.0001, 0.002, 0.3, 0.85, 0.85].choose(rng).expect("not empty");
+            age_s = retention_s
+                * [0.0001, 0.002, 0.3, 0.85, 0.85]
+                    .choose(rng)
+                    .expect("not empty");
             if rng.random_bool(0.2) {
                 step_ns *= (retention_s as i64 / 1000).max(1);
             }
         }
         self.register(Batch {
             id: 0,
-            signal: if rng.random_bool(0.65) { Signal::Logs } else { Signal::Spans },
-            identity: if rng.random_bool(0.2) { Identity::Key } else { Identity::Bytes },
+            signal: if rng.random_bool(0.65) {
+                Signal::Logs
+            } else {
+                Signal::Spans
+            },
+            identity: if rng.random_bool(0.2) {
+                Identity::Key
+            } else {
+                Identity::Bytes
+            },
             json: rng.random_bool(0.1),
             records,
-            unstorable: if rng.random_bool(0.03) { rng.random_range(1..4) } else { 0 },
-            start_ns: self.recorder.now_ns() - age_s as i64 * SECOND_NS - step_ns * i64::from(records),
+            unstorable: if rng.random_bool(0.03) {
+                rng.random_range(1..4)
+            } else {
+                0
+            },
+            start_ns: self.recorder.now_ns()
+                - age_s as i64 * SECOND_NS
+                - step_ns * i64::from(records),
             step_ns,
         })
     }
@@ -147,7 +210,16 @@ impl Load {
     pub(super) fn plain(&self, records: u32) -> Batch {
         let start_ns = self.recorder.now_ns() - TICK_NS * i64::from(records);
         let (signal, identity) = (Signal::Logs, Identity::Bytes);
-        Batch { id: 0, signal, identity, json: false, records, unstorable: 0, start_ns, step_ns: TICK_NS }
+        Batch {
+            id: 0,
+            signal,
+            identity,
+            json: false,
+            records,
+            unstorable: 0,
+            start_ns,
+            step_ns: TICK_NS,
+        }
     }
 
     pub(super) fn register(&self, mut batch: Batch) -> Batch {
@@ -159,7 +231,10 @@ impl Load {
 
     pub(super) fn enter(&self, ledger: &mut Ledger, batch: Batch) -> Batch {
         ledger.batches.push((batch, f64::MAX));
-        self.recorder.record(Event::Made { at: self.recorder.now(), batch });
+        self.recorder.record(Event::Made {
+            at: self.recorder.now(),
+            batch,
+        });
         batch
     }
 }

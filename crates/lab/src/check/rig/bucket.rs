@@ -1,4 +1,5 @@
-//! The bucket as its owner sees it, past the proxies: to count its objects, and to damage and repair them.
+//! The bucket as its owner sees it, past the proxies: to count its objects, and to damage and
+//! repair them.
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -30,25 +31,49 @@ pub struct Bucket {
 impl Bucket {
     pub async fn open(foreign_endpoint: Option<&str>, name: &str) -> anyhow::Result<Self> {
         let (address, lab) = if let Some(endpoint) = foreign_endpoint {
-            let host = endpoint.strip_prefix("http://").context("the endpoint must be like http://127.0.0.1:8333")?;
+            let host = endpoint
+                .strip_prefix("http://")
+                .context("the endpoint must be like http://127.0.0.1:8333")?;
             let mut addresses = tokio::net::lookup_host(host.trim_end_matches('/')).await?;
-            (addresses.find(SocketAddr::is_ipv4).context("the endpoint has no IPv4 address")?, None)
+            (
+                addresses
+                    .find(SocketAddr::is_ipv4)
+                    .context("the endpoint has no IPv4 address")?,
+                None,
+            )
         } else {
-            let lab = s3::Server::start(s3::Config { threads: 2, ..s3::Config::default() })?;
+            let lab = s3::Server::start(s3::Config {
+                threads: 2,
+                ..s3::Config::default()
+            })?;
             (lab.address(), Some(lab))
         };
         let endpoint = format!("http://{address}");
         let mut credentials = s3::client_env(&endpoint);
         credentials.retain(|(name, _)| name != "AWS_ENDPOINT_URL");
-        let mut builder = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true).with_bucket_name(name);
+        let mut builder = AmazonS3Builder::new()
+            .with_endpoint(endpoint)
+            .with_allow_http(true)
+            .with_bucket_name(name);
         for (name, value) in &mut credentials {
             if let (None, Ok(own)) = (&lab, std::env::var(&*name)) {
                 *value = own;
             }
             builder = builder.with_config(name.to_lowercase().parse()?, &*value);
         }
-        let (name, prefix) = (name.to_owned(), format!("check-{:08x}", rand::random::<u32>()));
-        Ok(Self { address, lab, credentials, name, prefix, client: builder.build()?, harmed: Mutex::default() })
+        let (name, prefix) = (
+            name.to_owned(),
+            format!("check-{:08x}", rand::random::<u32>()),
+        );
+        Ok(Self {
+            address,
+            lab,
+            credentials,
+            name,
+            prefix,
+            client: builder.build()?,
+            harmed: Mutex::default(),
+        })
     }
 
     pub fn url(&self) -> String {
@@ -60,7 +85,8 @@ impl Bucket {
         let mut objects = Vec::new();
         for folder in folders {
             let folder = Path::from(format!("{}/{folder}", self.prefix));
-            objects.extend(insist(|| self.client.list(Some(&folder)).try_collect::<Vec<_>>()).await?);
+            objects
+                .extend(insist(|| self.client.list(Some(&folder)).try_collect::<Vec<_>>()).await?);
         }
         Ok(objects)
     }
@@ -70,31 +96,49 @@ impl Bucket {
         if let Some(lab) = &self.lab {
             // This way the ETag does not give the damage away.
             for spot in spots {
-                if !was_there(lab.control().flip(&format!("{}/{path}", self.name), spot.clone()).await)? {
+                if !was_there(
+                    lab.control()
+                        .flip(&format!("{}/{path}", self.name), spot.clone())
+                        .await,
+                )? {
                     return Ok(false);
                 }
             }
             return Ok(true);
         }
-        let Some(mut bytes) = self.read(path).await?.map(Vec::from) else { return Ok(false) };
-        spots.iter().flat_map(Range::clone).for_each(|at| bytes[at as usize] ^= 0xff);
+        let Some(mut bytes) = self.read(path).await?.map(Vec::from) else {
+            return Ok(false);
+        };
+        spots
+            .iter()
+            .flat_map(Range::clone)
+            .for_each(|at| bytes[at as usize] ^= 0xff);
         self.restore(path, bytes.into()).await.map(|()| true)
     }
 
     /// Deletes an object and returns what it held, if it was there.
     pub async fn lose(&self, path: &Path) -> anyhow::Result<Option<Bytes>> {
-        let Some(bytes) = self.read(path).await? else { return Ok(None) };
+        let Some(bytes) = self.read(path).await? else {
+            return Ok(None);
+        };
         self.harmed.lock().push(path.clone());
         match &self.lab {
             // A plain delete could hang in another fault, and take effect after the repair.
-            Some(lab) => Ok(was_there(lab.control().lose(&format!("{}/{path}", self.name)).await)?.then_some(bytes)),
-            None => insist(|| self.client.delete(path)).await.map(|()| Some(bytes)),
+            Some(lab) => Ok(
+                was_there(lab.control().lose(&format!("{}/{path}", self.name)).await)?
+                    .then_some(bytes),
+            ),
+            None => insist(|| self.client.delete(path))
+                .await
+                .map(|()| Some(bytes)),
         }
     }
 
     pub async fn restore(&self, path: &Path, bytes: Bytes) -> anyhow::Result<()> {
         self.harmed.lock().push(path.clone());
-        insist(|| self.client.put(path, bytes.clone().into())).await.map(drop)
+        insist(|| self.client.put(path, bytes.clone().into()))
+            .await
+            .map(drop)
     }
 
     pub fn was_harmed(&self, path: &Path) -> bool {
@@ -112,7 +156,8 @@ impl Bucket {
     }
 }
 
-/// Any failure but a 404 must end the run: a repair that quietly failed would be blamed on the server.
+/// Any failure but a 404 must end the run: a repair that quietly failed would be blamed on the
+/// server.
 fn was_there(outcome: anyhow::Result<()>) -> anyhow::Result<bool> {
     match outcome {
         Err(error) if error.to_string().contains("answered 404") => Ok(false),
@@ -121,13 +166,19 @@ fn was_there(outcome: anyhow::Result<()>) -> anyhow::Result<bool> {
 }
 
 /// Outlasts the stand-in's faults, which its owner meets too.
-async fn insist<T, F: Future<Output = object_store::Result<T>>>(call: impl Fn() -> F) -> anyhow::Result<T> {
+async fn insist<T, F: Future<Output = object_store::Result<T>>>(
+    call: impl Fn() -> F,
+) -> anyhow::Result<T> {
     let mut tries_left = 20;
     loop {
         match tokio::time::timeout(Duration::from_secs(5), call())
             .await
-            .unwrap_or_else(|elapsed| Err(object_store::Error::Generic { store: "S3", source: elapsed.into() }))
-        {
+            .unwrap_or_else(|elapsed| {
+                Err(object_store::Error::Generic {
+                    store: "S3",
+                    source: elapsed.into(),
+                })
+            }) {
             Err(_) if tries_left > 0 => tries_left -= 1,
             result => return result.context("calling the bucket"),
         }

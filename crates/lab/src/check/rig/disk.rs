@@ -25,13 +25,23 @@ impl Disk {
     pub fn mount(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         let options = format!("size={DISK_MIB}m");
-        let is_fillable = succeeds(Command::new("mount").args(["-t", "tmpfs", "-o", &options, "tmpfs"]).arg(dir));
-        Ok(Self { dir: dir.into(), past: dir.with_extension("past"), is_fillable })
+        let is_fillable = succeeds(
+            Command::new("mount")
+                .args(["-t", "tmpfs", "-o", &options, "tmpfs"])
+                .arg(dir),
+        );
+        Ok(Self {
+            dir: dir.into(),
+            past: dir.with_extension("past"),
+            is_fillable,
+        })
     }
 
     pub fn fill(&self) -> io::Result<()> {
         let mut zeros = io::repeat(0).take((DISK_MIB + 1) << 20);
-        match File::create(self.dir.join(FILLER)).and_then(|mut filler| io::copy(&mut zeros, &mut filler)) {
+        match File::create(self.dir.join(FILLER))
+            .and_then(|mut filler| io::copy(&mut zeros, &mut filler))
+        {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
             result => result.and(Err(io::Error::other("the cache disk did not fill"))),
         }
@@ -48,14 +58,27 @@ impl Disk {
         Some(((disk.blocks() - disk.blocks_free()) * disk.fragment_size()).saturating_sub(filler))
     }
 
-    /// Flips bytes in the files that a node holds open here without a name, where no other fault can reach them.
+    /// Flips bytes in the files that a node holds open here without a name, where no other fault
+    /// can reach them.
     pub fn rot(&self, pid: u32) {
-        let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten().map(|fd| fd.path());
-        let is_here = |link: &PathBuf| fs::read_link(link).is_ok_and(|target| target.starts_with(&self.dir));
-        for file in descriptors.filter(is_here).flat_map(|link| File::options().read(true).write(true).open(link)) {
-            // The descriptor may have gone to another file meanwhile, so ask again of the one that was opened.
+        let descriptors = fs::read_dir(format!("/proc/{pid}/fd"))
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(|fd| fd.path());
+        let is_here =
+            |link: &PathBuf| fs::read_link(link).is_ok_and(|target| target.starts_with(&self.dir));
+        for file in descriptors
+            .filter(is_here)
+            .flat_map(|link| File::options().read(true).write(true).open(link))
+        {
+            // The descriptor may have gone to another file meanwhile, so ask again of the one that
+            // was opened.
             let is_still_here = is_here(&format!("/proc/self/fd/{}", file.as_raw_fd()).into());
-            let Some(metadata) = file.metadata().ok().filter(|it| is_still_here && it.nlink() == 0 && it.len() > 0)
+            let Some(metadata) = file
+                .metadata()
+                .ok()
+                .filter(|it| is_still_here && it.nlink() == 0 && it.len() > 0)
             else {
                 continue;
             };
@@ -78,14 +101,27 @@ impl Disk {
     pub fn wipe(&self) -> io::Result<()> {
         fs::read_dir(&self.dir)?.try_for_each(|entry| {
             let path = entry?.path();
-            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
+            if path.is_dir() {
+                fs::remove_dir_all(path)
+            } else {
+                fs::remove_file(path)
+            }
         })
     }
 
     pub fn roll_back(&self) -> io::Result<()> {
         self.wipe()?;
-        let copied = succeeds(Command::new("cp").arg("-a").arg(self.past.join(".")).arg(&self.dir));
-        if copied { Ok(()) } else { Err(io::Error::other("could not put the old cache back")) }
+        let copied = succeeds(
+            Command::new("cp")
+                .arg("-a")
+                .arg(self.past.join("."))
+                .arg(&self.dir),
+        );
+        if copied {
+            Ok(())
+        } else {
+            Err(io::Error::other("could not put the old cache back"))
+        }
     }
 }
 
@@ -98,5 +134,8 @@ impl Drop for Disk {
 }
 
 fn succeeds(command: &mut Command) -> bool {
-    command.stderr(Stdio::null()).status().is_ok_and(|status| status.success())
+    command
+        .stderr(Stdio::null())
+        .status()
+        .is_ok_and(|status| status.success())
 }

@@ -24,20 +24,43 @@ const PILED_FILES: u64 = 330;
 
 impl Rig {
     /// Does a fault and undoes it. One that found nothing to strike is noted, and not counted.
-    pub async fn strike(&self, load: &Arc<Load>, kind: FaultKind, seed: u64, alone: bool) -> anyhow::Result<()> {
+    pub async fn strike(
+        &self,
+        load: &Arc<Load>,
+        kind: FaultKind,
+        seed: u64,
+        alone: bool,
+    ) -> anyhow::Result<()> {
         let mut rng = SmallRng::seed_from_u64(seed);
         if !alone {
             sleep(rng.random_range(0.0..3.0)).await;
         }
-        let leader = load.status().await.and_then(|status| self.index_of(&status.leader?));
+        let leader = load
+            .status()
+            .await
+            .and_then(|status| self.index_of(&status.leader?));
         let leader = leader.unwrap_or(rng.random_range(0..SERVERS));
         let start = load.recorder.now();
-        let mut strike = Strike { rig: self, load, leader, alone, rng };
-        let detail = strike.perform(kind).await.with_context(|| format!("injecting {kind:?}"))?;
+        let mut strike = Strike {
+            rig: self,
+            load,
+            leader,
+            alone,
+            rng,
+        };
+        let detail = strike
+            .perform(kind)
+            .await
+            .with_context(|| format!("injecting {kind:?}"))?;
         load.recorder.record(match detail {
             Some(detail) => {
                 let detail = format!("{detail} (node {leader} led)");
-                Event::Fault(Fault { kind, alone, during: start..load.recorder.now(), detail })
+                Event::Fault(Fault {
+                    kind,
+                    alone,
+                    during: start..load.recorder.now(),
+                    detail,
+                })
             }
             None => Event::Note(format!("{kind:?} found nothing to strike at {start:.1}")),
         });
@@ -57,11 +80,19 @@ impl Strike<'_> {
     async fn perform(&mut self, kind: FaultKind) -> anyhow::Result<Option<String>> {
         use FaultKind::*;
         let any = self.rng.random_range(0..NODES);
-        let likely_leader = if self.rng.random_bool(0.4) { self.leader } else { any };
+        let likely_leader = if self.rng.random_bool(0.4) {
+            self.leader
+        } else {
+            any
+        };
         let detail = match kind {
             KillNode => self.kill(&[any], 0.0).await?,
-            // Alone, it stays dead for so long that only a takeover can bring the acks back in time.
-            KillLeader => self.kill(&[self.leader], if self.alone { 7.0 } else { 0.0 }).await?,
+            // Alone, it stays dead for so long that only a takeover can bring the acks back in
+            // time.
+            KillLeader => {
+                self.kill(&[self.leader], if self.alone { 7.0 } else { 0.0 })
+                    .await?
+            }
             KillAll => self.kill(&Vec::from_iter(0..NODES), 0.0).await?,
             TerminateLeader => self.restart(&[self.leader], 4.0).await?,
             RollingRestart => self.restart(&Vec::from_iter(0..NODES), 0.0).await?,
@@ -73,13 +104,19 @@ impl Strike<'_> {
                 if self.rng.random_bool(0.3) {
                     others = others.choose_multiple(&mut self.rng, 2).copied().collect();
                 }
-                self.partition(likely_leader, &others, kind == OneWayPartition).await
+                self.partition(likely_leader, &others, kind == OneWayPartition)
+                    .await
             }
             BucketPartition => self.partition(likely_leader, &[BUCKET], false).await,
             OneWayBucketPartition => self.partition(likely_leader, &[BUCKET], true).await,
             ClockHours => self.shift_clock(likely_leader, &[2, 7, 30]).await?,
-            ClockWeeks => self.shift_clock(likely_leader, &[7 * 24, 21 * 24, 42 * 24]).await?,
-            StoreErrors | StoreLostReplies | StoreHangs | StoreOutage => self.upset_store(kind).await?,
+            ClockWeeks => {
+                self.shift_clock(likely_leader, &[7 * 24, 21 * 24, 42 * 24])
+                    .await?
+            }
+            StoreErrors | StoreLostReplies | StoreHangs | StoreOutage => {
+                self.upset_store(kind).await?
+            }
             RivalCompactors => self.rival_compactors().await,
             BigSwap => self.big_swap().await,
             TwinRequests => self.twin_requests().await,
@@ -154,10 +191,19 @@ impl Strike<'_> {
     }
 
     async fn partition(&mut self, node: Party, others: &[Party], one_way: bool) -> String {
-        let effect = if self.rng.random_bool(0.75) { Effect::Hold } else { Effect::Break(1.0) };
+        let effect = if self.rng.random_bool(0.75) {
+            Effect::Hold
+        } else {
+            Effect::Break(1.0)
+        };
         let outward: bool = self.rng.random();
         let (outward, inward) = (outward || !one_way, !outward || !one_way);
-        let rules = rules(node, others, outward.then_some(effect), inward.then_some(effect));
+        let rules = rules(
+            node,
+            others,
+            outward.then_some(effect),
+            inward.then_some(effect),
+        );
         self.rig.network.impose(&rules);
         if self.rng.random_bool(0.15) {
             self.outlast_everything().await
@@ -169,7 +215,8 @@ impl Strike<'_> {
     }
 
     async fn shift_clock(&mut self, node: usize, hours: &[i64]) -> anyhow::Result<String> {
-        let hours = hours.choose(&mut self.rng).expect("not empty") * if self.rng.random() { 1 } else { -1 };
+        let hours = hours.choose(&mut self.rng).expect("not empty")
+            * if self.rng.random() { 1 } else { -1 };
         self.rig.shim.shift_clock(node, hours)?;
         let restarts = self.rng.random_bool(0.3);
         if restarts {
@@ -180,21 +227,57 @@ impl Strike<'_> {
         Ok(format!("node {node} by {hours} h, restarted: {restarts}"))
     }
 
-    /// The stand-in fails whole requests. In front of another store, the proxy does the like to their bytes.
+    /// The stand-in fails whole requests. In front of another store, the proxy does the like to
+    /// their bytes.
     async fn upset_store(&mut self, kind: FaultKind) -> anyhow::Result<String> {
-        let (share, hang) = (self.rng.random_range(0.05..0.5), Duration::from_secs(self.rng.random_range(2..25)));
-        let outage = *[Outage::Refuse, Outage::Reset, Outage::Silence].choose(&mut self.rng).expect("not empty");
-        let cut = if outage == Outage::Silence { Effect::Hold } else { Effect::Break(1.0) };
+        let (share, hang) = (
+            self.rng.random_range(0.05..0.5),
+            Duration::from_secs(self.rng.random_range(2..25)),
+        );
+        let outage = *[Outage::Refuse, Outage::Reset, Outage::Silence]
+            .choose(&mut self.rng)
+            .expect("not empty");
+        let cut = if outage == Outage::Silence {
+            Effect::Hold
+        } else {
+            Effect::Break(1.0)
+        };
         let (none, hang_ms) = (Faults::default(), hang.as_millis() as u64);
         let (faults, replies, requests) = match kind {
-            FaultKind::StoreErrors => {
-                (Faults { errors: share, resets: share / 2.0, ..none }, None, Some(Effect::Break(share)))
-            }
-            FaultKind::StoreLostReplies => (Faults { lost_replies: share, ..none }, Some(Effect::Break(share)), None),
-            FaultKind::StoreHangs => {
-                (Faults { hangs: share / 2.0, hang_ms, ..none }, None, Some(Effect::Stall(share / 2.0, hang)))
-            }
-            _ => (Faults { outage: Some(outage), ..none }, Some(cut), Some(cut)),
+            FaultKind::StoreErrors => (
+                Faults {
+                    errors: share,
+                    resets: share / 2.0,
+                    ..none
+                },
+                None,
+                Some(Effect::Break(share)),
+            ),
+            FaultKind::StoreLostReplies => (
+                Faults {
+                    lost_replies: share,
+                    ..none
+                },
+                Some(Effect::Break(share)),
+                None,
+            ),
+            FaultKind::StoreHangs => (
+                Faults {
+                    hangs: share / 2.0,
+                    hang_ms,
+                    ..none
+                },
+                None,
+                Some(Effect::Stall(share / 2.0, hang)),
+            ),
+            _ => (
+                Faults {
+                    outage: Some(outage),
+                    ..none
+                },
+                Some(cut),
+                Some(cut),
+            ),
         };
         let Some(lab) = &self.rig.bucket.lab else {
             let rules = rules(BUCKET, &Vec::from_iter(0..NODES), replies, requests);
@@ -205,21 +288,33 @@ impl Strike<'_> {
         };
         lab.control().set_faults(&faults).await?;
         self.linger_unless(Scenario::Outage).await;
-        lab.control().set_faults(&Conditions::cloud().faults).await?;
+        lab.control()
+            .set_faults(&Conditions::cloud().faults)
+            .await?;
         Ok(format!("{faults:.2?}"))
     }
 
     async fn linger_unless(&mut self, scenario: Scenario) {
         let args = &self.rig.args;
-        if args.scenario == scenario { sleep(args.duration.as_secs_f64()).await } else { self.linger().await }
+        if args.scenario == scenario {
+            sleep(args.duration.as_secs_f64()).await
+        } else {
+            self.linger().await
+        }
     }
 
-    /// One compactor takes up work and stalls in it, long enough for the other to do the same work, and then goes on.
+    /// One compactor takes up work and stalls in it, long enough for the other to do the same work,
+    /// and then goes on.
     async fn rival_compactors(&mut self) -> String {
         let first = self.rng.random_range(0..2);
         let (stalled, rival) = (COMPACTORS[first], COMPACTORS[1 - first]);
         self.rig.members[rival].signal(SIGSTOP);
-        let rules = rules(stalled, &[BUCKET], None, Some(Effect::Stall(1.0, Duration::from_millis(500))));
+        let rules = rules(
+            stalled,
+            &[BUCKET],
+            None,
+            Some(Effect::Stall(1.0, Duration::from_millis(500))),
+        );
         self.rig.network.impose(&rules);
         sleep(self.rng.random_range(2.0..4.0)).await;
         self.rig.members[stalled].signal(SIGSTOP);
@@ -235,7 +330,11 @@ impl Strike<'_> {
     }
 
     async fn big_swap(&mut self) -> String {
-        let signal_all = |signal| COMPACTORS.iter().for_each(|node| self.rig.members[*node].signal(signal));
+        let signal_all = |signal| {
+            COMPACTORS
+                .iter()
+                .for_each(|node| self.rig.members[*node].signal(signal))
+        };
         signal_all(SIGSTOP);
         let (mut fewest, mut piled) = (u64::MAX, 0);
         let deadline = self.load.recorder.now() + 40.0;
@@ -258,8 +357,9 @@ impl Strike<'_> {
     async fn twin_requests(&mut self) -> String {
         const TWINS: u32 = 40;
         let load = self.load;
-        let twins =
-            (0..TWINS).map(|turn| (turn, SmallRng::from_rng(&mut self.rng))).map(|(turn, mut rng)| async move {
+        let twins = (0..TWINS)
+            .map(|turn| (turn, SmallRng::from_rng(&mut self.rng)))
+            .map(|(turn, mut rng)| async move {
                 sleep(f64::from(turn) * 0.05).await;
                 load.write_twins(200, &mut rng).await;
             });
@@ -271,11 +371,17 @@ impl Strike<'_> {
         let retention = format!("{}s", self.load.shorten_retention().as_secs());
         let mut failure = String::new();
         for _ in 0..12 {
-            let mut command = tokio::process::Command::from(self.rig.members[0].command("retention"));
-            match tokio::time::timeout(Duration::from_secs(15), command.arg(&retention).kill_on_drop(true).output())
-                .await
+            let mut command =
+                tokio::process::Command::from(self.rig.members[0].command("retention"));
+            match tokio::time::timeout(
+                Duration::from_secs(15),
+                command.arg(&retention).kill_on_drop(true).output(),
+            )
+            .await
             {
-                Ok(Ok(output)) if output.status.success() => return Ok(format!("retention {retention}")),
+                Ok(Ok(output)) if output.status.success() => {
+                    return Ok(format!("retention {retention}"));
+                }
                 other => failure = format!("{other:?}"),
             }
             sleep(3.0).await;
@@ -283,41 +389,78 @@ impl Strike<'_> {
         bail!("`stratum retention` kept failing: {failure}")
     }
 
-    /// The servers are confined to a few cores meanwhile, so that five times their capacity can be offered at all.
+    /// The servers are confined to a few cores meanwhile, so that five times their capacity can be
+    /// offered at all.
     async fn overload(&mut self) -> anyhow::Result<String> {
         let args = &self.rig.args;
         let (all, mut few) = (sched_getaffinity(Pid::from_raw(0))?, CpuSet::new());
-        let usable: Vec<_> = (0..CpuSet::count()).filter(|cpu| all.is_set(*cpu) == Ok(true)).collect();
-        usable.choose_multiple(&mut self.rng, args.overload_cores).try_for_each(|cpu| few.set(*cpu))?;
-        self.rig.members[..SERVERS].iter().for_each(|member| member.confine(&few));
+        let usable: Vec<_> = (0..CpuSet::count())
+            .filter(|cpu| all.is_set(*cpu) == Ok(true))
+            .collect();
+        usable
+            .choose_multiple(&mut self.rng, args.overload_cores)
+            .try_for_each(|cpu| few.set(*cpu))?;
+        self.rig.members[..SERVERS]
+            .iter()
+            .for_each(|member| member.confine(&few));
         let thorough = args.scenario == Scenario::Overload;
-        self.load.overload(if thorough { args.duration.as_secs_f64() } else { 6.0 }, thorough).await;
-        self.rig.members[..SERVERS].iter().for_each(|member| member.confine(&all));
+        self.load
+            .overload(
+                if thorough {
+                    args.duration.as_secs_f64()
+                } else {
+                    6.0
+                },
+                thorough,
+            )
+            .await;
+        self.rig.members[..SERVERS]
+            .iter()
+            .for_each(|member| member.confine(&all));
         Ok(format!("on {} cores", args.overload_cores))
     }
 
     async fn damage(&mut self, kind: FaultKind) -> anyhow::Result<Option<String>> {
         let bucket = &self.rig.bucket;
         let is_data = kind != FaultKind::DamagedIndex;
-        let mut objects = bucket.list(if is_data { &["data"] } else { &["index", "rollup"] }).await?;
-        // The bucket does not say which are live, but one that has outlasted the collection delay most likely is.
+        let mut objects = bucket
+            .list(if is_data {
+                &["data"]
+            } else {
+                &["index", "rollup"]
+            })
+            .await?;
+        // The bucket does not say which are live, but one that has outlasted the collection delay
+        // most likely is.
         let settled = chrono::Utc::now() - self.rig.args.collection_delay() * 2;
         if objects.iter().any(|object| object.last_modified < settled) {
             objects.retain(|object| object.last_modified < settled);
         }
-        let Ok(victim) = objects.choose_weighted(&mut self.rng, |object| (object.size as f64).sqrt()) else {
+        let Ok(victim) =
+            objects.choose_weighted(&mut self.rng, |object| (object.size as f64).sqrt())
+        else {
             return Ok(None);
         };
         let (path, size) = (&victim.location, victim.size);
-        let name = path.filename().and_then(|name| name.split('.').next()).filter(|_| is_data);
+        let name = path
+            .filename()
+            .and_then(|name| name.split('.').next())
+            .filter(|_| is_data);
         if kind == FaultKind::LostFile || (!is_data && self.rng.random()) {
-            let Some(bytes) = bucket.lose(path).await? else { return Ok(None) };
+            let Some(bytes) = bucket.lose(path).await? else {
+                return Ok(None);
+            };
             self.probe(name).await;
             bucket.restore(path, bytes).await?;
             return Ok(Some(format!("{path} lost")));
         }
-        let starts: Vec<_> = (0..self.rng.random_range(1..8)).map(|_| self.rng.random_range(0..size)).collect();
-        let spots: Vec<_> = starts.into_iter().map(|at| at..size.min(at + self.rng.random_range(1..16))).collect();
+        let starts: Vec<_> = (0..self.rng.random_range(1..8))
+            .map(|_| self.rng.random_range(0..size))
+            .collect();
+        let spots: Vec<_> = starts
+            .into_iter()
+            .map(|at| at..size.min(at + self.rng.random_range(1..16)))
+            .collect();
         if !bucket.flip(path, &spots).await? {
             return Ok(None);
         }
@@ -326,21 +469,38 @@ impl Strike<'_> {
         Ok(Some(format!("{path} flipped at {spots:?} of {size}")))
     }
 
-    /// Reads everything, so that the damage is met. With no other fault about, a failure must name the file.
+    /// Reads everything, so that the damage is met. With no other fault about, a failure must name
+    /// the file.
     async fn probe(&mut self, damaged_data: Option<&str>) {
         if self.alone && damaged_data.is_some() {
             tokio::join!(self.load.audit(UNCACHED, damaged_data), sleep(2.0));
         } else {
-            let audit = tokio::time::timeout(Duration::from_secs(9), self.load.try_audit(UNCACHED, damaged_data));
+            let audit = tokio::time::timeout(
+                Duration::from_secs(9),
+                self.load.try_audit(UNCACHED, damaged_data),
+            );
             drop(tokio::join!(audit, self.linger()));
         }
     }
 }
 
-fn rules(party: Party, others: &[Party], outward: Option<Effect>, inward: Option<Effect>) -> Vec<Rule> {
+fn rules(
+    party: Party,
+    others: &[Party],
+    outward: Option<Effect>,
+    inward: Option<Effect>,
+) -> Vec<Rule> {
     let both_ways = |&other: &Party| {
-        let outward = outward.map(|effect| Rule { from: party, to: other, effect });
-        outward.into_iter().chain(inward.map(|effect| Rule { from: other, to: party, effect }))
+        let outward = outward.map(|effect| Rule {
+            from: party,
+            to: other,
+            effect,
+        });
+        outward.into_iter().chain(inward.map(|effect| Rule {
+            from: other,
+            to: party,
+            effect,
+        }))
     };
     others.iter().flat_map(both_ways).collect()
 }

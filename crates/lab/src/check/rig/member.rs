@@ -1,4 +1,5 @@
-//! One node, which overlapping faults may all lay hands on. Every action is harmless if another got there first.
+//! One node, which overlapping faults may all lay hands on. Every action is harmless if another got
+//! there first.
 
 use std::process::Command;
 use std::time::Duration;
@@ -38,11 +39,23 @@ enum Phase {
 impl Member {
     pub fn new((index, node): (usize, Node)) -> Self {
         let (advertised, client) = (node.advertised(), node.client().clone());
-        Self { index, advertised, client, state: Mutex::new(State { node, phase: Phase::Ready }) }
+        Self {
+            index,
+            advertised,
+            client,
+            state: Mutex::new(State {
+                node,
+                phase: Phase::Ready,
+            }),
+        }
     }
 
     pub fn target(&self, query_timeout: Duration) -> anyhow::Result<Target> {
-        Target::new(self.client.url(), Some(format!("http://{}", self.state.lock().node.grpc())), query_timeout)
+        Target::new(
+            self.client.url(),
+            Some(format!("http://{}", self.state.lock().node.grpc())),
+            query_timeout,
+        )
     }
 
     /// A command of the server's, on the same store but untouched by this node's faults.
@@ -88,28 +101,38 @@ impl Member {
         Ok(())
     }
 
-    /// Sends SIGTERM and waits. How it ends is recorded only if `judged`, since other faults may rightly spoil a drain.
+    /// Sends SIGTERM and waits. How it ends is recorded only if `judged`, since other faults may
+    /// rightly spoil a drain.
     pub async fn terminate(&self, recorder: &Recorder, judged: bool) {
         self.state.lock().phase = Phase::Draining;
         self.signal(Signal::SIGTERM);
         let deadline = recorder.now() + DRAIN_S_MAX;
-        let is_draining = |state: &mut State| state.phase == Phase::Draining && state.node.is_running();
+        let is_draining =
+            |state: &mut State| state.phase == Phase::Draining && state.node.is_running();
         while is_draining(&mut self.state.lock()) && recorder.now() < deadline {
             sleep(0.02).await;
         }
         let mut state = self.state.lock();
         if judged {
             let exit = state.node.exit_status();
-            let (status, clean) =
-                exit.map_or(("still running".into(), false), |exit| (exit.to_string(), exit.success()));
-            recorder.record(Event::Exited { at: recorder.now(), node: self.index, status, clean, terminated: true });
+            let (status, clean) = exit.map_or(("still running".into(), false), |exit| {
+                (exit.to_string(), exit.success())
+            });
+            recorder.record(Event::Exited {
+                at: recorder.now(),
+                node: self.index,
+                status,
+                clean,
+                terminated: true,
+            });
         }
         state.node.kill();
     }
 
     /// Does what an init system would: restarts a node that ended of itself.
     pub async fn supervise(&self, recorder: &Recorder) -> anyhow::Result<()> {
-        let starting = |state: &mut State| state.node.pid().filter(|_| state.phase == Phase::Starting);
+        let starting =
+            |state: &mut State| state.node.pid().filter(|_| state.phase == Phase::Starting);
         let pid = starting(&mut self.state.lock());
         let is_ready = pid.is_some() && self.is_ready().await;
         let died = {
@@ -125,21 +148,38 @@ impl Member {
     /// Confines all the node's threads, and those that they start.
     pub fn confine(&self, cpus: &CpuSet) {
         let Some(pid) = self.pid() else { return };
-        let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let threads = std::fs::read_dir(format!("/proc/{pid}/task"))
+            .into_iter()
+            .flatten()
+            .flatten();
         for thread in threads.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
             sched_setaffinity(Pid::from_raw(thread), cpus).ok();
         }
     }
 
     fn report_death(&self, state: &mut State, recorder: &Recorder) -> bool {
-        let Some(exit) = state.node.exit_status().filter(|_| state.phase != Phase::Draining) else { return false };
+        let Some(exit) = state
+            .node
+            .exit_status()
+            .filter(|_| state.phase != Phase::Draining)
+        else {
+            return false;
+        };
         let (at, node, status) = (recorder.now(), self.index, exit.to_string());
-        recorder.record(if state.phase == Phase::Starting && exit.code() == Some(1) {
-            // Nothing promises that a node can start in the middle of an outage.
-            Event::Note(format!("node {node} gave up starting at {at:.1}"))
-        } else {
-            Event::Exited { at, node, status, clean: false, terminated: false }
-        });
+        recorder.record(
+            if state.phase == Phase::Starting && exit.code() == Some(1) {
+                // Nothing promises that a node can start in the middle of an outage.
+                Event::Note(format!("node {node} gave up starting at {at:.1}"))
+            } else {
+                Event::Exited {
+                    at,
+                    node,
+                    status,
+                    clean: false,
+                    terminated: false,
+                }
+            },
+        );
         state.node.kill();
         true
     }

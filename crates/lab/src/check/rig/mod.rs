@@ -1,4 +1,5 @@
-//! A cluster wired for faults: every link goes through a proxy, and every node has its own clock and disk.
+//! A cluster wired for faults: every link goes through a proxy, and every node has its own clock
+//! and disk.
 
 mod bucket;
 mod disk;
@@ -27,7 +28,8 @@ use member::Member;
 use network::{BUCKET, Network};
 use shim::Shim;
 
-/// The first nodes ingest, query and may lead. The last of them has no cache, so damage cannot hide from it.
+/// The first nodes ingest, query and may lead. The last of them has no cache, so damage cannot hide
+/// from it.
 const SERVERS: usize = 3;
 const UNCACHED: usize = SERVERS - 1;
 /// Its cache disk never stops flipping bytes.
@@ -56,22 +58,50 @@ impl Rig {
         let (shim, mut network) = (Shim::build()?, Network::default());
         let bucket = Bucket::open(args.s3_endpoint.as_deref(), &args.bucket).await?;
         let s3_endpoint = Some(format!("http://{}", network.front(BUCKET, bucket.address)?));
-        let mut cluster = Cluster::new(args.server()?, Store { url: bucket.url(), s3_endpoint })?.keep_logs_in(logs)?;
+        let mut cluster = Cluster::new(
+            args.server()?,
+            Store {
+                url: bucket.url(),
+                s3_endpoint,
+            },
+        )?
+        .keep_logs_in(logs)?;
         let keys = cluster.scratch().join("keys.toml");
         std::fs::write(&keys, KEYS)?;
         let mut disks = Vec::new();
         for index in 0..NODES {
-            let mut spec = NodeSpec::new(if index < SERVERS { "ingest,query,catalog" } else { "compact" })
-                .flag("cache-size", format!("{}MiB", if index < UNCACHED { args.cache_size() >> 20 } else { 0 }))
-                .flag("memory", format!("{}MiB", args.memory.as_u64() >> 20))
-                .flag("flush-interval", "100ms")
-                // The data is small, so at the servers' default few queries would leave its node. The node without a cache keeps
-                // its scans, or its peers' caches would hide damage from it.
-                .env("STRATUM_FAN_OUT_ABOVE", if index == UNCACHED { "1TiB" } else { &args.fan_out_above })
-                .flag("retention", args.retention)
-                .flag("snapshot-lifetime", args.snapshot_lifetime)
-                .flag("query-timeout-max", args.query_timeout_max)
-                .flag("stale-limit", args.stale_limit());
+            let mut spec = NodeSpec::new(if index < SERVERS {
+                "ingest,query,catalog"
+            } else {
+                "compact"
+            })
+            .flag(
+                "cache-size",
+                format!(
+                    "{}MiB",
+                    if index < UNCACHED {
+                        args.cache_size() >> 20
+                    } else {
+                        0
+                    }
+                ),
+            )
+            .flag("memory", format!("{}MiB", args.memory.as_u64() >> 20))
+            .flag("flush-interval", "100ms")
+            // The data is small, so at the servers' default few queries would leave its node. The
+            // node without a cache keeps its scans, or its peers' caches would hide damage from it.
+            .env(
+                "STRATUM_FAN_OUT_ABOVE",
+                if index == UNCACHED {
+                    "1TiB"
+                } else {
+                    &args.fan_out_above
+                },
+            )
+            .flag("retention", args.retention)
+            .flag("snapshot-lifetime", args.snapshot_lifetime)
+            .flag("query-timeout-max", args.query_timeout_max)
+            .flag("stale-limit", args.stale_limit());
             if args.has_tenants() {
                 spec = spec.flag("keys", keys.display());
             }
@@ -84,13 +114,32 @@ impl Rig {
         }
         cluster.start_stopped().await?;
         let is_wired = (0..NODES).all(|node| network.has_heard_from(node));
-        ensure!(is_wired, "the shim did not take, so no partition or clock would: is the server linked statically?");
-        let members = cluster.nodes.drain(..).enumerate().map(Member::new).collect();
-        Ok(Self { members, disks, network, bucket, shim, args: args.clone(), _cluster: cluster })
+        ensure!(
+            is_wired,
+            "the shim did not take, so no partition or clock would: is the server linked statically?"
+        );
+        let members = cluster
+            .nodes
+            .drain(..)
+            .enumerate()
+            .map(Member::new)
+            .collect();
+        Ok(Self {
+            members,
+            disks,
+            network,
+            bucket,
+            shim,
+            args: args.clone(),
+            _cluster: cluster,
+        })
     }
 
     pub fn targets(&self) -> anyhow::Result<Vec<Target>> {
-        self.members[..SERVERS].iter().map(|member| member.target(*self.args.query_timeout_max)).collect()
+        self.members[..SERVERS]
+            .iter()
+            .map(|member| member.target(*self.args.query_timeout_max))
+            .collect()
     }
 
     pub fn can_fill_disks(&self) -> bool {
@@ -106,7 +155,8 @@ impl Rig {
         (0..NODES).filter(|node| !ready[*node]).collect()
     }
 
-    /// Restarts nodes that die, rots a disk, and samples their memory and the bucket, until dropped.
+    /// Restarts nodes that die, rots a disk, and samples their memory and the bucket, until
+    /// dropped.
     pub async fn watch(&self, load: &Arc<Load>) -> anyhow::Result<()> {
         let files_deleted = parking_lot::Mutex::new(0);
         let count_deletions = async {
@@ -115,8 +165,10 @@ impl Rig {
                 // A long outage outlasts the listing's retries.
                 if let Ok(files) = self.bucket.list(&["data"]).await {
                     let now: HashSet<_> = files.into_iter().map(|file| file.location).collect();
-                    *files_deleted.lock() +=
-                        before.difference(&now).filter(|gone| !self.bucket.was_harmed(gone)).count();
+                    *files_deleted.lock() += before
+                        .difference(&now)
+                        .filter(|gone| !self.bucket.was_harmed(gone))
+                        .count();
                     before = now;
                 }
                 sleep(5.0).await;
@@ -124,14 +176,24 @@ impl Rig {
         };
         let sample = async {
             loop {
-                try_join_all(self.members.iter().map(|member| member.supervise(&load.recorder))).await?;
-                if let Some(pid) = self.members[ROTTING].pid().filter(|_| self.args.scenario == Scenario::Mixed) {
+                try_join_all(
+                    self.members
+                        .iter()
+                        .map(|member| member.supervise(&load.recorder)),
+                )
+                .await?;
+                if let Some(pid) = self.members[ROTTING]
+                    .pid()
+                    .filter(|_| self.args.scenario == Scenario::Mixed)
+                {
                     self.disks[ROTTING].rot(pid);
                 }
                 let status = load.status().await;
                 load.recorder.record(Event::Sampled(Sample {
                     at: load.recorder.now(),
-                    leader: status.as_ref().and_then(|status| self.index_of(status.leader.as_ref()?)),
+                    leader: status
+                        .as_ref()
+                        .and_then(|status| self.index_of(status.leader.as_ref()?)),
                     status,
                     files_deleted: Some(*files_deleted.lock() as u64),
                     resident_bytes: self.members.iter().map(Member::resident_bytes).collect(),
@@ -151,24 +213,39 @@ impl Rig {
     /// Nothing, unless the catalog stood still while the bucket was listed.
     pub async fn inventory(&self, load: &Load) -> anyhow::Result<Option<Inventory>> {
         let before = load.status_of_all_tenants().await;
-        let (data, derived) = (self.bucket.list(&["data"]).await?, self.bucket.list(&["index", "rollup"]).await?);
-        let Some((before, status)) = before.zip(load.status_of_all_tenants().await) else { return Ok(None) };
+        let (data, derived) = (
+            self.bucket.list(&["data"]).await?,
+            self.bucket.list(&["index", "rollup"]).await?,
+        );
+        let Some((before, status)) = before.zip(load.status_of_all_tenants().await) else {
+            return Ok(None);
+        };
         let objects = data.iter().chain(&derived);
-        let restored = objects.clone().filter(|object| self.bucket.was_harmed(&object.location));
-        Ok(((before.files, before.bytes) == (status.files, status.bytes)).then(|| Inventory {
-            status,
-            data_files: data.len() as u64,
-            bytes: objects.map(|object| object.size).sum(),
-            restored: restored.map(|object| object.size).collect(),
-        }))
+        let restored = objects
+            .clone()
+            .filter(|object| self.bucket.was_harmed(&object.location));
+        Ok(
+            ((before.files, before.bytes) == (status.files, status.bytes)).then(|| Inventory {
+                status,
+                data_files: data.len() as u64,
+                bytes: objects.map(|object| object.size).sum(),
+                restored: restored.map(|object| object.size).collect(),
+            }),
+        )
     }
 
     /// Runs `stratum verify`. Nothing, unless all is still as in `before` when it ends.
-    pub async fn verify(&self, load: &Load, before: &Inventory) -> anyhow::Result<Option<Verification>> {
+    pub async fn verify(
+        &self,
+        load: &Load,
+        before: &Inventory,
+    ) -> anyhow::Result<Option<Verification>> {
         let mut objects = [(0, 0); 3];
         for (counts, folder) in objects.iter_mut().zip(FOLDERS) {
             let listed = self.bucket.list(&[folder]).await?;
-            let restored = listed.iter().filter(|object| self.bucket.was_harmed(&object.location));
+            let restored = listed
+                .iter()
+                .filter(|object| self.bucket.was_harmed(&object.location));
             *counts = (listed.len() as u64, restored.count() as u64);
         }
         let mut command = tokio::process::Command::from(self.members[0].command("verify"));
@@ -176,8 +253,15 @@ impl Rig {
         let ended = ended.context("`stratum verify` did not end")??;
         let output = String::from_utf8_lossy(&[ended.stdout, ended.stderr].concat()).into_owned();
         let sizes = |inventory: &Inventory| (inventory.bytes, inventory.status.bytes);
-        let stood_still = self.inventory(load).await?.is_some_and(|after| sizes(&after) == sizes(before));
-        Ok(stood_still.then_some(Verification { succeeded: ended.status.success(), output, objects }))
+        let stood_still = self
+            .inventory(load)
+            .await?
+            .is_some_and(|after| sizes(&after) == sizes(before));
+        Ok(stood_still.then_some(Verification {
+            succeeded: ended.status.success(),
+            output,
+            objects,
+        }))
     }
 
     /// Every object with its size and age, for whoever must explain a surplus.
@@ -185,11 +269,18 @@ impl Rig {
         let objects = self.bucket.list(&FOLDERS).await?;
         Ok(objects
             .iter()
-            .map(|object| format!("{} {} {}\n", object.last_modified, object.size, object.location))
+            .map(|object| {
+                format!(
+                    "{} {} {}\n",
+                    object.last_modified, object.size, object.location
+                )
+            })
             .collect())
     }
 
     fn index_of(&self, advertised: &str) -> Option<usize> {
-        self.members.iter().position(|member| member.advertised == advertised)
+        self.members
+            .iter()
+            .position(|member| member.advertised == advertised)
     }
 }

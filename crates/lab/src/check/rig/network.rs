@@ -1,4 +1,5 @@
-//! TCP proxies in front of every node and the bucket, which hold or break what goes from one party to another.
+//! TCP proxies in front of every node and the bucket, which hold or break what goes from one party
+//! to another.
 
 use std::collections::HashSet;
 use std::io;
@@ -53,7 +54,11 @@ impl Network {
         let socket = tokio::net::TcpSocket::new_v4()?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let listener = socket.listen(4096)?;
-        let (address, rules, callers) = (listener.local_addr()?, self.rules.subscribe(), self.callers.clone());
+        let (address, rules, callers) = (
+            listener.local_addr()?,
+            self.rules.subscribe(),
+            self.callers.clone(),
+        );
         self.proxies.spawn(async move {
             let mut connections = JoinSet::new();
             loop {
@@ -62,9 +67,14 @@ impl Network {
                     tokio::time::sleep(Duration::from_millis(10)).await;
                     continue;
                 };
-                let caller = (0..BUCKET).find(|node| IpAddr::V4(source_address(*node)) == source.ip());
+                let caller =
+                    (0..BUCKET).find(|node| IpAddr::V4(source_address(*node)) == source.ip());
                 callers.lock().extend(caller);
-                let link = Link { from: caller.unwrap_or(Party::MAX), to: callee, rules: rules.clone() };
+                let link = Link {
+                    from: caller.unwrap_or(Party::MAX),
+                    to: callee,
+                    rules: rules.clone(),
+                };
                 connections.spawn(relay(stream, upstream, link));
                 while connections.try_join_next().is_some() {}
             }
@@ -102,14 +112,25 @@ impl Link {
     async fn admit(&mut self) -> io::Result<()> {
         let ends = (self.from, self.to);
         let effects = move |rules: &[Rule]| -> Vec<Effect> {
-            rules.iter().filter(|rule| (rule.from, rule.to) == ends).map(|rule| rule.effect).collect()
+            rules
+                .iter()
+                .filter(|rule| (rule.from, rule.to) == ends)
+                .map(|rule| rule.effect)
+                .collect()
         };
-        let open =
-            self.rules.wait_for(|rules| !effects(rules).contains(&Effect::Hold)).await.map(|rules| effects(&rules));
+        let open = self
+            .rules
+            .wait_for(|rules| !effects(rules).contains(&Effect::Hold))
+            .await
+            .map(|rules| effects(&rules));
         for effect in open.map_err(io::Error::other)? {
             match effect {
-                Effect::Break(share) if rand::random_bool(share) => return Err(io::ErrorKind::ConnectionReset.into()),
-                Effect::Stall(share, delay) if rand::random_bool(share) => tokio::time::sleep(delay).await,
+                Effect::Break(share) if rand::random_bool(share) => {
+                    return Err(io::ErrorKind::ConnectionReset.into());
+                }
+                Effect::Stall(share, delay) if rand::random_bool(share) => {
+                    tokio::time::sleep(delay).await
+                }
                 _ => {}
             }
         }
@@ -131,13 +152,21 @@ impl Link {
 }
 
 async fn relay(mut caller: TcpStream, upstream: SocketAddr, mut there: Link) -> io::Result<()> {
-    let back = Link { from: there.to, to: there.from, rules: there.rules.clone() };
+    let back = Link {
+        from: there.to,
+        to: there.from,
+        rules: there.rules.clone(),
+    };
     there.admit().await?;
     let mut callee = TcpStream::connect(upstream).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
     let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
-    tokio::try_join!(there.carry(from_caller, to_callee), back.carry(from_callee, to_caller)).map(drop)
+    tokio::try_join!(
+        there.carry(from_caller, to_callee),
+        back.carry(from_callee, to_caller)
+    )
+    .map(drop)
 }
 
 #[cfg(test)]
@@ -148,9 +177,16 @@ mod tests {
 
     #[tokio::test]
     async fn a_one_way_hole_holds_replies_until_it_is_lifted() {
-        let (server, mut network) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Network::default());
+        let (server, mut network) = (
+            TcpListener::bind("127.0.0.1:0").await.unwrap(),
+            Network::default(),
+        );
         let proxy = network.front(BUCKET, server.local_addr().unwrap()).unwrap();
-        let hole = [Rule { from: BUCKET, to: 3, effect: Effect::Hold }];
+        let hole = [Rule {
+            from: BUCKET,
+            to: 3,
+            effect: Effect::Hold,
+        }];
         network.impose(&hole);
 
         let socket = TcpSocket::new_v4().unwrap();
@@ -160,7 +196,11 @@ mod tests {
         let mut callee = server.accept().await.unwrap().0;
         assert_eq!(callee.read_u8().await.unwrap(), 1);
         callee.write_u8(2).await.unwrap();
-        assert!(tokio::time::timeout(Duration::from_millis(200), caller.read_u8()).await.is_err());
+        assert!(
+            tokio::time::timeout(Duration::from_millis(200), caller.read_u8())
+                .await
+                .is_err()
+        );
         network.lift(&hole);
         assert_eq!(caller.read_u8().await.unwrap(), 2);
     }

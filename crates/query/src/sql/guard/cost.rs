@@ -1,7 +1,7 @@
 //! The most that a function can make of one row, in bytes, judged from its arguments.
 //!
-//! Most return no more than they are given. This is the list of those that can. Work in the square of the arguments'
-//! sizes is priced as if it were bytes, so that the same limit stops it.
+//! Most return no more than they are given. This is the list of those that can. Work in the square
+//! of the arguments' sizes is priced as if it were bytes, so that the same limit stops it.
 
 use arrow::{
     array::{Array, AsArray},
@@ -45,26 +45,35 @@ pub(super) fn of_amplifier(name: &str) -> Option<Cost> {
             |row| row.all() + row.size(0) * row.size(1) / (ITEM_BYTES * ITEM_BYTES * STEPS_PER_BYTE)
         }
         "string_to_array" => |row| row.all() + row.size(0) * ITEM_BYTES,
-        "array_to_string" => |row| 4.0 * row.all() + row.size(0) / ITEM_BYTES * (row.size(1) + row.size(2)),
+        "array_to_string" => {
+            |row| 4.0 * row.all() + row.size(0) / ITEM_BYTES * (row.size(1) + row.size(2))
+        }
         "array_repeat" => |row| (row.size(0) + ITEM_BYTES) * row.number(1),
         "array_resize" => |row| row.all() + (row.size(2) + ITEM_BYTES) * row.number(1),
         "arrays_zip" => |row| row.all() * row.arguments.len() as f64,
         "range" | "generate_series" => |row| {
-            let span = if row.arguments.len() == 1 { row.signed(0) } else { row.signed(1) - row.signed(0) };
+            let span = if row.arguments.len() == 1 {
+                row.signed(0)
+            } else {
+                row.signed(1) - row.signed(0)
+            };
             ITEM_BYTES * (1.0 + span.abs() / row.signed(2).abs().max(1.0))
         },
         _ => return None,
     })
 }
 
-/// For any other function. One that returns a number or a truth costs only the copies that it makes of a constant.
+/// For any other function. One that returns a number or a truth costs only the copies that it makes
+/// of a constant.
 pub(super) fn of_other(name: &str, returns_fixed_width: bool) -> Cost {
     match name {
         "regexp_like" | "~" | "~*" | "!~" | "!~*" => |row| row.constants() + row.pattern(1),
         "btrim" | "ltrim" | "rtrim" => |row| row.all() + row.long_needle(),
         "strpos" => |row| row.constants() + row.long_needle(),
         "checked_pattern" => |row| row.all() + row.pattern(0),
-        "LIKE" | "ILIKE" | "NOT LIKE" | "NOT ILIKE" => |row| row.constants() + row.size(1) * WILDCARD_BYTES,
+        "LIKE" | "ILIKE" | "NOT LIKE" | "NOT ILIKE" => {
+            |row| row.constants() + row.size(1) * WILDCARD_BYTES
+        }
         _ if returns_fixed_width => |row| row.constants(),
         _ => |row| row.all(),
     }
@@ -72,8 +81,13 @@ pub(super) fn of_other(name: &str, returns_fixed_width: bool) -> Cost {
 
 /// The cost of each row.
 pub(super) fn by_row(cost: Cost, arguments: &[ColumnarValue], rows: usize) -> Result<Vec<usize>> {
-    let arguments = &arguments.iter().map(Argument::new).collect::<Result<Vec<_>>>()?;
-    Ok((0..rows).map(|at| cost(&Row { arguments, at }) as usize).collect())
+    let arguments = &arguments
+        .iter()
+        .map(Argument::new)
+        .collect::<Result<Vec<_>>>()?;
+    Ok((0..rows)
+        .map(|at| cost(&Row { arguments, at }) as usize)
+        .collect())
 }
 
 /// A constant has one size and number for all rows.
@@ -85,7 +99,11 @@ struct Argument<'a> {
 
 impl<'a> Argument<'a> {
     fn new(value: &'a ColumnarValue) -> Result<Self> {
-        Ok(Self { value, sizes: sizes(&value.to_array(1)?, Views::WithText), numbers: Default::default() })
+        Ok(Self {
+            value,
+            sizes: sizes(&value.to_array(1)?, Views::WithText),
+            numbers: Default::default(),
+        })
     }
 
     fn is_constant(&self) -> bool {
@@ -104,15 +122,23 @@ pub(super) struct Row<'a> {
 
 impl Row<'_> {
     fn size(&self, argument: usize) -> f64 {
-        self.arguments.get(argument).map_or(0.0, |argument| argument.sizes[argument.place(self.at)] as f64)
+        self.arguments.get(argument).map_or(0.0, |argument| {
+            argument.sizes[argument.place(self.at)] as f64
+        })
     }
 
     fn all(&self) -> f64 {
-        (0..self.arguments.len()).map(|argument| self.size(argument) + ITEM_BYTES).sum()
+        (0..self.arguments.len())
+            .map(|argument| self.size(argument) + ITEM_BYTES)
+            .sum()
     }
 
     fn constants(&self) -> f64 {
-        self.arguments.iter().filter(|argument| argument.is_constant()).map(|argument| argument.sizes[0] as f64).sum()
+        self.arguments
+            .iter()
+            .filter(|argument| argument.is_constant())
+            .map(|argument| argument.sizes[0] as f64)
+            .sum()
     }
 
     fn long_needle(&self) -> f64 {
@@ -121,7 +147,15 @@ impl Row<'_> {
 
     /// With flags that vary, a constant pattern is still compiled only a few ways.
     fn pattern(&self, argument: usize) -> f64 {
-        if self.arguments.get(argument).is_none_or(Argument::is_constant) { 0.0 } else { PATTERN_BYTES }
+        if self
+            .arguments
+            .get(argument)
+            .is_none_or(Argument::is_constant)
+        {
+            0.0
+        } else {
+            PATTERN_BYTES
+        }
     }
 
     fn number(&self, argument: usize) -> f64 {
@@ -129,8 +163,12 @@ impl Row<'_> {
     }
 
     fn signed(&self, argument: usize) -> f64 {
-        let Some(argument) = self.arguments.get(argument) else { return 0.0 };
-        let all = argument.numbers.get_or_init(|| numbers(argument.value).unwrap_or_default());
+        let Some(argument) = self.arguments.get(argument) else {
+            return 0.0;
+        };
+        let all = argument
+            .numbers
+            .get_or_init(|| numbers(argument.value).unwrap_or_default());
         all.get(argument.place(self.at)).copied().unwrap_or(0.0)
     }
 }
@@ -141,8 +179,11 @@ fn numbers(value: &ColumnarValue) -> Result<Vec<f64>> {
     let array = value.to_array(1)?;
     if let Some(intervals) = array.as_primitive_opt::<IntervalMonthDayNanoType>() {
         let all = intervals.iter().map(Option::unwrap_or_default);
-        let nanos = |months, days, nanos| (f64::from(months) * 30.0 + f64::from(days)) * DAY + nanos as f64;
-        return Ok(all.map(|interval| nanos(interval.months, interval.days, interval.nanoseconds)).collect());
+        let nanos =
+            |months, days, nanos| (f64::from(months) * 30.0 + f64::from(days)) * DAY + nanos as f64;
+        return Ok(all
+            .map(|interval| nanos(interval.months, interval.days, interval.nanoseconds))
+            .collect());
     }
     let unit = match array.data_type() {
         DataType::Date32 => DAY,
@@ -152,5 +193,9 @@ fn numbers(value: &ColumnarValue) -> Result<Vec<f64>> {
         _ => 1.0,
     };
     let integers = cast(&array, &DataType::Int64)?;
-    Ok(integers.as_primitive::<Int64Type>().iter().map(|integer| integer.unwrap_or(0) as f64 * unit).collect())
+    Ok(integers
+        .as_primitive::<Int64Type>()
+        .iter()
+        .map(|integer| integer.unwrap_or(0) as f64 * unit)
+        .collect())
 }

@@ -1,6 +1,8 @@
-//! Counts the memory that a query's functions and windows use, which DataFusion's pool does not see.
+//! Counts the memory that a query's functions and windows use, which DataFusion's pool does not
+//! see.
 //!
-//! It has a pool of its own. A sort fills the other one before it spills, and `lower(body)` must not fail for that.
+//! It has a pool of its own. A sort fills the other one before it spills, and `lower(body)` must
+//! not fail for that.
 
 use std::{
     fmt,
@@ -10,7 +12,9 @@ use std::{
 use arrow::array::{Array, ArrayRef};
 use datafusion::{
     common::Result,
-    execution::memory_pool::{GreedyMemoryPool, MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation},
+    execution::memory_pool::{
+        GreedyMemoryPool, MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation,
+    },
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -24,7 +28,9 @@ const ASSURED_BYTES: usize = 16 << 20;
 
 /// For all queries together. One may have half.
 pub(crate) fn working_memory(bytes: usize) -> Arc<dyn MemoryPool> {
-    Arc::new(GreedyMemoryPool::new(bytes.max(2 * QUERY_BYTES_MAX_AT_LEAST)))
+    Arc::new(GreedyMemoryPool::new(
+        bytes.max(2 * QUERY_BYTES_MAX_AT_LEAST),
+    ))
 }
 
 pub(in crate::sql) struct Meter {
@@ -45,22 +51,40 @@ pub(super) struct Charge {
 impl Meter {
     pub fn new(query: &Execution) -> Arc<Self> {
         let pool = &query.resources.working_memory;
-        let bytes_max = if let MemoryLimit::Finite(bytes) = pool.memory_limit() { bytes / 2 } else { usize::MAX };
+        let bytes_max = if let MemoryLimit::Finite(bytes) = pool.memory_limit() {
+            bytes / 2
+        } else {
+            usize::MAX
+        };
         let held = MemoryConsumer::new("working").register(pool);
-        Arc::new(Self { deadline: query.deadline, bytes_max, held, results: Mutex::default() })
+        Arc::new(Self {
+            deadline: query.deadline,
+            bytes_max,
+            held,
+            results: Mutex::default(),
+        })
     }
 
     pub(super) fn check_deadline(&self) -> Result<()> {
-        if Instant::now() < self.deadline { Ok(()) } else { Err(QueryError::Deadline.into()) }
+        if Instant::now() < self.deadline {
+            Ok(())
+        } else {
+            Err(QueryError::Deadline.into())
+        }
     }
 
     pub(super) fn no_charge(self: &Arc<Self>) -> Charge {
-        Charge { meter: self.clone(), bytes: 0 }
+        Charge {
+            meter: self.clone(),
+            bytes: 0,
+        }
     }
 
     pub(super) fn too_large(&self, what: &str) -> QueryError {
         let limit = self.bytes_max >> 20;
-        QueryError::TooLarge(format!("{what} would take the query over {limit} MiB of working memory: ask for less"))
+        QueryError::TooLarge(format!(
+            "{what} would take the query over {limit} MiB of working memory: ask for less"
+        ))
     }
 
     fn forget_dropped_results(&self) {
@@ -77,7 +101,10 @@ impl Meter {
 impl Charge {
     /// `what` is named in a refusal.
     pub fn resize(&mut self, bytes: usize, what: &str) -> Result<()> {
-        let Self { meter, bytes: before } = self;
+        let Self {
+            meter,
+            bytes: before,
+        } = self;
         meter.check_deadline()?;
         if bytes <= *before {
             meter.held.shrink(*before - bytes);
@@ -95,7 +122,10 @@ impl Charge {
     }
 
     pub fn keep_while_alive(mut self, result: &ArrayRef) {
-        self.meter.results.lock().push((Arc::downgrade(result), std::mem::take(&mut self.bytes)));
+        self.meter
+            .results
+            .lock()
+            .push((Arc::downgrade(result), std::mem::take(&mut self.bytes)));
     }
 }
 

@@ -1,7 +1,8 @@
 //! Keeps one query from taking a node's stack, memory or threads.
 //!
-//! DataFusion trusts its SQL. Planning never yields and is exponential in several ways, and much of what it allocates
-//! while running is outside its memory pool. So each stage is bounded before it starts:
+//! DataFusion trusts its SQL. Planning never yields and is exponential in several ways, and much of
+//! what it allocates while running is outside its memory pool. So each stage is bounded before it
+//! starts:
 //!
 //! | before | module | bounds |
 //! |---|---|---|
@@ -17,7 +18,8 @@
 //! | a window is evaluated | `windows` | the bytes that its aggregates return |
 //! | an operator takes a batch | `taps` | the bytes that it can make of it, or keep |
 //!
-//! What happens while the query runs answers to a `meter`. `tests::hostile` has a query for each bound.
+//! What happens while the query runs answers to a `meter`. `tests::hostile` has a query for each
+//! bound.
 
 mod buffers;
 mod cost;
@@ -73,26 +75,45 @@ pub(super) fn register(context: &SessionContext) {
 }
 
 /// A plan that only reads, and that the optimiser can be trusted with.
-pub(super) async fn plan(state: &SessionState, sql: &str, deadline: Instant) -> Result<LogicalPlan> {
+pub(super) async fn plan(
+    state: &SessionState,
+    sql: &str,
+    deadline: Instant,
+) -> Result<LogicalPlan> {
     let mut statement = parse::parse(sql, deadline)?;
     let query = query_of(&mut statement)?;
     patterns::have_checked(query);
     syntax::check(query, state)?;
     types::check(query)?;
     let plan = state.statement_to_plan(statement).await?;
-    let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+    let read_only = SQLOptions::new()
+        .with_allow_ddl(false)
+        .with_allow_dml(false)
+        .with_allow_statements(false);
     read_only.verify_plan(&plan).map_err(|_| not_a_read())?;
     weight::check(&plan)?;
     Ok(plan)
 }
 
 /// Makes an optimised plan charge `meter`, and keeps the physical optimiser from what would not.
-pub(super) fn meter(plan: LogicalPlan, state: &mut SessionState, meter: &Arc<Meter>) -> Result<LogicalPlan> {
+pub(super) fn meter(
+    plan: LogicalPlan,
+    state: &mut SessionState,
+    meter: &Arc<Meter>,
+) -> Result<LogicalPlan> {
     plan.apply_with_subqueries(|node| {
         if matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Limit(_))
-            && node.fetch()?.unwrap_or(0).saturating_add(node.skip()?.unwrap_or(0)) > PREALLOCATED_GROUPS_MAX
+            && node
+                .fetch()?
+                .unwrap_or(0)
+                .saturating_add(node.skip()?.unwrap_or(0))
+                > PREALLOCATED_GROUPS_MAX
         {
-            state.config_mut().options_mut().optimizer.enable_topk_aggregation = false;
+            state
+                .config_mut()
+                .options_mut()
+                .optimizer
+                .enable_topk_aggregation = false;
         }
         Ok(TreeNodeRecursion::Continue)
     })?;

@@ -1,4 +1,5 @@
-//! Lets the deadline stop the optimiser, which never yields: each rule looks at the clock before each step of a plan.
+//! Lets the deadline stop the optimiser, which never yields: each rule looks at the clock before
+//! each step of a plan.
 
 use std::sync::Arc;
 
@@ -13,7 +14,8 @@ use tokio::time::Instant;
 use crate::error::QueryError;
 
 tokio::task_local! {
-    /// Rules and functions are shared by all queries, and are told nothing of the one that they work on.
+    /// Rules and functions are shared by all queries, and are told nothing of the one that they
+    /// work on.
     static DEADLINE: Instant;
 }
 
@@ -21,17 +23,31 @@ type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 /// DataFusion's own.
 pub(in crate::sql) fn optimizer_rules() -> Vec<Rule> {
-    Optimizer::new().rules.into_iter().map(|rule| Arc::new(Timed(rule)) as Rule).collect()
+    Optimizer::new()
+        .rules
+        .into_iter()
+        .map(|rule| Arc::new(Timed(rule)) as Rule)
+        .collect()
 }
 
-pub(in crate::sql) fn optimize(state: &SessionState, plan: &LogicalPlan, deadline: Instant) -> Result<LogicalPlan> {
+pub(in crate::sql) fn optimize(
+    state: &SessionState,
+    plan: &LogicalPlan,
+    deadline: Instant,
+) -> Result<LogicalPlan> {
     DEADLINE.sync_scope(deadline, || state.optimize(plan))
 }
 
 /// Outside the optimiser, it always passes.
 pub(super) fn check_deadline() -> Result<()> {
-    let is_late = DEADLINE.try_with(|deadline| Instant::now() >= *deadline).unwrap_or(false);
-    if is_late { Err(QueryError::Deadline.into()) } else { Ok(()) }
+    let is_late = DEADLINE
+        .try_with(|deadline| Instant::now() >= *deadline)
+        .unwrap_or(false);
+    if is_late {
+        Err(QueryError::Deadline.into())
+    } else {
+        Ok(())
+    }
 }
 
 #[derive(Debug)]
@@ -46,7 +62,11 @@ impl OptimizerRule for Timed {
         self.0.apply_order()
     }
 
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
         check_deadline()?;
         self.0.rewrite(plan, config)
     }

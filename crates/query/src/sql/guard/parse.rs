@@ -23,34 +23,56 @@ use crate::error::{QueryError, Result};
 
 /// Room for 7,000 trace ids.
 const SQL_BYTES_MAX: usize = 256 << 10;
-/// The parser builds `1 + 1 + ...` in a loop, but the tree is dropped by recursion, a level for each operator.
+/// The parser builds `1 + 1 + ...` in a loop, but the tree is dropped by recursion, a level for
+/// each operator.
 const WORDS_MAX: usize = 8192;
 /// The parser's own limit on depth overlooks these.
 const UNCOUNTED_NESTINGS_MAX: usize = 128;
-/// A valid query starts an expression at each token once, or a few times if the parser has to guess.
+/// A valid query starts an expression at each token once, or a few times if the parser has to
+/// guess.
 const ATTEMPTS_PER_TOKEN: usize = 16;
 
 pub(super) fn parse(sql: &str, deadline: Instant) -> Result<Statement> {
     if sql.len() > SQL_BYTES_MAX {
-        return Err(QueryError::Invalid(format!("the SQL is longer than {SQL_BYTES_MAX} bytes")));
+        return Err(QueryError::Invalid(format!(
+            "the SQL is longer than {SQL_BYTES_MAX} bytes"
+        )));
     }
     let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
     let tokens = tokens.map_err(|error| DataFusionError::from(ParserError::from(error)))?;
     check_tokens(&tokens)?;
-    let dialect = Impatient { attempts_left: Cell::new(1024 + tokens.len() * ATTEMPTS_PER_TOKEN), deadline };
-    let statements = DFParserBuilder::new(tokens).with_dialect(&dialect).build()?.parse_statements();
+    let dialect = Impatient {
+        attempts_left: Cell::new(1024 + tokens.len() * ATTEMPTS_PER_TOKEN),
+        deadline,
+    };
+    let statements = DFParserBuilder::new(tokens)
+        .with_dialect(&dialect)
+        .build()?
+        .parse_statements();
     // Having been stopped in one reading of the text, the parser may have settled for another.
     if dialect.attempts_left.get() == 0 {
         let is_late = Instant::now() >= deadline;
-        return Err(if is_late { QueryError::Deadline } else { too_complex("it is malformed and deeply nested") });
+        return Err(if is_late {
+            QueryError::Deadline
+        } else {
+            too_complex("it is malformed and deeply nested")
+        });
     }
-    statements?.into_iter().exactly_one().map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))
+    statements?
+        .into_iter()
+        .exactly_one()
+        .map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))
 }
 
 fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
-    use Token::{Comma, LBracket, LParen, Lt, Number, RBracket, RParen, SingleQuotedString, Whitespace, Word};
+    use Token::{
+        Comma, LBracket, LParen, Lt, Number, RBracket, RParen, SingleQuotedString, Whitespace, Word,
+    };
     let (mut words, mut nestings, mut parentheses) = (0, 0, 0_usize);
-    let tokens = tokens.iter().map(|token| &token.token).filter(|token| !matches!(token, Whitespace(_)));
+    let tokens = tokens
+        .iter()
+        .map(|token| &token.token)
+        .filter(|token| !matches!(token, Whitespace(_)));
     for (token, next) in tokens.tuple_windows() {
         match token {
             LParen => parentheses += 1,
@@ -64,7 +86,9 @@ fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
             pair => pair == (&RBracket, &LBracket),
         });
         if words > WORDS_MAX {
-            return Err(too_complex(format_args!("it has over {WORDS_MAX} names and operators; lists can go in IN")));
+            return Err(too_complex(format_args!(
+                "it has over {WORDS_MAX} names and operators; lists can go in IN"
+            )));
         }
         if nestings + parentheses > UNCOUNTED_NESTINGS_MAX {
             return Err(too_complex("it is nested too deeply"));
@@ -73,8 +97,8 @@ fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
-/// DataFusion's dialect, but it gives up. The parser reads `CAST(` first as a cast and then as a function, so an error
-/// inside forty of them is met 2⁴⁰ times.
+/// DataFusion's dialect, but it gives up. The parser reads `CAST(` first as a cast and then as a
+/// function, so an error inside forty of them is met 2⁴⁰ times.
 #[derive(Debug)]
 struct Impatient {
     attempts_left: Cell<usize>,
@@ -87,7 +111,11 @@ macro_rules! as_in_generic {
 
 impl Dialect for Impatient {
     fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
-        let left = if Instant::now() < self.deadline { self.attempts_left.get().saturating_sub(1) } else { 0 };
+        let left = if Instant::now() < self.deadline {
+            self.attempts_left.get().saturating_sub(1)
+        } else {
+            0
+        };
         self.attempts_left.set(left);
         (left == 0).then_some(Err(ParserError::RecursionLimitExceeded))
     }

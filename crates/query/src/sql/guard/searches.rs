@@ -1,7 +1,8 @@
 //! Lets the deadline stop a regular expression, `LIKE` or `has_token`.
 //!
-//! Nothing can interrupt the search of one text, which at worst takes its length times the pattern's width. So that
-//! product is bounded, and a batch is searched in slices within the same bound, with a look at the clock before each.
+//! Nothing can interrupt the search of one text, which at worst takes its length times the
+//! pattern's width. So that product is bounded, and a batch is searched in slices within the same
+//! bound, with a look at the clock before each.
 
 use std::sync::Arc;
 
@@ -12,7 +13,9 @@ use arrow::{
 };
 use datafusion::{
     common::{Result, plan_err},
-    logical_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature},
+    logical_expr::{
+        ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    },
 };
 
 use super::{
@@ -25,11 +28,19 @@ use super::{
 };
 use crate::error::QueryError;
 
-/// About three seconds of the slowest search. The largest record can still be searched with a width of 256.
+/// About three seconds of the slowest search. The largest record can still be searched with a width
+/// of 256.
 const STEPS_MAX: usize = 1 << 28;
 
 pub(super) fn timed(inner: Arc<ScalarUDF>, dialect: Dialect, meter: &Arc<Meter>) -> Arc<ScalarUDF> {
-    Arc::new(Search { inner, dialect, meter: meter.clone() }.into())
+    Arc::new(
+        Search {
+            inner,
+            dialect,
+            meter: meter.clone(),
+        }
+        .into(),
+    )
 }
 
 struct Search {
@@ -41,25 +52,35 @@ struct Search {
 impl Search {
     /// For each row, or only one if `call` is of constants.
     fn steps(&self, call: &ScalarFunctionArgs) -> Result<Vec<usize>> {
-        let rows = if has_columns(call) { call.number_rows } else { 1 };
+        let rows = if has_columns(call) {
+            call.number_rows
+        } else {
+            1
+        };
         let mut steps = sizes(&call.args[0].to_array(1)?, Views::WithText);
         steps.resize(rows, steps.first().copied().unwrap_or(0));
         let patterns = cast(&call.args[1].to_array(1)?, &DataType::Utf8View)?;
         let rows_of_each = if patterns.len() == 1 { rows.max(1) } else { 1 };
-        for (steps, pattern) in steps.chunks_mut(rows_of_each).zip(patterns.as_string_view()) {
+        for (steps, pattern) in steps
+            .chunks_mut(rows_of_each)
+            .zip(patterns.as_string_view())
+        {
             let pattern = pattern.unwrap_or("");
             if self.dialect == Dialect::Like && pattern.len() > PATTERN_BYTES_MAX {
                 return plan_err!("a pattern of LIKE may have {PATTERN_BYTES_MAX} bytes");
             }
             let width = self.dialect.width(pattern);
-            steps.iter_mut().for_each(|bytes| *bytes = bytes.saturating_mul(width));
+            steps
+                .iter_mut()
+                .for_each(|bytes| *bytes = bytes.saturating_mul(width));
         }
         Ok(steps)
     }
 
     fn in_one_go(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         self.meter.check_deadline()?;
-        matches::invoke(self.name(), &call, &self.meter).unwrap_or_else(|| self.inner.invoke_with_args(call))
+        matches::invoke(self.name(), &call, &self.meter)
+            .unwrap_or_else(|| self.inner.invoke_with_args(call))
     }
 }
 
@@ -77,11 +98,18 @@ impl ScalarUDFImpl for Search {
         }
         if steps.iter().any(|&steps| steps > STEPS_MAX) {
             let advice = "make the pattern simpler, or search only a part, as in left(body, 10000)";
-            let message = format!("a text is too long to search with this pattern of {}: {advice}", self.name());
+            let message = format!(
+                "a text is too long to search with this pattern of {}: {advice}",
+                self.name()
+            );
             return Err(QueryError::TooLarge(message).into());
         }
-        let search = |(start, rows, _)| self.in_one_go(slice(&call, start, rows)?)?.into_array(rows);
-        let parts = runs(&steps, STEPS_MAX).into_iter().map(search).collect::<Result<Vec<_>>>()?;
+        let search =
+            |(start, rows, _)| self.in_one_go(slice(&call, start, rows)?)?.into_array(rows);
+        let parts = runs(&steps, STEPS_MAX)
+            .into_iter()
+            .map(search)
+            .collect::<Result<Vec<_>>>()?;
         Ok(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?.into())
     }
 }

@@ -34,14 +34,26 @@ pub(super) fn sizes(array: &dyn Array, views: Views) -> Vec<usize> {
         DataType::LargeBinary => array.as_binary::<i64>().offsets().lengths().collect(),
         DataType::Utf8View => viewed(array.as_string_view().views()),
         DataType::BinaryView => viewed(array.as_binary_view().views()),
-        DataType::List(_) => lists(array.as_list::<i32>().offsets(), array.as_list::<i32>().values(), views),
-        DataType::LargeList(_) => lists(array.as_list::<i64>().offsets(), array.as_list::<i64>().values(), views),
+        DataType::List(_) => lists(
+            array.as_list::<i32>().offsets(),
+            array.as_list::<i32>().values(),
+            views,
+        ),
+        DataType::LargeList(_) => lists(
+            array.as_list::<i64>().offsets(),
+            array.as_list::<i64>().values(),
+            views,
+        ),
         DataType::Map(..) => lists(array.as_map().offsets(), array.as_map().entries(), views),
         DataType::Struct(_) => row_sizes(array.as_struct().columns(), array.len(), views),
         DataType::Dictionary(..) if !array.as_any_dictionary().values().is_empty() => {
             let dictionary = array.as_any_dictionary();
             let values = sizes(dictionary.values(), views);
-            dictionary.normalized_keys().into_iter().map(|key| values[key]).collect()
+            dictionary
+                .normalized_keys()
+                .into_iter()
+                .map(|key| values[key])
+                .collect()
         }
         other => {
             let average = || array.get_buffer_memory_size() / array.len().max(1);
@@ -53,18 +65,35 @@ pub(super) fn sizes(array: &dyn Array, views: Views) -> Vec<usize> {
 pub(super) fn row_sizes(columns: &[impl Array], rows: usize, views: Views) -> Vec<usize> {
     let mut totals = vec![0; rows];
     for column in columns {
-        totals.iter_mut().zip(sizes(column, views)).for_each(|(total, size)| *total += size);
+        totals
+            .iter_mut()
+            .zip(sizes(column, views))
+            .for_each(|(total, size)| *total += size);
     }
     totals
 }
 
-fn lists<O: OffsetSizeTrait>(offsets: &OffsetBuffer<O>, items: &dyn Array, views: Views) -> Vec<usize> {
+fn lists<O: OffsetSizeTrait>(
+    offsets: &OffsetBuffer<O>,
+    items: &dyn Array,
+    views: Views,
+) -> Vec<usize> {
     let (start, end) = (offsets[0].as_usize(), offsets[offsets.len() - 1].as_usize());
     let mut items = sizes(&items.slice(start, end - start), views).into_iter();
-    offsets.lengths().map(|length| items.by_ref().take(length).map(|size| size.max(VIEW_BYTES)).sum()).collect()
+    offsets
+        .lengths()
+        .map(|length| {
+            items
+                .by_ref()
+                .take(length)
+                .map(|size| size.max(VIEW_BYTES))
+                .sum()
+        })
+        .collect()
 }
 
-/// Cuts rows into runs of at most `bytes_max`, or of one row: the first row, how many, and their bytes.
+/// Cuts rows into runs of at most `bytes_max`, or of one row: the first row, how many, and their
+/// bytes.
 pub(super) fn runs(sizes: &[usize], bytes_max: usize) -> Vec<(usize, usize, usize)> {
     let mut runs = vec![(0, 0, 0_usize)];
     for (row, &size) in sizes.iter().enumerate() {

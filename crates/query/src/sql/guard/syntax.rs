@@ -1,9 +1,11 @@
-//! Measures a statement as the planner will see it: with each `WITH` table, alias and named window copied to its uses.
+//! Measures a statement as the planner will see it: with each `WITH` table, alias and named window
+//! copied to its uses.
 
 use std::{collections::HashMap, ops::ControlFlow, sync::Arc};
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, GroupByExpr, ObjectName, Query, Select, Statement, TableFactor, Visit, Visitor, visit_expressions,
+    self, Expr, GroupByExpr, ObjectName, Query, Select, Statement, TableFactor, Visit, Visitor,
+    visit_expressions,
 };
 use datafusion::{execution::SessionState, logical_expr::ScalarUDF};
 
@@ -19,7 +21,8 @@ use crate::error::{QueryError, Result};
 const DEPTH_MAX: usize = 500;
 /// In nodes of an expression.
 const SIZE_MAX: u64 = 100_000;
-/// What a table, a `SELECT` or a window counts as. Each becomes operators, which every rule of the optimiser visits.
+/// What a table, a `SELECT` or a window counts as. Each becomes operators, which every rule of the
+/// optimiser visits.
 const OPERATOR_SIZE: u64 = 250;
 /// A pattern is compiled again for every batch.
 const STATES_PER_NODE: usize = 10;
@@ -58,21 +61,43 @@ struct Measure<'a> {
 type Flow = ControlFlow<QueryError>;
 
 fn require(holds: bool, otherwise: impl std::fmt::Display) -> Flow {
-    if holds { Flow::Continue(()) } else { Flow::Break(too_complex(otherwise)) }
+    if holds {
+        Flow::Continue(())
+    } else {
+        Flow::Break(too_complex(otherwise))
+    }
 }
 
 fn has_case(expr: &Expr) -> bool {
     visit_expressions(expr, |node| {
-        if matches!(node, Expr::Case { .. }) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if matches!(node, Expr::Case { .. }) {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
     })
     .is_break()
 }
 
 /// One that is itself a result is not hidden: a chain of those is gone through once.
 fn hides_a_case(case: &Expr) -> bool {
-    let Expr::Case { operand, conditions, else_result, .. } = case else { return false };
-    let mut tests = conditions.iter().map(|when| &when.condition).chain(operand.as_deref());
-    let mut results = conditions.iter().map(|when| &when.result).chain(else_result.as_deref());
+    let Expr::Case {
+        operand,
+        conditions,
+        else_result,
+        ..
+    } = case
+    else {
+        return false;
+    };
+    let mut tests = conditions
+        .iter()
+        .map(|when| &when.condition)
+        .chain(operand.as_deref());
+    let mut results = conditions
+        .iter()
+        .map(|when| &when.result)
+        .chain(else_result.as_deref());
     let hides = |mut result: &Expr| {
         while let Expr::Nested(inner) = result {
             result = inner;
@@ -85,16 +110,24 @@ fn hides_a_case(case: &Expr) -> bool {
 impl Measure<'_> {
     fn add(&mut self, size: u64) -> Flow {
         self.size = self.size.saturating_add(size);
-        require(self.size <= SIZE_MAX, "it is too large once each WITH and alias is written out where it is used")
+        require(
+            self.size <= SIZE_MAX,
+            "it is too large once each WITH and alias is written out where it is used",
+        )
     }
 
     fn is_another_name(&self, name: &str) -> bool {
-        self.functions.get(name).is_some_and(|function| function.name() != name)
+        self.functions
+            .get(name)
+            .is_some_and(|function| function.name() != name)
     }
 
     fn enter(&mut self, size: u64) -> Flow {
         self.entered_at.push(self.size);
-        require(self.entered_at.len() <= DEPTH_MAX, format_args!("it is over {DEPTH_MAX} operators deep; try IN"))?;
+        require(
+            self.entered_at.len() <= DEPTH_MAX,
+            format_args!("it is over {DEPTH_MAX} operators deep; try IN"),
+        )?;
         self.add(size)
     }
 
@@ -114,16 +147,24 @@ impl Visitor for Measure<'_> {
     }
 
     fn post_visit_query(&mut self, query: &Query) -> Flow {
-        let (size, of_inner_tables) =
-            (self.leave(), self.size_of_tables - self.tables_at.pop().expect("it was entered"));
+        let (size, of_inner_tables) = (
+            self.leave(),
+            self.size_of_tables - self.tables_at.pop().expect("it was entered"),
+        );
         if let Some(name) = self.with.leave(query) {
             // It counts where it is used.
             self.size -= size;
             // DataFusion goes through a definition twice, and so through one inside it four times.
             self.size_of_tables += size + of_inner_tables;
-            self.sizes.entry(name).and_modify(|known| *known = size.max(*known)).or_insert(size);
+            self.sizes
+                .entry(name)
+                .and_modify(|known| *known = size.max(*known))
+                .or_insert(size);
         }
-        require(self.size_of_tables <= 8 * SIZE_MAX, "its WITH tables are too large together")
+        require(
+            self.size_of_tables <= 8 * SIZE_MAX,
+            "its WITH tables are too large together",
+        )
     }
 
     fn pre_visit_relation(&mut self, table: &ObjectName) -> Flow {
@@ -135,19 +176,30 @@ impl Visitor for Measure<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> Flow {
-        require(select.projection.len() <= COLUMNS_MAX, format_args!("it has over {COLUMNS_MAX} columns"))?;
+        require(
+            select.projection.len() <= COLUMNS_MAX,
+            format_args!("it has over {COLUMNS_MAX} columns"),
+        )?;
         let tables: usize = select.from.iter().map(|table| 1 + table.joins.len()).sum();
-        require(tables <= JOINED_TABLES_MAX, format_args!("it joins over {JOINED_TABLES_MAX} tables"))?;
+        require(
+            tables <= JOINED_TABLES_MAX,
+            format_args!("it joins over {JOINED_TABLES_MAX} tables"),
+        )?;
         self.add(OPERATOR_SIZE)
     }
 
     // Afterwards, when the depth of what `nodes` walks has been checked.
     fn post_visit_select(&mut self, select: &Select) -> Flow {
         let largest_column = select.projection.iter().map(nodes).max().unwrap_or(0);
-        let may_name_a_column = nodes(&select.group_by) + nodes(&select.having) + nodes(&select.qualify);
+        let may_name_a_column =
+            nodes(&select.group_by) + nodes(&select.having) + nodes(&select.qualify);
         self.add(largest_column * may_name_a_column)?;
-        self.add(nodes(&select.named_window) * (nodes(&select.projection) + nodes(&select.qualify)))?;
-        let GroupByExpr::Expressions(keys, _) = &select.group_by else { return Flow::Continue(()) };
+        self.add(
+            nodes(&select.named_window) * (nodes(&select.projection) + nodes(&select.qualify)),
+        )?;
+        let GroupByExpr::Expressions(keys, _) = &select.group_by else {
+            return Flow::Continue(());
+        };
         let sets = keys.iter().map(grouping_sets).fold(1, u64::saturating_mul);
         self.add((sets - 1).saturating_mul(OPERATOR_SIZE + nodes(keys)))
     }
@@ -156,24 +208,30 @@ impl Visitor for Measure<'_> {
         self.enter(match expr {
             Expr::Function(call) if call.over.is_some() => OPERATOR_SIZE,
             // The name of an expression has the text of all its parts.
-            Expr::Value(_) | Expr::TypedString(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) => {
-                1 + (expr.to_string().len() / BYTES_PER_NODE) as u64
-            }
+            Expr::Value(_)
+            | Expr::TypedString(_)
+            | Expr::Identifier(_)
+            | Expr::CompoundIdentifier(_) => 1 + (expr.to_string().len() / BYTES_PER_NODE) as u64,
             _ => 1,
         })
     }
 
     fn post_visit_expr(&mut self, expr: &Expr) -> Flow {
-        require(!names_a_fixed_size(expr), "a type is too long, or has a fixed size")?;
+        require(
+            !names_a_fixed_size(expr),
+            "a type is too long, or has a fixed size",
+        )?;
         let size = self.leave();
         match expr {
             // Planned as a `CASE` that repeats the operands.
             Expr::AnyOp { .. } | Expr::AllOp { .. } => self.add(size * 7),
-            // Its type is worked out by going through its parts several times, and so is that of a `CASE` in them.
+            // Its type is worked out by going through its parts several times, and so is that of a
+            // `CASE` in them.
             Expr::Case { .. } if hides_a_case(expr) => self.add(size * 2),
             // Its arguments are planned twice.
             Expr::Function(call) if last_name(&call.name).contains("map") => self.add(size),
-            // Called by another of its names, as `length` is, it gets an alias that spells out its arguments again.
+            // Called by another of its names, as `length` is, it gets an alias that spells out its
+            // arguments again.
             Expr::Function(call) if self.is_another_name(&last_name(&call.name)) => self.add(size),
             Expr::Function(call) => match patterns::states_behind(call) {
                 Ok(states) => self.add((states / STATES_PER_NODE) as u64),
@@ -201,17 +259,28 @@ fn grouping_sets(key: &Expr) -> u64 {
     }
 }
 
-/// A NULL of the type `BIGINT[1000000000]` takes 8 GB. Arrow's own names of types are parsed by recursion, too.
+/// A NULL of the type `BIGINT[1000000000]` takes 8 GB. Arrow's own names of types are parsed by
+/// recursion, too.
 fn names_a_fixed_size(expr: &Expr) -> bool {
     let has_length = |data_type: &ast::DataType| {
-        data_type.to_string().split('[').skip(1).any(|after_bracket| !after_bracket.starts_with(']'))
+        data_type
+            .to_string()
+            .split('[')
+            .skip(1)
+            .any(|after_bracket| !after_bracket.starts_with(']'))
     };
     match expr {
         Expr::Cast { data_type, .. } => has_length(data_type),
         Expr::TypedString(typed) => has_length(&typed.data_type),
         Expr::Function(call) if last_name(&call.name).contains("arrow_") => {
-            let ast::FunctionArguments::List(list) = &call.args else { return false };
-            list.args.iter().skip(1).map(ToString::to_string).any(|name| name.len() > 256 || name.contains("FixedSize"))
+            let ast::FunctionArguments::List(list) = &call.args else {
+                return false;
+            };
+            list.args
+                .iter()
+                .skip(1)
+                .map(ToString::to_string)
+                .any(|name| name.len() > 256 || name.contains("FixedSize"))
         }
         _ => false,
     }

@@ -1,5 +1,6 @@
-//! The width of a pattern: at how many of its places a search can be at once. At worst a search takes that many steps for
-//! each byte of its text. It is read from the pattern's syntax, which is quick whatever compiling would cost.
+//! The width of a pattern: at how many of its places a search can be at once. At worst a search
+//! takes that many steps for each byte of its text. It is read from the pattern's syntax, which is
+//! quick whatever compiling would cost.
 
 use itertools::Itertools;
 use regex_syntax::ast::{
@@ -25,8 +26,8 @@ impl Dialect {
     /// That of the second argument of a function or operator that searches its first.
     pub fn of(function: &str) -> Option<Self> {
         match function {
-            "regexp_like" | "regexp_match" | "regexp_count" | "regexp_replace" | "regexp_instr" | "~" | "~*" | "!~"
-            | "!~*" => Some(Self::Regex),
+            "regexp_like" | "regexp_match" | "regexp_count" | "regexp_replace" | "regexp_instr"
+            | "~" | "~*" | "!~" | "!~*" => Some(Self::Regex),
             "LIKE" | "ILIKE" | "NOT LIKE" | "NOT ILIKE" => Some(Self::Like),
             "has_token" => Some(Self::Needle),
             _ => None,
@@ -42,54 +43,100 @@ impl Dialect {
                 };
                 readings(pattern).map(with_groups).max().unwrap_or(0)
             }
-            Self::Like => pattern.split(['%', '_', '\\']).map(|text| 1 + overlaps(text.chars())).sum(),
-            Self::Needle => overlaps(pattern.chars().skip_while(|it| it.is_ascii() && !it.is_ascii_alphanumeric())),
+            Self::Like => pattern
+                .split(['%', '_', '\\'])
+                .map(|text| 1 + overlaps(text.chars()))
+                .sum(),
+            Self::Needle => overlaps(
+                pattern
+                    .chars()
+                    .skip_while(|it| it.is_ascii() && !it.is_ascii_alphanumeric()),
+            ),
         }
     }
 }
 
-/// Those that may have much of Unicode. To ignore case, the regex library goes through each of their characters.
+/// Those that may have much of Unicode. To ignore case, the regex library goes through each of
+/// their characters.
 pub(super) fn vast_classes(pattern: &str) -> usize {
-    readings(pattern).map(|regex| vast_in(&regex)).max().unwrap_or(0)
+    readings(pattern)
+        .map(|regex| vast_in(&regex))
+        .max()
+        .unwrap_or(0)
 }
 
 /// Flags may come with a pattern, and `x` makes another of the same text.
 pub(super) fn ways_with_spaces(pattern: &str) -> impl Iterator<Item = bool> {
-    [false, pattern.contains(|it: char| it == '#' || it.is_whitespace())].into_iter().dedup()
+    [
+        false,
+        pattern.contains(|it: char| it == '#' || it.is_whitespace()),
+    ]
+    .into_iter()
+    .dedup()
 }
 
 /// What does not parse is left for DataFusion to refuse. The parser bounds their depth.
 fn readings(pattern: &str) -> impl Iterator<Item = Ast> {
-    ways_with_spaces(pattern)
-        .filter_map(|ignored| ParserBuilder::new().ignore_whitespace(ignored).build().parse(pattern).ok())
+    ways_with_spaces(pattern).filter_map(|ignored| {
+        ParserBuilder::new()
+            .ignore_whitespace(ignored)
+            .build()
+            .parse(pattern)
+            .ok()
+    })
 }
 
 fn width(regex: &Ast, groups: &mut usize) -> usize {
-    let character = |part: &Ast| if let Ast::Literal(literal) = part { Some(literal.c) } else { None };
+    let character = |part: &Ast| {
+        if let Ast::Literal(literal) = part {
+            Some(literal.c)
+        } else {
+            None
+        }
+    };
     match regex {
-        Ast::Concat(row) => (row.asts.chunk_by(|left, right| character(left).and(character(right)).is_some()))
-            .map(|run| if let [one] = run { width(one, groups) } else { overlaps(run.iter().filter_map(character)) })
+        Ast::Concat(row) => (row
+            .asts
+            .chunk_by(|left, right| character(left).and(character(right)).is_some()))
+        .map(|run| {
+            if let [one] = run {
+                width(one, groups)
+            } else {
+                overlaps(run.iter().filter_map(character))
+            }
+        })
+        .fold(0, usize::saturating_add),
+        Ast::Alternation(choice) => choice
+            .asts
+            .iter()
+            .map(|it| width(it, groups))
             .fold(0, usize::saturating_add),
-        Ast::Alternation(choice) => choice.asts.iter().map(|it| width(it, groups)).fold(0, usize::saturating_add),
         Ast::Group(group) => {
             *groups += usize::from(group.is_capturing());
             width(&group.ast, groups).saturating_add(1)
         }
         Ast::Repetition(repetition) => {
             let copies = match repetition.op.kind {
-                RepetitionKind::Range(Exactly(most) | AtLeast(most) | Bounded(_, most)) => most.max(1) as usize,
+                RepetitionKind::Range(Exactly(most) | AtLeast(most) | Bounded(_, most)) => {
+                    most.max(1) as usize
+                }
                 _ => 1,
             };
-            width(&repetition.ast, groups).saturating_mul(copies).saturating_add(1)
+            width(&repetition.ast, groups)
+                .saturating_mul(copies)
+                .saturating_add(1)
         }
         _ => 1,
     }
 }
 
-/// One match of plain text can begin inside another only where its first character comes again, in any case.
+/// One match of plain text can begin inside another only where its first character comes again, in
+/// any case.
 fn overlaps(mut text: impl Iterator<Item = char>) -> usize {
     let Some(first) = text.next() else { return 0 };
-    1 + text.filter(|other| !first.is_ascii() || !other.is_ascii() || first.eq_ignore_ascii_case(other)).count()
+    1 + text
+        .filter(|other| !first.is_ascii() || !other.is_ascii() || first.eq_ignore_ascii_case(other))
+        .count()
 }
 
 fn vast_in(regex: &Ast) -> usize {
@@ -114,9 +161,13 @@ fn vast_in_set(set: &ClassSet) -> usize {
 fn vast_in_item(item: &ClassSetItem) -> usize {
     match item {
         ClassSetItem::Empty(_) | ClassSetItem::Literal(_) => 0,
-        ClassSetItem::Range(range) => usize::from(range.end.c as u32 - range.start.c as u32 > RANGE_CHARACTERS_MAX),
+        ClassSetItem::Range(range) => {
+            usize::from(range.end.c as u32 - range.start.c as u32 > RANGE_CHARACTERS_MAX)
+        }
         ClassSetItem::Ascii(class) => usize::from(class.negated),
-        ClassSetItem::Perl(class) => usize::from(class.negated || class.kind == ClassPerlKind::Word),
+        ClassSetItem::Perl(class) => {
+            usize::from(class.negated || class.kind == ClassPerlKind::Word)
+        }
         ClassSetItem::Unicode(_) => 1,
         ClassSetItem::Bracketed(class) => 1 + vast_in_set(&class.kind),
         ClassSetItem::Union(all) => all.items.iter().map(vast_in_item).sum(),
@@ -149,12 +200,18 @@ mod tests {
             assert_eq!(dialect.width(pattern), expected, "{pattern}");
         }
         assert_eq!(Regex.width(&"(.)".repeat(32)), 64 * 3);
-        assert_eq!(Regex.width(&format!(".{}", "{4000000000}".repeat(3))), usize::MAX);
+        assert_eq!(
+            Regex.width(&format!(".{}", "{4000000000}".repeat(3))),
+            usize::MAX
+        );
     }
 
     #[test]
     fn few_classes_are_vast() {
         assert_eq!(vast_classes(r"\w \W [^a-z] [\d\s.] [а-я] [[:alpha:]]"), 0);
-        assert_eq!(vast_classes(r"\pL ([\w.]|[\S])+ [a-\x{FFFF}] [a[^b]] [[:^alpha:]]"), 6);
+        assert_eq!(
+            vast_classes(r"\pL ([\w.]|[\S])+ [a-\x{FFFF}] [a[^b]] [[:^alpha:]]"),
+            6
+        );
     }
 }

@@ -1,5 +1,5 @@
-//! An aggregate over a window is evaluated for each row, in a loop that neither yields nor counts what it makes.
-//! `array_agg` then takes memory, and `median` time, in the square of the rows.
+//! An aggregate over a window is evaluated for each row, in a loop that neither yields nor counts
+//! what it makes. `array_agg` then takes memory, and `median` time, in the square of the rows.
 
 use std::sync::Arc;
 
@@ -10,7 +10,8 @@ use arrow::{
 use datafusion::{
     common::{Result, ScalarValue},
     logical_expr::{
-        Accumulator, AggregateUDF, AggregateUDFImpl, ReversedUDAF, Signature, WindowFunctionDefinition,
+        Accumulator, AggregateUDF, AggregateUDFImpl, ReversedUDAF, Signature,
+        WindowFunctionDefinition,
         function::{AccumulatorArgs, StateFieldsArgs},
     },
 };
@@ -25,9 +26,18 @@ const SMALL_BYTES: usize = 256;
 /// A window hands on its results about this often, unless it is charged for holding the rows.
 const ROWS_AT_ONCE: usize = 16_384;
 
-pub(super) fn metered(function: WindowFunctionDefinition, meter: &Arc<Meter>) -> WindowFunctionDefinition {
-    let WindowFunctionDefinition::AggregateUDF(inner) = function else { return function };
-    Arc::new(AggregateUDF::from(Metered { inner, meter: meter.clone() })).into()
+pub(super) fn metered(
+    function: WindowFunctionDefinition,
+    meter: &Arc<Meter>,
+) -> WindowFunctionDefinition {
+    let WindowFunctionDefinition::AggregateUDF(inner) = function else {
+        return function;
+    };
+    Arc::new(AggregateUDF::from(Metered {
+        inner,
+        meter: meter.clone(),
+    }))
+    .into()
 }
 
 struct Metered {
@@ -37,7 +47,13 @@ struct Metered {
 
 impl Metered {
     fn wrap(&self, inner: Box<dyn Accumulator>) -> Box<dyn Accumulator> {
-        Box::new(MeteredAccumulator { inner, charge: self.meter.no_charge(), rows_added: 0, rows: 0, made_bytes: 0 })
+        Box::new(MeteredAccumulator {
+            inner,
+            charge: self.meter.no_charge(),
+            rows_added: 0,
+            rows: 0,
+            made_bytes: 0,
+        })
     }
 }
 
@@ -62,9 +78,13 @@ impl AggregateUDFImpl for Metered {
 
     fn reverse_expr(&self) -> ReversedUDAF {
         match self.inner.reverse_udf() {
-            ReversedUDAF::Reversed(inner) => {
-                ReversedUDAF::Reversed(Arc::new(Self { inner, meter: self.meter.clone() }.into()))
-            }
+            ReversedUDAF::Reversed(inner) => ReversedUDAF::Reversed(Arc::new(
+                Self {
+                    inner,
+                    meter: self.meter.clone(),
+                }
+                .into(),
+            )),
             other => other,
         }
     }
@@ -73,7 +93,10 @@ impl AggregateUDFImpl for Metered {
         Ok(self.wrap(self.inner.accumulator(arguments)?))
     }
 
-    fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+    fn create_sliding_accumulator(
+        &self,
+        arguments: AccumulatorArgs,
+    ) -> Result<Box<dyn Accumulator>> {
         Ok(self.wrap(self.inner.create_sliding_accumulator(arguments)?))
     }
 }
@@ -84,7 +107,8 @@ pass_for_inner!(Metered);
 struct MeteredAccumulator {
     inner: Box<dyn Accumulator>,
     charge: Charge,
-    /// Since the last evaluation. Over a whole partition there is only one, and its value is copied to every row.
+    /// Since the last evaluation. Over a whole partition there is only one, and its value is copied
+    /// to every row.
     rows_added: usize,
     rows: usize,
     made_bytes: usize,
@@ -104,7 +128,8 @@ impl Accumulator for MeteredAccumulator {
         let rows = std::mem::take(&mut self.rows_added).max(1);
         self.rows += 1;
         self.made_bytes += value.size().saturating_sub(SMALL_BYTES) * rows;
-        self.charge.resize(self.made_bytes, "an aggregate over a window")?;
+        self.charge
+            .resize(self.made_bytes, "an aggregate over a window")?;
         Ok(value)
     }
 

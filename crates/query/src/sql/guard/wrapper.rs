@@ -12,19 +12,34 @@ use datafusion::{
 use super::buffers::with_few_buffers;
 
 pub(super) fn has_columns(call: &ScalarFunctionArgs) -> bool {
-    call.args.iter().any(|argument| matches!(argument, ColumnarValue::Array(_)))
+    call.args
+        .iter()
+        .any(|argument| matches!(argument, ColumnarValue::Array(_)))
 }
 
 /// Takes a value for each row, or only one if `call` is of constants.
 pub(super) fn as_result(values: &dyn Array, call: &ScalarFunctionArgs) -> Result<ColumnarValue> {
     let values = cast(values, call.return_type())?;
-    Ok(if has_columns(call) { values.into() } else { ScalarValue::try_from_array(&values, 0)?.into() })
+    Ok(if has_columns(call) {
+        values.into()
+    } else {
+        ScalarValue::try_from_array(&values, 0)?.into()
+    })
 }
 
-pub(super) fn slice(call: &ScalarFunctionArgs, start: usize, rows: usize) -> Result<ScalarFunctionArgs> {
-    let mut part = ScalarFunctionArgs { number_rows: rows, ..call.clone() };
+pub(super) fn slice(
+    call: &ScalarFunctionArgs,
+    start: usize,
+    rows: usize,
+) -> Result<ScalarFunctionArgs> {
+    let mut part = ScalarFunctionArgs {
+        number_rows: rows,
+        ..call.clone()
+    };
     for argument in &mut part.args {
-        let ColumnarValue::Array(array) = argument else { continue };
+        let ColumnarValue::Array(array) = argument else {
+            continue;
+        };
         if rows < array.len() {
             // A copy, because some functions size their result by all the bytes behind a slice.
             *array = make_array(copy_array_data(&array.slice(start, rows).to_data()));
@@ -36,7 +51,8 @@ pub(super) fn slice(call: &ScalarFunctionArgs, start: usize, rows: usize) -> Res
     Ok(part)
 }
 
-/// Has a wrapper print, hash and compare as its `inner`, so that equal plans of two queries stay equal.
+/// Has a wrapper print, hash and compare as its `inner`, so that equal plans of two queries stay
+/// equal.
 macro_rules! pass_for_inner {
     ($wrapper:ty) => {
         impl std::fmt::Debug for $wrapper {
@@ -61,7 +77,8 @@ macro_rules! pass_for_inner {
     };
 }
 
-/// The methods that scalar and aggregate functions both have, by which a wrapper is called as its `inner` is.
+/// The methods that scalar and aggregate functions both have, by which a wrapper is called as its
+/// `inner` is.
 macro_rules! declared_as_inner {
     () => {
         fn name(&self) -> &str {

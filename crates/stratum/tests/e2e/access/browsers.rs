@@ -12,10 +12,15 @@ async fn only_the_nodes_own_page_is_answered() {
         let client = bed.client(node);
         for request in [
             client.post("/api/v1/sql").body(r#"{"sql": "SELECT 1"}"#),
-            client.post("/v1/logs").header("content-type", "application/json").body(LOG),
+            client
+                .post("/v1/logs")
+                .header("content-type", "application/json")
+                .body(LOG),
             client.get("/api/services"),
         ] {
-            let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+            let request = headers.iter().fold(request, |request, (name, value)| {
+                request.header(*name, *value)
+            });
             assert_eq!(status(request).await, expected, "{headers:?}");
         }
     };
@@ -27,7 +32,12 @@ async fn only_the_nodes_own_page_is_answered() {
         check(node, &[("sec-fetch-site", "same-site")], 403).await;
     }
     // The page's own name now points at 127.0.0.1.
-    for host in ["evil.example:4318", "localhost.evil.example", "127.0.0.1.evil.example", "evillocalhost"] {
+    for host in [
+        "evil.example:4318",
+        "localhost.evil.example",
+        "127.0.0.1.evil.example",
+        "evillocalhost",
+    ] {
         check(0, &[("host", host), ("sec-fetch-site", "same-origin")], 403).await;
     }
     // A form or a `no-cors` fetch can reach the gRPC port too.
@@ -37,13 +47,31 @@ async fn only_the_nodes_own_page_is_answered() {
         .build()
         .unwrap()
         .post(format!("http://{}/{export}", bed.cluster.nodes[0].grpc()));
-    let reply = call.header("origin", "https://evil.example").body(vec![0; 5]).send().await.unwrap();
+    let reply = call
+        .header("origin", "https://evil.example")
+        .body(vec![0; 5])
+        .send()
+        .await
+        .unwrap();
     assert_eq!(reply.headers()["grpc-status"], "7");
     assert_eq!(bed.count("logs").await, 0);
 
     check(0, &[("origin", bed.client(0).url())], 200).await;
-    check(0, &[("host", "localhost:4318"), ("origin", "http://localhost:4318")], 200).await;
-    check(0, &[("host", "[::1]:4318"), ("sec-fetch-site", "same-origin")], 200).await;
+    check(
+        0,
+        &[
+            ("host", "localhost:4318"),
+            ("origin", "http://localhost:4318"),
+        ],
+        200,
+    )
+    .await;
+    check(
+        0,
+        &[("host", "[::1]:4318"), ("sec-fetch-site", "same-origin")],
+        200,
+    )
+    .await;
     check(1, &[("host", "stratum.internal")], 200).await;
     assert_eq!(bed.count("logs").await, 4);
 }

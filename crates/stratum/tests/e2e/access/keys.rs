@@ -10,7 +10,13 @@ use crate::records::{now, numbered};
 /// Taken from the source, so that a new route is tested without anyone thinking of it.
 fn routes_in(function: &str) -> Vec<String> {
     let source = include_str!("../../../../api/src/routes.rs");
-    let body = source.split_once(function).unwrap().1.split_once("\n}\n").unwrap().0;
+    let body = source
+        .split_once(function)
+        .unwrap()
+        .1
+        .split_once("\n}\n")
+        .unwrap()
+        .0;
     let paths = body.split('"').filter(|text| text.starts_with('/'));
     paths.map(|path| path.replace(['{', '}'], "")).collect()
 }
@@ -18,21 +24,37 @@ fn routes_in(function: &str) -> Vec<String> {
 #[tokio::test]
 async fn every_route_needs_a_key_with_its_scope() {
     let keys = KeyFile::new();
-    let [write, read, admin, metrics] = ["write", "read", "admin", "metrics"].map(|scope| keys.add("acme", scope));
+    let [write, read, admin, metrics] =
+        ["write", "read", "admin", "metrics"].map(|scope| keys.add("acme", scope));
     let bed = Bed::start([keys.node("all")]).await;
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let ask = async |method: &Method, path: &str, key: &str| {
         let request = http.request(method.clone(), format!("{}{path}", bed.client(0).url()));
-        status(if key.is_empty() { request } else { request.bearer_auth(key) }).await
+        status(if key.is_empty() {
+            request
+        } else {
+            request.bearer_auth(key)
+        })
+        .await
     };
 
     let paths = routes_in("fn http_routes");
     assert!(paths.len() >= 19, "{paths:?}");
     for path in paths.iter().filter(|path| *path != "/ready") {
-        for method in [Method::GET, Method::HEAD, Method::POST, Method::PUT, Method::DELETE] {
+        for method in [
+            Method::GET,
+            Method::HEAD,
+            Method::POST,
+            Method::PUT,
+            Method::DELETE,
+        ] {
             assert_eq!(ask(&method, path, "").await, 401, "{method} {path}");
             assert_eq!(ask(&method, path, &read[1..]).await, 401, "{method} {path}");
-            assert_eq!(ask(&method, path, &write).await != 403, path.starts_with("/v1/"), "{method} {path}");
+            assert_eq!(
+                ask(&method, path, &write).await != 403,
+                path.starts_with("/v1/"),
+                "{method} {path}"
+            );
         }
     }
     for (method, path, allowed) in [
@@ -45,26 +67,62 @@ async fn every_route_needs_a_key_with_its_scope() {
         (Method::GET, "/metrics", &[&metrics, &admin]),
     ] {
         for key in [&write, &read, &admin, &metrics] {
-            assert_eq!(ask(&method, path, key).await != 403, allowed.contains(&key), "{method} {path}");
+            assert_eq!(
+                ask(&method, path, key).await != 403,
+                allowed.contains(&key),
+                "{method} {path}"
+            );
         }
     }
 
-    let grpc = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let grpc = reqwest::Client::builder()
+        .no_proxy()
+        .http2_prior_knowledge()
+        .build()
+        .unwrap();
     for path in routes_in("fn grpc_routes") {
-        let (right, wrong) = if path.ends_with("/Export") { (&write, &read) } else { (&read, &write) };
+        let (right, wrong) = if path.ends_with("/Export") {
+            (&write, &read)
+        } else {
+            (&read, &write)
+        };
         let code = async |key: &str| {
-            let call = grpc.post(format!("http://{}{path}", bed.cluster.nodes[0].grpc())).bearer_auth(key);
-            let reply = call.header("content-type", "application/grpc").body(vec![0; 5]).send().await.unwrap();
-            tonic::Status::from_header_map(reply.headers()).map_or(tonic::Code::Ok, |status| status.code())
+            let call = grpc
+                .post(format!("http://{}{path}", bed.cluster.nodes[0].grpc()))
+                .bearer_auth(key);
+            let reply = call
+                .header("content-type", "application/grpc")
+                .body(vec![0; 5])
+                .send()
+                .await
+                .unwrap();
+            tonic::Status::from_header_map(reply.headers())
+                .map_or(tonic::Code::Ok, |status| status.code())
         };
         assert_eq!(code("guess").await, tonic::Code::Unauthenticated, "{path}");
         assert_eq!(code(wrong).await, tonic::Code::PermissionDenied, "{path}");
-        assert!([tonic::Code::Ok, tonic::Code::Unimplemented].contains(&code(right).await), "{path}");
+        assert!(
+            [tonic::Code::Ok, tonic::Code::Unimplemented].contains(&code(right).await),
+            "{path}"
+        );
     }
 
-    // Too large for the sockets' buffers, so the refusal arrives only if the node reads the request to its end.
-    assert_eq!(status_of(bed.client(0).send(&numbered(now(), 0..500_000)).await), 401);
-    assert_eq!(json!(client(&bed, 0, &read).sql("SELECT count(*) FROM logs").await.unwrap().rows), json!([[0]]));
+    // Too large for the sockets' buffers, so the refusal arrives only if the node reads the request
+    // to its end.
+    assert_eq!(
+        status_of(bed.client(0).send(&numbered(now(), 0..500_000)).await),
+        401
+    );
+    assert_eq!(
+        json!(
+            client(&bed, 0, &read)
+                .sql("SELECT count(*) FROM logs")
+                .await
+                .unwrap()
+                .rows
+        ),
+        json!([[0]])
+    );
 }
 
 #[tokio::test]
@@ -76,19 +134,37 @@ async fn keys_are_added_and_revoked_without_a_restart() {
     let only_first = std::fs::read(keys.path()).unwrap();
 
     let second = keys.add("acme", "read");
-    eventually("the new key works", async || ask(&second).await, |status| *status == 200).await;
+    eventually(
+        "the new key works",
+        async || ask(&second).await,
+        |status| *status == 200,
+    )
+    .await;
 
     keys.append("not TOML");
     let metrics = async || client(&bed, 0, &first).metrics().await.unwrap();
-    eventually("the mistake shows", metrics, |text| text.contains("stratum_reload_failing{flag=\"--keys\"} 1")).await;
+    eventually("the mistake shows", metrics, |text| {
+        text.contains("stratum_reload_failing{flag=\"--keys\"} 1")
+    })
+    .await;
     assert_eq!((ask(&second).await, ask("").await), (200, 401));
 
     std::fs::write(keys.path(), only_first).unwrap();
-    eventually("the key is revoked", async || ask(&second).await, |status| *status == 401).await;
+    eventually(
+        "the key is revoked",
+        async || ask(&second).await,
+        |status| *status == 401,
+    )
+    .await;
     assert_eq!(ask(&first).await, 200);
 
     std::fs::write(keys.path(), "").unwrap();
-    eventually("no keys let nobody in", async || ask(&first).await, |status| *status == 401).await;
+    eventually(
+        "no keys let nobody in",
+        async || ask(&first).await,
+        |status| *status == 401,
+    )
+    .await;
     assert_eq!(status_of(bed.client(0).sql("SELECT 1").await), 401);
 }
 
@@ -96,7 +172,11 @@ async fn keys_are_added_and_revoked_without_a_restart() {
 async fn a_key_is_known_by_its_sha256() {
     let keys = KeyFile::new();
     let abc = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
-    std::fs::write(keys.path(), format!("[[key]]\nsha256 = '{abc}'\ntenant = 'acme'\nscopes = ['read']")).unwrap();
+    std::fs::write(
+        keys.path(),
+        format!("[[key]]\nsha256 = '{abc}'\ntenant = 'acme'\nscopes = ['read']"),
+    )
+    .unwrap();
     let bed = Bed::start([keys.node("all")]).await;
     assert_eq!(status_of(client(&bed, 0, "abc").sql("SELECT 1").await), 200);
     assert_eq!(status_of(client(&bed, 0, abc).sql("SELECT 1").await), 401);

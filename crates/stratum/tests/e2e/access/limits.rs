@@ -20,14 +20,30 @@ async fn writes_beyond_the_rate_wait_for_it() {
 
     acme.send(&first).await.unwrap();
     let refusal = acme.send(&second).await.unwrap_err();
-    assert!(matches!(&refusal, Failure::Refused { status: 429, retry_after: Some(_), .. }), "{refusal}");
+    assert!(
+        matches!(
+            &refusal,
+            Failure::Refused {
+                status: 429,
+                retry_after: Some(_),
+                ..
+            }
+        ),
+        "{refusal}"
+    );
     assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(5000));
     for export in [&first, &second] {
         globex.send(export).await.unwrap();
     }
 
     std::fs::write(keys.path(), unlimited).unwrap();
-    eventually("the limit is lifted", async || acme.send(&second).await, Result::is_ok).await.unwrap();
+    eventually(
+        "the limit is lifted",
+        async || acme.send(&second).await,
+        Result::is_ok,
+    )
+    .await
+    .unwrap();
     assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(5001));
 }
 
@@ -44,12 +60,35 @@ async fn queries_beyond_the_limit_are_refused_until_one_ends() {
     }
 
     // A tail waits for new rows, and none come.
-    let tail = || Box::pin(super::status(acme.post("/api/v1/search/tail").json(&json!({ "wait_ms": 30_000 }))));
+    let tail = || {
+        Box::pin(super::status(
+            acme.post("/api/v1/search/tail")
+                .json(&json!({ "wait_ms": 30_000 })),
+        ))
+    };
     let (refused, _, running) = select_all([tail(), tail(), tail()]).await;
     assert_eq!(refused, 429);
-    assert_eq!((status_of(acme.sql("SELECT 1").await), status_of(acme.services().await)), (429, 429));
-    assert_eq!((status_of(globex.sql("SELECT 1").await), status_of(acme.status().await)), (200, 200));
+    assert_eq!(
+        (
+            status_of(acme.sql("SELECT 1").await),
+            status_of(acme.services().await)
+        ),
+        (429, 429)
+    );
+    assert_eq!(
+        (
+            status_of(globex.sql("SELECT 1").await),
+            status_of(acme.status().await)
+        ),
+        (200, 200)
+    );
 
     drop(running);
-    eventually("those who hung up have left", async || acme.sql("SELECT 1").await, Result::is_ok).await.unwrap();
+    eventually(
+        "those who hung up have left",
+        async || acme.sql("SELECT 1").await,
+        Result::is_ok,
+    )
+    .await
+    .unwrap();
 }

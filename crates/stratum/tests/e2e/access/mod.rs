@@ -31,14 +31,25 @@ impl KeyFile {
 
     pub fn add(&self, tenant: &str, scopes: &str) -> String {
         let mut command = Command::new(BINARY);
-        command.args(["key", "new", "--tenant", tenant, "--scopes", scopes, "--keys"]).arg(self.path());
+        command
+            .args([
+                "key", "new", "--tenant", tenant, "--scopes", scopes, "--keys",
+            ])
+            .arg(self.path());
         let output = command.output().unwrap();
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap().trim().to_owned()
     }
 
     pub fn append(&self, text: &str) {
-        writeln!(std::fs::File::options().append(true).open(self.path()).unwrap(), "{text}").unwrap();
+        writeln!(
+            std::fs::File::options()
+                .append(true)
+                .open(self.path())
+                .unwrap(),
+            "{text}"
+        )
+        .unwrap();
     }
 
     pub fn node(&self, roles: &str) -> NodeSpec {

@@ -15,12 +15,26 @@ use crate::records::{now, numbered};
 /// Writes a new certificate for 127.0.0.1 and its key, and returns a client that trusts no other.
 fn issue([certificate, key]: &[PathBuf; 2]) -> reqwest::Client {
     let mut command = Command::new("openssl");
-    command.args("req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=stratum".split(' '));
-    command.args("-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE".split(' '));
-    let output = command.arg("-out").arg(certificate).arg("-keyout").arg(key).output().expect("openssl is missing");
+    command.args(
+        "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=stratum".split(' '),
+    );
+    command.args(
+        "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE".split(' '),
+    );
+    let output = command
+        .arg("-out")
+        .arg(certificate)
+        .arg("-keyout")
+        .arg(key)
+        .output()
+        .expect("openssl is missing");
     assert!(output.status.success(), "{output:?}");
     let trusted = reqwest::Certificate::from_pem(&std::fs::read(certificate).unwrap()).unwrap();
-    reqwest::Client::builder().no_proxy().tls_certs_only([trusted]).build().unwrap()
+    reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only([trusted])
+        .build()
+        .unwrap()
 }
 
 fn text(path: &Path) -> &str {
@@ -34,13 +48,27 @@ async fn real_clients_use_keys_over_tls_and_a_renewed_certificate_is_taken_up() 
     let (client, key) = (issue(&files), keys.add("acme", "read,write"));
     let strangers_key = keys.add("globex", "read");
     let mut cluster = Cluster::new(BINARY, Store::folder(dir.path().join("store"))).unwrap();
-    let node =
-        cluster.add(keys.node("all").flag("tls-cert", text(&files[0])).flag("tls-key", text(&files[1]))).unwrap();
+    let node = cluster
+        .add(
+            keys.node("all")
+                .flag("tls-cert", text(&files[0]))
+                .flag("tls-key", text(&files[1])),
+        )
+        .unwrap();
     node.start().unwrap();
     let is_ready = async |client: &reqwest::Client| {
-        client.get(format!("https://{}/ready", node.http())).send().await.is_ok_and(|reply| reply.status() == 200)
+        client
+            .get(format!("https://{}/ready", node.http()))
+            .send()
+            .await
+            .is_ok_and(|reply| reply.status() == 200)
     };
-    eventually("it is ready", async || is_ready(&client).await, |ready| *ready).await;
+    eventually(
+        "it is ready",
+        async || is_ready(&client).await,
+        |ready| *ready,
+    )
+    .await;
     assert!(!node.client().is_ready().await, "plain HTTP is answered");
 
     let header = format!("authorization=Bearer%20{key}");
@@ -51,50 +79,108 @@ async fn real_clients_use_keys_over_tls_and_a_renewed_certificate_is_taken_up() 
         ("OTEL_EXPORTER_OTLP_HEADERS", &header),
     ];
     for (protocol, address) in [("grpc", node.grpc()), ("http", node.http())] {
-        python_with(&env, "export.py", &[protocol, &format!("https://{address}")]);
+        python_with(
+            &env,
+            "export.py",
+            &[protocol, &format!("https://{address}")],
+        );
     }
-    let query = client.post(format!("https://{}/api/v1/sql", node.http())).bearer_auth(&key);
-    let answer = query.json(&json!({ "sql": "SELECT service FROM logs ORDER BY 1" })).send().await.unwrap();
-    assert_eq!(answer.json::<Value>().await.unwrap()["rows"], json!([["python-grpc"], ["python-http"]]));
+    let query = client
+        .post(format!("https://{}/api/v1/sql", node.http()))
+        .bearer_auth(&key);
+    let answer = query
+        .json(&json!({ "sql": "SELECT service FROM logs ORDER BY 1" }))
+        .send()
+        .await
+        .unwrap();
+    assert_eq!(
+        answer.json::<Value>().await.unwrap()["rows"],
+        json!([["python-grpc"], ["python-http"]])
+    );
 
     for (key, count) in [(&key, "2"), (&strangers_key, "0")] {
         let options = json!({
             "adbc.flight.sql.authorization_header": format!("Bearer {key}"),
             "adbc.flight.sql.client_option.tls_root_certs": std::fs::read_to_string(&files[0]).unwrap(),
         });
-        let arguments = [&format!("grpc+tls://{}", node.grpc()), "frame", "SELECT body FROM logs", "len(frame)"];
-        assert_eq!(python_with(&[("OPTIONS", &options.to_string())], "flight.py", &arguments), count);
+        let arguments = [
+            &format!("grpc+tls://{}", node.grpc()),
+            "frame",
+            "SELECT body FROM logs",
+            "len(frame)",
+        ];
+        assert_eq!(
+            python_with(
+                &[("OPTIONS", &options.to_string())],
+                "flight.py",
+                &arguments
+            ),
+            count
+        );
 
         let mut command = Command::new(BINARY);
-        command.args(["sql", "SELECT count(*) FROM logs", "--key", key, "--url", &format!("https://{}", node.http())]);
+        command.args([
+            "sql",
+            "SELECT count(*) FROM logs",
+            "--key",
+            key,
+            "--url",
+            &format!("https://{}", node.http()),
+        ]);
         let untrusting = command.env_clear().output().unwrap();
-        assert!(String::from_utf8_lossy(&untrusting.stderr).contains("SSL_CERT_FILE"), "{untrusting:?}");
+        assert!(
+            String::from_utf8_lossy(&untrusting.stderr).contains("SSL_CERT_FILE"),
+            "{untrusting:?}"
+        );
         let output = command.env("SSL_CERT_FILE", &files[0]).output().unwrap();
-        assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), count, "{output:?}");
+        assert_eq!(
+            String::from_utf8_lossy(&output.stdout).trim(),
+            count,
+            "{output:?}"
+        );
     }
 
     let renewed = issue(&files);
-    eventually("the new certificate is shown", async || is_ready(&renewed).await, |ready| *ready).await;
+    eventually(
+        "the new certificate is shown",
+        async || is_ready(&renewed).await,
+        |ready| *ready,
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn the_collector_writes_and_adbc_reads_with_keys_over_tls() {
     let (dir, keys) = (tempfile::tempdir().unwrap(), KeyFile::new());
     let files = ["certificate.pem", "key.pem"].map(|name| dir.path().join(name));
-    let (client, [own, stranger]) = (issue(&files), ["acme", "other"].map(|tenant| keys.add(tenant, "read,write")));
+    let (client, [own, stranger]) = (
+        issue(&files),
+        ["acme", "other"].map(|tenant| keys.add(tenant, "read,write")),
+    );
     let mut cluster = Cluster::new(BINARY, Store::folder(dir.path().join("store"))).unwrap();
-    let spec = keys.node("all").flag("tls-cert", text(&files[0])).flag("tls-key", text(&files[1]));
+    let spec = keys
+        .node("all")
+        .flag("tls-cert", text(&files[0]))
+        .flag("tls-key", text(&files[1]));
     let node = cluster.add(spec).unwrap();
     node.start().unwrap();
 
-    let _running = [("otlp_grpc", node.grpc()), ("otlp_http", node.http())].map(|(exporter, address)| {
-        let mut collector = Collector::new(exporter, json!({}));
-        collector.append("app", &format!("{exporter}\n"));
-        collector.start(&format!("https://{address}"), &[("STRATUM_KEY", &own), ("SSL_CERT_FILE", text(&files[0]))]);
-        collector
-    });
+    let _running =
+        [("otlp_grpc", node.grpc()), ("otlp_http", node.http())].map(|(exporter, address)| {
+            let mut collector = Collector::new(exporter, json!({}));
+            collector.append("app", &format!("{exporter}\n"));
+            collector.start(
+                &format!("https://{address}"),
+                &[("STRATUM_KEY", &own), ("SSL_CERT_FILE", text(&files[0]))],
+            );
+            collector
+        });
     let rows = async || {
-        let status = client.get(format!("https://{}/api/v1/status", node.http())).bearer_auth(&own).send().await;
+        let status = client
+            .get(format!("https://{}/api/v1/status", node.http()))
+            .bearer_auth(&own)
+            .send()
+            .await;
         status.ok()?.json::<Value>().await.ok()?["rows"].as_u64()
     };
     eventually("both lines are stored", rows, |rows| *rows == Some(2)).await;
@@ -105,26 +191,50 @@ async fn the_collector_writes_and_adbc_reads_with_keys_over_tls() {
             "adbc.flight.sql.client_option.tls_root_certs": std::fs::read_to_string(&files[0]).unwrap(),
         });
         let url = format!("grpc+tls://{}", node.grpc());
-        python_with(&[("OPTIONS", &options.to_string())], "flight.py", &[&[url.as_str()][..], &arguments].concat())
+        python_with(
+            &[("OPTIONS", &options.to_string())],
+            "flight.py",
+            &[&[url.as_str()][..], &arguments].concat(),
+        )
     };
     let bodies = ["frame", "SELECT body FROM logs", "sorted(frame.body)"];
-    assert_eq!([read(&own, bodies), read(&stranger, bodies)], [r#"["otlp_grpc", "otlp_http"]"#, "[]"]);
+    assert_eq!(
+        [read(&own, bodies), read(&stranger, bodies)],
+        [r#"["otlp_grpc", "otlp_http"]"#, "[]"]
+    );
     assert!(read("guess", ["stream", "SELECT 1", "0"]).contains("UNAUTHENTICATED"));
 }
 
 #[tokio::test]
 async fn the_peer_port_answers_only_the_nodes_of_its_store() {
-    let (bed, other) = tokio::join!(Bed::start([node("catalog"), node("ingest,query")]), Bed::single());
+    let (bed, other) = tokio::join!(
+        Bed::start([node("catalog"), node("ingest,query")]),
+        Bed::single()
+    );
     bed.store(&numbered(now(), 0..10)).await;
     assert_eq!(bed.count("logs").await, 10);
 
     let address = bed.cluster.nodes[0].peer().to_string();
     let call = |peers: stratum_net::Peers| peers.post(&address, "/peer/catalog/v1");
-    assert_eq!(status(call(stratum_net::Peers::new(&bed.secret().await))).await, 400);
-    assert!(call(stratum_net::Peers::new(&other.secret().await)).send().await.is_err());
-    let outsider = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true).build().unwrap();
+    assert_eq!(
+        status(call(stratum_net::Peers::new(&bed.secret().await))).await,
+        400
+    );
+    assert!(
+        call(stratum_net::Peers::new(&other.secret().await))
+            .send()
+            .await
+            .is_err()
+    );
+    let outsider = reqwest::Client::builder()
+        .no_proxy()
+        .tls_danger_accept_invalid_certs(true)
+        .build()
+        .unwrap();
     for scheme in ["http", "https"] {
-        let call = outsider.post(format!("{scheme}://{address}/peer/catalog/v1")).bearer_auth(bed.secret().await);
+        let call = outsider
+            .post(format!("{scheme}://{address}/peer/catalog/v1"))
+            .bearer_auth(bed.secret().await);
         assert!(call.send().await.is_err(), "{scheme}");
     }
 }

@@ -34,9 +34,16 @@ struct Daemon {
 impl Daemon {
     fn start(mut command: Command, folder: &Path) -> Self {
         let log = folder.join("output.txt");
-        let file = File::options().create(true).append(true).open(&log).unwrap();
+        let file = File::options()
+            .create(true)
+            .append(true)
+            .open(&log)
+            .unwrap();
         command.stdout(file.try_clone().unwrap()).stderr(file);
-        Self { process: Process::spawn(command, &[]).unwrap(), log }
+        Self {
+            process: Process::spawn(command, &[]).unwrap(),
+            log,
+        }
     }
 
     fn assert_running(&mut self) {
@@ -48,7 +55,10 @@ impl Drop for Daemon {
     fn drop(&mut self) {
         if std::thread::panicking() {
             let log = std::fs::read_to_string(&self.log).unwrap_or_default();
-            eprintln!("{}", &log[log.rmatch_indices('\n').nth(20).map_or(0, |(at, _)| at)..]);
+            eprintln!(
+                "{}",
+                &log[log.rmatch_indices('\n').nth(20).map_or(0, |(at, _)| at)..]
+            );
         }
     }
 }

@@ -15,13 +15,30 @@ const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
 #[test]
 fn promtool_accepts_the_rules_and_sees_each_fire() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    for arguments in ["check rules deploy/alerts.yaml", "test rules crates/stratum/tests/e2e/operation/alerts.yaml"] {
-        let output = Command::new(root.join(".tools/promtool")).args(arguments.split(' ')).current_dir(&root).output();
+    for arguments in [
+        "check rules deploy/alerts.yaml",
+        "test rules crates/stratum/tests/e2e/operation/alerts.yaml",
+    ] {
+        let output = Command::new(root.join(".tools/promtool"))
+            .args(arguments.split(' '))
+            .current_dir(&root)
+            .output();
         let output = output.expect("no promtool: run `make tools`");
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+        assert!(
+            output.status.success(),
+            "{}",
+            String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
+        );
     }
-    for (_, alert) in RULES.lines().filter_map(|line| line.split_once("- alert: ")) {
-        assert!(RUNBOOK.contains(&format!("\n## {alert}\n")) && include_str!("alerts.yaml").contains(alert), "{alert}");
+    for (_, alert) in RULES
+        .lines()
+        .filter_map(|line| line.split_once("- alert: "))
+    {
+        assert!(
+            RUNBOOK.contains(&format!("\n## {alert}\n"))
+                && include_str!("alerts.yaml").contains(alert),
+            "{alert}"
+        );
     }
 }
 
@@ -31,16 +48,29 @@ async fn a_node_has_every_metric_that_the_rules_use() {
     let key = keys.add("acme", "read,write,metrics");
     let bed = Bed::start([keys.node("all")]).await;
     let client = bed.client(0).clone().with_key(key);
-    bed.bucket.set_faults(&Faults { errors: 0.2, path_contains: "/data/".into(), ..Faults::default() }).await.unwrap();
+    bed.bucket
+        .set_faults(&Faults {
+            errors: 0.2,
+            path_contains: "/data/".into(),
+            ..Faults::default()
+        })
+        .await
+        .unwrap();
 
     let words = RULES.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
     let mut wanted: Vec<_> = words.filter(|word| word.starts_with("stratum_")).collect();
     wanted.extend([r#"route="/v1/logs",status="200""#, r#"{kind="sql",le="1"}"#]);
     let missing = async || {
-        client.send(&logs_of("shop", [log(now(), "kept"), log(1, "too old")])).await.ok();
+        client
+            .send(&logs_of("shop", [log(now(), "kept"), log(1, "too old")]))
+            .await
+            .ok();
         client.sql("SELECT 1").await.unwrap();
         let metrics = client.metrics().await.unwrap();
-        wanted.iter().filter(|name| !metrics.contains(*name)).collect::<Vec<_>>()
+        wanted
+            .iter()
+            .filter(|name| !metrics.contains(*name))
+            .collect::<Vec<_>>()
     };
     eventually("none is missing", missing, Vec::is_empty).await;
 }

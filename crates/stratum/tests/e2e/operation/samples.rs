@@ -1,6 +1,7 @@
 //! A whole store is kept for each format, and every later release must be able to carry on from it.
 //!
-//! `make sample` writes the one for the current format. Once released, a sample never changes, nor do its records below.
+//! `make sample` writes the one for the current format. Once released, a sample never changes, nor
+//! do its records below.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -30,25 +31,46 @@ fn exports(batch: u64) -> [Export; 2] {
         severity_number: if number.is_multiple_of(10) { 17 } else { 9 },
         trace_id: u128::from(number).to_be_bytes().into(),
         attributes: attributes(&[("route", "/pay"), (&format!("rare{}", number % 70), "x")]),
-        ..log(START + number * SECOND, &format!("charged order-{number:08x}ab"))
+        ..log(
+            START + number * SECOND,
+            &format!("charged order-{number:08x}ab"),
+        )
     };
     let call = |number: u64| Span {
         attributes: attributes(&[("route", "/pay")]),
-        events: vec![Event { name: "retried".into(), ..Event::default() }],
-        status: number.is_multiple_of(10).then(|| Status { code: 2, message: "declined".into() }),
+        events: vec![Event {
+            name: "retried".into(),
+            ..Event::default()
+        }],
+        status: number.is_multiple_of(10).then(|| Status {
+            code: 2,
+            message: "declined".into(),
+        }),
         ..span(number.into(), number, "charge", START + number * SECOND)
     };
-    [logs_of("shop", numbers.clone().map(line)), spans_of("shop", numbers.map(call))]
+    [
+        logs_of("shop", numbers.clone().map(line)),
+        spans_of("shop", numbers.map(call)),
+    ]
 }
 
-/// A stopped store in which each signal has a merged file, an index, a rollup and a file as it was flushed.
+/// A stopped store in which each signal has a merged file, an index, a rollup and a file as it was
+/// flushed.
 pub async fn fill() -> Bed {
     let mut bed = Bed::start([node("all").flag("retention", "100years")]).await;
     for export in exports(0) {
         bed.store(&export).await;
     }
-    let look = async || (bed.objects(&[Family::Index]).await.len(), bed.client(0).status().await.unwrap());
-    eventually("both are indexed", look, |(indexes, status)| *indexes >= 2 && status.compaction_backlog == 0).await;
+    let look = async || {
+        (
+            bed.objects(&[Family::Index]).await.len(),
+            bed.client(0).status().await.unwrap(),
+        )
+    };
+    eventually("both are indexed", look, |(indexes, status)| {
+        *indexes >= 2 && status.compaction_backlog == 0
+    })
+    .await;
     bed.cluster.nodes[0].terminate().await.unwrap();
     bed.cluster.nodes[0].spec = node("ingest,query,catalog");
     bed.cluster.start_stopped().await.unwrap();
@@ -60,19 +82,40 @@ pub async fn fill() -> Bed {
 }
 
 pub async fn check_answers(bed: &Bed) {
-    let check = async |sql: &str, expected: Value| assert_eq!(bed.rows(sql).await, expected, "{sql}");
-    check("SELECT level, count(*) FROM logs GROUP BY 1 ORDER BY 1", json!([["ERROR", 20], ["INFO", 180]])).await;
-    check("SELECT name, count(*) FROM spans WHERE status = 'ERROR' GROUP BY 1", json!([["charge", 20]])).await;
-    check("SELECT count(attributes['rare7']), sum(length(body)) FROM logs", json!([[3, 200 * 24]])).await;
+    let check =
+        async |sql: &str, expected: Value| assert_eq!(bed.rows(sql).await, expected, "{sql}");
+    check(
+        "SELECT level, count(*) FROM logs GROUP BY 1 ORDER BY 1",
+        json!([["ERROR", 20], ["INFO", 180]]),
+    )
+    .await;
+    check(
+        "SELECT name, count(*) FROM spans WHERE status = 'ERROR' GROUP BY 1",
+        json!([["charge", 20]]),
+    )
+    .await;
+    check(
+        "SELECT count(attributes['rare7']), sum(length(body)) FROM logs",
+        json!([[3, 200 * 24]]),
+    )
+    .await;
     for number in [30, 130] {
         let (id, time) = (trace_id(number.into()), rfc3339(START + number * SECOND));
-        for condition in [format!("has_token(body, 'order-{number:08x}ab')"), format!("trace_id = '{id}'")] {
-            let sql = format!("SELECT time, service, attributes['route'], trace_id FROM logs WHERE {condition}");
+        for condition in [
+            format!("has_token(body, 'order-{number:08x}ab')"),
+            format!("trace_id = '{id}'"),
+        ] {
+            let sql = format!(
+                "SELECT time, service, attributes['route'], trace_id FROM logs WHERE {condition}"
+            );
             check(&sql, json!([[time, "shop", "/pay", id]])).await;
         }
         let trace = bed.client(0).trace_as_otlp(&id).await.unwrap().body;
         let span = &trace["result"]["resourceSpans"][0]["scopeSpans"][0]["spans"][0];
-        assert_eq!(json!([span["events"][0]["name"], span["status"]["message"]]), json!(["retried", "declined"]));
+        assert_eq!(
+            json!([span["events"][0]["name"], span["status"]["message"]]),
+            json!(["retried", "declined"])
+        );
     }
 }
 
@@ -80,7 +123,10 @@ async fn objects_of(bed: &Bed) -> Objects {
     let mut objects = Objects::new();
     for object in bed.bucket.objects(Store::S3_PREFIX).await.unwrap() {
         let bytes = bed.bucket.read(&object.path).await.unwrap();
-        objects.insert(object.path[Store::S3_PREFIX.len()..].to_owned(), hex::encode(bytes));
+        objects.insert(
+            object.path[Store::S3_PREFIX.len()..].to_owned(),
+            hex::encode(bytes),
+        );
     }
     objects
 }
@@ -106,7 +152,11 @@ async fn the_current_format_has_a_sample() {
     let objects = objects_of(&fill().await).await;
     let path = samples().join(format!("format-{}.json.zst", manifest(&objects)["format"]));
     if std::env::var_os("WRITE_SAMPLE").is_some() {
-        std::fs::write(&path, zstd::encode_all(&*serde_json::to_vec(&objects).unwrap(), 19).unwrap()).unwrap();
+        std::fs::write(
+            &path,
+            zstd::encode_all(&*serde_json::to_vec(&objects).unwrap(), 19).unwrap(),
+        )
+        .unwrap();
     }
     assert!(path.exists(), "run `make sample`");
 }
@@ -115,12 +165,18 @@ async fn the_current_format_has_a_sample() {
 async fn every_sample_can_be_read_and_carried_on() {
     for sample in std::fs::read_dir(samples()).unwrap() {
         let sample = sample.unwrap().path();
-        println!("If this fails, a format has changed: see docs/formats.md. Reading {}", sample.display());
+        println!(
+            "If this fails, a format has changed: see docs/formats.md. Reading {}",
+            sample.display()
+        );
         let json = zstd::decode_all(&*std::fs::read(&sample).unwrap()).unwrap();
         let mut bed = restore(&serde_json::from_slice(&json).unwrap()).await;
         // First, since queries would quietly work around an index that they cannot read.
         let (is_sound, said) = verify(&bed, &[]).await;
-        assert!(is_sound && said.contains("4 data files, 2 indexes and 2 rollups"), "{said}");
+        assert!(
+            is_sound && said.contains("4 data files, 2 indexes and 2 rollups"),
+            "{said}"
+        );
 
         bed.cluster.start_stopped().await.unwrap();
         for retry in [0, 1].map(exports).as_flattened() {
@@ -142,7 +198,10 @@ async fn a_store_that_is_too_new_or_too_old_is_refused_and_left_alone() {
     let mut objects = objects_of(&fill().await).await;
     let newer = manifest(&objects)["format"].as_u64().unwrap() + 1;
     for (format, cure) in [(newer, "upgrade Stratum"), (1, "an empty --store")] {
-        objects.insert("cluster/charter.json".into(), hex::encode(json!({ "format": format }).to_string()));
+        objects.insert(
+            "cluster/charter.json".into(),
+            hex::encode(json!({ "format": format }).to_string()),
+        );
         let mut bed = restore(&objects).await;
         super::starting::check_refusal(&mut bed, &[cure]).await;
         assert!(verify(&bed, &["--repair"]).await.1.contains(cure));

@@ -7,9 +7,15 @@ use crate::bed::{Bed, eventually, node};
 
 /// Whether it succeeded, and what it said.
 pub async fn verify(bed: &Bed, flags: &[&str]) -> (bool, String) {
-    let output = tokio::process::Command::from(bed.cluster.nodes[0].command("verify")).args(flags).output().await;
+    let output = tokio::process::Command::from(bed.cluster.nodes[0].command("verify"))
+        .args(flags)
+        .output()
+        .await;
     let output = output.unwrap();
-    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    (
+        output.status.success(),
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+    )
 }
 
 /// Inverts one byte in every object of a family, since only the catalog knows which are live.
@@ -23,15 +29,31 @@ async fn flip(bed: &Bed, family: Family) {
 async fn damage_is_found_in_every_kind_of_file_and_what_is_derived_is_rebuilt() {
     let mut bed = fill().await;
     let (is_sound, said) = verify(&bed, &[]).await;
-    assert!(is_sound && said.contains("4 data files, 2 indexes and 2 rollups"), "with no node running: {said}");
+    assert!(
+        is_sound && said.contains("4 data files, 2 indexes and 2 rollups"),
+        "with no node running: {said}"
+    );
 
     bed.cluster.start_stopped().await.unwrap();
-    for (family, folder, count) in
-        [(Family::Data, "data/", 4), (Family::Index, "index/", 2), (Family::Rollup, "rollup/", 2)]
-    {
+    for (family, folder, count) in [
+        (Family::Data, "data/", 4),
+        (Family::Index, "index/", 2),
+        (Family::Rollup, "rollup/", 2),
+    ] {
         flip(&bed, family).await;
-        let (is_sound, said) = verify(&bed, if family == Family::Data { &["--repair"] } else { &[] }).await;
-        assert!(!is_sound && said.lines().filter(|line| line.starts_with(folder)).count() == count, "{said}");
+        let (is_sound, said) = verify(
+            &bed,
+            if family == Family::Data {
+                &["--repair"]
+            } else {
+                &[]
+            },
+        )
+        .await;
+        assert!(
+            !is_sound && said.lines().filter(|line| line.starts_with(folder)).count() == count,
+            "{said}"
+        );
         flip(&bed, family).await;
         assert!(verify(&bed, &[]).await.0);
     }
@@ -40,14 +62,28 @@ async fn damage_is_found_in_every_kind_of_file_and_what_is_derived_is_rebuilt() 
         bed.bucket.lose(&index.path).await.unwrap();
     }
     let (is_sound, said) = verify(&bed, &["--repair"]).await;
-    assert!(is_sound && said.contains("is missing") && said.contains("Dropped"), "{said}");
-    assert!(verify(&bed, &[]).await.1.contains("4 data files, 0 indexes and 0 rollups"));
+    assert!(
+        is_sound && said.contains("is missing") && said.contains("Dropped"),
+        "{said}"
+    );
+    assert!(
+        verify(&bed, &[])
+            .await
+            .1
+            .contains("4 data files, 0 indexes and 0 rollups")
+    );
     check_answers(&bed).await;
 
     bed.cluster.add(node("compact")).unwrap();
     bed.cluster.start_stopped().await.unwrap();
-    let is_rebuilt = |(is_sound, said): &(bool, String)| *is_sound && said.contains("2 indexes and 2 rollups");
-    eventually("they are rebuilt", async || verify(&bed, &[]).await, is_rebuilt).await;
+    let is_rebuilt =
+        |(is_sound, said): &(bool, String)| *is_sound && said.contains("2 indexes and 2 rollups");
+    eventually(
+        "they are rebuilt",
+        async || verify(&bed, &[]).await,
+        is_rebuilt,
+    )
+    .await;
     check_answers(&bed).await;
 }
 
@@ -57,8 +93,15 @@ async fn what_cannot_be_read_is_neither_sound_nor_damaged() {
     assert!(!is_sound && said.contains("there is no store"), "{said}");
 
     let bed = fill().await;
-    let outage = Faults { outage: Some(Outage::Refuse), path_contains: "/index/".into(), ..Faults::default() };
+    let outage = Faults {
+        outage: Some(Outage::Refuse),
+        path_contains: "/index/".into(),
+        ..Faults::default()
+    };
     bed.bucket.set_faults(&outage).await.unwrap();
     let (is_sound, said) = verify(&bed, &["--repair"]).await;
-    assert!(!is_sound && said.contains("unavailable") && !said.contains("Dropped"), "{said}");
+    assert!(
+        !is_sound && said.contains("unavailable") && !said.contains("Dropped"),
+        "{said}"
+    );
 }

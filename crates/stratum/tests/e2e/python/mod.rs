@@ -1,4 +1,5 @@
-//! Clients that we did not write: the OpenTelemetry SDK writes to Stratum, ADBC asks it, and DuckDB reads its files.
+//! Clients that we did not write: the OpenTelemetry SDK writes to Stratum, ADBC asks it, and DuckDB
+//! reads its files.
 
 mod flight;
 
@@ -13,7 +14,9 @@ use stratum_lab::client::Export;
 use stratum_lab::s3::Family;
 
 use crate::bed::{Bed, node};
-use crate::records::{SECOND, attributes, log, logs_of, now, resource_logs, span, spans_of, trace_id};
+use crate::records::{
+    SECOND, attributes, log, logs_of, now, resource_logs, span, spans_of, trace_id,
+};
 
 /// Runs a script of this folder, and returns what it printed.
 fn python(script: &str, arguments: &[&str]) -> String {
@@ -23,26 +26,44 @@ fn python(script: &str, arguments: &[&str]) -> String {
 pub fn python_with(env: &[(&str, &str)], script: &str, arguments: &[&str]) -> String {
     let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut command = Command::new(package.join("../../.venv/bin/python"));
-    command.arg(package.join("tests/e2e/python").join(script)).args(arguments).env("no_proxy", "127.0.0.1");
-    let output = command.envs(env.iter().copied()).output().expect("no Python environment: run `make .venv/installed`");
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    command
+        .arg(package.join("tests/e2e/python").join(script))
+        .args(arguments)
+        .env("no_proxy", "127.0.0.1");
+    let output = command
+        .envs(env.iter().copied())
+        .output()
+        .expect("no Python environment: run `make .venv/installed`");
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     String::from_utf8(output.stdout).unwrap().trim().to_owned()
 }
 
 #[tokio::test]
 async fn the_sdk_exports_over_grpc_and_http() {
     let bed = Bed::single().await;
-    for (protocol, address) in [("grpc", bed.cluster.nodes[0].grpc()), ("http", bed.cluster.nodes[0].http())] {
+    for (protocol, address) in [
+        ("grpc", bed.cluster.nodes[0].grpc()),
+        ("http", bed.cluster.nodes[0].http()),
+    ] {
         let id = python("export.py", &[protocol, &format!("http://{address}")]);
         let service = format!("python-{protocol}");
         let spans = "SELECT service, name, kind, status, attributes['cents'] FROM spans";
         assert_eq!(
-            bed.rows(&format!("{spans} WHERE trace_id = '{id}' ORDER BY name")).await,
-            json!([[service, "charge", "CLIENT", "ERROR", "1250"], [service, "checkout", "SERVER", "UNSET", null]])
+            bed.rows(&format!("{spans} WHERE trace_id = '{id}' ORDER BY name"))
+                .await,
+            json!([
+                [service, "charge", "CLIENT", "ERROR", "1250"],
+                [service, "checkout", "SERVER", "UNSET", null]
+            ])
         );
         let logs = "SELECT name, level, body, logs.attributes['tried'] FROM logs JOIN spans USING (span_id)";
         assert_eq!(
-            bed.rows(&format!("{logs} WHERE logs.trace_id = '{id}'")).await,
+            bed.rows(&format!("{logs} WHERE logs.trace_id = '{id}'"))
+                .await,
             json!([["charge", "ERROR", "card declined", r#"["visa","amex"]"#]])
         );
     }
@@ -50,15 +71,38 @@ async fn the_sdk_exports_over_grpc_and_http() {
 
 #[tokio::test]
 async fn the_openapi_description_is_valid_and_answers_keep_to_it() {
-    // The trace and the service of its examples, with enough in them to fill every part of an answer.
+    // The trace and the service of its examples, with enough in them to fill every part of an
+    // answer.
     const TRACE: u128 = 0x4bf9_2f35_77b3_4da6_a3ce_929d_0e0e_4736;
     let bed = Bed::single().await;
-    let events = vec![Event { name: "retry".into(), ..Event::default() }];
-    let child = Span { parent_span_id: 1_u64.to_be_bytes().into(), kind: 3, events, ..span(TRACE, 2, "charge", now()) };
-    bed.store(&spans_of("checkout", [child, span(TRACE, 1, "pay", now())])).await;
-    bed.store(&logs_of("bank", (0..100).map(|n| log(now() - 600 * SECOND + n, "fine")))).await;
-    bed.store(&logs_of("checkout", (0..100).map(|n| log(now() + n, "timeout")))).await;
-    assert!(python("openapi.py", &[bed.client(0).url()]).parse::<usize>().unwrap() > 20);
+    let events = vec![Event {
+        name: "retry".into(),
+        ..Event::default()
+    }];
+    let child = Span {
+        parent_span_id: 1_u64.to_be_bytes().into(),
+        kind: 3,
+        events,
+        ..span(TRACE, 2, "charge", now())
+    };
+    bed.store(&spans_of("checkout", [child, span(TRACE, 1, "pay", now())]))
+        .await;
+    bed.store(&logs_of(
+        "bank",
+        (0..100).map(|n| log(now() - 600 * SECOND + n, "fine")),
+    ))
+    .await;
+    bed.store(&logs_of(
+        "checkout",
+        (0..100).map(|n| log(now() + n, "timeout")),
+    ))
+    .await;
+    assert!(
+        python("openapi.py", &[bed.client(0).url()])
+            .parse::<usize>()
+            .unwrap()
+            > 20
+    );
 }
 
 /// Stores `export` as the only file of a new store, and puts each query to DuckDB.
@@ -66,8 +110,21 @@ async fn ask_duckdb<const N: usize>(export: Export, queries: [&str; N]) -> [Valu
     let bed = Bed::start([node("ingest,catalog")]).await;
     bed.store(&export).await;
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, bed.bucket.read(&bed.objects(&[Family::Data]).await[0].path).await.unwrap()).unwrap();
-    queries.map(|sql| serde_json::from_str(&python("read_file.py", &[file.path().to_str().unwrap(), sql])).unwrap())
+    std::fs::write(
+        &file,
+        bed.bucket
+            .read(&bed.objects(&[Family::Data]).await[0].path)
+            .await
+            .unwrap(),
+    )
+    .unwrap();
+    queries.map(|sql| {
+        serde_json::from_str(&python(
+            "read_file.py",
+            &[file.path().to_str().unwrap(), sql],
+        ))
+        .unwrap()
+    })
 }
 
 #[tokio::test]
@@ -80,9 +137,14 @@ async fn duckdb_reads_a_file_of_logs_as_it_is() {
             attributes: attributes(&[("route", "/pay")]),
             ..log(start + n, &format!("line {n}"))
         };
-        resource_logs(&[("service.name", service), ("host.name", "web-1")], (0..20_000).rev().map(line).collect())
+        resource_logs(
+            &[("service.name", service), ("host.name", "web-1")],
+            (0..20_000).rev().map(line).collect(),
+        )
     };
-    let export = Export::logs(&ExportLogsServiceRequest { resource_logs: vec![logs_from("shop"), logs_from("bank")] });
+    let export = Export::logs(&ExportLogsServiceRequest {
+        resource_logs: vec![logs_from("shop"), logs_from("bank")],
+    });
     let [all, first, filtered] = ask_duckdb(
         export,
         [
@@ -93,7 +155,11 @@ async fn duckdb_reads_a_file_of_logs_as_it_is() {
     )
     .await;
     assert_eq!(all, json!([[40_000]]));
-    assert_eq!(first, json!([[start, "bank", "web-1", "ERROR", "line 0", trace_id(1)]]), "sorted by service and time");
+    assert_eq!(
+        first,
+        json!([[start, "bank", "web-1", "ERROR", "line 0", trace_id(1)]]),
+        "sorted by service and time"
+    );
     assert_eq!(filtered, json!([["line 12345"]]));
 }
 
@@ -101,5 +167,8 @@ async fn duckdb_reads_a_file_of_logs_as_it_is() {
 async fn duckdb_reads_a_file_of_spans_as_it_is() {
     let sql = "SELECT service, name, duration_ns, lower(hex(span_id)), parent_span_id FROM data";
     let [rows] = ask_duckdb(spans_of("shop", [span(1, 2, "pay", now())]), [sql]).await;
-    assert_eq!(rows, json!([["shop", "pay", 1_000_000, "0000000000000002", null]]));
+    assert_eq!(
+        rows,
+        json!([["shop", "pay", 1_000_000, "0000000000000002", null]])
+    );
 }

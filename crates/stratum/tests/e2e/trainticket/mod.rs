@@ -43,12 +43,36 @@ impl LogRow {
             ..log(self.time_unix_nano as u64, &self.log)
         };
         let (pod, host) = (self.pod_name.as_str(), self.node.as_str());
-        resource_logs(&[("service.name", service(pod)), ("k8s.pod.name", pod), ("host.name", host)], vec![record])
+        resource_logs(
+            &[
+                ("service.name", service(pod)),
+                ("k8s.pod.name", pod),
+                ("host.name", host),
+            ],
+            vec![record],
+        )
     }
 
     fn expected(&self) -> Value {
-        let Self { time_unix_nano, node, pod_name, container, trace_id, span_id, log } = self;
-        json!([rfc3339(*time_unix_nano as u64), service(pod_name), node, pod_name, container, trace_id, span_id, log])
+        let Self {
+            time_unix_nano,
+            node,
+            pod_name,
+            container,
+            trace_id,
+            span_id,
+            log,
+        } = self;
+        json!([
+            rfc3339(*time_unix_nano as u64),
+            service(pod_name),
+            node,
+            pod_name,
+            container,
+            trace_id,
+            span_id,
+            log
+        ])
     }
 }
 
@@ -78,19 +102,43 @@ impl SpanRow {
         let span = Span {
             trace_id: hex::decode(&self.trace_id).unwrap(),
             span_id: hex::decode(&self.span_id).unwrap(),
-            parent_span_id: self.parent().map_or(Vec::new(), |id| hex::decode(id).unwrap()),
+            parent_span_id: self
+                .parent()
+                .map_or(Vec::new(), |id| hex::decode(id).unwrap()),
             name: self.operation_name.clone(),
             start_time_unix_nano: self.start_time_unix_nano,
             end_time_unix_nano: self.end_time_unix_nano,
             ..Span::default()
         };
-        resource_spans(&[("service.name", service(&self.pod_name)), ("k8s.pod.name", &self.pod_name)], vec![span])
+        resource_spans(
+            &[
+                ("service.name", service(&self.pod_name)),
+                ("k8s.pod.name", &self.pod_name),
+            ],
+            vec![span],
+        )
     }
 
     fn expected(&self) -> Value {
-        let Self { trace_id, span_id, pod_name: pod, operation_name: name, start_time_unix_nano: start, .. } = self;
+        let Self {
+            trace_id,
+            span_id,
+            pod_name: pod,
+            operation_name: name,
+            start_time_unix_nano: start,
+            ..
+        } = self;
         let duration = self.end_time_unix_nano as i64 - *start as i64;
-        json!([rfc3339(*start), service(pod), pod, trace_id, span_id, self.parent(), name, duration])
+        json!([
+            rfc3339(*start),
+            service(pod),
+            pod,
+            trace_id,
+            span_id,
+            self.parent(),
+            name,
+            duration
+        ])
     }
 }
 
@@ -103,12 +151,17 @@ fn read<Row: DeserializeOwned>(name: &str) -> Vec<Row> {
     let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/trainticket");
     let dir = std::env::var_os("TRAINTICKET_DIR").map_or(PathBuf::from(sample), PathBuf::from);
     let csv = zstd::Decoder::new(File::open(dir.join(name)).unwrap()).unwrap();
-    csv::Reader::from_reader(csv).into_deserialize().map(Result::unwrap).collect()
+    csv::Reader::from_reader(csv)
+        .into_deserialize()
+        .map(Result::unwrap)
+        .collect()
 }
 
 fn span_exports(spans: &[SpanRow]) -> impl Iterator<Item = Export> {
     spans.chunks(200).map(|rows| {
-        Export::traces(&ExportTraceServiceRequest { resource_spans: rows.iter().map(SpanRow::otlp).collect() })
+        Export::traces(&ExportTraceServiceRequest {
+            resource_spans: rows.iter().map(SpanRow::otlp).collect(),
+        })
     })
 }
 
@@ -116,7 +169,10 @@ fn span_exports(spans: &[SpanRow]) -> impl Iterator<Item = Export> {
 pub fn traces() -> (Vec<Export>, BTreeSet<String>) {
     let (mut spans, mut seen) = (read::<SpanRow>("spans.csv.zst"), BTreeSet::new());
     spans.retain(|span| seen.insert(span.expected().to_string()));
-    (span_exports(&spans).collect(), spans.iter().map(|span| span.trace_id.clone()).collect())
+    (
+        span_exports(&spans).collect(),
+        spans.iter().map(|span| span.trace_id.clone()).collect(),
+    )
 }
 
 async fn assert_rows(bed: &Bed, select: &str, expected: impl Iterator<Item = Value>) {
@@ -124,38 +180,62 @@ async fn assert_rows(bed: &Bed, select: &str, expected: impl Iterator<Item = Val
     expected.for_each(|row| *surplus.entry(row.to_string()).or_default() -= 1);
     // In parts, because the whole data set is more than one answer may hold.
     for digit in 0..16 {
-        for row in bed.rows(&format!("{select} WHERE span_id LIKE '{digit:x}%'")).await.as_array().unwrap() {
+        for row in bed
+            .rows(&format!("{select} WHERE span_id LIKE '{digit:x}%'"))
+            .await
+            .as_array()
+            .unwrap()
+        {
             *surplus.entry(row.to_string()).or_default() += 1;
         }
     }
     surplus.retain(|_, count| *count != 0);
-    assert!(surplus.is_empty(), "{} rows differ, such as {:?}", surplus.len(), surplus.first_key_value());
+    assert!(
+        surplus.is_empty(),
+        "{} rows differ, such as {:?}",
+        surplus.len(),
+        surplus.first_key_value()
+    );
 }
 
 #[tokio::test]
 async fn trainticket_comes_back_exactly() {
-    let (logs, spans) = (read::<LogRow>("logs.csv.zst"), read::<SpanRow>("spans.csv.zst"));
+    let (logs, spans) = (
+        read::<LogRow>("logs.csv.zst"),
+        read::<SpanRow>("spans.csv.zst"),
+    );
     // The records keep their times, which are from 2023.
     let bed = Bed::start(vec![node("all").flag("retention", "36500d"); 2]).await;
 
-    let log_exports = logs
-        .chunks(200)
-        .map(|rows| Export::logs(&ExportLogsServiceRequest { resource_logs: rows.iter().map(LogRow::otlp).collect() }));
+    let log_exports = logs.chunks(200).map(|rows| {
+        Export::logs(&ExportLogsServiceRequest {
+            resource_logs: rows.iter().map(LogRow::otlp).collect(),
+        })
+    });
     let fleet = bed.cluster.fleet("ingest");
-    let acks =
-        stream::iter(log_exports.chain(span_exports(&spans))).map(async |export| fleet.send(&export).await.unwrap());
-    let rejected = acks.buffer_unordered(4).fold(0, async |sum, ack| sum + ack.rejected).await;
+    let acks = stream::iter(log_exports.chain(span_exports(&spans)))
+        .map(async |export| fleet.send(&export).await.unwrap());
+    let rejected = acks
+        .buffer_unordered(4)
+        .fold(0, async |sum, ack| sum + ack.rejected)
+        .await;
     let storable = || logs.iter().filter(|log| log.time_unix_nano > 0);
     assert_eq!(rejected as usize, logs.len() - storable().count());
 
     let mut span_counts = BTreeMap::<&str, usize>::new();
-    spans.iter().for_each(|span| *span_counts.entry(&span.trace_id).or_default() += 1);
+    spans
+        .iter()
+        .for_each(|span| *span_counts.entry(&span.trace_id).or_default() += 1);
     let assert_all = async || {
         assert_rows(&bed, LogRow::SELECT, storable().map(LogRow::expected)).await;
         assert_rows(&bed, SpanRow::SELECT, spans.iter().map(SpanRow::expected)).await;
         for (id, count) in &span_counts {
             let body = bed.client(1).trace(id).await.unwrap().body;
-            assert_eq!(body["data"][0]["spans"].as_array().unwrap().len(), *count, "{id}");
+            assert_eq!(
+                body["data"][0]["spans"].as_array().unwrap().len(),
+                *count,
+                "{id}"
+            );
         }
     };
     assert_all().await;

@@ -23,11 +23,19 @@ impl Balancer {
         let task = tokio::spawn(async move {
             let mut connections = JoinSet::new();
             for node in nodes.into_iter().cycle() {
-                connections.spawn(relay(listener.accept().await.unwrap().0, node, seen.clone()));
+                connections.spawn(relay(
+                    listener.accept().await.unwrap().0,
+                    node,
+                    seen.clone(),
+                ));
                 while connections.try_join_next().is_some() {}
             }
         });
-        Self { address, losing, _task: AbortOnDropHandle::new(task) }
+        Self {
+            address,
+            losing,
+            _task: AbortOnDropHandle::new(task),
+        }
     }
 
     /// Requests still arrive.
@@ -41,9 +49,14 @@ impl Balancer {
     }
 }
 
-async fn relay(mut client: TcpStream, node: SocketAddr, mut losing: watch::Receiver<bool>) -> io::Result<()> {
+async fn relay(
+    mut client: TcpStream,
+    node: SocketAddr,
+    mut losing: watch::Receiver<bool>,
+) -> io::Result<()> {
     let mut node = TcpStream::connect(node).await?;
-    let ((mut from_client, mut to_client), (mut from_node, mut to_node)) = (client.split(), node.split());
+    let ((mut from_client, mut to_client), (mut from_node, mut to_node)) =
+        (client.split(), node.split());
     let replies = async {
         let mut buffer = vec![0; 16 << 10];
         loop {

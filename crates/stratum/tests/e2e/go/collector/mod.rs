@@ -1,4 +1,5 @@
-//! The OpenTelemetry Collector with the configuration that we recommend, tailing files of numbered lines.
+//! The OpenTelemetry Collector with the configuration that we recommend, tailing files of numbered
+//! lines.
 
 mod balancer;
 mod program;
@@ -28,14 +29,33 @@ struct Rig {
 
 impl Rig {
     async fn start(exporter: &str, queue: Value) -> Self {
-        // With the usual flush interval and S3's latency, so that many requests are open whenever a fault strikes.
-        let node = |roles| NodeSpec::new(roles).flag("memory", "1GiB").flag("cache-size", "64MiB");
+        // With the usual flush interval and S3's latency, so that many requests are open whenever a
+        // fault strikes.
+        let node = |roles| {
+            NodeSpec::new(roles)
+                .flag("memory", "1GiB")
+                .flag("cache-size", "64MiB")
+        };
         let nodes = ["query,compact,catalog", "ingest,catalog", "ingest,catalog"].map(node);
         let bed = Bed::start_on(s3::Config::default(), nodes).await;
-        let port = if exporter == "otlp_grpc" { Node::grpc } else { Node::http };
-        let balancer = Balancer::start(INGESTERS.map(|index| port(&bed.cluster.nodes[index])).into()).await;
+        let port = if exporter == "otlp_grpc" {
+            Node::grpc
+        } else {
+            Node::http
+        };
+        let balancer = Balancer::start(
+            INGESTERS
+                .map(|index| port(&bed.cluster.nodes[index]))
+                .into(),
+        )
+        .await;
 
-        let mut rig = Self { collector: Collector::new(exporter, queue), bed, balancer, lines: 0 };
+        let mut rig = Self {
+            collector: Collector::new(exporter, queue),
+            bed,
+            balancer,
+            lines: 0,
+        };
         rig.start_collector();
         rig.write_wave();
         rig.drain().await;
@@ -43,7 +63,8 @@ impl Rig {
     }
 
     fn start_collector(&mut self) {
-        self.collector.start(&format!("http://{}", self.balancer.address), &[]);
+        self.collector
+            .start(&format!("http://{}", self.balancer.address), &[]);
     }
 
     fn write_wave(&mut self) {
@@ -59,15 +80,25 @@ impl Rig {
     async fn stored(&mut self, missing: u64) {
         let look = async || {
             self.collector.assert_running();
-            self.bed.count(&format!("(SELECT DISTINCT body FROM logs {NUMBERED})")).await
+            self.bed
+                .count(&format!("(SELECT DISTINCT body FROM logs {NUMBERED})"))
+                .await
         };
-        eventually("the lines are stored", look, |stored| stored + missing >= self.lines).await;
+        eventually("the lines are stored", look, |stored| {
+            stored + missing >= self.lines
+        })
+        .await;
     }
 
     /// Waits until the Collector has nothing left to send again.
     async fn drain(&mut self) {
         self.stored(0).await;
-        eventually("the queue is empty", async || self.collector.queued().await, |queued| *queued == Some(0)).await;
+        eventually(
+            "the queue is empty",
+            async || self.collector.queued().await,
+            |queued| *queued == Some(0),
+        )
+        .await;
     }
 
     /// Leaves the Collector with requests that Stratum has stored, and that it must send again.
@@ -80,7 +111,10 @@ impl Rig {
 
     async fn assert_each_line_once(&mut self) {
         self.drain().await;
-        assert_eq!(self.bed.rows(&format!("{CENSUS} {NUMBERED}")).await, census_of(self.lines));
+        assert_eq!(
+            self.bed.rows(&format!("{CENSUS} {NUMBERED}")).await,
+            census_of(self.lines)
+        );
     }
 }
 
@@ -89,7 +123,9 @@ async fn lines_arrive_once_through_faults(exporter: &str) {
     for victim in INGESTERS {
         // No ingester lives to remember what it stored.
         rig.store_unacknowledged_wave().await;
-        INGESTERS.iter().for_each(|index| rig.bed.cluster.nodes[*index].kill());
+        INGESTERS
+            .iter()
+            .for_each(|index| rig.bed.cluster.nodes[*index].kill());
         rig.balancer.heal();
         rig.write_wave();
         rig.bed.cluster.start_stopped().await.unwrap();
@@ -105,8 +141,20 @@ async fn lines_arrive_once_through_faults(exporter: &str) {
     }
 
     rig.balancer.lose_replies();
-    rig.collector.receiver().send(&spans_of("shop", (1..=100).map(|id| span(1, id, "pay", now())))).await.unwrap();
-    eventually("the spans are stored", async || rig.bed.count("spans").await, |count| *count > 0).await;
+    rig.collector
+        .receiver()
+        .send(&spans_of(
+            "shop",
+            (1..=100).map(|id| span(1, id, "pay", now())),
+        ))
+        .await
+        .unwrap();
+    eventually(
+        "the spans are stored",
+        async || rig.bed.count("spans").await,
+        |count| *count > 0,
+    )
+    .await;
     rig.balancer.heal();
     rig.drain().await;
     assert_eq!(rig.bed.count("spans").await, 100);
@@ -122,12 +170,14 @@ async fn lines_arrive_once_over_http_while_ingesters_die_and_replies_are_lost() 
     lines_arrive_once_through_faults("otlp_http").await;
 }
 
-/// Kills the Collector while its queue is full of requests that are already stored, and starts another on that queue.
+/// Kills the Collector while its queue is full of requests that are already stored, and starts
+/// another on that queue.
 async fn restart_with_a_full_queue(rig: &mut Rig) {
     rig.store_unacknowledged_wave().await;
     rig.store_unacknowledged_wave().await;
-    // A file's position is saved at the end of a poll. To die before that is to read lines again, as new records, which
-    // no store could recognise. A line from a new file proves that the poll which read the others has ended.
+    // A file's position is saved at the end of a poll. To die before that is to read lines again,
+    // as new records, which no store could recognise. A line from a new file proves that the poll
+    // which read the others has ended.
     rig.collector.append("marker", "marker\n");
     let markers = async || rig.bed.count("logs WHERE body = 'marker'").await;
     eventually("the marker is stored", markers, |count| *count > 0).await;
@@ -146,12 +196,15 @@ async fn a_killed_collector_sends_its_queue_again_and_nothing_is_doubled() {
     }
 }
 
-/// The reason for the warning in the configuration, and the proof that these tests can see a double.
+/// The reason for the warning in the configuration, and the proof that these tests can see a
+/// double.
 #[tokio::test]
 async fn batching_in_the_queue_doubles_lines_after_a_restart() {
-    let mut rig =
-        Rig::start("otlp_http", json!({ "batch": { "flush_timeout": "1s", "min_size": 100_000, "sizer": "items" } }))
-            .await;
+    let mut rig = Rig::start(
+        "otlp_http",
+        json!({ "batch": { "flush_timeout": "1s", "min_size": 100_000, "sizer": "items" } }),
+    )
+    .await;
     restart_with_a_full_queue(&mut rig).await;
     rig.drain().await;
     assert!(rig.bed.count(&format!("logs {NUMBERED}")).await > rig.lines);

@@ -20,7 +20,10 @@ pub struct Collector {
 impl Collector {
     /// `queue` is added to the exporter's `sending_queue`.
     pub fn new(exporter: &str, queue: Value) -> Self {
-        let (folder, ports) = (TempDir::new().unwrap(), [(); 3].map(|()| Port::reserve().unwrap()));
+        let (folder, ports) = (
+            TempDir::new().unwrap(),
+            [(); 3].map(|()| Port::reserve().unwrap()),
+        );
         let [grpc, http, metrics] = ports.each_ref().map(Port::address);
         let prometheus = json!({ "host": metrics.ip(), "port": metrics.port() });
         let changes = json!({
@@ -36,17 +39,26 @@ impl Collector {
             },
         });
         fs::write(folder.path().join("changes.yaml"), changes.to_string()).unwrap();
-        Self { daemon: None, folder, ports }
+        Self {
+            daemon: None,
+            folder,
+            ports,
+        }
     }
 
     /// With the queue and the positions in files that the last run left.
     pub fn start(&mut self, url: &str, env: &[(&str, &str)]) {
         let mut command = tool("collector");
-        for config in [repository().join("deploy/collector.yaml"), self.folder.path().join("changes.yaml")] {
+        for config in [
+            repository().join("deploy/collector.yaml"),
+            self.folder.path().join("changes.yaml"),
+        ] {
             command.arg("--config").arg(config);
         }
         command.arg("--feature-gates=stanza.synchronousLogEmitter");
-        command.envs([("STRATUM_GRPC_URL", url), ("STRATUM_HTTP_URL", url)]).envs(env.iter().copied());
+        command
+            .envs([("STRATUM_GRPC_URL", url), ("STRATUM_HTTP_URL", url)])
+            .envs(env.iter().copied());
         self.daemon = Some(Daemon::start(command, self.folder.path()));
     }
 
@@ -61,7 +73,10 @@ impl Collector {
 
     /// To one of the files that it tails.
     pub fn append(&self, name: &str, text: &str) {
-        let file = File::options().create(true).append(true).open(self.folder.path().join(format!("{name}.log")));
+        let file = File::options()
+            .create(true)
+            .append(true)
+            .open(self.folder.path().join(format!("{name}.log")));
         file.unwrap().write_all(text.as_bytes()).unwrap();
     }
 
@@ -71,8 +86,15 @@ impl Collector {
 
     /// Requests that are waiting or open, once it tells.
     pub async fn queued(&self) -> Option<u64> {
-        let text = Client::new(&format!("http://{}", self.ports[2].address())).metrics().await.ok()?;
-        let queues = text.lines().filter(|line| line.starts_with("otelcol_exporter_queue_size"));
-        queues.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).reduce(|sum, size| sum + size)
+        let text = Client::new(&format!("http://{}", self.ports[2].address()))
+            .metrics()
+            .await
+            .ok()?;
+        let queues = text
+            .lines()
+            .filter(|line| line.starts_with("otelcol_exporter_queue_size"));
+        queues
+            .map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap())
+            .reduce(|sum, size| sum + size)
     }
 }

@@ -1,4 +1,5 @@
-//! Spans that use every part of OTLP which Jaeger shows. Trace `n` starts `n` seconds after `start`.
+//! Spans that use every part of OTLP which Jaeger shows. Trace `n` starts `n` seconds after
+//! `start`.
 
 use serde_json::{Value, json};
 use stratum_lab::client::{Export, Signal};
@@ -40,20 +41,35 @@ impl Corpus {
     }
 
     /// A parent of 0 is none. `more` adds fields.
-    fn span(&self, (trace, id, parent): (u128, u64, u64), name: &str, [start, end]: [u64; 2], more: Value) -> Value {
+    fn span(
+        &self,
+        (trace, id, parent): (u128, u64, u64),
+        name: &str,
+        [start, end]: [u64; 2],
+        more: Value,
+    ) -> Value {
         let mut span = json!({
             "traceId": trace_id(trace), "spanId": span_id(id), "parentSpanId": span_id(parent), "name": name,
             "startTimeUnixNano": self.time(trace, start), "endTimeUnixNano": self.time(trace, end),
         });
-        span.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+        span.as_object_mut()
+            .unwrap()
+            .extend(more.as_object().unwrap().clone());
         span
     }
 
-    /// Traces 1, 2, [`LONG_ID`] and 4, on which the two must agree. Oldest first, since Jaeger's store in memory takes
-    /// "newest" to mean the last to arrive.
+    /// Traces 1, 2, [`LONG_ID`] and 4, on which the two must agree. Oldest first, since Jaeger's
+    /// store in memory takes "newest" to mean the last to arrive.
     pub fn agreed(&self) -> Vec<Export> {
-        let shop = json!([text("service.name", "shop"), text("zone", "b"), typed("cores", "intValue", "8")]);
-        let bank = json!([text("service.name", "the bank/é"), text("host.name", "vault")]);
+        let shop = json!([
+            text("service.name", "shop"),
+            text("zone", "b"),
+            typed("cores", "intValue", "8")
+        ]);
+        let bank = json!([
+            text("service.name", "the bank/é"),
+            text("host.name", "vault")
+        ]);
         let scope = json!({ "name": "http", "version": "1.2", "attributes": [text("short", "h")] });
         let list = json!({ "values": [{ "intValue": "1" }, { "stringValue": "a\"b" }, { "doubleValue": 0.5 }, {}] });
         let every_type = json!([
@@ -72,8 +88,16 @@ impl Corpus {
         ]);
         let event = |nanos, name, attributes| json!({ "timeUnixNano": self.time(1, nanos), "name": name, "attributes": attributes });
         let events = [
-            event(9_999, "retry", json!([text("why", "slow"), typed("attempt", "intValue", "2")])),
-            event(5_000, "overruled", json!([text("event", "own"), text("a", "b")])),
+            event(
+                9_999,
+                "retry",
+                json!([text("why", "slow"), typed("attempt", "intValue", "2")]),
+            ),
+            event(
+                5_000,
+                "overruled",
+                json!([text("event", "own"), text("a", "b")]),
+            ),
             event(7_000, "", json!([])),
         ];
         let root = json!({ "kind": 2, "flags": 257, "traceState": "a=b", "attributes": every_type, "events": events });
@@ -84,30 +108,77 @@ impl Corpus {
         let child_of = json!([text("opentracing.ref_type", "child_of")]);
         let links = |links: Value| json!({ "kind": 5, "links": links });
         let others = [
-            self.span((2, 1, 0), "GET /cart", [0, 5_000_000], json!({ "kind": 1, "status": { "code": 1 } })),
-            self.span((2, 2, 1), "follows its parent", [1000, 2000], links(json!([link(2, 1, json!([]))]))),
+            self.span(
+                (2, 1, 0),
+                "GET /cart",
+                [0, 5_000_000],
+                json!({ "kind": 1, "status": { "code": 1 } }),
+            ),
+            self.span(
+                (2, 2, 1),
+                "follows its parent",
+                [1000, 2000],
+                links(json!([link(2, 1, json!([]))])),
+            ),
             self.span(
                 (2, 3, 0),
                 "has only links",
                 [1000, 2000],
                 links(json!([link(1, 1, child_of), link(2, 1, json!([]))])),
             ),
-            self.span((2, 4, 1), "", [1000, 1001], links(json!([{ "traceId": trace_id(LONG_ID) }]))),
+            self.span(
+                (2, 4, 1),
+                "",
+                [1000, 1001],
+                links(json!([{ "traceId": trace_id(LONG_ID) }])),
+            ),
         ];
         let skewed = [
-            self.span((LONG_ID, 1, 0), "pay", [100 * SECOND, 102 * SECOND], json!({ "kind": 4 })),
+            self.span(
+                (LONG_ID, 1, 0),
+                "pay",
+                [100 * SECOND, 102 * SECOND],
+                json!({ "kind": 4 }),
+            ),
             self.span((LONG_ID, 2, 1), "early", [0, 1], json!({})),
-            self.span((LONG_ID, 3, 1), "late", [101 * SECOND, 102 * SECOND + 1500], json!({})),
-            self.span((LONG_ID, 4, 1), "longer", [100 * SECOND - 999, 103 * SECOND], json!({})),
-            self.span((LONG_ID, 5, 1), "outlasts", [101 * SECOND, 4000 * SECOND], json!({})),
+            self.span(
+                (LONG_ID, 3, 1),
+                "late",
+                [101 * SECOND, 102 * SECOND + 1500],
+                json!({}),
+            ),
+            self.span(
+                (LONG_ID, 4, 1),
+                "longer",
+                [100 * SECOND - 999, 103 * SECOND],
+                json!({}),
+            ),
+            self.span(
+                (LONG_ID, 5, 1),
+                "outlasts",
+                [101 * SECOND, 4000 * SECOND],
+                json!({}),
+            ),
             self.span((LONG_ID, 6, 99), "orphan", [0, 1000], json!({})),
         ];
         vec![
-            export(shop.clone(), scope.clone(), [self.span((1, 1, 0), "pay", [999, 2_000_500], root)]),
-            export(bank.clone(), json!({}), [self.span((1, 2, 1), "settle", [1000, 9000], failed)]),
+            export(
+                shop.clone(),
+                scope.clone(),
+                [self.span((1, 1, 0), "pay", [999, 2_000_500], root)],
+            ),
+            export(
+                bank.clone(),
+                json!({}),
+                [self.span((1, 2, 1), "settle", [1000, 9000], failed)],
+            ),
             export(shop.clone(), scope, others),
             export(shop, json!({}), skewed),
-            export(bank, json!({}), [self.span((4, 1, 0), "settle", [0, SECOND], json!({}))]),
+            export(
+                bank,
+                json!({}),
+                [self.span((4, 1, 0), "settle", [0, SECOND], json!({}))],
+            ),
         ]
     }
 
@@ -115,11 +186,19 @@ impl Corpus {
     pub fn disputed(&self) -> Vec<Export> {
         let plain = |trace, more| self.span((trace, 1, 0), "odd", [0, 1000], more);
         let with = |trace, attribute| plain(trace, json!({ "attributes": [attribute] }));
-        let event = json!({ "timeUnixNano": self.time(18, 0), "attributes": [text("why", "slow")] });
+        let event =
+            json!({ "timeUnixNano": self.time(18, 0), "attributes": [text("why", "slow")] });
         let spans = [
             with(11, typed("peer.ipv4", "intValue", "16909060")),
             with(12, text("telemetry.sdk.name", "own")),
-            with(13, typed("map", "kvlistValue", json!({ "values": [text("b", ""), text("a", "<")] }))),
+            with(
+                13,
+                typed(
+                    "map",
+                    "kvlistValue",
+                    json!({ "values": [text("b", ""), text("a", "<")] }),
+                ),
+            ),
             self.span((14, 1, 0), "odd", [1000, 1000], json!({})),
             plain(15, json!({})),
             plain(15, json!({})),
@@ -130,6 +209,9 @@ impl Corpus {
             plain(19, json!({ "kind": 2 })),
         ];
         let nameless = export(json!([]), json!({}), [plain(20, json!({}))]);
-        vec![export(json!([text("service.name", "odd")]), json!({}), spans), nameless]
+        vec![
+            export(json!([text("service.name", "odd")]), json!({}), spans),
+            nameless,
+        ]
     }
 }

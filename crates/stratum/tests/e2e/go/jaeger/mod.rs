@@ -25,8 +25,13 @@ struct Pair {
 
 impl Pair {
     async fn fed(exports: impl IntoIterator<Item = Export>) -> Self {
-        let (folder, ports) = (TempDir::new().unwrap(), [(); 3].map(|()| Port::reserve().unwrap()));
-        let [otlp, http, grpc] = ports.each_ref().map(|port| json!({ "endpoint": port.address() }));
+        let (folder, ports) = (
+            TempDir::new().unwrap(),
+            [(); 3].map(|()| Port::reserve().unwrap()),
+        );
+        let [otlp, http, grpc] = ports
+            .each_ref()
+            .map(|port| json!({ "endpoint": port.address() }));
         // With no batching, so that what Jaeger has acknowledged is there.
         let pipeline = json!({ "receivers": ["otlp"], "exporters": ["jaeger_storage_exporter"] });
         let config = json!({
@@ -45,9 +50,14 @@ impl Pair {
         let (mut command, path) = (tool("jaeger"), folder.path().join("config.yaml"));
         std::fs::write(&path, config.to_string()).unwrap();
         // Or it would send traces of itself to whatever has OTLP's usual port.
-        command.arg("--config").arg(path).env("OTEL_TRACES_SAMPLER", "always_off");
+        command
+            .arg("--config")
+            .arg(path)
+            .env("OTEL_TRACES_SAMPLER", "always_off");
         let mut daemon = Daemon::start(command, folder.path());
-        let [receiver, jaeger, _] = ports.each_ref().map(|port| Client::new(&format!("http://{}", port.address())));
+        let [receiver, jaeger, _] = ports
+            .each_ref()
+            .map(|port| Client::new(&format!("http://{}", port.address())));
         let listens = async || {
             daemon.assert_running();
             receiver.get("/").send().await.is_ok()
@@ -59,7 +69,11 @@ impl Pair {
             receiver.send(&export).await.unwrap();
             bed.store(&export).await;
         }
-        Self { bed, jaeger, _jaeger: (daemon, folder, ports) }
+        Self {
+            bed,
+            jaeger,
+            _jaeger: (daemon, folder, ports),
+        }
     }
 
     /// Ours, then Jaeger's.
@@ -79,12 +93,19 @@ impl Pair {
             assert_eq!(theirs["status"], 200, "{path}: {theirs}");
             found.extend(differences(&path, &ours, &theirs));
         }
-        assert!(found.is_empty(), "{} differences:\n{}", found.len(), found[..found.len().min(60)].join("\n"));
+        assert!(
+            found.is_empty(),
+            "{} differences:\n{}",
+            found.len(),
+            found[..found.len().min(60)].join("\n")
+        );
     }
 }
 
 fn corpus() -> Corpus {
-    Corpus { start: now() / SECOND * SECOND - DAY }
+    Corpus {
+        start: now() / SECOND * SECOND - DAY,
+    }
 }
 
 #[tokio::test]
@@ -92,7 +113,12 @@ async fn traces_and_names_are_the_same() {
     let corpus = corpus();
     let pair = Pair::fed(corpus.agreed()).await;
     let traces = [1, 2, LONG_ID, 4].map(trace_id).into_iter();
-    let traces = traces.flat_map(|id| [format!("/api/traces/{id}"), format!("/api/v3/traces/{id}?raw_traces=true")]);
+    let traces = traces.flat_map(|id| {
+        [
+            format!("/api/traces/{id}"),
+            format!("/api/v3/traces/{id}?raw_traces=true"),
+        ]
+    });
     let others = [
         "/api/traces/1",
         "/api/traces?traceID=1&traceID=2",
@@ -111,7 +137,8 @@ async fn traces_and_names_are_the_same() {
         "/api/v3/operations?service=shop&span_kind=server",
         "/api/v3/operations?service=unknown",
     ];
-    pair.assert_same(traces.chain(others.map(str::to_owned))).await;
+    pair.assert_same(traces.chain(others.map(str::to_owned)))
+        .await;
 }
 
 #[tokio::test]
@@ -135,26 +162,49 @@ async fn searches_are_the_same() {
         &format!("start={}", micros(50)),
     ];
     let time = |seconds| crate::records::rfc3339(corpus.start + seconds * SECOND);
-    let range = format!("query.start_time_min={}&query.start_time_max={}", time(0), time(500));
-    let newer = ["query.num_traces=9", "query.num_traces=1&query.operation_name=pay&query.duration_max=3ms"]
-        .map(|more| format!("/api/v3/traces?query.service_name=shop&query.raw_traces=true&{range}&{more}"));
-    pair.assert_same(conditions.map(|more| format!("/api/traces?service=shop&{more}")).into_iter().chain(newer)).await;
+    let range = format!(
+        "query.start_time_min={}&query.start_time_max={}",
+        time(0),
+        time(500)
+    );
+    let newer = [
+        "query.num_traces=9",
+        "query.num_traces=1&query.operation_name=pay&query.duration_max=3ms",
+    ]
+    .map(|more| {
+        format!("/api/v3/traces?query.service_name=shop&query.raw_traces=true&{range}&{more}")
+    });
+    pair.assert_same(
+        conditions
+            .map(|more| format!("/api/traces?service=shop&{more}"))
+            .into_iter()
+            .chain(newer),
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn real_traces_are_the_same() {
     let (exports, ids): (Vec<Export>, BTreeSet<String>) = trainticket::traces();
-    let traces =
-        ids.iter().flat_map(|id| [format!("/api/traces/{id}"), format!("/api/v3/traces/{id}?raw_traces=true")]);
+    let traces = ids.iter().flat_map(|id| {
+        [
+            format!("/api/traces/{id}"),
+            format!("/api/v3/traces/{id}?raw_traces=true"),
+        ]
+    });
     let others = ["/api/services", "/api/dependencies?lookback=1000000000000"].map(str::to_owned);
-    Pair::fed(exports).await.assert_same(traces.chain(others)).await;
+    Pair::fed(exports)
+        .await
+        .assert_same(traces.chain(others))
+        .await;
 }
 
 #[tokio::test]
 async fn failures_have_the_same_status_and_envelope() {
     let pair = Pair::fed([]).await;
     pair.assert_same(["/api/v3/services".to_owned()]).await;
-    let range = "query.start_time_min=2020-01-01T00:00:00Z&query.start_time_max=2020-01-02T00:00:00Z";
+    let range =
+        "query.start_time_min=2020-01-01T00:00:00Z&query.start_time_max=2020-01-02T00:00:00Z";
     for path in [
         "/api/traces/99",
         "/api/traces/not-hex",
@@ -169,9 +219,17 @@ async fn failures_have_the_same_status_and_envelope() {
         let summary = |answer: Value| {
             let body = &answer["body"];
             // Version 3 has another envelope, which is a deliberate difference. So is the wording.
-            let envelope =
-                json!([body["data"], body["total"], body["limit"], body["offset"], body["errors"][0]["code"]]);
-            (answer["status"].clone(), (!path.contains("/v3/")).then_some(envelope))
+            let envelope = json!([
+                body["data"],
+                body["total"],
+                body["limit"],
+                body["offset"],
+                body["errors"][0]["code"]
+            ]);
+            (
+                answer["status"].clone(),
+                (!path.contains("/v3/")).then_some(envelope),
+            )
         };
         let [ours, theirs] = pair.answers(path).await.map(summary);
         assert_eq!(ours, theirs, "{path}");
@@ -186,26 +244,97 @@ async fn the_deliberate_differences() {
     let warning = span("warnings/0");
     // The request, a place in the answer, and what each has there. A text need only start so.
     for (path, at, ours, theirs) in [
-        ("/api/traces/b", &*span("tags/0/value"), json!(16_909_060), json!("1.2.3.4")),
-        ("/api/traces/c", &span("tags/0/key"), json!("telemetry.sdk.name"), json!(null)),
-        ("/api/traces/d", &span("tags/0/value"), json!(r#"{"b":"","a":"<"}"#), json!(r#"{"a":"\u003c","b":""}"#)),
-        ("/api/traces/e", &warning, json!(null), json!("Negative duration")),
-        ("/api/traces/f", "/body/data/0/spans/1/warnings/0", json!("duplicate span IDs"), json!(null)),
-        ("/api/traces/10", &warning, json!(null), json!("Invalid span reference")),
+        (
+            "/api/traces/b",
+            &*span("tags/0/value"),
+            json!(16_909_060),
+            json!("1.2.3.4"),
+        ),
+        (
+            "/api/traces/c",
+            &span("tags/0/key"),
+            json!("telemetry.sdk.name"),
+            json!(null),
+        ),
+        (
+            "/api/traces/d",
+            &span("tags/0/value"),
+            json!(r#"{"b":"","a":"<"}"#),
+            json!(r#"{"a":"\u003c","b":""}"#),
+        ),
+        (
+            "/api/traces/e",
+            &warning,
+            json!(null),
+            json!("Negative duration"),
+        ),
+        (
+            "/api/traces/f",
+            "/body/data/0/spans/1/warnings/0",
+            json!("duplicate span IDs"),
+            json!(null),
+        ),
+        (
+            "/api/traces/10",
+            &warning,
+            json!(null),
+            json!("Invalid span reference"),
+        ),
         ("/api/traces/11", "/status", json!(200), json!(500)),
-        ("/api/traces/13", "/body/data/0/spans/1/spanID", json!("0000000000000001"), json!("0000000000000002")),
-        ("/api/traces/14", &span("processID/serviceName"), json!("unknown_service"), json!("missing-service-name")),
-        ("/api/traces?service=odd&tag=why:slow", &span("operationName"), json!(null), json!("odd")),
-        ("/api/traces?service=odd&tag=error:true", &span("operationName"), json!("odd"), json!(null)),
-        ("/api/traces?service=odd&tag=span.kind:client", &span("operationName"), json!("odd"), json!(null)),
-        ("/api/services/unknown/operations", "/body/data", json!([]), json!(null)),
+        (
+            "/api/traces/13",
+            "/body/data/0/spans/1/spanID",
+            json!("0000000000000001"),
+            json!("0000000000000002"),
+        ),
+        (
+            "/api/traces/14",
+            &span("processID/serviceName"),
+            json!("unknown_service"),
+            json!("missing-service-name"),
+        ),
+        (
+            "/api/traces?service=odd&tag=why:slow",
+            &span("operationName"),
+            json!(null),
+            json!("odd"),
+        ),
+        (
+            "/api/traces?service=odd&tag=error:true",
+            &span("operationName"),
+            json!("odd"),
+            json!(null),
+        ),
+        (
+            "/api/traces?service=odd&tag=span.kind:client",
+            &span("operationName"),
+            json!("odd"),
+            json!(null),
+        ),
+        (
+            "/api/services/unknown/operations",
+            "/body/data",
+            json!([]),
+            json!(null),
+        ),
         ("/api/traces?limit=1", "/status", json!(200), json!(400)),
-        ("/api/v3/traces/99", "/body/error/httpCode", json!(null), json!(404)),
+        (
+            "/api/v3/traces/99",
+            "/body/error/httpCode",
+            json!(null),
+            json!(404),
+        ),
     ] {
         for (answer, expected) in pair.answers(path).await.iter().zip([ours, theirs]) {
             let found = answer.pointer(at).unwrap_or(&Value::Null);
-            let starts_so = found.as_str().zip(expected.as_str()).is_some_and(|(all, start)| all.starts_with(start));
-            assert!(starts_so || *found == expected, "{path} {at}: {found} in place of {expected}");
+            let starts_so = found
+                .as_str()
+                .zip(expected.as_str())
+                .is_some_and(|(all, start)| all.starts_with(start));
+            assert!(
+                starts_so || *found == expected,
+                "{path} {at}: {found} in place of {expected}"
+            );
         }
     }
 }

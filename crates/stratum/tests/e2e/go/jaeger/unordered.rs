@@ -1,5 +1,5 @@
-//! Compares answers in all but what Jaeger leaves to chance: the order of spans, traces and names, and so the numbers
-//! of processes and the grouping of OTLP.
+//! Compares answers in all but what Jaeger leaves to chance: the order of spans, traces and names,
+//! and so the numbers of processes and the grouping of OTLP.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,10 @@ use serde_json::{Value, json};
 pub fn normalise(mut body: Value) -> Value {
     for list in ["/data", "/services", "/operations"] {
         if let Some(Value::Array(items)) = body.pointer_mut(list) {
-            items.iter_mut().filter(|item| item.get("spans").is_some()).for_each(inline_processes);
+            items
+                .iter_mut()
+                .filter(|item| item.get("spans").is_some())
+                .for_each(inline_processes);
             items.sort_by_key(Value::to_string);
         }
     }
@@ -22,7 +25,9 @@ fn inline_processes(trace: &mut Value) {
     let processes = trace["processes"].take();
     trace["processes"] = processes.as_object().unwrap().len().into();
     let spans = trace["spans"].as_array_mut().unwrap();
-    spans.iter_mut().for_each(|span| span["processID"] = processes[span["processID"].as_str().unwrap()].clone());
+    spans.iter_mut().for_each(|span| {
+        span["processID"] = processes[span["processID"].as_str().unwrap()].clone()
+    });
     spans.sort_by_key(|span| span["spanID"].to_string());
 }
 
@@ -72,7 +77,11 @@ pub fn differences(at: &str, ours: &Value, theirs: &Value) -> Vec<String> {
             .flat_map(|index| differences(&format!("{at} {index}"), &ours[index], &theirs[index]))
             .collect(),
         // JSON has one kind of number, which Go writes as 3 and Rust as 3.0.
-        (Value::Number(ours), Value::Number(theirs)) if ours.is_f64() && ours.as_f64() == theirs.as_f64() => Vec::new(),
+        (Value::Number(ours), Value::Number(theirs))
+            if ours.is_f64() && ours.as_f64() == theirs.as_f64() =>
+        {
+            Vec::new()
+        }
         _ if ours == theirs => Vec::new(),
         _ => vec![format!("{at}: ours {ours}, Jaeger's {theirs}")],
     }
