@@ -8,7 +8,7 @@ from pathlib import Path
 from statistics import median_high
 
 HERE = Path(__file__).parent
-COLOURS = {"Stratum": "#1f6feb", "baseline": "#9aa4af", "ClickHouse": "#e3a008"}
+COLOURS = {"Stratum": "#1f6feb", "baseline": "#9aa4af"}
 WIDTH, LEFT, BAR_MAX, BAR_HEIGHT = 860, 200, 520, 14
 
 

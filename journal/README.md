@@ -29,7 +29,7 @@ The prototypes that the design was first measured on are in commit 8ffcbfd.
 
 ## The baseline
 
-Every gain is measured against the tag `baseline`, commit 1f0fa11. It has no indexes, rollups or hedging.
+Every gain is measured against a baseline, commit 1f0fa11. It has no indexes, rollups or hedging.
 Both runs below are 20M records over 14 days on three nodes that share 8 cores, with 50,000 records a second coming in, for two
 minutes, once. The machine was busy with other work, on those cores too; [docs/benchmarks.md](../docs/benchmarks.md) has quiet runs.
 

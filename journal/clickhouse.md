@@ -1,11 +1,39 @@
 # ClickHouse, side by side
 
+**The lead of 8 to 9 times that this page led to was wrong, and is withdrawn.** It came from how ClickHouse was set up. The correction is
+first; the rest is the record of the original comparison.
+
+## The correction
+
+Commit 52141bb was run again beside a ClickHouse that had been tuned for these queries, with 200 people asking.
+
+| worst kind's p99 | Stratum | ClickHouse |
+|---|--:|--:|
+| 50M records over 14 days, as first set up | 392 to 414 ms | 3,332 to 3,643 ms |
+| the same data, ClickHouse 26.9 tuned; three runs each, in turn | 374 to 393 ms | 583 to 689 ms |
+| 160M records of four services in a day, 2% caches, no ingest; one run | 58.6 s | 1.7 s |
+
+So on thin data the lead is about 1.6 times, and ClickHouse finds a trace in half the time (a p50 of 64 ms against 124). On dense data it was
+35 times ahead, given a column of masked bodies and nine rollup tables written for those very queries.
+
+What the first set-up got wrong:
+
+- It used version 26.11, which under load reads S3 in small pieces, one after another. 26.9 does not.
+- Under chdb the configuration's `<compression>` element has no effect, so each table must name its codec.
+- It had no copy of the spans in order of trace id, and no table of errors.
+- Its query settings suit local disks. Changing only those took a trace search from 6.4 s to 0.3 s.
+
+I had tried one setting at a time, on a machine too busy to show the effect of any, and took "no large gain" for "well tuned". The driver in this
+repository still has the first set-up, so the README and docs/ make no comparison until it is tuned and measured again.
+
+## The first comparison
+
 ClickHouse is what a good team would otherwise run, so it is the one to beat, and a win over a badly set up one would be worth
 nothing. Where there was a choice, it got the option that suits this workload. It answers the same crowd, and the same oracle
 checks it. It is version 26.11, embedded by chdb in one Python process, which only passes bytes: 100 queries of `sleep(1)` at once
 took 1.8 s together.
 
-The runs to quote, in turn with Stratum's, are in [docs/benchmarks.md](../docs/benchmarks.md). Those below shared their cores with other work.
+The runs that were published, in turn with Stratum's, are under "The comparison that was withdrawn". The others shared their cores with other work.
 
 ## How it is set up
 
@@ -152,6 +180,38 @@ Load average 280, falling to 80.
     worst everyday p99: 10297 ms (trace-logs)
 
 The kept folder takes 13 GB for 4.9 GB of parts, presumably because merged-away objects were still waiting to be deleted when the server stopped.
+
+## Running it
+
+    target/release/stratum-lab bench --system clickhouse --records 50M --keep /tmp/clickhouse-50M --preset engineers
+
+The same data, crowd and checks, against MergeTree tables on the same S3 stand-in. The first run installs ClickHouse (PyPI's
+`chdb-core`, 560 MB) into `target/clickhouse`; that needs Python.
+
+- It runs as one server with the cores, memory and cache of all the `--nodes` together, so `--fault` does not apply.
+- A cache of `2%` is of its own stored bytes, which are more than Stratum's. Give both a size to make them equal. Its caches
+  of marks and indexes are in memory, and come on top, even with `--cache-size 0`.
+- The benchmark turns OTLP into ClickHouse's Native format on its own cores, so ClickHouse's CPU leaves that out.
+- `requests` and `MB read` are 0, because it does not report them by query. The `bucket` line has S3's totals.
+- `--flag set=max_threads=32` changes a setting for every query.
+
+The tables, settings and SQL are in `crates/lab/src/bench/clickhouse`.
+
+## The comparison that was withdrawn
+
+`--records 50M --preset engineers --everyday --cache-size 50MiB --duration 60s`, with and without `--system clickhouse`, alternately on the same
+8 cores of a busy 32-core machine (Intel, virtual). Stratum is the earlier commit b5c5480. Every answer was checked, and none was wrong or failed.
+
+| | ClickHouse 26.11 | Stratum |
+|---|--:|--:|
+| worst everyday p99, ms | 3332, 3569, 3643 | **409, 414, 392** |
+| p99 of an old trace, ms | 1313, 1920, 1840 | 292, 271, 303 |
+| p99 of errors by service, ms | 1047, 1197, 1046 | 151, 146, 189 |
+| p99 of the histogram, ms | 540, 681, 593 | 195, 189, 197 |
+| cores used | 6.1, 6.2, 5.8 | 1.0, 1.0, 1.0 |
+
+Stratum was ahead on every kind. The aim, a tenth of ClickHouse's p99, is **missed**: it is between an eighth and a ninth, since a trace search is four or five
+round trips, one after another. With `max_threads=32` ClickHouse had 5,486 ms, in one run.
 
 ## The code that lost
 

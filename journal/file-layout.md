@@ -58,7 +58,7 @@ is absent costs no GET, and a small service decodes only its own rows of a share
 
 | | row groups | bytes a log | row groups | bytes a span |
 |---|---|---|---|---|
-| always 16,384 rows (the tag `baseline`) | 69 | 31.0 | 19 | 43.2 |
+| always 16,384 rows (commit 1f0fa11) | 69 | 31.0 | 19 | 43.2 |
 | cut at services, with errors apart and word filters | 169 | 31.7 | 60 | 44.1 |
 
 The guess was that the dictionaries of hosts and pods would make small groups cost several bytes a row. They cost nothing: a service's
@@ -76,5 +76,5 @@ which a virtual machine traps. Pages are now decompressed with one context for e
 
 - The other orders, the map alone, lz4 and templates: `spikes/format/src/c.rs` in 8ffcbfd. The trial of Vortex was never
   committed.
-- Row groups of always 16,384 rows, with errors among the other rows: the tag `baseline`.
+- Row groups of always 16,384 rows, with errors among the other rows: commit 1f0fa11.
 - Two zstd contexts for each chunk: 28f7e1a, "Hedge slow GETs; count claimed files in the backlog".

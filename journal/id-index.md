@@ -65,5 +65,5 @@ Ten users, two fresh nodes on 8 cores, no cache, 1,000 records a second coming i
 
 ## The code that lost
 
-- A bloom filter of trace ids in each row group, and no index: the tag `baseline`.
+- A bloom filter of trace ids in each row group, and no index: commit 1f0fa11.
 - Filters of tokens, Tantivy and the FST: `spikes/format/src/x.rs` in 8ffcbfd.

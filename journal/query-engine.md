@@ -69,5 +69,5 @@ in the next run, and the median join went from 1,124 to 601 ms (200M records, on
 ## The code that lost
 
 - DataFusion's own scan, the adapter, datafusion-distributed and Ballista: `spikes/engine` in 8ffcbfd.
-- One pool for read-ahead and all else, and no hedging: the tag `baseline`.
+- One pool for read-ahead and all else, and no hedging: commit 1f0fa11.
 - Demotion after 150 ms, and joins without a runtime filter: 1b36b2f, "Index ids, roll up counts, and remember partial aggregates".

@@ -55,7 +55,7 @@ array, and each is handed on with its count, exactly as a rollup's cell is. One 
 
 ## The code that lost
 
-- No rollups: the tag `baseline`.
+- No rollups: commit 1f0fa11.
 - Edges that read every grain, and grouping by DataFusion alone: 1b36b2f, "Index ids, roll up counts, and remember partial
   aggregates".
 - Rewriting the plan was never built, and the build that remembers nothing was never committed.
