@@ -1,5 +1,6 @@
 //! Stratum's laboratory. It knows the server only from outside, through its documented interface.
 
+pub mod acks;
 pub mod bench;
 pub mod check;
 pub mod client;

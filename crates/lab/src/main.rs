@@ -28,6 +28,8 @@ enum Command {
     Sender(stratum_lab::load::sender::Args),
     /// Time a crowd's queries under live ingest, and check every answer.
     Bench(Box<stratum_lab::bench::Args>),
+    /// Time the acks of a small cluster, and price its requests to the bucket.
+    Acks(stratum_lab::acks::Args),
     /// Inject faults under load, and hold all that clients saw against every promise.
     Check(Box<stratum_lab::check::Args>),
 }
@@ -41,6 +43,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Sender(args) => stratum_lab::load::sender::run(args).await,
         Command::Load(args) => stratum_lab::load::run(args).await,
         Command::Bench(args) => stratum_lab::bench::run(*args).await,
+        Command::Acks(args) => stratum_lab::acks::run(args).await,
         Command::Check(args) => stratum_lab::check::run(*args).await,
     }
 }
