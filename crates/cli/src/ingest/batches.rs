@@ -1,18 +1,12 @@
-//! Cuts an input into the batches that become requests.
+//! Cuts a named file into the batches that become requests, the same ones each time.
 //!
-//! Most cuts follow from the text alone. The others are where a run met the end of the input, or a
-//! pause in it, and a later run of a longer input could not guess them.
+//! Most cuts follow from the text alone. The others are where a run met the end of the file, which
+//! a later run could not guess once the file has grown.
 //!
 //! Invariant: a cut is on disk before its batch is sent, and no later run of that text cuts
-//! otherwise before it. Tested by `a_growing_input_is_sent_once`.
+//! otherwise before it. Tested by `a_growing_file_is_sent_once`.
 
-use std::{
-    collections::HashMap,
-    io, mem,
-    path::Path,
-    sync::mpsc::RecvTimeoutError,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, io, mem, path::Path};
 
 use blake3::{Hash, Hasher};
 use itertools::Itertools;
@@ -24,31 +18,27 @@ use super::{
 
 /// A batch ends at each multiple of these. They are part of what makes a request the same: to
 /// change them is to store again what has no notes.
-const FULL: Size = Size {
+pub const FULL: Size = Size {
     lines: 20_000,
     bytes: 4 << 20,
 };
-/// The longest that a line from a slow pipe waits for company.
-const LINGER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
-struct Size {
-    lines: u64,
-    bytes: u64,
+pub struct Size {
+    pub lines: u64,
+    pub bytes: u64,
 }
 
+/// The lines of one request.
 pub struct Batch {
     pub lines: Vec<Vec<u8>>,
-    /// Of all the text up to its end, which tells it from equal lines elsewhere.
-    pub text_hash: Hash,
-    /// Unless an earlier run made it.
-    new_cut: Option<Cut>,
+    /// For a file, a hash of all its text up to the batch's end, which tells it from equal lines
+    /// elsewhere.
+    pub idempotency_key: String,
 }
 
-/// A file is never cut for being slow, so that even without the notes it is cut in the same places.
 pub fn cut(
     lines: &Lines,
-    may_pause: bool,
     state_dir: &Path,
     mut send: impl FnMut(Batch) -> io::Result<()>,
 ) -> io::Result<()> {
@@ -63,32 +53,21 @@ pub fn cut(
         ))
     };
     let (mut notes, noted) = Notes::open(state_dir, &first).map_err(unwritable)?;
-    let (mut cutter, mut due) = (Cutter::new(FULL, noted), Instant::now() + LINGER);
-    cutter.push(first);
-    loop {
-        let next = lines.recv_timeout(due.saturating_duration_since(Instant::now()));
-        let has_ended = matches!(next, Err(RecvTimeoutError::Disconnected));
-        let is_due = next.is_err();
-        match next {
-            Ok(line) => cutter.push(line?),
-            Err(RecvTimeoutError::Timeout) if may_pause => cutter.pause(),
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => cutter.cut(),
-        }
-        if is_due || !cutter.ready.is_empty() {
-            due = Instant::now() + LINGER;
-        }
-        for batch in cutter.ready.drain(..) {
-            batch
-                .new_cut
+    let mut send_ready = |cutter: &mut Cutter| {
+        cutter.ready.drain(..).try_for_each(|(batch, new_cut)| {
+            new_cut
                 .map_or(Ok(()), |cut| notes.add(cut))
                 .map_err(unwritable)?;
-            send(batch)?;
-        }
-        if has_ended {
-            return Ok(());
-        }
+            send(batch)
+        })
+    };
+    let mut cutter = Cutter::new(FULL, noted);
+    for line in [Ok(first)].into_iter().chain(lines) {
+        cutter.push(line?);
+        send_ready(&mut cutter)?;
     }
+    cutter.cut();
+    send_ready(&mut cutter)
 }
 
 struct Cutter {
@@ -101,7 +80,8 @@ struct Cutter {
     hasher: Hasher,
     start_hash: Hash,
     open: Vec<Vec<u8>>,
-    ready: Vec<Batch>,
+    /// Each with the cut that ends it, unless an earlier run noted that.
+    ready: Vec<(Batch, Option<Cut>)>,
 }
 
 impl Cutter {
@@ -145,14 +125,6 @@ impl Cutter {
         }
     }
 
-    /// No line has come for a while. If an earlier run went further in one batch, this one must
-    /// wait and see.
-    fn pause(&mut self) {
-        if self.ahead.is_empty() {
-            self.cut();
-        }
-    }
-
     fn cut(&mut self) {
         self.close(true);
     }
@@ -173,11 +145,11 @@ impl Cutter {
                 end_offset: self.seen.bytes,
                 end_hash,
             };
-            self.ready.push(Batch {
+            let batch = Batch {
                 lines: mem::take(&mut self.open),
-                text_hash: end_hash,
-                new_cut: is_new.then_some(cut),
-            });
+                idempotency_key: end_hash.to_string(),
+            };
+            self.ready.push((batch, is_new.then_some(cut)));
             (self.start_hash, self.ahead) =
                 (end_hash, self.noted.remove(&end_hash).unwrap_or_default());
         }
@@ -190,7 +162,7 @@ mod tests {
 
     use super::*;
 
-    fn run(text: &[u8], notes: &[Cut], pause_every: usize) -> Vec<Batch> {
+    fn run(text: &[u8], notes: &[Cut]) -> Vec<(Batch, Option<Cut>)> {
         let mut cutter = Cutter::new(
             Size {
                 lines: 5,
@@ -198,37 +170,40 @@ mod tests {
             },
             notes.to_vec(),
         );
-        for (number, line) in (1usize..).zip(text.split_inclusive(|&byte| byte == b'\n')) {
+        for line in text.split_inclusive(|&byte| byte == b'\n') {
             cutter.push(line.to_vec());
-            if number.is_multiple_of(pause_every) {
-                cutter.pause();
-            }
         }
         cutter.cut();
         cutter.ready
     }
 
     proptest! {
-        /// Each run sees more of the text, pauses elsewhere, and dies after noting some batches and
-        /// storing a few of those.
+        /// Each run sees more of the text, and dies after noting some batches and storing a few of
+        /// those.
         #[test]
-        fn a_growing_input_is_sent_once(
+        fn a_growing_file_is_sent_once(
             text in "[ab\n]{1,150}",
             other in "[c\n]{0,50}",
-            runs in prop::collection::vec((0..60usize, 1..9usize, 0..30usize, any::<u32>()), 0..6),
+            runs in prop::collection::vec((0..60usize, 0..30usize, any::<u32>()), 0..6),
         ) {
-            let mut notes = run(format!("c{other}").as_bytes(), &[], 2).iter().filter_map(|batch| batch.new_cut).collect_vec();
+            let of_another_file = run(format!("c{other}").as_bytes(), &[]);
+            let mut notes = of_another_file.iter().filter_map(|(_, cut)| *cut).collect_vec();
             let (mut stored, mut length) = (Vec::new(), 0);
-            for (growth, pause_every, noted, arrived) in runs.into_iter().chain([(150, 3, 150, u32::MAX)]) {
+            for (growth, noted, arrived) in runs.into_iter().chain([(150, 150, u32::MAX)]) {
                 length = (length + growth).min(text.len());
-                for (index, batch) in (0..).zip(run(&text.as_bytes()[..length], &notes, pause_every)).take(noted) {
-                    notes.extend(batch.new_cut);
-                    stored.extend((arrived.rotate_right(index) & 1 == 1).then_some((batch.text_hash, batch.lines)));
+                let batches = run(&text.as_bytes()[..length], &notes);
+                for (index, (batch, new_cut)) in (0..).zip(batches).take(noted) {
+                    notes.extend(new_cut);
+                    if arrived.rotate_right(index) & 1 == 1 {
+                        stored.push((batch.idempotency_key, batch.lines));
+                    }
                 }
             }
-            let place = |hash: &Hash| notes.iter().find(|cut| cut.end_hash == *hash).map(|cut| cut.end_offset);
-            let requests = stored.into_iter().unique().sorted_by_key(|(hash, _)| place(hash));
-            prop_assert_eq!(requests.flat_map(|(_, lines)| lines.concat()).collect_vec(), text.as_bytes());
+            let cut_of = |key: &str| notes.iter().find(|cut| cut.end_hash.to_string() == key);
+            let requests = stored.into_iter().unique();
+            let requests = requests.sorted_by_key(|(key, _)| cut_of(key).map(|cut| cut.end_offset));
+            let sent = requests.flat_map(|(_, lines)| lines.concat()).collect_vec();
+            prop_assert_eq!(sent, text.as_bytes());
         }
     }
 }

@@ -1,6 +1,6 @@
-//! The notes, on this machine's disk, of where inputs were cut into requests.
+//! The notes, on this machine's disk, of where files were cut into requests.
 //!
-//! An input is known by its text, not its name, so a rotated or piped copy finds the same notes.
+//! A file is known by its text, not its name, so a rotated or compressed copy finds the same notes.
 
 use std::{
     env,

@@ -1,13 +1,16 @@
 //! `stratum ingest`.
 //!
-//! Invariant: the same text makes the same requests, byte for byte, and the server stores a request
-//! once. So nothing is kept of what was acknowledged, and a second run simply sends everything
-//! again. For that, `batches` must cut where it cut before, and `request` may use nothing but the
-//! text and the flags.
+//! What comes through stdin or a pipe is always new (`pipe`). A named file can be loaded again.
+//!
+//! Invariant: the same file makes the same requests, byte for byte and key for key, and the server
+//! stores such a request once. So nothing is kept of what was acknowledged, and a second run simply
+//! sends everything again. For that, `batches` must cut where it cut before, and `request` may use
+//! nothing but the text and the flags.
 
 mod batches;
 mod cuts;
 mod json_line;
+mod pipe;
 mod request;
 mod source;
 mod text_line;
@@ -44,7 +47,7 @@ const OLD_LINES_ADVICE: &str =
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// - is stdin
+    /// - is stdin, whose lines are always new. Of a file, only what is missing is stored
     #[arg(value_name = "FILE", default_value = "-")]
     files: Vec<PathBuf>,
     /// For lines that name none [default: the file's name, up to its first dot]
@@ -61,7 +64,7 @@ pub struct Args {
         allow_hyphen_values = true
     )]
     zone: FixedOffset,
-    /// Where it notes how each input was cut into requests [default: ~/.local/state/stratum]
+    /// Where it notes how each file was cut into requests [default: ~/.local/state/stratum]
     #[arg(long, env = "STRATUM_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
     #[command(flatten)]
@@ -102,10 +105,13 @@ pub async fn run(args: Args) -> Result<()> {
         );
         upload(&client, path, &state_dir, encoder, &mut totals).await?;
     }
-    eprintln!(
-        "{} stored, now or by an earlier run",
-        counted(totals.stored, "line")
-    );
+    let may_be_old = args.files.iter().any(|path| is_named_file(path));
+    let when = if may_be_old {
+        ", now or by an earlier run"
+    } else {
+        ""
+    };
+    eprintln!("{} stored{when}", counted(totals.stored, "line"));
     if totals.refused == 0 {
         return Ok(());
     }
@@ -119,6 +125,11 @@ pub async fn run(args: Args) -> Result<()> {
         "{} refused: {reasons}{advice}",
         counted(totals.refused, "line")
     )))
+}
+
+/// Neither stdin nor a pipe with a name, such as the shell's `<(command)`.
+fn is_named_file(path: &Path) -> bool {
+    path != "-" && path.is_file()
 }
 
 /// The same for `app.log` once it has become `app.log.1.gz`.
@@ -149,7 +160,7 @@ async fn upload(
     let lines = source::lines(path, progress.clone()).map_err(unreadable)?;
 
     let (sender, mut exports) = mpsc::channel(1);
-    let (state_dir, may_pause) = (state_dir.to_owned(), !path.is_file());
+    let (state_dir, is_named_file) = (state_dir.to_owned(), is_named_file(path));
     // Not one of the runtime's threads, which it would wait for at the end: this one may be waiting
     // for stdin.
     std::thread::spawn(move || {
@@ -157,14 +168,18 @@ async fn upload(
             let (request, records) = encoder.encode(&batch.lines);
             let export = Export {
                 compressed: compress(&request),
-                idempotency_key: batch.text_hash.to_string(),
+                idempotency_key: batch.idempotency_key,
                 records,
             };
             sender
                 .blocking_send(Ok(Some(export)))
                 .map_err(|_| std::io::ErrorKind::BrokenPipe.into())
         };
-        let outcome = batches::cut(&lines, may_pause, &state_dir, send);
+        let outcome = if is_named_file {
+            batches::cut(&lines, &state_dir, send)
+        } else {
+            pipe::cut(&lines, send)
+        };
         sender.blocking_send(outcome.map(|()| None)).ok();
     });
 

@@ -23,6 +23,29 @@ static TIMES: LazyLock<[Regex; 4]> = LazyLock::new(|| {
         .map(|date| Regex::new(&format!("(?-u){date}{clock}{zone}")).expect("the pattern is valid"))
 });
 
+/// All that may come before a line's own time. A time that follows anything else, such as a word or
+/// `expires=`, is part of the message.
+static BEFORE_TIME: LazyLock<Regex> = LazyLock::new(|| {
+    let field = [
+        // Numbers, addresses and punctuation; `[main]`; a colour; `key=value`; a level.
+        r#"[^A-Za-z"]"#,
+        r"\[[^\]]*\]",
+        r"\x1b\[[\d;]*[mK]",
+        r#"[\w.-]+=(?:"[^"]*"|[^\s"]*)\s"#,
+        r"(?:[A-Z]|(?i:trace|debug|info|notice|warn|warning|error|severe|fatal|critical))\b",
+    ]
+    .join("|");
+    let (container, key) = (
+        r"[\w.-]+ +\| ",
+        r"\b(?i:t|ts|time|timestamp|date|datetime)(?:=|: )",
+    );
+    let web_client = r"(?:\S+ )+- \S+ ";
+    Regex::new(&format!(
+        r#"^(?:(?:{container}|{field})*(?:{key})?"?|{web_client})$"#
+    ))
+    .expect("the pattern is valid")
+});
+
 /// In capitals, in brackets, or after `level=`. A plain "error" is only a word.
 static LEVEL: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r#"(?-u)(?:\b(?:level|lvl)="?|\[)[A-Za-z]+\b|\b[A-Z]{3,9}\b|^[IWEF]\d{4} "#)
@@ -38,9 +61,11 @@ pub struct Calendar {
 
 impl Calendar {
     pub fn find_time(self, line: &str) -> Option<Nanos> {
-        let found = TIMES
-            .iter()
-            .filter_map(|pattern| pattern.captures(head(line)));
+        let head = head(line);
+        let found = TIMES.iter().filter_map(|pattern| {
+            let mut times = pattern.captures_iter(head);
+            times.find(|parts| is_header(&head[..parts.get_match().start()]))
+        });
         let first = found.min_by_key(|parts| parts.get_match().start());
         first
             .and_then(|parts| self.assemble(&parts))
@@ -78,6 +103,12 @@ impl Calendar {
             .timestamp_nanos_opt()
             .filter(|&time| time > 0)
     }
+}
+
+/// An indented line carries on the message of the one above.
+fn is_header(before_time: &str) -> bool {
+    let is_indented = before_time.starts_with([' ', '\t']) && !before_time.contains('[');
+    !is_indented && BEFORE_TIME.is_match(before_time)
 }
 
 /// Seconds, or milli-, micro- or nanoseconds, whichever puts it between 2001 and 2033.
@@ -123,6 +154,56 @@ mod tests {
             ),
             (time, level),
             "{line}"
+        );
+    }
+
+    #[test]
+    fn a_time_may_follow_the_fields_of_a_header() {
+        for before in [
+            "<30>1 ",
+            "(W) ",
+            "I, [",
+            "[main] [7] ",
+            "\x1b[2Kweb-1  | ",
+            "# Time: ",
+            r#"logger=http msg="since 2020-01-01 00:00:00" t="#,
+        ] {
+            check(
+                &format!("{before}2027-01-01T04:00:00Z up"),
+                "2027-01-01 04:00:00",
+                "",
+            );
+        }
+        check(
+            "ERROR    2027-01-01T04:00:00Z down",
+            "2027-01-01 04:00:00",
+            "ERROR",
+        );
+        check(
+            "shop.example ::1 - ann [01/Jan/2027:04:00:00 +0000]",
+            "2027-01-01 04:00:00",
+            "",
+        );
+    }
+
+    #[test]
+    fn a_date_in_the_message_is_not_the_time_of_the_line() {
+        for before in [
+            "card expired on ",
+            "12:00:01 [main] renewed since ",
+            "[session of ",
+            "user=7 expires=",
+            r#"msg=""#,
+            "job finished time=",
+            "\t",
+            "Fri Jan  1 04:00:00 2027 last seen ",
+        ] {
+            check(&format!("{before}2019-05-05 10:00:00"), "", "");
+        }
+        check(
+            "replaying the request of [05/May/2019:10:00:00 +0000]",
+            "",
+            "",
         );
     }
 

@@ -9,6 +9,7 @@ use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use opentelemetry_proto::tonic::trace::v1::{Span, Status};
 use serde_json::{Value, json};
 use stratum_lab::cluster::Port;
+use stratum_lab::s3::{Family, Faults};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
@@ -449,32 +450,85 @@ async fn ingest_finds_times_levels_and_fields() {
 }
 
 #[tokio::test]
-async fn ingest_stores_each_line_once_though_it_is_killed_and_its_file_grows() {
+async fn ingest_takes_no_date_from_a_message() {
     let shell = Shell::new().await;
-    let mut first = shell
-        .command(BINARY, &["ingest", "--service", "app"])
+    shell.append(
+        "shop.log",
+        "card expired on 2019-05-05 10:00:00\nasking for another\n",
+    );
+    shell.piped(&["ingest", "shop.log"]).await;
+    assert_eq!(shell.bed.count("logs").await, 2);
+}
+
+#[tokio::test]
+async fn what_comes_through_a_pipe_is_always_new() {
+    let shell = Shell::new().await;
+    shell.append("job.log", format!("{} backup failed\n", rfc3339(now())));
+    let ways = [
+        "echo backup failed | $0 ingest -",
+        "$0 ingest < job.log",
+        "$0 ingest <(cat job.log)",
+    ];
+    for (stored, way) in (1..).zip(ways.repeat(3)) {
+        let outcome = finish(shell.command("bash", &["-c", way, BINARY])).await;
+        assert_eq!((outcome.code, &*outcome.err), (0, "1 line stored\n"));
+        assert_eq!(shell.bed.count("logs").await, stored, "{way}");
+    }
+    assert!(!shell.folder.path().join(".local").exists(), "no notes");
+}
+
+#[tokio::test]
+async fn a_pipe_is_stored_as_it_flows_and_once_across_a_crash_of_its_node() {
+    let mut shell = Shell::new().await;
+    let mut ingest = shell
+        .command(BINARY, &["ingest"])
         .stdin(Stdio::piped())
         .spawn()
         .unwrap();
-    let mut pipe = first.stdin.take().unwrap();
+    let mut pipe = ingest.stdin.take().unwrap();
     pipe.write_all(lines_of(0..700).as_bytes()).await.unwrap();
-    eventually(
-        "a pipe's lines are stored before it ends",
-        async || shell.bed.count("logs").await,
-        |&n| n == 700,
-    )
-    .await;
-
-    // It dies with requests under way, which the node may yet store while the next run is at work.
-    shell.bed.cluster.nodes[0].pause();
+    let count = async || shell.bed.count("logs").await;
+    eventually("the first lines are stored", count, |&n| n == 700).await;
     pipe.write_all(lines_of(700..90_000).as_bytes())
         .await
         .unwrap();
+    shell.bed.cluster.nodes[0].start().unwrap();
+    drop(pipe);
+    assert!(ingest.wait().await.unwrap().success());
+    assert_eq!(shell.bed.rows(CENSUS).await, census_of(90_000));
+}
+
+#[tokio::test]
+async fn ingest_stores_each_line_once_though_it_is_killed_and_its_file_grows() {
+    let shell = Shell::new().await;
+    let bucket = &shell.bed.bucket;
+    // It dies with requests under way, which the node may yet store while the next run is at work.
+    let slow_uploads = Faults {
+        hangs: 1.0,
+        hang_ms: 2_000,
+        path_contains: "/data/".into(),
+        ..Faults::default()
+    };
+    bucket.set_faults(&slow_uploads).await.unwrap();
+    shell.append("app.log", lines_of(0..90_000));
+    let mut first = shell
+        .command(BINARY, &["ingest", "app.log"])
+        .spawn()
+        .unwrap();
+    let held = async || {
+        bucket
+            .counters()
+            .await
+            .unwrap()
+            .sum(|_, family| family == Family::Data)
+            .faults
+    };
+    eventually("an upload is held", held, |&held| held > 0).await;
     first.kill().await.unwrap();
-    shell.bed.cluster.nodes[0].resume();
+    bucket.set_faults(&Faults::default()).await.unwrap();
 
     for (grown, count) in [
-        (0..90_500, 90_500),
+        (90_000..90_500, 90_500),
         (0..0, 90_500),
         (90_500..90_501, 90_501),
         (90_501..130_000, 130_000),
