@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stratum_catalog::Catalog;
+use stratum_dedup::IdentityBuilder;
 use stratum_model::{Signal, Tenant};
 use stratum_store::Store;
 use tokio::time::Instant;
@@ -14,7 +15,6 @@ use crate::{
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
     flush::{Flusher, Member},
-    identity::Identity,
     intake::Request,
     memory::Budget,
     pressure::Pressure,
@@ -150,10 +150,11 @@ impl Ingester {
             .catalog
             .clock()
             .map_err(WriteError::unavailable)?;
-        let identity = Identity::new(
+        let identity = IdentityBuilder::new(
             &envelope.tenant,
             envelope.signal,
             envelope.idempotency_key.as_deref(),
+            false,
         );
         let signal = envelope.signal;
         let job = move || {
@@ -166,6 +167,8 @@ impl Ingester {
             metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason)
                 .increment(count.into());
         }
+        metrics::counter!("stratum_ingest_doubtful_records_total")
+            .increment(request.identity.doubtful_rows.into());
         Ok(request)
     }
 

@@ -2,10 +2,11 @@
 //! they come.
 
 use stratum_catalog::Clock;
+use stratum_dedup::{Digest, Identity, IdentityBuilder};
 use stratum_format::{Rows, RowsBuilder};
 use stratum_model::{DAY, Log, Nanos, Origin, Rejection, Rejections, RequestId, Signal, Span};
 
-use crate::{Reservation, WriteError, identity::Identity};
+use crate::{Reservation, WriteError};
 
 /// Rows are charged this far ahead, so that most records cost no atomic operation.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
@@ -20,7 +21,7 @@ const FLUSH_FACTOR: usize = 2;
 pub struct Intake {
     signal: Signal,
     clock: Clock,
-    identity: Identity,
+    identity: IdentityBuilder,
     rejections: Rejections,
     unstamped_logs: Nanos,
     builder: RowsBuilder,
@@ -36,6 +37,7 @@ pub struct Intake {
 pub(crate) struct Request {
     pub signal: Signal,
     pub id: Option<RequestId>,
+    pub identity: Identity,
     /// None of them is empty.
     pub parts: Vec<Rows>,
     pub rejections: Rejections,
@@ -46,7 +48,7 @@ impl Intake {
     pub(crate) fn new(
         signal: Signal,
         clock: Clock,
-        identity: Identity,
+        identity: IdentityBuilder,
         memory: Reservation,
     ) -> Self {
         Self {
@@ -71,9 +73,10 @@ impl Intake {
         resize_blocking(&mut self.memory, self.buffer_bytes + self.row_bytes_charged)
     }
 
-    /// Takes the request's bytes, decompressed, by which a retry is known.
-    pub fn identify(&mut self, bytes: &[u8]) {
-        self.identity.add_bytes(bytes);
+    /// Ends a block: records of one source that a forwarder keeps together, even if it puts them
+    /// into another request. Without this, the request is one block.
+    pub fn end_block(&mut self) {
+        self.identity.end_block();
     }
 
     /// Must come before a record whose origin is not that of the last one, since an origin is read
@@ -84,21 +87,35 @@ impl Intake {
 
     /// A `time` of 0, which says that the log states none, is replaced with the time of arrival.
     /// Such logs go a nanosecond apart, which keeps their order.
-    pub fn push_log(&mut self, origin: &Origin, log: &mut Log) -> Result<(), WriteError> {
+    pub fn push_log(
+        &mut self,
+        origin: &Origin,
+        log: &mut Log,
+        digest: Digest,
+    ) -> Result<(), WriteError> {
         let stated = stated(log.time);
-        log.time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
+        let time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
         self.unstamped_logs += Nanos::from(stated.is_none());
-        self.push(origin, stated, log.time, |builder| builder.push_log(log))
+        let verdict = judge(time, &self.clock);
+        self.identity.add_log(origin, log, digest, verdict.is_ok());
+        log.time = time;
+        self.push(origin, verdict, |builder| builder.push_log(log))
     }
 
-    pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
-        let stated = stated(span.start);
-        self.push(origin, stated, stated.unwrap_or(0), |builder| {
-            builder.push_span(span)
-        })
+    pub fn push_span(
+        &mut self,
+        origin: &Origin,
+        span: &Span,
+        digest: Digest,
+    ) -> Result<(), WriteError> {
+        let verdict = judge(stated(span.start).unwrap_or(0), &self.clock);
+        self.identity.add_span(span, digest, verdict.is_ok());
+        self.push(origin, verdict, |builder| builder.push_span(span))
     }
 
+    /// Counts a record that could not be stored at any time.
     pub fn reject(&mut self, rejection: Rejection) {
+        self.identity.add_invalid_record();
         self.rejections.add(rejection);
     }
 
@@ -117,12 +134,18 @@ impl Intake {
             ..
         } = self;
         // A request that fits at all is let through, if need be with the whole budget to itself.
-        let bytes = (part_bytes * FLUSH_FACTOR).min(memory.bytes_max());
+        let bytes = ((part_bytes + identity.memory_bytes()) * FLUSH_FACTOR).min(memory.bytes_max());
         memory.expect(0);
         resize_blocking(&mut memory, bytes)?;
+        let identity = identity.finish();
+        let id = identity.request.map(|id| RequestId {
+            newest: Some(id.time),
+            hash: u128::from(id.hash).to_le_bytes(),
+        });
         Ok(Request {
             signal,
-            id: identity.finish(),
+            id,
+            identity,
             parts,
             rejections,
             _memory: memory,
@@ -132,13 +155,11 @@ impl Intake {
     fn push(
         &mut self,
         origin: &Origin,
-        stated: Option<Nanos>,
-        time: Nanos,
+        verdict: Result<(), Rejection>,
         push_row: impl FnOnce(&mut RowsBuilder),
     ) -> Result<(), WriteError> {
-        self.identity.add_record(stated);
-        if let Err(rejection) = judge(time, &self.clock) {
-            self.reject(rejection);
+        if let Err(rejection) = verdict {
+            self.rejections.add(rejection);
             return Ok(());
         }
         if !std::mem::replace(&mut self.builder_has_origin, true) {
@@ -147,8 +168,9 @@ impl Intake {
         push_row(&mut self.builder);
 
         let builder_bytes = self.builder.memory_bytes();
-        if self.part_bytes + builder_bytes > self.row_bytes_charged {
-            self.row_bytes_charged = self.part_bytes + builder_bytes + CHARGE_STEP_BYTES;
+        let row_bytes = self.part_bytes + builder_bytes + self.identity.memory_bytes();
+        if row_bytes > self.row_bytes_charged {
+            self.row_bytes_charged = row_bytes + CHARGE_STEP_BYTES;
             self.hold_buffers(self.buffer_bytes)?;
         }
         if builder_bytes > PART_BYTES {

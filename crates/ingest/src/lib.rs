@@ -3,8 +3,8 @@
 //! Invariants:
 //! 1. An [`Ack`] follows a durable commit of the request's rows, by this write or by an earlier one
 //!    (`ack`).
-//! 2. A request with an id is stored once, however many copies arrive and wherever (`identity`,
-//!    `copies`, `flush`).
+//! 2. A request with an id is stored once, however many copies arrive and wherever
+//!    (`stratum_dedup`, `copies`, `flush`).
 //! 3. All that a write holds is charged to one budget, and overload is refused before it costs CPU
 //!    (`memory`, `cpu_pool`).
 //!
@@ -16,7 +16,6 @@ mod copies;
 mod cpu_pool;
 mod error;
 mod flush;
-mod identity;
 mod ingester;
 mod intake;
 mod memory;

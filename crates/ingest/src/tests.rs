@@ -7,11 +7,11 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all};
-use stratum_catalog::{Catalog, Settings};
+use stratum_catalog::{Catalog, Clock, Settings};
+use stratum_dedup::{Digest, IdentityBuilder};
 use stratum_format::{Footer, KeyClass, RowsBuilder};
 use stratum_model::{
-    DAY, Entry, Kind, Log, Nanos, Origin, Part, Rejection, Signal, Span, SpanId, Tenant, TimeRange,
-    TraceId,
+    DAY, Entry, Kind, Log, Nanos, Origin, Part, Signal, Span, SpanId, Tenant, TimeRange, TraceId,
 };
 use stratum_store::{
     Store,
@@ -24,7 +24,6 @@ use crate::{
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
     flush::{Flusher, Member},
-    identity::Identity,
     memory::Budget,
     pressure::Pressure,
     *,
@@ -36,6 +35,7 @@ struct Cluster {
     catalog: Catalog,
     /// Of data files alone, so that its faults spare the catalog.
     bucket: Arc<FaultyStore>,
+    /// It has digits below the microsecond, which give a log an identity.
     now: Nanos,
 }
 
@@ -54,7 +54,7 @@ impl Cluster {
             .unwrap();
         catalog.ready().await;
         Self {
-            now: catalog.clock().unwrap().now,
+            now: catalog.clock().unwrap().now | 1,
             catalog,
             bucket: Arc::default(),
         }
@@ -86,23 +86,16 @@ impl Cluster {
 
     /// A decoded request of one log, and where its answer will come.
     fn member(&self) -> (Member, PendingAnswer) {
-        let identity = Identity::new(&Tenant::default(), Signal::Logs, None);
+        self.member_at(self.catalog.clock().unwrap(), &[0])
+    }
+
+    fn member_at(&self, clock: Clock, times: &[Nanos]) -> (Member, PendingAnswer) {
+        let identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None, true);
         let memory = Budget::new(16 << 20, 0).admit().unwrap();
-        let mut intake = Intake::new(
-            Signal::Logs,
-            self.catalog.clock().unwrap(),
-            identity,
-            memory,
-        );
-        intake
-            .push_log(
-                &Origin::default(),
-                &mut Log {
-                    body: "a".into(),
-                    ..Log::default()
-                },
-            )
-            .unwrap();
+        let mut intake = Intake::new(Signal::Logs, clock, identity, memory);
+        for &time in times {
+            push(&mut intake, "a", time).unwrap();
+        }
         let (reply, promise) = Arc::<Copies>::default().enter(None);
         (
             Member {
@@ -125,22 +118,26 @@ impl Cluster {
     }
 }
 
-/// A request whose bytes are `body`, with a log at each of `times`.
+fn push(intake: &mut Intake, body: &str, time: Nanos) -> Result<(), WriteError> {
+    let digest = Digest::default()
+        .then(body.as_bytes())
+        .then(&time.to_le_bytes());
+    intake.push_log(
+        &Origin::default(),
+        &mut Log {
+            time,
+            body: body.into(),
+            ..Log::default()
+        },
+        digest,
+    )
+}
+
+/// A request of one block, with a log of `body` at each of `times`.
 async fn write(ingester: &Ingester, body: &str, times: &[Nanos]) -> Result<Ack, WriteError> {
     let (body, times) = (body.to_owned(), times.to_vec());
-    let decode = move |intake: &mut Intake| {
-        intake.identify(body.as_bytes());
-        times.iter().try_for_each(|&time| {
-            intake.push_log(
-                &Origin::default(),
-                &mut Log {
-                    time,
-                    body: (&*body).into(),
-                    ..Log::default()
-                },
-            )
-        })
-    };
+    let decode =
+        move |intake: &mut Intake| times.iter().try_for_each(|&time| push(intake, &body, time));
     ingester.write(ingester.admit()?, envelope(), decode).await
 }
 
@@ -174,7 +171,7 @@ async fn copies_are_stored_once_on_any_node() {
 }
 
 #[tokio::test]
-async fn only_a_request_without_any_time_is_never_a_retry() {
+async fn a_request_has_an_identity_even_by_records_that_are_rejected() {
     let cluster = Cluster::new().await;
     for _ in 0..2 {
         let ingester = cluster.ingester(Duration::ZERO);
@@ -195,27 +192,18 @@ async fn only_a_request_without_any_time_is_never_a_retry() {
 #[tokio::test]
 async fn a_retry_hears_the_verdict_of_the_attempt_that_was_stored() {
     let cluster = Cluster::new().await;
-    // The second attempt finds nothing to reject, as when a record has meanwhile come within a day.
-    for is_first in [true, false] {
-        let (ingester, time) = (cluster.ingester(Duration::ZERO), cluster.now);
-        let decode = move |intake: &mut Intake| {
-            let mut log = Log {
-                time,
-                ..Log::default()
-            };
-            if is_first {
-                intake.reject(Rejection::TooNew);
-            } else {
-                intake.push_log(&Origin::default(), &mut log)?;
-            }
-            intake.push_log(&Origin::default(), &mut log)
-        };
-        let ack = ingester
-            .write(ingester.admit().unwrap(), envelope(), decode)
-            .await
-            .unwrap();
+    // The second attempt finds nothing to reject, since a record has meanwhile come within a day.
+    let clock = cluster.catalog.clock().unwrap();
+    for now in [cluster.now - DAY, cluster.now] {
+        let (member, answer) =
+            cluster.member_at(Clock { now, ..clock }, &[cluster.now - 2, cluster.now + 2]);
+        cluster
+            .flusher()
+            .flush(&Tenant::default(), vec![member])
+            .await;
+        let rejections = answer.wait().await.unwrap().rejections();
         assert_eq!(
-            ack.rejections().to_string(),
+            rejections.to_string(),
             "records not stored: 1 over a day in the future"
         );
     }
@@ -226,11 +214,8 @@ async fn a_retry_hears_the_verdict_of_the_attempt_that_was_stored() {
 async fn a_request_that_fails_halfway_stores_nothing() {
     let cluster = Cluster::new().await;
     let ingester = cluster.ingester(Duration::ZERO);
-    let decode = |intake: &mut Intake| {
-        intake
-            .push_log(&Origin::default(), &mut Log::default())
-            .and(Err(WriteError::Malformed("".into())))
-    };
+    let decode =
+        |intake: &mut Intake| push(intake, "", 0).and(Err(WriteError::Malformed("".into())));
     assert!(
         ingester
             .write(ingester.admit().unwrap(), envelope(), decode)
@@ -238,7 +223,7 @@ async fn a_request_that_fails_halfway_stores_nothing() {
             .is_err()
     );
     let endless = |intake: &mut Intake| loop {
-        intake.push_log(&Origin::default(), &mut Log::default())?;
+        push(intake, "", 0)?;
     };
     let answer = ingester
         .write(ingester.admit().unwrap(), envelope(), endless)
@@ -350,16 +335,10 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         .unwrap();
 
     let refusal = Some(WriteError::Overloaded("compaction has fallen behind"));
-    let mut log = Log {
-        time: cluster.now,
-        ..Log::default()
-    };
-    let decode = move |intake: &mut Intake| intake.push_log(&Origin::default(), &mut log);
+    let time = cluster.now;
+    let decode = move |intake: &mut Intake| push(intake, "", time);
     assert_eq!(
-        ingester
-            .write(admitted, envelope(), decode.clone())
-            .await
-            .err(),
+        ingester.write(admitted, envelope(), decode).await.err(),
         refusal,
         "at its commit"
     );

@@ -159,7 +159,6 @@ fn decode(
     let (message, compression) = (packing.unframe)(body, packing.compression)?;
     let mut request = compression.undo(message, |bytes| intake.hold_buffers(body_bytes + bytes))?;
     allowance.charge_write(request.len(), Instant::now());
-    intake.identify(&request);
     if packing.encoding == Encoding::Json {
         intake.hold_buffers(request.len() + json::protobuf_bytes_max(request.len()))?;
         request = json::to_protobuf(signal, &request)?.into();
@@ -168,8 +167,9 @@ fn decode(
     protobuf::decode(signal, &request, |decoded| {
         match decoded {
             Decoded::NewOrigin => intake.change_origin(),
-            Decoded::Log(origin, log) => intake.push_log(origin, log)?,
-            Decoded::Span(origin, span) => intake.push_span(origin, span)?,
+            Decoded::Log(origin, log, digest) => intake.push_log(origin, log, digest)?,
+            Decoded::Span(origin, span, digest) => intake.push_span(origin, span, digest)?,
+            Decoded::EndOfBlock => intake.end_block(),
             Decoded::Rejected(rejection) => intake.reject(rejection),
         }
         Ok(())

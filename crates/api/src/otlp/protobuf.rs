@@ -6,6 +6,7 @@
 
 use std::mem::take;
 
+use stratum_dedup::Digest;
 use stratum_ingest::WriteError;
 use stratum_model::{
     Attributes, EntityRef, Event, Link, Log, Nanos, Origin, Rejection, Signal, Span, SpanId,
@@ -24,9 +25,11 @@ pub enum Decoded<'r, 'a> {
     /// The next record's origin may differ from the last one's.
     NewOrigin,
     /// Its `time` is 0 if it states neither a time nor an observed time.
-    Log(&'r Origin<'a>, &'r mut Log<'a>),
-    Span(&'r Origin<'a>, &'r Span<'a>),
+    Log(&'r Origin<'a>, &'r mut Log<'a>, Digest),
+    Span(&'r Origin<'a>, &'r Span<'a>, Digest),
     Rejected(Rejection),
+    /// Follows the last record of each `ResourceLogs` or `ResourceSpans`.
+    EndOfBlock,
 }
 
 pub fn decode<'a>(
@@ -65,12 +68,17 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
         origin.resource.clear();
         origin.entity_refs.clear();
         origin.resource_dropped_attributes = 0;
-        let (bytes, schema_url) = read_header(group, |resource| merge_resource(resource, origin))?;
+        let (header, schema_url) = read_header(group, Header::default(), |resource| {
+            merge_resource(resource, origin)
+        })?;
         origin.resource_schema_url = schema_url;
-        each_message(group, 2, |scope_group| self.scope_group(scope_group, bytes))
+        each_message(group, 2, |scope_group| {
+            self.scope_group(scope_group, header)
+        })?;
+        (self.sink)(Decoded::EndOfBlock)
     }
 
-    fn scope_group(&mut self, group: &'a [u8], resource_bytes: usize) -> Result<(), WriteError> {
+    fn scope_group(&mut self, group: &'a [u8], resource: Header) -> Result<(), WriteError> {
         let origin = &mut self.origin;
         origin.scope_attributes.clear();
         (
@@ -78,11 +86,12 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
             origin.scope_version,
             origin.scope_dropped_attributes,
         ) = Default::default();
-        let (scope_bytes, schema_url) = read_header(group, |scope| merge_scope(scope, origin))?;
+        let (header, schema_url) =
+            read_header(group, resource, |scope| merge_scope(scope, origin))?;
         origin.scope_schema_url = schema_url;
         (self.sink)(Decoded::NewOrigin)?;
         each_message(group, 2, |record| {
-            let bytes = record.len() + resource_bytes + scope_bytes;
+            let bytes = record.len() + header.bytes;
             if bytes > RECORD_BYTES_MAX {
                 return (self.sink)(Decoded::Rejected(Rejection::TooLarge));
             }
@@ -92,11 +101,11 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
                     "its records, each with its resource, are over 2 GiB".into(),
                 ));
             }
-            self.record(record)
+            self.record(record, header.digest.then(record))
         })
     }
 
-    fn record(&mut self, record: &'a [u8]) -> Result<(), WriteError> {
+    fn record(&mut self, record: &'a [u8], digest: Digest) -> Result<(), WriteError> {
         self.attributes.clear();
         let attributes = take(&mut self.attributes);
         self.attributes = match self.signal {
@@ -106,7 +115,7 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
                     ..Log::default()
                 };
                 read_log(record, &mut log)?;
-                (self.sink)(Decoded::Log(&self.origin, &mut log))?;
+                (self.sink)(Decoded::Log(&self.origin, &mut log, digest))?;
                 log.attributes
             }
             Signal::Spans => {
@@ -117,7 +126,7 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
                 let valid = read_span(record, &mut span)?;
                 let rejected = Decoded::Rejected(Rejection::InvalidIds);
                 (self.sink)(if valid {
-                    Decoded::Span(&self.origin, &span)
+                    Decoded::Span(&self.origin, &span, digest)
                 } else {
                     rejected
                 })?;
@@ -143,16 +152,26 @@ fn each_message<'a, E: From<Malformed>>(
     Ok(())
 }
 
-/// Gives the size of a group's header, which is left unread once too large, and its schema URL.
+/// What the headers of the groups around a record come to, with their schema URLs.
+#[derive(Clone, Copy, Default)]
+struct Header {
+    bytes: usize,
+    digest: Digest,
+}
+
+/// Adds a group's header to the `outer` one, and gives its schema URL. It is left unread once too
+/// large.
 fn read_header<'a>(
     group: &'a [u8],
+    outer: Header,
     mut merge: impl FnMut(&'a [u8]) -> Result<(), Malformed>,
-) -> Result<(usize, std::borrow::Cow<'a, str>), Malformed> {
-    let (mut bytes, mut schema_url) = Default::default();
+) -> Result<(Header, std::borrow::Cow<'a, str>), Malformed> {
+    let (mut bytes, mut digest, mut schema_url) = (0, outer.digest.then(&[]), Default::default());
     let mut fields = Fields(group);
     while let Some((number, field)) = fields.read()? {
         if matches!(number, 1 | 3) {
             bytes += field.bytes()?.len();
+            digest = digest.then(field.bytes()?);
         }
         match number {
             _ if bytes > RECORD_BYTES_MAX => {}
@@ -161,7 +180,8 @@ fn read_header<'a>(
             _ => {}
         }
     }
-    Ok((bytes, schema_url))
+    bytes += outer.bytes;
+    Ok((Header { bytes, digest }, schema_url))
 }
 
 /// Runs the arm of each field's number, and skips fields that have none.

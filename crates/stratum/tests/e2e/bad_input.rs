@@ -99,9 +99,11 @@ async fn records_that_can_never_be_stored_are_counted_and_the_rest_kept() {
     let bed = Bed::single().await;
     let mebibyte = "x".repeat((1 << 20) + 1);
     let good_log = log(now() - 29 * DAY, "good");
-    let good_span = span(1, 1, "good", now() + 23 * HOUR);
     let logs_with = |bad| logs_of("shop", [bad, good_log.clone()]);
-    let spans_with = |bad| spans_of("shop", [bad, good_span.clone()]);
+    // The same span again would be a retry.
+    let mut ids = 1..;
+    let mut good_span = || span(1, ids.next().unwrap(), "good", now() + 23 * HOUR);
+    let mut spans_with = |bad| spans_of("shop", [bad, good_span()]);
     let bad_span = span(2, 2, "bad", now());
 
     for (what, export) in [

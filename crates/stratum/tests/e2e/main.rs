@@ -22,6 +22,7 @@ mod python;
 mod records;
 mod reference;
 mod retention;
+mod retries;
 mod search;
 mod sql;
 mod trainticket;

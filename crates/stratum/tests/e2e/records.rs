@@ -16,11 +16,13 @@ pub const SECOND: u64 = 1_000_000_000;
 pub const HOUR: u64 = 3600 * SECOND;
 pub const DAY: u64 = 24 * HOUR;
 
+/// Never a whole microsecond, so that a log at this time always has an identity.
 pub fn now() -> u64 {
     SystemTime::now()
         .duration_since(UNIX_EPOCH)
         .unwrap()
         .as_nanos() as u64
+        | 1
 }
 
 /// As SQL answers show a time.

@@ -74,19 +74,19 @@ fn is_stored(signal: Signal, request: &[u8], random: &mut SmallRng) -> bool {
     let decoded = protobuf::decode(signal, request, |decoded| {
         // The ingester would refuse most of these times.
         match decoded {
-            Decoded::Log(origin, log) => {
+            Decoded::Log(origin, log, _) => {
                 log.time = log.time.rem_euclid(2 * DAY);
                 builder.set_origin(origin);
                 builder.push_log(log);
             }
-            Decoded::Span(origin, span) => {
+            Decoded::Span(origin, span, _) => {
                 builder.set_origin(origin);
                 builder.push_span(&stratum_model::Span {
                     start: span.start.rem_euclid(2 * DAY),
                     ..span.clone()
                 });
             }
-            Decoded::NewOrigin | Decoded::Rejected(_) => {}
+            Decoded::NewOrigin | Decoded::EndOfBlock | Decoded::Rejected(_) => {}
         }
         if builder.memory_bytes() < ROW_BYTES_MAX {
             Ok(())

@@ -226,6 +226,10 @@ impl Load {
         let mut ledger = self.ledger.lock();
         batch.id = ledger.batches.len() as u32;
         batch.start_ns += i64::from(batch.id) % TICK_NS - batch.start_ns % TICK_NS;
+        // One batch in a thousand has whole microseconds for times, which are no identity.
+        if batch.identity == Identity::Bytes && batch.start_ns % 1000 == 0 {
+            batch.identity = Identity::Key;
+        }
         self.enter(&mut ledger, batch)
     }
 
