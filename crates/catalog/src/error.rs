@@ -30,6 +30,13 @@ impl CatalogError {
         Self::Unavailable(stratum_store::without_echo(&cause.to_string()))
     }
 
+    pub(crate) fn undecodable(what: &str, cause: stratum_wire::Error) -> Self {
+        match cause {
+            stratum_wire::Error::Malformed(_) => Self::damaged(what, cause),
+            stratum_wire::Error::TooNew(_) => Self::Unusable(format!("in {what}, {cause}")),
+        }
+    }
+
     pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {
         Self::Unusable(format!(
             "{what} is damaged ({cause}): restore it from a backup"

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use serde::{Deserialize, Serialize};
 use stratum_model::{Entry, Nanos, ObjectName, Receipt, Tenant, Version};
+use stratum_wire::{message, oneof};
 
 use crate::state::{Cursor, Page, Totals};
 
@@ -13,7 +13,7 @@ pub const FOLLOW_HOLD: Duration = Duration::from_secs(1);
 /// How long a claim outlives its last renewal.
 pub const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Request {
     Apply(Arc<Operation>),
     Heartbeat,
@@ -38,8 +38,18 @@ pub enum Request {
     Claimed,
     Totals(Tenant),
 }
+oneof!(Request {
+    1 Apply(operation),
+    2 Heartbeat,
+    3 Follow { 1 node, 2 cursor, 3 in_touch },
+    4 Status { 1 with_backlog },
+    5 Claim { 1 id, 2 entries },
+    6 Release { 1 id },
+    7 Claimed,
+    8 Totals(tenant),
+});
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Reply {
     Outcome(Outcome),
     Heartbeat(Heartbeat, Option<Page>),
@@ -59,14 +69,25 @@ pub enum Reply {
     NotLeader,
     Totals(Totals),
 }
+oneof!(Reply {
+    1 Outcome(outcome),
+    2 Heartbeat(heartbeat, page),
+    3 Status { 1 heartbeat, 2 leader, 3 nodes, 4 backlog, 5 claimed },
+    4 Done(is_done),
+    5 Claimed(objects),
+    6 Overloaded,
+    7 NotLeader,
+    8 Totals(totals),
+});
 
 /// A member of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Node {
     pub address: String,
     pub roles: Vec<String>,
     pub merge_memory_bytes: Option<u64>,
 }
+message!(Node { 1 address, 2 roles, 3 merge_memory_bytes });
 
 pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
     nodes
@@ -76,7 +97,7 @@ pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
 }
 
 /// What was true on the leader at some moment between a request and its reply.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Heartbeat {
     pub version: Version,
     pub uptime: Duration,
@@ -87,21 +108,32 @@ pub struct Heartbeat {
     pub totals: Totals,
     pub is_backlogged: bool,
 }
+message!(Heartbeat {
+    1 version,
+    2 uptime,
+    3 now,
+    4 retention,
+    5 expired_before,
+    6 totals,
+    7 is_backlogged,
+});
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Operation {
     pub id: OperationId,
     pub change: Change,
 }
+message!(Operation { 1 id, 2 change });
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OperationId {
     /// The outcome is kept until the commit floor passes this version.
     pub began: Version,
     pub unique: u64,
 }
+message!(OperationId { 1 began, 2 unique });
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Change {
     Commit {
         entry: Arc<Entry>,
@@ -113,9 +145,14 @@ pub enum Change {
     },
     SetRetention(Duration),
 }
+oneof!(Change {
+    1 Commit { 1 entry, 2 requests },
+    2 Swap { 1 remove, 2 add },
+    3 SetRetention(retention),
+});
 
-/// Stored in the ledger: add variants only at the end.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What became of an operation. The ledger keeps it, to answer a copy alike.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Applied(Version),
     AlreadyStored(Vec<Receipt>),
@@ -126,3 +163,11 @@ pub enum Outcome {
     /// remembers.
     Forgotten,
 }
+oneof!(Outcome {
+    1 Applied(version),
+    2 AlreadyStored(requests),
+    3 InputsGone,
+    4 BelowFloor,
+    5 Backlogged,
+    6 Forgotten,
+});

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stratum_wire::message;
 
 use crate::{Extent, ObjectName, Signal, TimeRanges};
 
@@ -26,6 +27,18 @@ pub struct Entry {
     /// Where the object's table of contents is.
     pub footer: Extent,
 }
+message!(Entry {
+    1 object,
+    2 signal,
+    3 bytes,
+    4 rows,
+    5 times,
+    6 services,
+    7 part,
+    8 merges,
+    9 covered,
+    10 footer,
+});
 
 impl Entry {
     /// Whether all of `extents` lie within the object.
@@ -41,6 +54,7 @@ pub struct Part {
     pub min: u32,
     pub max: u32,
 }
+message!(Part { 1 min, 2 max });
 
 impl Part {
     pub const WHOLE: Self = Self {
@@ -77,6 +91,7 @@ pub struct ServiceRange {
     /// A prefix: it stands for every name that starts with it, if it was cut.
     max: Arc<str>,
 }
+message!(ServiceRange { 1 min, 2 max });
 
 impl ServiceRange {
     /// Names come from clients, and every node holds every entry in memory.

@@ -3,6 +3,7 @@
 use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use stratum_wire::{convert, message, newtype};
 
 use crate::Nanos;
 
@@ -10,6 +11,9 @@ use crate::Nanos;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Tenant(Arc<str>);
+convert!(Tenant as Arc<str>, |tenant| tenant.0.clone(), |name| name
+    .parse()
+    .or(Err(stratum_wire::Error::Malformed("a tenant is misnamed"))));
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0:?} cannot name a tenant: use 1 to 64 lower-case letters, digits, '-' or '_'")]
@@ -69,6 +73,7 @@ impl fmt::Display for Tenant {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Version(pub u64);
+newtype!(Version(u64));
 
 impl fmt::Display for Version {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -86,12 +91,14 @@ pub struct RequestId {
     /// A cryptographic hash of the tenant, signal, idempotency key and decompressed bytes.
     pub hash: [u8; 16],
 }
+message!(RequestId { 1 newest, 2 hash });
 
 macro_rules! telemetry_id {
     ($(#[$doc:meta])* $name:ident, $bytes:literal) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         pub struct $name(pub [u8; $bytes]);
+        newtype!($name([u8; $bytes]));
 
         impl $name {
             /// `None` for a wrong length or all zeros, which OTLP takes as absent.

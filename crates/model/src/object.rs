@@ -3,6 +3,7 @@
 use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
+use stratum_wire::{enumeration, message};
 
 use crate::{Tenant, Version};
 
@@ -13,6 +14,7 @@ pub enum Kind {
     Index,
     Rollup,
 }
+enumeration!(Kind { 0 Data, 1 Index, 2 Rollup });
 
 impl Kind {
     pub const ALL: [Kind; 3] = [Kind::Data, Kind::Index, Kind::Rollup];
@@ -45,6 +47,7 @@ pub struct ObjectName {
     /// Drawn at random.
     pub unique: u64,
 }
+message!(ObjectName { 1 tenant, 2 kind, 3 began, 4 unique });
 
 impl ObjectName {
     /// The inverse of `Display`. `None` for a path that Stratum would not have written.
@@ -91,6 +94,7 @@ pub struct Extent {
     pub length: u32,
     pub checksum: u32,
 }
+message!(Extent { 1 offset, 2 length, 3 checksum });
 
 impl Extent {
     /// Describes `bytes`, which stand at `offset` in their object.

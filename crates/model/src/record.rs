@@ -4,6 +4,7 @@
 use std::{borrow::Cow, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use stratum_wire::enumeration;
 
 use crate::{Attributes, Nanos, SpanId, TraceId, Value};
 
@@ -15,6 +16,7 @@ pub enum Signal {
     Logs,
     Spans,
 }
+enumeration!(Signal { 0 Logs, 1 Spans });
 
 impl Signal {
     pub const ALL: [Signal; 2] = [Signal::Logs, Signal::Spans];

@@ -2,17 +2,18 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use stratum_wire::{convert, message};
 
 use crate::RequestId;
 
 /// What the catalog keeps of a stored request. Which records are too old or too new changes with
 /// time, so a retry must be told the verdict of the attempt that was stored, and not its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt {
     pub id: RequestId,
     pub rejections: Rejections,
 }
+message!(Receipt { 1 id, 2 rejections });
 
 impl From<RequestId> for Receipt {
     fn from(id: RequestId) -> Self {
@@ -46,8 +47,13 @@ impl Rejection {
 
 /// `Display` gives the reasons, for OTLP's `partial_success`. The catalog stores these: a new
 /// reason changes its format.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Rejections([u32; Rejection::ALL.len()]);
+convert!(
+    Rejections as (u32, u32, u32, u32),
+    |it| it.0.into(),
+    |counts| Ok(Rejections(counts.into()))
+);
 
 impl Rejections {
     pub fn add(&mut self, rejection: Rejection) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stratum_wire::{convert, message};
 
 /// Nanoseconds: since the Unix epoch for a time, or a length.
 pub type Nanos = i64;
@@ -23,6 +24,7 @@ pub struct TimeRange {
     pub min: Nanos,
     pub max: Nanos,
 }
+message!(TimeRange { 1 min, 2 max });
 
 impl TimeRange {
     pub const ALL: Self = Self {
@@ -113,6 +115,11 @@ impl TimeRange {
 /// query.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TimeRanges(Vec<TimeRange>);
+convert!(
+    TimeRanges as (Vec<TimeRange>,),
+    |times| (times.0.clone(),),
+    |(ranges,)| Ok(TimeRanges(ranges))
+);
 
 impl TimeRanges {
     /// Enough for the present, a slow clock, a fast clock and one batch of late rows.

@@ -22,7 +22,7 @@ pub async fn recover(
     let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
         return begin_empty(bucket, settings).await;
     };
-    let head: Arc<Head> = rows::decode(&head)?;
+    let head: Arc<Head> = Arc::new(rows::decode(&head)?);
     let mut state = known
         .filter(|known| known.version() >= head.timeline.read_floor)
         .unwrap_or_default();

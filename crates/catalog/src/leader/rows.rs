@@ -1,5 +1,5 @@
-//! How the catalog lies in the ledger. Values are postcard; changing any of this needs a new format
-//! version.
+//! How the catalog lies in the ledger. Values are Protocol Buffers, so they can gain fields.
+//! Any other change needs a new format version.
 //!
 //! | key | value |
 //! |---|---|
@@ -13,8 +13,8 @@
 //! with no time, an absurd one, or rows stamped on arrival need no case of their own.
 
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
 use stratum_model::{Nanos, Receipt, RequestId, Tenant};
+use stratum_wire::Message;
 
 use crate::{
     error::{CatalogError, Result},
@@ -86,7 +86,7 @@ pub fn outcome_key(operation: OperationId) -> Bytes {
 pub fn is_obsolete(key: &[u8], value: &[u8], horizon: Horizon) -> bool {
     match key.split_first() {
         Some((b'i', _)) => {
-            decode(value).is_ok_and(|newest_row: Nanos| newest_row < horizon.expired_before)
+            decode(value).is_ok_and(|(newest_row,): (Nanos,)| newest_row < horizon.expired_before)
         }
         Some((b'o', id)) => id
             .first_chunk()
@@ -95,13 +95,11 @@ pub fn is_obsolete(key: &[u8], value: &[u8], horizon: Horizon) -> bool {
     }
 }
 
-pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value)
-        .expect("plain data always encodes")
-        .into()
+pub fn encode(value: &impl Message) -> Bytes {
+    stratum_wire::encode(value).into()
 }
 
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes)
-        .map_err(|error| CatalogError::damaged("a row under catalog/", error))
+pub fn decode<T: Message>(bytes: &[u8]) -> Result<T> {
+    stratum_wire::decode(bytes)
+        .map_err(|error| CatalogError::undecodable("a row under catalog/", error))
 }

@@ -158,7 +158,7 @@ async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
         })
     };
     let stored = [(id(0), 99), (id(1), 100), (outcome(4), 0), (outcome(5), 0)];
-    let row = |(key, time): (Bytes, Nanos)| (key, Some(rows::encode(&time)));
+    let row = |(key, time): (Bytes, Nanos)| (key, Some(rows::encode(&(time,))));
     ledger.write(stored.clone().map(row).into()).await.unwrap();
     // Enough further tables to bring on a compaction.
     for _ in 0..1000 {

@@ -6,22 +6,23 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use stratum_model::Version;
+use stratum_wire::{message, oneof};
 
 use super::{
     history::{Head, State},
     record::{Position, Record},
 };
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Cursor {
     pub next: Position,
     /// The reader has yet to learn of removals after this version. `None` while it holds nothing.
     basis: Option<Version>,
 }
+message!(Cursor { 1 next, 2 basis });
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Page {
     Records {
         records: Vec<Record>,
@@ -30,6 +31,7 @@ pub enum Page {
     },
     TooFarBehind,
 }
+oneof!(Page { 1 Records { 1 records, 2 head, 3 is_last }, 2 TooFarBehind });
 
 impl Page {
     pub fn of(state: &State, cursor: Cursor, records_max: usize) -> Self {

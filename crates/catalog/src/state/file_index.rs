@@ -4,18 +4,19 @@
 use std::{collections::BTreeMap, ops::Add, sync::Arc};
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 use stratum_model::{DAY, Entry, Kind, Nanos, Signal, Tenant, TimeRange, checksum};
+use stratum_wire::message;
 
 use super::{parts::Parts, record::Position};
 
 /// Bytes count objects of every kind; files and rows count data alone.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
     pub files: u64,
     pub bytes: u64,
     pub rows: u64,
 }
+message!(Totals { 1 files, 2 bytes, 3 rows });
 
 impl Totals {
     fn count(&mut self, entry: &Entry, sign: i64) {

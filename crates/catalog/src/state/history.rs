@@ -7,8 +7,8 @@
 use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 use stratum_model::{Kind, Nanos, Version};
+use stratum_wire::message;
 
 use super::{
     file_index::FileIndex,
@@ -26,7 +26,7 @@ pub struct State {
 }
 
 /// All but the entries. Small enough to be written and sent with every version.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Head {
     pub version: Version,
     /// The id that the next entry gets.
@@ -35,6 +35,7 @@ pub struct Head {
     pub retention: Duration,
     pub timeline: Timeline,
 }
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline });
 
 impl Head {
     pub fn expired_before(&self) -> Nanos {

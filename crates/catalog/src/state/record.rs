@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use stratum_model::{Entry, Version};
+use stratum_wire::message;
 
 /// An entry and the versions that list it: from `added` up to, but without, `removed`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     /// Tells entries apart, even two that describe one object. Counted up, never reused.
     pub id: u64,
@@ -14,13 +14,15 @@ pub struct Record {
     pub removed: Option<Version>,
     pub entry: Arc<Entry>,
 }
+message!(Record { 1 id, 2 added, 3 removed, 4 entry });
 
 /// A record's place in the order. Removal moves it forward, to the version that removed it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
     pub version: Version,
     pub id: u64,
 }
+message!(Position { 1 version, 2 id });
 
 impl Position {
     pub const FIRST: Self = Self {

@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, Version};
+use stratum_wire::message;
 
 use crate::settings::Settings;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Timeline {
     /// One for each tick, oldest first, back to the floors.
     marks: Vec<Mark>,
@@ -20,14 +20,16 @@ pub struct Timeline {
     /// An object or an operation that began before this version is refused.
     pub commit_floor: Version,
 }
+message!(Timeline { 1 marks, 2 read_floor, 3 commit_floor });
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Mark {
     version: Version,
     /// When its write began. The version before it was public by then.
     uptime: Duration,
     expired_before: Nanos,
 }
+message!(Mark { 1 version, 2 uptime, 3 expired_before });
 
 impl Timeline {
     pub fn last_tick(&self) -> Option<Duration> {

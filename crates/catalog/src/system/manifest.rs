@@ -13,9 +13,9 @@ use crate::{
 /// Every release looks here first, so that it can refuse a store of another format.
 const PATH: &str = "cluster/charter.json";
 /// Of everything in the store. Raise it when an older release would misread what this one writes.
-const FORMAT: u32 = 2;
-/// Format 1 was never released, and the code that read its files and request ids is gone.
-const FORMAT_OLDEST: u32 = 2;
+const FORMAT: u32 = 3;
+/// Earlier formats were never released, and the code that read them is gone.
+const FORMAT_OLDEST: u32 = 3;
 const ATTEMPTS_MAX: u32 = 8;
 
 #[derive(Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! The catalog's calls between nodes, in postcard.
+//! The catalog's calls between nodes, as Protocol Buffers.
 
 use std::sync::Arc;
 
@@ -17,8 +17,8 @@ use crate::{
     protocol::{Reply, Request},
 };
 
-/// Changes with the protocol, so that releases which would misread each other fail plainly.
-const PATH: &str = "/peer/catalog/v1";
+/// Changes only if releases would misread each other, so that they fail plainly instead.
+const PATH: &str = "/peer/catalog/v2";
 /// A swap of a hundred thousand entries fits.
 const REQUEST_BYTES_MAX: usize = 32 << 20;
 
@@ -27,7 +27,7 @@ pub fn routes(link: Arc<Link>) -> Router {
         let bytes = body::to_bytes(request, REQUEST_BYTES_MAX)
             .await
             .or(Err(StatusCode::BAD_REQUEST))?;
-        let request = postcard::from_bytes(&bytes).or(Err(StatusCode::BAD_REQUEST))?;
+        let request = stratum_wire::decode(&bytes).or(Err(StatusCode::BAD_REQUEST))?;
         Ok::<_, StatusCode>(encode(&link.answer(request).await))
     };
     Router::new().route(PATH, post(answer))
@@ -42,5 +42,5 @@ pub async fn call(peers: &Peers, address: &str, request: &Request) -> Result<Rep
     let bytes = exchange
         .await
         .map_err(|error| failed(error.without_url()))?;
-    postcard::from_bytes(&bytes).map_err(|_| Link::misunderstood())
+    stratum_wire::decode(&bytes).map_err(|_| Link::misunderstood())
 }

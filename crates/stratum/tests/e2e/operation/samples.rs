@@ -197,7 +197,7 @@ async fn every_sample_can_be_read_and_carried_on() {
 async fn a_store_that_is_too_new_or_too_old_is_refused_and_left_alone() {
     let mut objects = objects_of(&fill().await).await;
     let newer = manifest(&objects)["format"].as_u64().unwrap() + 1;
-    for (format, cure) in [(newer, "upgrade Stratum"), (1, "an empty --store")] {
+    for (format, cure) in [(newer, "upgrade Stratum"), (2, "an empty --store")] {
         objects.insert(
             "cluster/charter.json".into(),
             hex::encode(json!({ "format": format }).to_string()),

@@ -1,0 +1,66 @@
+//! The bytes that are still to be decoded.
+
+use prost::encoding::{self, DecodeContext, WireType};
+
+use crate::{Error, Result};
+
+/// Keeps a type that contains itself from overflowing the stack. `prost` has the same limit.
+const DEPTH_MAX: u8 = 100;
+const CUT: Error = Error::Malformed("a field is cut short");
+
+/// What is left of one message.
+pub struct Input<'a> {
+    bytes: &'a [u8],
+    depth: u8,
+}
+
+impl<'a> Input<'a> {
+    pub(crate) fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, depth: 0 }
+    }
+
+    pub(crate) fn rest(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// The number and wire type of the next field, whose value must then be taken or skipped.
+    #[inline]
+    pub fn key(&mut self) -> Result<Option<(u32, WireType)>> {
+        if self.bytes.is_empty() {
+            return Ok(None);
+        }
+        let key = encoding::decode_key(&mut self.bytes);
+        key.map(Some)
+            .or(Err(Error::Malformed("a field has no valid number")))
+    }
+
+    /// Passes over a field that this release does not know.
+    pub fn skip(&mut self, number: u32, wire: WireType) -> Result<()> {
+        encoding::skip_field(wire, number, &mut self.bytes, DecodeContext::default()).or(Err(CUT))
+    }
+
+    /// A length, and that many bytes.
+    #[inline]
+    pub fn delimited(&mut self) -> Result<Self> {
+        if self.depth == DEPTH_MAX {
+            return Err(Error::Malformed("messages are nested too deeply"));
+        }
+        let length = usize::try_from(self.varint()?).or(Err(CUT))?;
+        let bytes = self.bytes.split_off(..length).ok_or(CUT)?;
+        Ok(Self {
+            bytes,
+            depth: self.depth + 1,
+        })
+    }
+
+    #[inline]
+    pub(crate) fn varint(&mut self) -> Result<u64> {
+        encoding::decode_varint(&mut self.bytes).or(Err(CUT))
+    }
+
+    pub(crate) fn fixed<const N: usize>(&mut self) -> Result<[u8; N]> {
+        let (first, rest) = self.bytes.split_first_chunk().ok_or(CUT)?;
+        self.bytes = rest;
+        Ok(*first)
+    }
+}
