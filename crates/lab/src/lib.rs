@@ -10,3 +10,4 @@ pub mod kestrel;
 pub mod load;
 pub mod process;
 pub mod s3;
+pub mod templates;

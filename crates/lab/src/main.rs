@@ -30,6 +30,8 @@ enum Command {
     Bench(Box<stratum_lab::bench::Args>),
     /// Time the acks of a small cluster, and price its requests to the bucket.
     Acks(stratum_lab::acks::Args),
+    /// Measure how irregular a real or a generated log is.
+    Templates(stratum_lab::templates::Args),
     /// Inject faults under load, and hold all that clients saw against every promise.
     Check(Box<stratum_lab::check::Args>),
 }
@@ -44,6 +46,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Load(args) => stratum_lab::load::run(args).await,
         Command::Bench(args) => stratum_lab::bench::run(*args).await,
         Command::Acks(args) => stratum_lab::acks::run(args).await,
+        Command::Templates(args) => stratum_lab::templates::run(args),
         Command::Check(args) => stratum_lab::check::run(*args).await,
     }
 }

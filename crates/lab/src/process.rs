@@ -19,18 +19,7 @@ pub struct Usage {
 
 impl Usage {
     pub fn of(pid: u32) -> Option<Self> {
-        const TICKS_PER_SECOND: f64 = 100.0;
-        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        // The program's name comes second and may hold anything, so count from its end: utime and
-        // stime are 14th and 15th.
-        let ticks = stat
-            .rsplit_once(')')?
-            .1
-            .split_whitespace()
-            .skip(11)
-            .take(2)
-            .flat_map(str::parse::<f64>);
         let bytes = |field: &str| {
             let kib = status.lines().find_map(|line| {
                 line.strip_prefix(field)?
@@ -41,13 +30,51 @@ impl Usage {
             });
             kib.unwrap_or(0_u64) * 1024
         };
-        let cpu_seconds = ticks.sum::<f64>() / TICKS_PER_SECOND;
+        let cpu_seconds = cpu_seconds(pid, UTIME)?;
         Some(Self {
             cpu_seconds,
             rss_bytes: bytes("VmRSS:"),
             peak_rss_bytes: bytes("VmHWM:"),
         })
     }
+}
+
+/// Of a process's children: those that run, and those that it has waited for.
+pub fn children_cpu_seconds(pid: u32) -> f64 {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task"))
+        .into_iter()
+        .flatten()
+        .flatten();
+    let lists =
+        threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("children")).ok());
+    let running = lists.flat_map(|list| {
+        list.split_whitespace()
+            .flat_map(str::parse)
+            .collect::<Vec<u32>>()
+    });
+    running
+        .filter_map(|child| cpu_seconds(child, UTIME))
+        .chain(cpu_seconds(pid, CUTIME))
+        .sum()
+}
+
+/// Where user time is in `/proc/PID/stat`, after the program's name: the process's own, and its
+/// ended children's. System time follows each.
+const UTIME: usize = 11;
+const CUTIME: usize = 13;
+
+fn cpu_seconds(pid: u32, field: usize) -> Option<f64> {
+    const TICKS_PER_SECOND: f64 = 100.0;
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The name may hold anything, so count from its end.
+    let ticks = stat
+        .rsplit_once(')')?
+        .1
+        .split_whitespace()
+        .skip(field)
+        .take(2)
+        .flat_map(str::parse::<f64>);
+    Some(ticks.sum::<f64>() / TICKS_PER_SECOND)
 }
 
 /// Dropping it is a `kill -9`.

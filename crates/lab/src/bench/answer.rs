@@ -2,8 +2,10 @@
 //! is kept as hashes.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Instant;
 
 use super::question::QUANTILES;
+use super::search::Basis;
 
 #[derive(Clone, Debug)]
 pub enum Answer {
@@ -15,6 +17,10 @@ pub enum Answer {
     Totals(Vec<(Label, u64)>),
     /// In nanoseconds.
     Latency(Vec<(Label, [f64; QUANTILES.len()])>),
+    /// Spans and their durations in nanoseconds, in the order given.
+    Slowest(Vec<(i64, Row)>),
+    /// The person left before the exact answer came.
+    Unfinished,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +59,30 @@ impl Row {
             content: hash((duration_us, ids, names, failed)),
         }
     }
+
+    /// From nanoseconds, and the columns `span_id`, `parent_span_id`, `service`, `name` and
+    /// `status`.
+    pub fn span_of_columns(
+        time: i64,
+        duration_ns: i64,
+        [id, parent, service, name, status]: [&str; 5],
+    ) -> Option<Self> {
+        let number = |id: &str| {
+            if id.is_empty() {
+                Some(0)
+            } else {
+                u64::from_str_radix(id, 16).ok()
+            }
+        };
+        let ids = [number(id)?, number(parent)?];
+        Some(Self::span(
+            time / 1_000,
+            duration_ns / 1_000,
+            ids,
+            [service, name],
+            status == "ERROR",
+        ))
+    }
 }
 
 /// The name of a group.
@@ -74,6 +104,23 @@ pub struct QueryReply {
     pub stale: bool,
     pub requests: u64,
     pub bytes_read: u64,
+    /// Only of a search.
+    pub basis: Option<Basis>,
+    /// When a search first had something to show.
+    pub first_answer: Option<Instant>,
+}
+
+impl QueryReply {
+    pub fn new(answer: Answer, stale: bool, requests: u64, bytes_read: u64) -> Self {
+        Self {
+            answer,
+            stale,
+            requests,
+            bytes_read,
+            basis: None,
+            first_answer: None,
+        }
+    }
 }
 
 fn hash(value: impl Hash) -> u64 {

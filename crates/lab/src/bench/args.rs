@@ -4,14 +4,55 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use clap::ValueEnum;
 use clap::builder::ArgPredicate;
+use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
 
+use super::class::Class;
 use super::kind::Kind;
 use super::system::System;
+use crate::kestrel::Profile;
 use crate::load::parse_count;
+
+/// What is stored and asked. All but `thin` have lifelike logs, and a crowd that searches as the
+/// web UI does.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Benchmark {
+    /// 3,000 services with few and regular records, asked in SQL.
+    Thin,
+    /// A billion records of four services in a day, so that each has about its real day. Bounds are
+    /// not rounded.
+    Dense,
+    /// An hour of one service at 170,000 records a second, which keep coming.
+    Busiest,
+    /// Five minutes of 3,000 services at 1.9M records a second.
+    Wide,
+    /// 600M records of 3,000 services, over eight days.
+    WideDays,
+}
+
+impl Benchmark {
+    pub fn profile(self) -> Profile {
+        match self {
+            Self::Thin => Profile::Thin,
+            Self::Dense => Profile::Dense,
+            Self::Busiest => Profile::Busiest,
+            Self::Wide | Self::WideDays => Profile::Wide,
+        }
+    }
+}
+
+/// A default for each lifelike benchmark, as clap takes them.
+fn by_benchmark(values: [&'static str; 4]) -> [(&'static str, ArgPredicate, &'static str); 4] {
+    let names = ["dense", "busiest", "wide", "wide-days"];
+    std::array::from_fn(|at| ("benchmark", names[at].into(), values[at]))
+}
+
+fn if_lifelike(value: &'static str) -> [(&'static str, ArgPredicate, &'static str); 4] {
+    by_benchmark([value; 4])
+}
 
 /// Each sets other defaults for some flags; flags that are given still win.
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -59,23 +100,60 @@ pub struct Args {
     pub rig: RigArgs,
 }
 
+impl Args {
+    /// Refuses flags that do not go with the benchmark.
+    pub fn check(&self) -> Result<()> {
+        let is_thin = self.data.benchmark == Benchmark::Thin;
+        ensure!(
+            is_thin || self.rig.system == System::Stratum,
+            "ClickHouse runs only the thin benchmark"
+        );
+        ensure!(
+            is_thin || self.crowd.heavy_users == 0,
+            "only the thin benchmark has heavy users"
+        );
+        ensure!(
+            !is_thin || self.crowd.alone == 0,
+            "the thin benchmark has no classes to ask alone"
+        );
+        for kind in &self.crowd.kinds {
+            let is_asked = if is_thin {
+                Kind::thin().contains(kind)
+            } else {
+                Class::of(*kind).is_some()
+            };
+            ensure!(is_asked, "this --benchmark does not ask {}", kind.name());
+        }
+        Ok(())
+    }
+}
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Data")]
 pub struct DataArgs {
+    /// Each sets other defaults for some flags.
+    #[arg(long, value_enum, default_value = "thin")]
+    pub benchmark: Benchmark,
+    /// Multiplies --records, over the same span of time. Live records are not scaled.
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
     /// Records of history.
     #[arg(long, default_value = "20M", value_parser = parse_count)]
+    #[arg(default_value_ifs = by_benchmark(["1B", "612M", "570M", "600M"]))]
     pub records: u64,
     /// How far back the history goes; 1h makes it dense.
     #[arg(long, default_value = "14d", value_parser = parse_duration)]
+    #[arg(default_value_ifs = by_benchmark(["24h", "1h", "5m", "8d"]))]
     pub span: Duration,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Keep the loaded store in this folder. Later runs start from a copy of it, and ignore
-    /// --records and --span.
+    /// --records, --scale and --span.
     #[arg(long)]
     pub keep: Option<PathBuf>,
     /// Live records a second.
     #[arg(long, default_value = "50k", value_parser = parse_count)]
+    #[arg(default_value_ifs = by_benchmark(["25k", "170k", "25k", "25k"]))]
     #[arg(default_value_ifs = by_preset([("ten-users", "1k"), ("dashboards", "150k"), ("ingest", "400k")]))]
     pub rate: u64,
     /// Live records are sent this many at a time, in several requests. Hundreds of ingesters need
@@ -107,9 +185,11 @@ pub struct CrowdArgs {
     /// Engineers leave out the heavy kinds.
     #[arg(long, default_value_ifs = by_preset([("ten-users", "true")]))]
     pub everyday: bool,
-    /// Dashboards of nine panels, opened within 5 s.
+    /// Dashboards of nine panels, opened within 5 s. In a lifelike benchmark, 20 different ones are
+    /// shared among them.
     #[arg(long, default_value_t = 20)]
     #[arg(default_value_ifs = by_preset([("dashboards", "200"), ("ten-users", "0")]), default_value_ifs = for_crowds("0"))]
+    #[arg(default_value_ifs = if_lifelike("0"))]
     pub dashboards: usize,
     /// People who run only the heavy kinds, over the whole company and one to three days.
     #[arg(long, default_value_t = 0, default_value_ifs = by_preset([("heavy", "16")]))]
@@ -134,6 +214,22 @@ pub struct CrowdArgs {
     /// its whole window.
     #[arg(long, default_value = "1")]
     pub check_one_in: NonZero<usize>,
+    /// Instead, check this many such answers of each kind. Traces, ids and short pages of rows are
+    /// always checked.
+    #[arg(long, default_value_ifs = if_lifelike("10"))]
+    pub check_each: Option<usize>,
+    /// Allow a p50 to be 2% of the ranks off and a p95 1%, as a t-digest may be, instead of 0.5%.
+    #[arg(long, num_args = 0..=1, default_missing_value = "true", action = ArgAction::Set)]
+    #[arg(default_value_t = true, default_value_ifs = if_lifelike("false"))]
+    pub loose_percentiles: bool,
+    /// Let the server round a search's bounds, as the web UI does.
+    #[arg(long, action = ArgAction::Set, default_value_t = false)]
+    #[arg(default_value_ifs = by_benchmark(["false", "true", "true", "true"]))]
+    pub round: bool,
+    /// After the crowd, ask up to this many queries of each class alone, for their CPU time; a
+    /// tenth as many scans.
+    #[arg(long, default_value_t = 0, default_value_ifs = if_lifelike("40"))]
+    pub alone: usize,
 }
 
 #[derive(clap::Args)]
@@ -172,6 +268,7 @@ pub struct RigArgs {
     pub binary: PathBuf,
     #[arg(long, default_value_t = 3)]
     #[arg(default_value_ifs = by_preset([("failure", "4"), ("ten-users", "2")]), default_value_ifs = for_crowds("2"))]
+    #[arg(default_value_ifs = if_lifelike("2"))]
     pub nodes: usize,
     /// The cores that the nodes share while measured; 0 for all. The benchmark and S3 keep to the
     /// others.
@@ -190,6 +287,12 @@ pub struct RigArgs {
     #[arg(long, default_value = "2%", value_parser = parse_cache_size)]
     #[arg(default_value_ifs = by_preset([("ten-users", "0")]))]
     pub cache_size: CacheSize,
+    /// The most that such a share gives each node.
+    #[arg(long, default_value_ifs = if_lifelike("512MiB"))]
+    pub cache_max: Option<ByteSize>,
+    /// Have a new store delete replaced files after 150 s, to save space.
+    #[arg(long, action = ArgAction::Set, default_value_t = false, default_value_ifs = if_lifelike("true"))]
+    pub short_lifetimes: bool,
     /// Any other flag for the nodes, like flush-interval=500ms. May be repeated.
     #[arg(long = "flag")]
     pub flags: Vec<String>,
@@ -255,6 +358,11 @@ mod tests {
         check(
             "--preset failure --engineers 300",
             (300, 0, 4, 50_000, false),
+        );
+        check("--benchmark busiest", (200, 0, 2, 170_000, false));
+        check(
+            "--benchmark dense --preset dashboards",
+            (0, 200, 2, 25_000, false),
         );
         check("--preset ingest --rate 1.5M", (0, 0, 2, 1_500_000, true));
     }

@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use clap::ValueEnum;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -15,8 +14,11 @@ use tokio_util::sync::CancellationToken;
 
 use super::answer::QueryReply;
 use super::args::CrowdArgs;
+use super::class::Class;
+use super::investigation::Investigation;
 use super::kind::{Focus, Kind, Sources, compose};
 use super::question::Question;
+use super::search::Search;
 use super::system::System;
 use crate::client::Fleet;
 use crate::kestrel::{self, Dice, Stream};
@@ -26,9 +28,22 @@ const DASHBOARDS_OPEN_WITHIN: Duration = Duration::from_secs(5);
 /// How many times more often an engineer asks each everyday kind than each heavy one.
 const EVERYDAY_WEIGHT: usize = 4;
 
+/// In the lifelike benchmarks, those who have a dashboard open share this many different ones.
+const DISTINCT_DASHBOARDS: usize = 20;
+
+/// Who waited for a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    Person,
+    Dashboard,
+    /// The benchmark, when the crowd had gone.
+    Alone,
+}
+
 /// One query, as the one who waited for it saw it.
 pub struct Sample {
     pub kind: Kind,
+    pub asker: Asker,
     pub due: Instant,
     pub calls: Vec<Call>,
 }
@@ -47,7 +62,8 @@ pub struct Crowd {
     turn: AtomicUsize,
     victim: OnceLock<usize>,
     struck: CancellationToken,
-    history: Stream,
+    /// The history first.
+    stored: Vec<Stream>,
     live: (Stream, Ledger),
     samples: Mutex<Vec<Sample>>,
 }
@@ -57,7 +73,7 @@ impl Crowd {
         args: &CrowdArgs,
         system: System,
         fleet: &Fleet,
-        history: Stream,
+        stored: &[Stream],
         live: (Stream, Ledger),
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -67,7 +83,7 @@ impl Crowd {
             turn: AtomicUsize::new(0),
             victim: OnceLock::new(),
             struck: CancellationToken::new(),
-            history,
+            stored: stored.into(),
             live,
             samples: Mutex::default(),
         })
@@ -77,20 +93,38 @@ impl Crowd {
     pub async fn run(self: &Arc<Self>, mut seeds: Dice, end: Instant) -> Result<Vec<Sample>> {
         let mut dice = || Dice::new(seeds.bits(), 0);
         let mut askers = JoinSet::new();
-        for _ in 0..self.args.engineers {
-            askers.spawn(
-                self.clone()
-                    .person(self.engineers_kinds(), Focus::everyday, dice(), end),
-            );
-        }
-        for _ in 0..self.args.heavy_users {
-            askers.spawn(
-                self.clone()
-                    .person(self.heavy_users_kinds(), Focus::heavy, dice(), end),
-            );
-        }
-        for _ in 0..self.args.dashboards {
-            askers.spawn(self.clone().dashboard(dice(), end));
+        if self.stored[0].profile.is_lifelike() {
+            for _ in 0..self.args.engineers {
+                askers.spawn(self.clone().investigator(dice(), end));
+            }
+            let boards: Vec<Dice> = (0..DISTINCT_DASHBOARDS).map(|_| dice()).collect();
+            for board in boards.into_iter().cycle().take(self.args.dashboards) {
+                askers.spawn(self.clone().viewer(
+                    board,
+                    DASHBOARDS_OPEN_WITHIN.mul_f64(dice().fraction()),
+                    end,
+                ));
+            }
+        } else {
+            for _ in 0..self.args.engineers {
+                askers.spawn(self.clone().person(
+                    self.engineers_kinds(),
+                    Focus::everyday,
+                    dice(),
+                    end,
+                ));
+            }
+            for _ in 0..self.args.heavy_users {
+                askers.spawn(self.clone().person(
+                    self.heavy_users_kinds(),
+                    Focus::heavy,
+                    dice(),
+                    end,
+                ));
+            }
+            for _ in 0..self.args.dashboards {
+                askers.spawn(self.clone().dashboard(dice(), end));
+            }
         }
         askers
             .join_all()
@@ -98,7 +132,11 @@ impl Crowd {
             .into_iter()
             .collect::<Result<()>>()?;
         sleep_until(end.into()).await;
-        Ok(std::mem::take(&mut self.samples.lock()))
+        Ok(self.take_samples())
+    }
+
+    pub fn take_samples(&self) -> Vec<Sample> {
+        std::mem::take(&mut self.samples.lock())
     }
 
     pub fn answered_in<T>(&self, period: &Range<Instant>, read: impl Fn(&Sample) -> T) -> Vec<T> {
@@ -150,7 +188,7 @@ impl Crowd {
 
     fn engineers_kinds(&self) -> Vec<Kind> {
         let kinds = if self.args.kinds.is_empty() {
-            Kind::value_variants()
+            Kind::thin()
         } else {
             &self.args.kinds
         };
@@ -190,25 +228,33 @@ impl Crowd {
         end: Instant,
     ) -> Result<()> {
         anyhow::ensure!(!kinds.is_empty(), "--everyday leaves none of --kinds");
-        loop {
-            let thought = Instant::now() + self.args.think.mul_f64(2.0 * dice.fraction());
-            if thought >= end {
-                return Ok(());
-            }
-            sleep_until(thought.into()).await;
+        while self.think(&mut dice, end).await {
             let (kind, focus) = (
                 dice.pick(&kinds),
-                focus(&mut dice, &self.history, kestrel::now()),
+                focus(&mut dice, &self.stored[0], kestrel::now()),
             );
             let (crowd, mut dice) = (self.clone(), Dice::new(dice.bits(), 0));
-            let questions =
-                tokio::task::spawn_blocking(move || crowd.compose(kind, &focus, &mut dice)).await?;
-            self.query(kind, questions, Instant::now()).await;
+            let questions = tokio::task::spawn_blocking(move || {
+                compose(kind, &focus, &crowd.sources(), &mut dice)
+            })
+            .await?;
+            self.query(kind, Asker::Person, questions, Instant::now())
+                .await;
         }
+        Ok(())
+    }
+
+    /// False, at once, if that would last until `end`.
+    async fn think(&self, dice: &mut Dice, end: Instant) -> bool {
+        let thought = Instant::now() + self.args.think.mul_f64(2.0 * dice.fraction());
+        if thought < end {
+            sleep_until(thought.into()).await;
+        }
+        thought < end
     }
 
     async fn dashboard(self: Arc<Self>, mut dice: Dice, end: Instant) -> Result<()> {
-        let focus = Focus::everyday(&mut dice, &self.history, kestrel::now());
+        let focus = Focus::everyday(&mut dice, &self.stored[0], kestrel::now());
         let mut due = Instant::now() + DASHBOARDS_OPEN_WITHIN.mul_f64(dice.fraction());
         let mut panels = Vec::new();
         while due < end {
@@ -216,9 +262,12 @@ impl Crowd {
             // Every refresh rolls the same dice, and so shows the same panels.
             let (focus, mut dice) = (focus.ending(kestrel::now()), dice.clone());
             for kind in Kind::PANELS {
-                let (crowd, questions) = (self.clone(), self.compose(kind, &focus, &mut dice));
+                let (crowd, questions) = (
+                    self.clone(),
+                    compose(kind, &focus, &self.sources(), &mut dice),
+                );
                 panels.push(tokio::spawn(async move {
-                    crowd.query(kind, questions, due).await
+                    crowd.query(kind, Asker::Dashboard, questions, due).await
                 }));
             }
             due += self.args.refresh;
@@ -226,16 +275,142 @@ impl Crowd {
         Ok(try_join_all(panels).await.map(drop)?)
     }
 
-    fn compose(&self, kind: Kind, focus: &Focus, dice: &mut Dice) -> Vec<Question> {
-        let (history, (live, ledger)) = (&self.history, &self.live);
+    /// A person in a lifelike benchmark, who narrows one search after another.
+    async fn investigator(self: Arc<Self>, mut dice: Dice, end: Instant) -> Result<()> {
+        let classes = Class::ALL
+            .into_iter()
+            .filter(|class| !(self.args.everyday && *class == Class::Scans));
+        let kinds: Vec<Kind> = classes
+            .flat_map(|class| class.mix(&self.args.kinds))
+            .collect();
+        anyhow::ensure!(!kinds.is_empty(), "--everyday leaves none of --kinds");
+        let mut under_way = None;
+        while self.think(&mut dice, end).await {
+            let kind = dice.pick(&kinds);
+            let (investigation, questions) = self
+                .clone()
+                .step(under_way, kind, Dice::new(dice.bits(), 0))
+                .await?;
+            self.query(kind, Asker::Person, questions, Instant::now())
+                .await;
+            under_way = investigation.narrowed();
+        }
+        Ok(())
+    }
+
+    /// One query of a new investigation, which is waited for to its end.
+    pub async fn ask_alone(self: Arc<Self>, kind: Kind, dice: Dice) -> Result<()> {
+        let patient = |question| match question {
+            Question::Search(search) => Question::Search(Search {
+                give_up_after: None,
+                ..search
+            }),
+            other => other,
+        };
+        let (_, questions) = self.clone().step(None, kind, dice).await?;
+        self.query(
+            kind,
+            Asker::Alone,
+            questions.into_iter().map(patient).collect(),
+            Instant::now(),
+        )
+        .await;
+        Ok(())
+    }
+
+    /// Makes up the next query of an investigation, or the first of a new one.
+    async fn step(
+        self: Arc<Self>,
+        under_way: Option<Investigation>,
+        kind: Kind,
+        mut dice: Dice,
+    ) -> Result<(Investigation, Vec<Question>)> {
+        let making_up = tokio::task::spawn_blocking(move || {
+            let investigation = under_way.unwrap_or_else(|| self.begin(&mut dice));
+            let questions = investigation.ask(kind, &self.sources(), kestrel::now(), &mut dice);
+            (investigation, questions)
+        });
+        Ok(making_up.await?)
+    }
+
+    fn begin(&self, dice: &mut Dice) -> Investigation {
+        Investigation::begin(&self.stored, self.args.round, kestrel::now(), dice)
+    }
+
+    /// Someone who opens a dashboard in a lifelike benchmark. The same `board` gives the same
+    /// panels.
+    async fn viewer(
+        self: Arc<Self>,
+        board: Dice,
+        opens_after: Duration,
+        end: Instant,
+    ) -> Result<()> {
+        let (crowd, mut dice) = (self.clone(), board.clone());
+        let subject =
+            tokio::task::spawn_blocking(move || crowd.begin(&mut dice).for_dashboard()).await?;
+        let (mut due, mut panels) = (Instant::now() + opens_after, Vec::new());
+        while due < end {
+            sleep_until(due.into()).await;
+            let (now, mut dice) = (kestrel::now(), board.clone());
+            for kind in Kind::SEARCH_PANELS {
+                let (crowd, questions) = (
+                    self.clone(),
+                    subject.ask(kind, &self.sources(), now, &mut dice),
+                );
+                panels.push(tokio::spawn(async move {
+                    crowd.query(kind, Asker::Dashboard, questions, due).await
+                }));
+            }
+            due += self.args.refresh;
+        }
+        Ok(try_join_all(panels).await.map(drop)?)
+    }
+
+    fn sources(&self) -> Sources<'_> {
+        let (history, (live, ledger)) = (&self.stored[0], &self.live);
         let newest = ledger
             .newest_acked_slice()
             .map_or((history, history.slices() - 1), |slice| (live, slice));
-        compose(kind, focus, &Sources { history, newest }, dice)
+        Sources { history, newest }
     }
 
-    async fn query(&self, kind: Kind, questions: Vec<Question>, due: Instant) {
+    /// An overview that SQL needs first is a query of its own, though a panel's wait includes it.
+    async fn query(
+        &self,
+        kind: Kind,
+        asker: Asker,
+        mut questions: Vec<Question>,
+        mut due: Instant,
+    ) {
+        if let [Question::Search(search)] = &mut questions[..]
+            && let Some(overview) = search.overview()
+        {
+            let call = self.call(Question::Search(overview)).await;
+            let basis = call
+                .reply
+                .as_ref()
+                .ok()
+                .and_then(|reply| reply.basis.clone());
+            self.samples.lock().push(Sample {
+                kind: Kind::Overview,
+                asker,
+                due,
+                calls: vec![call],
+            });
+            let Some(basis) = basis else { return };
+            *search = search.clone().pinned_to(basis);
+            due = if asker == Asker::Dashboard {
+                due
+            } else {
+                Instant::now()
+            };
+        }
         let calls = join_all(questions.into_iter().map(|question| self.call(question))).await;
-        self.samples.lock().push(Sample { kind, due, calls });
+        self.samples.lock().push(Sample {
+            kind,
+            asker,
+            due,
+            calls,
+        });
     }
 }

@@ -20,6 +20,8 @@ use crate::load::load;
 /// A store kept for days, or a dense one, would otherwise take as long to bring up to date as it
 /// took to load.
 const TOP_UP_SHARE_MAX: f64 = 0.1;
+/// A lifelike store must keep its density, so only the end of a longer gap is filled.
+const LIFELIKE_TOP_UP_SHARE_MAX: f64 = 0.25;
 
 /// Everything that a store has acked.
 #[derive(Serialize, Deserialize)]
@@ -69,6 +71,13 @@ pub async fn prepare(data: &DataArgs, args: &RigArgs) -> Result<Loaded> {
             .as_ref()
             .is_none_or(|kept| kept.system == args.system),
         "--keep holds another --system's store"
+    );
+    let profile = manifest
+        .as_ref()
+        .map_or(data.benchmark.profile(), |kept| kept.streams[0].profile);
+    ensure!(
+        profile == data.benchmark.profile(),
+        "--keep holds another --benchmark's store"
     );
     let mut loaded = match (data.keep.as_deref(), manifest) {
         (Some(folder), manifest) if args.urls.is_empty() => {
@@ -141,19 +150,21 @@ async fn load_to_keep(data: &DataArgs, args: &RigArgs, folder: &Path) -> Result<
 }
 
 async fn load_history(data: &DataArgs, rig: &Rig) -> Result<Manifest> {
-    ensure!(data.records > 0, "--records must be at least 1");
+    let records = (data.records as f64 * data.scale) as u64;
+    ensure!(records > 0, "--records times --scale must be at least 1");
     ensure!(
         rig.status().await?.rows == 0,
         "the store holds records that the benchmark did not send"
     );
-    let history = Stream::history(data.seed, data.records, data.span, kestrel::now());
+    let history =
+        Stream::history(data.seed, records, data.span, kestrel::now()).of(data.benchmark.profile());
     let (exporter, before) = (rig.exporter(data.gzip), rig.meters().await?);
     load(&exporter, &history).await?;
     let stored_bytes = rig.settle(data.settle_max).await?.bytes;
     Ok(Manifest {
         system: rig.system,
         streams: vec![history],
-        raw_bytes_per_record: exporter.raw_bytes() as f64 / data.records as f64,
+        raw_bytes_per_record: exporter.raw_bytes() as f64 / records as f64,
         write_amplification: bytes_written(&rig.meters().await?.s3().since(&before.s3())) as f64
             / stored_bytes as f64,
     })
@@ -165,6 +176,17 @@ fn top_up(streams: &[Stream], now: i64) -> Stream {
     let history = &streams[0];
     let gap_ns = (now - streams.iter().map(Stream::end).max().unwrap_or(now)).max(0);
     let share = gap_ns as f64 / (history.end() - history.start) as f64;
+    if history.profile.is_lifelike() {
+        let share = share.min(LIFELIKE_TOP_UP_SHARE_MAX);
+        let span = Duration::from_nanos(((history.end() - history.start) as f64 * share) as u64);
+        return Stream::history(
+            history.seed,
+            (history.records as f64 * share) as u64,
+            span,
+            now,
+        )
+        .of(history.profile);
+    }
     if share > TOP_UP_SHARE_MAX {
         eprintln!(
             "the store is old for its span, so its newest hours will be thinner than the rest"

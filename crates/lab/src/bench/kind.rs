@@ -5,7 +5,9 @@ use std::time::Duration;
 use clap::ValueEnum;
 use regex::Regex;
 
-use super::question::{Condition, Filter, Group, Measure, Order, Place, Question, Symptom, Window};
+use super::class::Class;
+use super::group::Group;
+use super::question::{Condition, Filter, Measure, Order, Place, Question, Symptom, Window};
 use crate::kestrel::{
     Attribute, Context, Dice, Record, SEARCH_WORDS, Service, Signal, Stream, nanos,
 };
@@ -17,7 +19,7 @@ const SHARE_ENDING_NOW: f64 = 0.6;
 const PAGE_LINES: usize = 100;
 const TOP: Option<usize> = Some(20);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
     TraceOld,
@@ -38,6 +40,27 @@ pub enum Kind {
     Regex,
     AdHoc,
     Join,
+    // The rest are only in the lifelike benchmarks.
+    Overview,
+    TermHistogram,
+    TermByService,
+    TermByLevel,
+    FilterHistogram,
+    FilterValues,
+    FilterPercentiles,
+    FilterNewest,
+    FilterSlowest,
+    TermNewest,
+    TermSlowest,
+    ServicesP95,
+    IdSearch,
+    Email,
+    AbsentWord,
+    ScanRegex,
+    ScanNumber,
+    ScanIdGroups,
+    ScanTerms,
+    ScanAccessLog,
 }
 
 impl Kind {
@@ -56,8 +79,26 @@ impl Kind {
         Kind::Latency,
     ];
 
+    /// A dashboard in the lifelike benchmarks.
+    pub const SEARCH_PANELS: [Kind; 9] = [
+        Kind::ErrorsByService,
+        Kind::TermHistogram,
+        Kind::TermHistogram,
+        Kind::TermByService,
+        Kind::FilterHistogram,
+        Kind::FilterValues,
+        Kind::FilterValues,
+        Kind::FilterPercentiles,
+        Kind::FilterNewest,
+    ];
+
+    /// Those of the thin benchmark.
+    pub fn thin() -> &'static [Kind] {
+        &Self::value_variants()[..=Self::Join as usize]
+    }
+
     pub fn is_everyday(self) -> bool {
-        !Self::HEAVY.contains(&self)
+        !Self::HEAVY.contains(&self) && Class::of(self) != Some(Class::Scans)
     }
 
     pub fn name(self) -> String {
@@ -142,9 +183,18 @@ impl Sources<'_> {
             .unwrap_or(&after[0])
             .clone()
     }
+
+    /// A value of `id` that some line has in that `place`.
+    pub fn id(&self, id: Attribute, place: Place, is_recent: bool, dice: &mut Dice) -> Condition {
+        let record = self.record(is_recent, dice, |record| match place {
+            Place::Attribute => record.signal() == Signal::Logs && id.of(record).is_some(),
+            Place::Body | Place::Either => record.body().contains(&id.text(id.about(record))),
+        });
+        Condition::Id(id, id.about(&record), place)
+    }
 }
 
-/// The questions, asked at once, that make up one query of this kind.
+/// The questions, asked at once, that make up one query of a kind of the thin benchmark.
 pub fn compose(kind: Kind, focus: &Focus, sources: &Sources, dice: &mut Dice) -> Vec<Question> {
     let (service, window) = (focus.service, focus.window.clone());
     let of_service = |also: Option<Condition>| {
@@ -235,7 +285,16 @@ pub fn compose(kind: Kind, focus: &Focus, sources: &Sources, dice: &mut Dice) ->
                 limit: 20,
             }
         }
-        Kind::Latency => Question::Latency { service, window },
+        Kind::Latency => {
+            let filter = Filter {
+                signal: Signal::Spans,
+                ..of_service(None)
+            };
+            Question::Latency {
+                filter,
+                by: Group::Operation,
+            }
+        }
         Kind::Substring | Kind::Regex => {
             let filter = sweep(
                 focus,
@@ -258,6 +317,7 @@ pub fn compose(kind: Kind, focus: &Focus, sources: &Sources, dice: &mut Dice) ->
         }
         Kind::AdHoc => ad_hoc(focus, dice),
         Kind::Join => Question::Join { service, window },
+        _ => unreachable!("{kind:?} is made up by an investigation"),
     };
     vec![question]
 }
@@ -303,11 +363,7 @@ fn id(sources: &Sources, is_recent: bool, dice: &mut Dice) -> Condition {
         dice.pick(&Attribute::IDS),
         dice.pick(&[Place::Body, Place::Attribute, Place::Either]),
     );
-    let record = sources.record(is_recent, dice, |record| match place {
-        Place::Attribute => record.signal() == Signal::Logs && id.of(record).is_some(),
-        Place::Body | Place::Either => record.body().contains(&id.text(id.about(record))),
-    });
-    Condition::Id(id, id.about(&record), place)
+    sources.id(id, place, is_recent, dice)
 }
 
 fn lines_around(line: &Record) -> Vec<Question> {

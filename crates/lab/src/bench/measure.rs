@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::future::OptionFuture;
 use itertools::Itertools;
 use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::args::Args;
+use super::class::Alone;
 use super::crowd::{Call, Crowd, Sample};
 use super::rig::{Meters, Rig};
-use super::{kind, report, verdict};
+use super::snapshots::Snapshots;
+use super::{alone, kind, report, verdict};
 use crate::client::{Client, Fleet, Status};
 use crate::kestrel::{self, Dice, PARTS, Stream};
 use crate::load::{self, Ledger, Receipt};
@@ -31,6 +34,9 @@ pub struct Run {
     pub fault_at: Option<Instant>,
     pub samples: Vec<Sample>,
     pub census: Vec<Call>,
+    pub alone: Vec<Alone>,
+    /// Watched only if answers may be rounded.
+    pub snapshots: Snapshots,
     pub live: Stream,
     pub receipts: Vec<[Option<Receipt>; PARTS]>,
     pub retries: u64,
@@ -58,7 +64,8 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
         stream.cut(0)
     } else {
         stream
-    };
+    }
+    .of(history.profile);
     let exporter = rig
         .exporter(args.data.gzip)
         .holding(args.data.in_flight_max);
@@ -67,7 +74,7 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
         &args.crowd,
         rig.system,
         &rig.fleet,
-        history.clone(),
+        stored,
         (stream.clone(), ledger.clone()),
     );
     let (before, started) = (rig.meters().await?, Instant::now());
@@ -80,9 +87,14 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
 
     let asking = async {
         sleep(LEAD_IN).await;
-        crowd.run(seeds, period.end).await
+        crowd.run(seeds.clone(), period.end).await
     };
     let statuses = tokio::spawn(watch(rig.fleet.clone(), crowd.clone(), period.clone()));
+    let all_acked = CancellationToken::new();
+    let snapshots = args
+        .crowd
+        .round
+        .then(|| tokio::spawn(Snapshots::watch(rig.fleet.clone(), all_acked.clone())));
     let directing = async {
         let mut fault_at = None;
         if let Some(fault) = args.rig.fault {
@@ -97,18 +109,31 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
         rig.resume();
         anyhow::Ok(fault_at)
     };
-    let (live, samples, fault_at) = tokio::try_join!(
+    let (live, mut samples, fault_at) = tokio::try_join!(
         load::live(&exporter, &stream, &ledger, &stop),
         asking,
         directing
     )?;
 
+    all_acked.cancel();
+    let snapshots = OptionFuture::from(snapshots)
+        .await
+        .transpose()?
+        .unwrap_or_default();
     let left = if samples.is_empty() {
         rig.settle(args.data.settle_max).await?
     } else {
         rig.status().await?
     };
     let (meters, metered) = ([before, rig.meters().await?], started.elapsed());
+    let mut costs_alone = Vec::new();
+    if args.crowd.alone > 0 && args.crowd.engineers > 0 {
+        eprintln!("asking each class alone");
+        let (costs, more) =
+            alone::measure(args, rig, &crowd, Dice::new(seeds.clone().bits(), 1)).await?;
+        costs_alone = costs;
+        samples.extend(more);
+    }
     let census =
         futures::future::join_all(kind::census().map(|question| crowd.call(question))).await;
     let (receipts, retries) = (ledger.receipts(), exporter.retries());
@@ -117,6 +142,8 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
         fault_at,
         samples,
         census,
+        alone: costs_alone,
+        snapshots,
         live,
         receipts,
         retries,

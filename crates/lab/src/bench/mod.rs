@@ -4,22 +4,35 @@
 //! [`history`] fills the [`rig`]. The [`crowd`] makes up a [`question`] of some [`kind`], a
 //! [`system`] is asked it, and the [`answer`] is put aside, all under the clock of [`measure`].
 //! When that has stopped, the [`oracle`] checks them all, and [`summary`] works out the [`report`].
+//!
+//! The thin benchmark asks a fixed list of questions in SQL. In the lifelike ones each person
+//! follows an [`investigation`], cutting [`terms`] from records to make a [`search`], which goes to
+//! the search [`routes`] as the web UI would send it. Their results are held against a target for
+//! each [`class`] of query.
 
+mod alone;
 mod answer;
 mod args;
+mod class;
 mod clickhouse;
 mod crowd;
+mod group;
 mod history;
+mod investigation;
 mod kind;
 mod measure;
 mod oracle;
 mod question;
 mod report;
 mod rig;
+mod routes;
+mod search;
+mod snapshots;
 mod stratum;
 mod summary;
 mod system;
 mod table;
+mod terms;
 mod verdict;
 
 use std::time::Instant;
@@ -56,6 +69,8 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn benchmark(args: &Args) -> Result<Report> {
+    args.check()?;
+    let all_cores = rig::own_cores()?;
     let mut loaded = history::prepare(&args.data, &args.rig).await?;
     let (rig, manifest) = (&mut loaded.rig, &mut loaded.manifest);
     let found = rig.settle(args.data.settle_max).await?;
@@ -63,6 +78,8 @@ async fn benchmark(args: &Args) -> Result<Report> {
     let run = measure(args, rig, &manifest.streams).await;
     rig.crashes().iter().for_each(|crash| eprintln!("{crash}"));
     let run = run?;
+    // The nodes are idle now, and the oracle can use their cores.
+    rig::move_to(&all_cores)?;
 
     let mut sent = manifest
         .streams
@@ -94,10 +111,8 @@ async fn benchmark(args: &Args) -> Result<Report> {
         eprintln!("NOT CHECKED YET:\n{report}\nchecking");
     }
     let started = Instant::now();
-    let one_in = args.crowd.check_one_in.get();
-    let verdict = tokio::task::block_in_place(|| {
-        verdict::judge(args.rig.system, &sent, &run.samples, &run.census, one_in)
-    });
+    let verdict =
+        tokio::task::block_in_place(|| verdict::judge(args.rig.system, &sent, &run, &args.crowd));
     eprintln!(
         "checked {} queries in {:.1?}",
         run.samples.len(),

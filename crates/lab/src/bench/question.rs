@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use regex::Regex;
 
-use crate::kestrel::{Attribute, Host, Service, Signal};
+use super::group::Group;
+use super::search::Search;
+use crate::kestrel::{Attribute, Host, Level, Service, Signal};
 
 /// Nanoseconds since 1970.
 pub type Window = Range<i64>;
@@ -21,7 +23,7 @@ pub enum Question {
         symptom: Symptom,
         limit: usize,
     },
-    /// The first `limit` log lines in time order.
+    /// The first `limit` records in time order.
     Lines {
         filter: Filter,
         order: Order,
@@ -34,8 +36,12 @@ pub enum Question {
         measure: Measure,
         top: Option<usize>,
     },
-    /// The [`QUANTILES`] of the duration of each of a service's operations.
-    Latency { service: Service, window: Window },
+    /// The [`QUANTILES`] of the duration of each group's spans.
+    Latency { filter: Filter, by: Group },
+    /// The `limit` longest spans, longest first.
+    Slowest { filter: Filter, limit: usize },
+    /// One of the others, as the web UI asks it.
+    Search(Search),
     /// Joins a service's error lines to the spans of their traces, and counts the pairs by the
     /// span's service.
     Join { service: Service, window: Window },
@@ -94,6 +100,44 @@ pub enum Condition {
     Regex(Regex),
     /// One of [`Attribute::IDS`] with this value.
     Id(Attribute, u64, Place),
+    /// Any of these.
+    Services(Vec<Service>),
+    LevelAtLeast(Level),
+    /// The field has the value with this key.
+    Is(Group, u64),
+    /// Of HTTP.
+    StatusAtLeast(u64),
+    LastsAtLeast {
+        nanos: i64,
+    },
+    /// The body holds these whole tokens, with just this between them, in any case.
+    Phrase(String),
+    /// Records that lack the field are included.
+    Not(Box<Condition>),
+}
+
+impl Condition {
+    pub fn reads_body(&self) -> bool {
+        match self {
+            Self::Not(condition) => condition.reads_body(),
+            _ => matches!(
+                self,
+                Self::Word(_)
+                    | Self::Phrase(_)
+                    | Self::Substring(_)
+                    | Self::Regex(_)
+                    | Self::Id(..)
+            ),
+        }
+    }
+
+    pub fn names_resource(&self) -> bool {
+        match self {
+            Self::Not(condition) => condition.names_resource(),
+            Self::Is(group, _) => group.is_of_resource(),
+            _ => matches!(self, Self::Host(_)),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -101,20 +145,6 @@ pub enum Place {
     Body,
     Attribute,
     Either,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum Group {
-    Service,
-    Host,
-    Pod,
-    Version,
-    Level,
-    /// Bins counted from 1970, named by their start in nanoseconds.
-    Time {
-        seconds: i64,
-    },
-    Attribute(Attribute),
 }
 
 #[derive(Clone, Copy, Debug)]

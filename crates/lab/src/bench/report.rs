@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use serde::{Serialize, Serializer};
 
+use super::class::Classes;
+use super::crowd::Asker;
 use super::kind::Kind;
 use super::rig::ShardMeters;
 use super::system::System;
@@ -14,9 +16,11 @@ use crate::s3::{Counters, Family, Operation, Tally};
 /// One query, judged.
 pub struct Measurements {
     pub kind: Kind,
-    /// Infinite if it failed or was wrong.
+    pub asker: Asker,
+    /// Infinite if it failed, was wrong, or was given up with nothing to show.
     pub wait_ms: f64,
     pub is_wrong: bool,
+    pub was_given_up: bool,
     pub requests: u64,
     pub bytes_read: u64,
 }
@@ -26,6 +30,8 @@ pub struct Report {
     pub command: String,
     pub system: System,
     pub seconds: f64,
+    #[serde(flatten)]
+    pub classes: Classes,
     pub kinds: Vec<KindReport>,
     /// The same, of the queries that were due in the minute after a node was struck or lost.
     pub minute_after_fault: Vec<KindReport>,
@@ -42,7 +48,7 @@ pub struct Report {
     pub silent_nodes: Vec<String>,
     /// Answers that said so, and were held only to what had been acked 45 s before.
     pub stale: usize,
-    /// See `--check-one-in`.
+    /// See `--check-one-in` and `--check-each`.
     pub unchecked: usize,
     pub worst_everyday_p99_ms: Wait,
 }
@@ -175,28 +181,30 @@ pub fn p50_and_p99(waits_ms: impl Iterator<Item = f64>) -> (Wait, Wait) {
 pub fn by_kind<'a>(outcomes: impl Iterator<Item = &'a Measurements>) -> Vec<KindReport> {
     let mut kinds: BTreeMap<Kind, Vec<&Measurements>> = BTreeMap::new();
     outcomes.for_each(|outcome| kinds.entry(outcome.kind).or_default().push(outcome));
-    let summarise = |(kind, all): (Kind, Vec<&Measurements>)| {
-        let (p50_ms, p99_ms) = p50_and_p99(all.iter().map(|outcome| outcome.wait_ms));
-        let right: Vec<_> = all
-            .iter()
-            .filter(|outcome| outcome.wait_ms.is_finite())
-            .collect();
-        let mean = |of: fn(&Measurements) -> u64| {
-            right.iter().map(|it| of(it)).sum::<u64>() as f64 / right.len().max(1) as f64
-        };
-        let wrong = all.iter().filter(|outcome| outcome.is_wrong).count();
-        KindReport {
-            kind,
-            queries: all.len(),
-            failed: all.len() - right.len() - wrong,
-            wrong,
-            p50_ms,
-            p99_ms,
-            mean_requests: mean(|outcome| outcome.requests),
-            mean_bytes_read: mean(|outcome| outcome.bytes_read),
-        }
+    kinds.values().filter_map(|all| summarise(all)).collect()
+}
+
+/// Under the kind of the first, if there is one. The means are of those that were answered rightly.
+pub fn summarise(all: &[&Measurements]) -> Option<KindReport> {
+    let (p50_ms, p99_ms) = p50_and_p99(all.iter().map(|outcome| outcome.wait_ms));
+    let right: Vec<_> = all
+        .iter()
+        .filter(|outcome| outcome.wait_ms.is_finite())
+        .collect();
+    let mean = |of: fn(&Measurements) -> u64| {
+        right.iter().map(|it| of(it)).sum::<u64>() as f64 / right.len().max(1) as f64
     };
-    kinds.into_iter().map(summarise).collect()
+    let wrong = all.iter().filter(|outcome| outcome.is_wrong).count();
+    Some(KindReport {
+        kind: all.first()?.kind,
+        queries: all.len(),
+        failed: all.len() - right.len() - wrong,
+        wrong,
+        p50_ms,
+        p99_ms,
+        mean_requests: mean(|outcome| outcome.requests),
+        mean_bytes_read: mean(|outcome| outcome.bytes_read),
+    })
 }
 
 pub fn worst_everyday(kinds: &[KindReport]) -> Option<&KindReport> {
@@ -225,11 +233,11 @@ impl fmt::Display for Wait {
 fn write_table(f: &mut fmt::Formatter<'_>, kinds: &[KindReport]) -> fmt::Result {
     writeln!(
         f,
-        "| kind              | queries | failed | wrong | p50 ms | p99 ms | requests | MB read |"
+        "| kind                 | queries | failed | wrong | p50 ms | p99 ms | requests | MB read |"
     )?;
     writeln!(
         f,
-        "|-------------------|--------:|-------:|------:|-------:|-------:|---------:|--------:|"
+        "|----------------------|--------:|-------:|------:|-------:|-------:|---------:|--------:|"
     )?;
     for KindReport {
         kind,
@@ -249,7 +257,7 @@ fn write_table(f: &mut fmt::Formatter<'_>, kinds: &[KindReport]) -> fmt::Result 
         };
         write!(
             f,
-            "| {name:<17} | {queries:>7} | {failed:>6} | {wrong:>5} | {p50_ms:>6} | {p99_ms:>6} "
+            "| {name:<20} | {queries:>7} | {failed:>6} | {wrong:>5} | {p50_ms:>6} | {p99_ms:>6} "
         )?;
         writeln!(
             f,
@@ -307,6 +315,7 @@ impl fmt::Display for Report {
         if self.minutes.len() > 1 {
             write_minutes(f, &self.minutes)?;
         }
+        write!(f, "{}", self.classes)?;
         write!(
             f,
             "store:   {} records in {} files, backlog {}; ",
@@ -393,6 +402,13 @@ impl fmt::Display for Report {
         } else {
             writeln!(f)
         }?;
+        if let Some(worst) = self.classes.worst() {
+            return write!(
+                f,
+                "worst everyday p99: {} ms ({})",
+                worst.measured.p99_ms, worst.name
+            );
+        }
         match worst_everyday(&self.kinds) {
             Some(worst) => write!(
                 f,
@@ -434,7 +450,9 @@ mod tests {
                 Measurements {
                     kind,
                     wait_ms,
+                    asker: Asker::Person,
                     is_wrong: false,
+                    was_given_up: false,
                     requests: 0,
                     bytes_read: 0,
                 }

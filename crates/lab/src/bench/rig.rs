@@ -14,7 +14,7 @@ use super::system::System;
 use crate::client::{Client, Fleet, Status};
 use crate::cluster::{Cluster, NodeSpec, Store};
 use crate::load::Exporter;
-use crate::process::Usage;
+use crate::process::{Usage, children_cpu_seconds};
 use crate::s3::{self, Control, Counters};
 
 /// In a kept store's folder: the stand-in's objects, and what ClickHouse keeps on its own disk.
@@ -23,6 +23,14 @@ pub const LOCAL_STATE: &str = "clickhouse";
 /// Compaction's backlog can be empty for a moment between two rounds of work.
 const SETTLED_POLLS: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A replaced file is deleted after the sum of these. By default a fast load would leave two or
+/// three times its size behind.
+const SHORT_LIFETIMES: [(&str, &str); 3] = [
+    ("snapshot-lifetime", "75s"),
+    ("query-timeout-max", "60s"),
+    ("stale-limit", "15s"),
+];
 
 pub struct Rig {
     pub system: System,
@@ -131,6 +139,11 @@ impl Rig {
             }
             spec.flags
                 .extend(args.flags.iter().map(|flag| format!("--{flag}")));
+            for (name, value) in SHORT_LIFETIMES.into_iter().filter(|_| args.short_lifetimes) {
+                if !args.flags.iter().any(|flag| flag.starts_with(name)) {
+                    spec = spec.flag(name, value);
+                }
+            }
             cluster.add(spec)?;
         }
         cluster.start_stopped().await?;
@@ -190,7 +203,8 @@ impl Rig {
         let cache_bytes = match args.cache_size {
             CacheSize::Each(size) => size.as_u64() * (args.nodes / processes) as u64,
             CacheSize::ShareOfStored(share) => {
-                (stored_bytes as f64 * share) as u64 / processes as u64
+                let each = (stored_bytes as f64 * share) as u64 / processes as u64;
+                args.cache_max.map_or(each, |most| each.min(most.as_u64()))
             }
         };
         let cores = set_cores_aside(args.first_core, args.cores)?;
@@ -280,6 +294,14 @@ impl Rig {
             .collect()
     }
 
+    /// With that of the processes that the nodes started.
+    pub fn node_cpu_seconds(&self) -> f64 {
+        self.nodes()
+            .iter()
+            .map(|node| node.usage().cpu_seconds + node.pid().map_or(0.0, children_cpu_seconds))
+            .sum()
+    }
+
     pub async fn meters(&self) -> Result<Meters> {
         let read_shard = async |shard: &Control| {
             anyhow::Ok(ShardMeters {
@@ -289,7 +311,7 @@ impl Rig {
         };
         let usages = self.nodes().iter().map(|node| node.usage());
         Ok(Meters {
-            node_cpu_seconds: usages.clone().map(|usage| usage.cpu_seconds).sum(),
+            node_cpu_seconds: self.node_cpu_seconds(),
             node_peak_rss_bytes: usages.map(|usage| usage.peak_rss_bytes).max().unwrap_or(0),
             lab_cpu_seconds: Usage::of(std::process::id())
                 .unwrap_or_default()
@@ -320,7 +342,7 @@ fn fleet_of<'a>(urls: impl IntoIterator<Item = &'a String>) -> Fleet {
 
 /// Chooses `count` cores for the nodes, and moves this process off them if the machine has others.
 fn set_cores_aside(first: usize, count: usize) -> Result<Vec<usize>> {
-    let mut others = sched_getaffinity(Pid::this())?;
+    let mut others = own_cores()?;
     let allowed: Vec<usize> = (0..CpuSet::count())
         .filter(|core| others.is_set(*core) == Ok(true))
         .collect();
@@ -337,14 +359,22 @@ fn set_cores_aside(first: usize, count: usize) -> Result<Vec<usize>> {
         .collect();
     if cores.len() < allowed.len() {
         cores.iter().try_for_each(|core| others.unset(*core))?;
-        for thread in std::fs::read_dir("/proc/self/task")? {
-            // A thread may have ended meanwhile.
-            sched_setaffinity(
-                Pid::from_raw(thread?.file_name().to_string_lossy().parse()?),
-                &others,
-            )
-            .ok();
-        }
+        move_to(&others)?;
     }
     Ok(cores)
+}
+
+/// The cores that this process may use.
+pub fn own_cores() -> Result<CpuSet> {
+    Ok(sched_getaffinity(Pid::this())?)
+}
+
+/// Moves all of this process's threads.
+pub fn move_to(cores: &CpuSet) -> Result<()> {
+    for thread in std::fs::read_dir("/proc/self/task")? {
+        let thread = Pid::from_raw(thread?.file_name().to_string_lossy().parse()?);
+        // It may have ended meanwhile.
+        sched_setaffinity(thread, cores).ok();
+    }
+    Ok(())
 }

@@ -12,34 +12,69 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::answer::{Answer, QueryReply, Row, Trace};
+use super::group::Group;
 use super::question::{
-    Condition, Filter, Group, Measure, Order, Place, QUANTILES, Question, Symptom, Window,
+    Condition, Filter, Measure, Order, Place, QUANTILES, Question, Symptom, Window,
 };
+use super::routes;
+use super::search::Basis;
 use crate::client::{Client, Query};
-use crate::kestrel::{Attribute, Signal};
+use crate::kestrel::{Attribute, Level, Signal};
 
 pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Result<QueryReply> {
-    let words = phrase(question);
-    if matches!(
-        question,
-        Question::Trace { .. } | Question::TraceSearch { .. }
-    ) {
-        return ask_jaeger(node, &words).await;
+    match question {
+        Question::Trace { .. } | Question::TraceSearch { .. } => {
+            ask_jaeger(node, &phrase(question)).await
+        }
+        Question::Search(search) if search.is_sql() => {
+            let window = search.window.clone();
+            let (reply, snapshot) = ask_sql(
+                node,
+                &search.question(window.clone(), 0),
+                search.snapshot,
+                timeout,
+            )
+            .await?;
+            Ok(QueryReply {
+                basis: Some(Basis {
+                    window,
+                    snapshot,
+                    step_ms: 0,
+                }),
+                ..reply
+            })
+        }
+        Question::Search(search) => routes::ask(node, search, timeout).await,
+        _ => Ok(ask_sql(node, question, None, timeout).await?.0),
     }
+}
+
+/// Also gives the snapshot that was read.
+async fn ask_sql(
+    node: &Client,
+    question: &Question,
+    snapshot: Option<u64>,
+    timeout: Duration,
+) -> Result<(QueryReply, u64)> {
+    let timeout_ms = Some(timeout.as_millis() as u64);
     let table = node
         .query(&Query {
-            timeout_ms: Some(timeout.as_millis() as u64),
-            ..Query::new(words)
+            timeout_ms,
+            snapshot,
+            ..Query::new(phrase(question))
         })
         .await?;
     ensure!(!table.partial, "the answer is partial");
     let answer = super::table::read(question, &table.rows)?;
-    Ok(QueryReply {
-        answer,
-        stale: table.stale,
-        requests: table.stats.requests,
-        bytes_read: table.stats.bytes_read,
-    })
+    Ok((
+        QueryReply::new(
+            answer,
+            table.stale,
+            table.stats.requests,
+            table.stats.bytes_read,
+        ),
+        table.snapshot,
+    ))
 }
 
 /// An unknown trace is an answer too, and its cost counts.
@@ -64,15 +99,10 @@ async fn ask_jaeger(node: &Client, path: &str) -> Result<QueryReply> {
         status => bail!("{status}: {}", response.text().await?),
     };
     let answer = Answer::Traces(traces.iter().map(JaegerTrace::read).try_collect()?);
-    Ok(QueryReply {
-        answer,
-        stale,
-        requests: requests?,
-        bytes_read: bytes_read?,
-    })
+    Ok(QueryReply::new(answer, stale, requests?, bytes_read?))
 }
 
-/// The question as SQL, or as the path of a call to Jaeger's API.
+/// The question as SQL, as the path of a call to Jaeger's API, or as a request to a search route.
 pub fn phrase(question: &Question) -> String {
     match question {
         Question::Trace { id } => format!("/api/traces/{id:032x}"),
@@ -133,21 +163,31 @@ pub fn phrase(question: &Question) -> String {
                 from(filter)
             )
         }
-        Question::Latency { service, window } => {
+        Question::Latency { filter, by } => {
             let quantiles = QUANTILES.map(|q| {
                 format!(
                     "approx_percentile_cont(duration_ns, {q}) AS p{:.0}",
                     q * 100.0
                 )
             });
-            let spans = from(&Filter::spans(
-                Some(window.clone()),
-                [Condition::Service(*service)],
-            ));
             format!(
-                "SELECT name, {} {spans} GROUP BY name",
-                quantiles.join(", ")
+                "SELECT {0}, {1} {2} GROUP BY {0}",
+                group(*by),
+                quantiles.join(", "),
+                from(filter)
             )
+        }
+        Question::Slowest { filter, limit } => format!(
+            "SELECT time, duration_ns, span_id, parent_span_id, service, name, status, trace_id, host, attributes, \
+             resource {} ORDER BY duration_ns DESC LIMIT {limit}",
+            from(filter)
+        ),
+        Question::Search(search) if search.is_sql() => {
+            phrase(&search.question(search.window.clone(), 0))
+        }
+        Question::Search(search) => {
+            let (route, body) = routes::request(search);
+            format!("{route} {body}")
         }
         Question::Join { service, window } => format!(
             "SELECT s.service, count(*) AS n FROM logs l JOIN spans s ON l.trace_id = s.trace_id \
@@ -160,14 +200,40 @@ pub fn phrase(question: &Question) -> String {
 }
 
 fn from(filter: &Filter) -> String {
-    let (table, error) = match filter.signal {
-        Signal::Logs => ("logs", "level = 'ERROR'"),
-        Signal::Spans => ("spans", "status = 'ERROR'"),
+    let table = if filter.signal == Signal::Logs {
+        "logs"
+    } else {
+        "spans"
     };
-    let conditions = filter.conditions.iter().map(|condition| match condition {
+    let conditions = filter
+        .conditions
+        .iter()
+        .map(|condition| predicate(filter.signal, condition));
+    let conditions = conditions
+        .chain(filter.window.as_ref().map(|window| during("time", window)))
+        .join(" AND ");
+    if conditions.is_empty() {
+        format!("FROM {table}")
+    } else {
+        format!("FROM {table} WHERE {conditions}")
+    }
+}
+
+fn predicate(signal: Signal, condition: &Condition) -> String {
+    // The web UI does not know which of the two maps holds a key.
+    let in_either = |key: &str, test: &dyn Fn(String) -> String| {
+        format!(
+            "({})",
+            ["attributes", "resource"]
+                .map(|map| test(format!("{map}['{key}']")))
+                .join(" OR ")
+        )
+    };
+    match condition {
         Condition::Service(service) => format!("service = '{}'", service.name()),
         Condition::Host(host) => format!("host = '{}'", host.name()),
-        Condition::Error => error.to_owned(),
+        Condition::Error if signal == Signal::Logs => "level = 'ERROR'".to_owned(),
+        Condition::Error => "status = 'ERROR'".to_owned(),
         Condition::Trace(id) => format!("trace_id = '{id:032x}'"),
         Condition::Has(wanted) => format!("{} IS NOT NULL", attribute(*wanted)),
         Condition::Word(word) => format!("has_token(body, '{word}')"),
@@ -185,25 +251,48 @@ fn from(filter: &Filter) -> String {
                 Place::Either => format!("({in_body} OR {in_attribute})"),
             }
         }
-    });
-    let conditions = conditions
-        .chain(filter.window.as_ref().map(|window| during("time", window)))
-        .join(" AND ");
-    if conditions.is_empty() {
-        format!("FROM {table}")
-    } else {
-        format!("FROM {table} WHERE {conditions}")
+        Condition::Services(services) => format!(
+            "service IN ('{}')",
+            services.iter().map(|it| it.name()).join("', '")
+        ),
+        Condition::LevelAtLeast(least) => {
+            format!(
+                "level IN ('{}')",
+                Level::ALL
+                    .iter()
+                    .filter(|it| *it >= least)
+                    .map(|it| it.name())
+                    .join("', '")
+            )
+        }
+        Condition::Is(field, key) => {
+            let test = |place| format!("{place} = '{}'", field.name(*key).unwrap_or_default());
+            match field {
+                Group::Pod | Group::Version | Group::Attribute(_) => {
+                    in_either(field.field(), &test)
+                }
+                _ => test(group(*field)),
+            }
+        }
+        Condition::StatusAtLeast(status) => in_either(Attribute::StatusCode.key(), &|place| {
+            format!("TRY_CAST({place} AS DOUBLE) >= {status}.0")
+        }),
+        Condition::LastsAtLeast { nanos } => format!("duration_ns >= {nanos}"),
+        Condition::Phrase(phrase) => format!("has_token(body, '{}')", phrase.replace('\'', "''")),
+        Condition::Not(condition) => format!("({}) IS NOT TRUE", predicate(signal, condition)),
     }
 }
 
 fn during(column: &str, window: &Window) -> String {
-    let text =
-        |time| DateTime::from_timestamp_nanos(time).to_rfc3339_opts(SecondsFormat::AutoSi, true);
     format!(
         "{column} >= '{}' AND {column} < '{}'",
-        text(window.start),
-        text(window.end)
+        timestamp(window.start),
+        timestamp(window.end)
     )
+}
+
+pub fn timestamp(time: i64) -> String {
+    DateTime::from_timestamp_nanos(time).to_rfc3339_opts(SecondsFormat::AutoSi, true)
 }
 
 fn attribute(attribute: Attribute) -> String {
@@ -216,7 +305,7 @@ fn group(group: Group) -> String {
         Group::Host => "host".to_owned(),
         Group::Pod => "resource['k8s.pod.name']".to_owned(),
         Group::Version => "resource['service.version']".to_owned(),
-        Group::Level => "level".to_owned(),
+        Group::Level | Group::Status | Group::Operation => group.field().to_owned(),
         Group::Time { seconds } => format!("date_bin(INTERVAL '{seconds} seconds', time)"),
         Group::Attribute(grouped) => attribute(grouped),
     }

@@ -5,6 +5,8 @@ use std::time::Instant;
 
 use itertools::Itertools;
 
+use super::class::Classes;
+use super::crowd::Asker;
 use super::history::Manifest;
 use super::measure::{MINUTE, Run, minutes};
 use super::report::{
@@ -25,6 +27,26 @@ impl Run {
             )
         };
         let kinds = due(&|due| self.period.contains(due));
+        let timed = self
+            .samples
+            .iter()
+            .zip(&verdict.outcomes)
+            .filter(|(sample, _)| self.period.contains(&sample.due));
+        let classes = match manifest.streams[0].profile.is_lifelike() {
+            true => Classes::of(
+                &timed.map(|(_, outcome)| outcome).collect_vec(),
+                &self.alone,
+            ),
+            false => Classes::default(),
+        };
+        let worst = classes
+            .worst()
+            .map(|class| &class.measured)
+            .or(report::worst_everyday(&kinds));
+        let metered = verdict
+            .outcomes
+            .iter()
+            .filter(|outcome| outcome.asker != Asker::Alone);
         let by_fault = |is_after: bool| {
             let minute = self.fault_at.map(|at| at..at + MINUTE);
             let table = minute.map(|minute| {
@@ -110,16 +132,8 @@ impl Run {
                 lab_cores: (after.lab_cpu_seconds - before.lab_cpu_seconds)
                     / self.metered.as_secs_f64(),
                 records_per_cpu_second: self.live.records as f64 / node_cpu_seconds,
-                claimed_requests: verdict
-                    .outcomes
-                    .iter()
-                    .map(|outcome| outcome.requests)
-                    .sum(),
-                claimed_bytes: verdict
-                    .outcomes
-                    .iter()
-                    .map(|outcome| outcome.bytes_read)
-                    .sum(),
+                claimed_requests: metered.clone().map(|outcome| outcome.requests).sum(),
+                claimed_bytes: metered.map(|outcome| outcome.bytes_read).sum(),
                 served: report::reads(&s3),
                 puts: s3.sum(|operation, _| operation == Operation::Put).requests,
             },
@@ -128,9 +142,8 @@ impl Run {
             silent_nodes: self.silent_nodes.clone(),
             stale: verdict.stale,
             unchecked: verdict.unchecked,
-            worst_everyday_p99_ms: report::worst_everyday(&kinds)
-                .map(|worst| worst.p99_ms)
-                .unwrap_or_default(),
+            worst_everyday_p99_ms: worst.map(|worst| worst.p99_ms).unwrap_or_default(),
+            classes,
             kinds,
         }
     }

@@ -6,7 +6,8 @@ use itertools::Itertools;
 use serde_json::Value;
 
 use super::answer::{Answer, Label, Row};
-use super::question::{Group, QUANTILES, Question};
+use super::group::Group;
+use super::question::{QUANTILES, Question};
 
 pub fn read(question: &Question, rows: &[Vec<Value>]) -> Result<Answer> {
     read_rows(question, rows).with_context(|| format!("odd rows, like {:?}", rows.first()))
@@ -22,25 +23,50 @@ fn read_rows(question: &Question, rows: &[Vec<Value>]) -> Option<Answer> {
             rows.map(|row| read_total(row, &[Group::Service]))
                 .collect::<Option<_>>()?,
         ),
-        Question::Latency { .. } => {
-            Answer::Latency(rows.map(|row| read_latency(row)).collect::<Option<_>>()?)
+        Question::Latency { by, .. } => Answer::Latency(
+            rows.map(|row| read_latency(row, *by))
+                .collect::<Option<_>>()?,
+        ),
+        Question::Slowest { .. } => {
+            Answer::Slowest(rows.map(|row| read_span(row)).collect::<Option<_>>()?)
         }
         _ => Answer::Lines(rows.map(|row| read_line(row)).collect::<Option<_>>()?),
     })
 }
 
 fn read_total(row: &[Value], by: &[Group]) -> Option<(Label, u64)> {
-    let names = by.iter().zip(row).map(|(group, cell)| match group {
-        Group::Time { .. } => read_time(cell).map(|time| time.to_string()),
-        _ => cell.as_str().map(str::to_owned),
-    });
+    let names = by
+        .iter()
+        .zip(row)
+        .map(|(group, cell)| read_name(*group, cell));
     Some((Label::new(&names.collect_vec()), row.last()?.as_u64()?))
 }
 
-fn read_latency(row: &[Value]) -> Option<(Label, [f64; QUANTILES.len()])> {
+fn read_name(group: Group, cell: &Value) -> Option<String> {
+    match group {
+        Group::Time { .. } => read_time(cell).map(|time| time.to_string()),
+        _ => cell.as_str().map(str::to_owned),
+    }
+}
+
+fn read_span(row: &[Value]) -> Option<(i64, Row)> {
+    let [time, duration_ns, fields @ ..] = row else {
+        return None;
+    };
+    let fields = fields
+        .iter()
+        .map(|cell| cell.as_str().unwrap_or(""))
+        .next_array()?;
+    Some((
+        duration_ns.as_i64()?,
+        Row::span_of_columns(read_time(time)?, duration_ns.as_i64()?, fields)?,
+    ))
+}
+
+fn read_latency(row: &[Value], by: Group) -> Option<(Label, [f64; QUANTILES.len()])> {
     let (name, quantiles) = row.split_first()?;
     Some((
-        Label::new(&[name.as_str().map(str::to_owned)]),
+        Label::new(&[read_name(by, name)]),
         quantiles.iter().filter_map(Value::as_f64).collect_array()?,
     ))
 }
@@ -57,7 +83,11 @@ fn read_line(row: &[Value]) -> Option<Row> {
 }
 
 fn read_time(cell: &Value) -> Option<i64> {
-    DateTime::parse_from_rfc3339(cell.as_str()?)
+    parse_time(cell.as_str()?)
+}
+
+pub fn parse_time(text: &str) -> Option<i64> {
+    DateTime::parse_from_rfc3339(text)
         .ok()?
         .timestamp_nanos_opt()
 }

@@ -4,7 +4,9 @@
 use super::company::{Operation, Service, noun};
 use super::context::{self, CURRENCIES};
 use super::dice::Dice;
+use super::message::Template;
 use super::record::{Detail, Record};
+use super::vocabulary::email_address;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Attribute {
@@ -24,6 +26,8 @@ pub enum Attribute {
     Currency,
     CacheHit,
     RiskScore,
+    /// Only ever in bodies.
+    EmailAddress,
 }
 
 use Attribute::*;
@@ -69,6 +73,7 @@ impl Attribute {
             Currency => "payment.currency",
             CacheHit => "cache.hit",
             RiskScore => "risk.score",
+            EmailAddress => "user.email",
         }
     }
 
@@ -88,6 +93,10 @@ impl Attribute {
             Method | Route | Statement => {
                 let operation = match record.detail {
                     Detail::Span { operation, .. } => operation,
+                    Detail::Log {
+                        template: Template::Access(hit),
+                        ..
+                    } => hit.operation(),
                     Detail::Log { .. } => {
                         Operation::endpoint(&mut Dice::new(context.0, service.0.into()))
                     }
@@ -100,7 +109,7 @@ impl Attribute {
                 .0
                 .into(),
             PaymentId => context.payment(),
-            UserId => context.user(),
+            UserId | EmailAddress => context.user(),
             ClientAddress => context.client_address(),
             RequestId => context.request(),
             MerchantId => context.merchant(),
@@ -133,6 +142,7 @@ impl Attribute {
             Peer => service.name().to_owned(),
             PaymentId => context::payment_id(value),
             UserId => context::user_id(value),
+            EmailAddress => email_address(value),
             ClientAddress => context::address(value),
             RequestId => context::uuid(value),
             MerchantId => context::merchant_id(value),
@@ -146,6 +156,10 @@ impl Attribute {
     /// A line of code always logs the same keys.
     fn is_on(self, record: &Record) -> bool {
         let percent = match record.detail {
+            Detail::Log {
+                template: Template::Access(_),
+                ..
+            } => return matches!(self, Method | Route | StatusCode),
             Detail::Log { .. } => match self {
                 Logger => 80,
                 Thread | Route | StatusCode => 22,
@@ -153,7 +167,7 @@ impl Attribute {
                 PaymentId | UserId => 8,
                 ClientAddress | CacheHit => 4,
                 RequestId | RiskScore => 2,
-                Method | Statement | Peer => 0,
+                Method | Statement | Peer | EmailAddress => 0,
             },
             Detail::Span { operation, .. } => match (operation.0, self) {
                 (0..7, Method | Route | StatusCode)

@@ -13,6 +13,8 @@ const HOSTS: usize = 40_000;
 /// Fine enough that the quietest service still gets ten tickets.
 const TRAFFIC_TICKETS: usize = 1 << 18;
 
+const MAJOR_VERSIONS: u16 = 7;
+
 const HOUR_NS: i64 = 3_600_000_000_000;
 const RELEASE_EVERY_NS: i64 = 48 * HOUR_NS;
 /// A release reaches a service's hosts one by one, so two versions often run side by side.
@@ -107,6 +109,27 @@ impl Service {
         &COMPANY.names[usize::from(self.0)]
     }
 
+    /// One in five does, in a lifelike profile. It logs nothing else.
+    pub fn writes_access_log(self) -> bool {
+        self.0 % 5 == 2
+    }
+
+    /// One in four does, in a lifelike profile: its resource has an id that changes every few
+    /// seconds.
+    pub(super) fn names_tasks(self) -> bool {
+        self.0 % 4 == 3
+    }
+
+    /// The busiest service that has the same routes and operations as this one.
+    pub fn first_of_domain(self) -> Self {
+        Self(self.0 % DOMAINS.len() as u16)
+    }
+
+    /// The busiest service that numbers its versions as this one does.
+    pub fn first_of_major_version(self) -> Self {
+        Self(self.0 % MAJOR_VERSIONS)
+    }
+
     pub(super) fn traffic_share(self) -> f64 {
         COMPANY.traffic_shares[usize::from(self.0)]
     }
@@ -148,6 +171,8 @@ pub struct Pod {
     pub service: Service,
     pub host: Host,
     pub release: u16,
+    /// Changes each time that the pod is replaced between releases. 0 if it never is.
+    pub life: u16,
 }
 
 impl Pod {
@@ -158,22 +183,45 @@ impl Pod {
             service,
             host,
             release: ((time + phase - turn) / RELEASE_EVERY_NS % 1_000) as u16,
+            life: 0,
         }
+    }
+
+    /// Most pods last 12 hours, one in five lasts two, and one in fifty crashes every ten minutes.
+    pub(super) fn restarting(self, time: i64) -> Self {
+        let mut dice = Dice::new(self.host.0.into(), 2);
+        let lifetime = match dice.below(50) {
+            0 => HOUR_NS / 6,
+            1..=10 => 2 * HOUR_NS,
+            _ => 12 * HOUR_NS,
+        };
+        let lives = (time + dice.below(lifetime as u64) as i64) / lifetime;
+        Self {
+            life: 1 + (lives % 4_095) as u16,
+            ..self
+        }
+    }
+
+    /// Seeds the ids in its resource.
+    pub(super) fn instance(self) -> u64 {
+        Dice::new(
+            self.host.0.into(),
+            u64::from(self.release) << 16 | u64::from(self.life),
+        )
+        .bits()
     }
 
     pub fn name(self) -> String {
         let replica_set = Dice::new(self.service.0.into(), self.release.into()).bits() >> 28;
-        format!(
-            "{}-{replica_set:09x}-{:05x}",
-            self.service.name(),
-            (u32::from(self.host.0) * 40_503) & 0xf_ffff
-        )
+        // Multiplying by an odd number permutes, so no two pods share a name.
+        let suffix = (u64::from(self.host.0) * 40_503) & 0xf_ffff | u64::from(self.life) << 20;
+        format!("{}-{replica_set:09x}-{suffix:05x}", self.service.name())
     }
 
     pub fn version(self) -> String {
         format!(
             "{}.{}.{}",
-            1 + self.service.0 % 7,
+            1 + self.service.0 % MAJOR_VERSIONS,
             self.release / 10,
             self.release % 10
         )

@@ -4,9 +4,12 @@
 use std::fmt::Write;
 use std::sync::LazyLock;
 
+use super::access::Hit;
+use super::application::Line;
 use super::company::{Service, noun};
 use super::context::{self, CURRENCIES, Context};
 use super::dice::Dice;
+use super::record::Record;
 
 /// Words that an engineer might search for. Some are common and some are rare; one is never logged.
 pub const SEARCH_WORDS: [&str; 12] = [
@@ -116,7 +119,7 @@ const EXCEPTIONS: [&str; 4] = [
     "org.postgresql.util.PSQLException: could not serialize access",
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Level {
     Debug,
     Info,
@@ -151,13 +154,45 @@ static TEMPLATES: LazyLock<[Vec<Vec<String>>; 4]> = LazyLock::new(|| {
     })
 });
 
+/// What a log line says, apart from its numbers and ids.
 #[derive(Clone, Copy, Debug)]
-pub struct Template {
+pub enum Template {
+    Stock(Stock),
+    Application(Line),
+    Access(Hit),
+}
+
+impl Template {
+    /// Seeds what is the same whenever `service` logs from this line of code: its nouns, its stack
+    /// and its attribute keys.
+    pub(super) fn call_site(self, service: Service) -> u64 {
+        match self {
+            Self::Stock(stock) => stock.call_site(service),
+            Self::Application(line) => line.call_site(service),
+            Self::Access(_) => Hit::call_site(service),
+        }
+    }
+
+    pub(super) fn render(self, record: &Record) -> String {
+        let mut body = String::with_capacity(256);
+        let written = match self {
+            Self::Stock(stock) => stock.write(&mut body, record),
+            Self::Application(line) => line.write(&mut body, record),
+            Self::Access(hit) => hit.write(&mut body, record),
+        };
+        written.expect("a string takes any text");
+        body
+    }
+}
+
+/// One of the thousand messages that the thin profile logs.
+#[derive(Clone, Copy, Debug)]
+pub struct Stock {
     level: Level,
     index: u16,
 }
 
-impl Template {
+impl Stock {
     /// How many of a level's templates one service uses.
     const FAVOURITES: [u64; 4] = [20, 70, 15, 12];
 
@@ -171,27 +206,26 @@ impl Template {
         }
     }
 
-    /// Seeds what is the same whenever `service` logs this message: its nouns, its stack and its
-    /// attribute keys.
-    pub(super) fn call_site(self, service: Service) -> u64 {
+    fn call_site(self, service: Service) -> u64 {
         (u64::from(service.0) << 24) | ((self.level as u64) << 16) | u64::from(self.index)
     }
 
-    pub(super) fn render(self, service: Service, context: Context, noise: u64) -> String {
-        let (mut fixed, mut varying) = (Dice::new(self.call_site(service), 0), Dice::new(noise, 0));
-        let mut body = String::with_capacity(128);
+    fn write(self, body: &mut String, record: &Record) -> std::fmt::Result {
+        let (mut fixed, mut varying) = (
+            Dice::new(self.call_site(record.pod.service), 0),
+            Dice::new(record.noise, 0),
+        );
         for pair in TEMPLATES[self.level as usize][usize::from(self.index)].chunks(2) {
             body.push_str(&pair[0]);
             if let Some(blank) = pair.get(1) {
-                fill(&mut body, blank, context, &mut fixed, &mut varying)
-                    .expect("a string takes any text");
+                fill(body, blank, record.context, &mut fixed, &mut varying)?;
             }
         }
-        body
+        Ok(())
     }
 }
 
-fn fill(
+pub(super) fn fill(
     body: &mut String,
     blank: &str,
     context: Context,

@@ -5,22 +5,27 @@
 //! facts only when it is needed. So nothing has to be remembered: whoever knows a [`Stream`] can
 //! replay any part of it.
 
+mod access;
+mod application;
 mod attribute;
 mod company;
 mod context;
 mod dice;
 mod message;
 mod otlp;
+mod profile;
 mod record;
 mod slice;
 mod stream;
+mod vocabulary;
 
 pub use attribute::Attribute;
 pub use company::{Host, Operation, Pod, Service};
 pub use context::Context;
 pub use dice::Dice;
-pub use message::{Level, SEARCH_WORDS};
+pub use message::{Level, SEARCH_WORDS, Template};
 pub use otlp::{Batch, batches};
+pub use profile::Profile;
 pub use record::{Detail, PARTS, Record, Signal};
 pub use slice::Slice;
 pub use stream::{Stream, nanos, now};

@@ -12,11 +12,14 @@ use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Sta
 use prost::Message;
 
 use super::attribute::{Attribute, rare_key};
-use super::company::Pod;
+use super::context::uuid;
 use super::dice::Dice;
 use super::message::write_stack;
 use super::record::{Detail, Record, Signal};
 use super::slice::Slice;
+
+/// How long the id of a task stays in a resource.
+const TASK_NS: i64 = 10_000_000_000;
 
 /// One request, as protobuf.
 pub struct Batch {
@@ -43,7 +46,7 @@ fn batch(records: &[&Record]) -> Batch {
     // Protobuf messages join by concatenation. Encoding a pod at a time keeps the work in the
     // processor's cache.
     for of_pod in records.chunk_by(|a, b| a.pod == b.pod) {
-        let resource = Some(resource(of_pod[0].pod));
+        let resource = Some(resource(of_pod[of_pod.len() - 1]));
         match signal {
             Signal::Logs => {
                 let log_records = of_pod.iter().copied().filter_map(log_record).collect();
@@ -81,7 +84,7 @@ fn batch(records: &[&Record]) -> Batch {
     }
 }
 
-fn resource(pod: Pod) -> Resource {
+fn resource(&Record { pod, time, .. }: &Record) -> Resource {
     let attributes = [
         ("service.name", pod.service.name().to_owned()),
         ("service.version", pod.version()),
@@ -89,9 +92,18 @@ fn resource(pod: Pod) -> Resource {
         ("k8s.pod.name", pod.name()),
         ("cloud.availability_zone", pod.host.zone().to_owned()),
     ];
+    let is_lifelike = pod.life > 0;
+    let instance = is_lifelike.then(|| ("service.instance.id", uuid(pod.instance())));
+    let task = (is_lifelike && pod.service.names_tasks()).then(|| {
+        (
+            "task.id",
+            uuid(Dice::new(pod.instance(), (time / TASK_NS) as u64).bits()),
+        )
+    });
+    let attributes = attributes.into_iter().chain(instance).chain(task);
     let attributes = attributes
         .map(|(key, text)| key_value(key, Value::StringValue(text)))
-        .into();
+        .collect();
     Resource {
         attributes,
         ..Default::default()

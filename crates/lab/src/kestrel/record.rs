@@ -66,6 +66,14 @@ impl Record {
         )
     }
 
+    /// 0 for a log line.
+    pub fn duration_ns(&self) -> i64 {
+        match self.detail {
+            Detail::Span { duration_ns, .. } => duration_ns,
+            Detail::Log { .. } => 0,
+        }
+    }
+
     pub fn trace_id(&self) -> Option<u128> {
         (!self.trace.is_empty()).then(|| self.context.trace_id())
     }
@@ -73,9 +81,7 @@ impl Record {
     /// A log line's text; empty for a span.
     pub fn body(&self) -> String {
         match self.detail {
-            Detail::Log { template, .. } => {
-                template.render(self.pod.service, self.context, self.noise)
-            }
+            Detail::Log { template, .. } => template.render(self),
             Detail::Span { .. } => String::new(),
         }
     }

@@ -3,10 +3,13 @@
 
 use std::ops::Range;
 
+use super::access::Hit;
+use super::application::Line;
 use super::company::{Host, Operation, Pod, Service};
 use super::context::Context;
 use super::dice::Dice;
-use super::message::{Level, Template};
+use super::message::{Level, Stock, Template};
+use super::profile::Profile;
 use super::record::{Detail, Record};
 
 const SECOND_NS: i64 = 1_000_000_000;
@@ -28,6 +31,7 @@ pub struct Slice {
 
 impl Slice {
     pub(super) fn generate(
+        profile: Profile,
         mut dice: Dice,
         size: usize,
         period: Range<i64>,
@@ -35,6 +39,7 @@ impl Slice {
     ) -> Self {
         let host_seed = dice.bits();
         let mut traffic = Traffic {
+            profile,
             dice,
             size,
             period,
@@ -58,6 +63,7 @@ impl Slice {
 }
 
 struct Traffic {
+    profile: Profile,
     dice: Dice,
     size: usize,
     period: Range<i64>,
@@ -120,7 +126,7 @@ impl Traffic {
         } else {
             (parent.pod, Operation::call(&mut self.dice))
         };
-        let room_ns = duration_of(&parent);
+        let room_ns = parent.duration_ns();
         let duration_ns = (room_ns as f64 * (0.02 + 0.8 * self.dice.fraction())) as i64;
         let time = parent.time + self.dice.below((room_ns - duration_ns) as u64) as i64;
         let failed = self.fails(pod, time);
@@ -152,11 +158,8 @@ impl Traffic {
                 } else {
                     self.calm_level()
                 };
-                let detail = Detail::Log {
-                    level,
-                    template: Template::draw(span.pod.service, level, &mut self.dice),
-                };
-                let time = span.time + self.dice.below(duration_of(&span) as u64) as i64;
+                let detail = self.line(span.pod.service, level);
+                let time = span.time + self.dice.below(span.duration_ns() as u64) as i64;
                 self.records.push(Record {
                     time,
                     noise: self.dice.bits(),
@@ -175,10 +178,7 @@ impl Traffic {
         } else {
             self.calm_level()
         };
-        let detail = Detail::Log {
-            level,
-            template: Template::draw(pod.service, level, &mut self.dice),
-        };
+        let detail = self.line(pod.service, level);
         let (context, noise) = (Context(self.dice.bits()), self.dice.bits());
         self.records.push(Record {
             time,
@@ -189,6 +189,28 @@ impl Traffic {
             noise,
             detail,
         });
+    }
+
+    fn line(&mut self, service: Service, level: Level) -> Detail {
+        let dice = &mut self.dice;
+        let (level, template) = if !self.profile.is_lifelike() {
+            (level, Template::Stock(Stock::draw(service, level, dice)))
+        } else if service.writes_access_log() {
+            (
+                if level == Level::Error {
+                    level
+                } else {
+                    Level::Info
+                },
+                Template::Access(Hit::draw(dice)),
+            )
+        } else {
+            (
+                level,
+                Template::Application(Line::draw(service, level, dice)),
+            )
+        };
+        Detail::Log { level, template }
     }
 
     fn moment(&mut self) -> i64 {
@@ -206,25 +228,33 @@ impl Traffic {
 
     fn pod(&mut self, time: i64) -> Pod {
         // Retries bring the services in trouble more than their usual traffic.
-        let is_retry = time >= self.incident_start && self.dice.chance(0.04);
+        let (profile, troubled) = (self.profile, self.profile.troubled());
+        let is_retry =
+            time >= self.incident_start && !troubled.is_empty() && self.dice.chance(0.04);
         let service = if is_retry {
-            self.dice.pick(&Service::TROUBLED)
+            self.dice.pick(troubled)
         } else {
-            Service::by_traffic(&mut self.dice)
+            profile.service(&mut self.dice)
         };
-        let hosts = service.hosts();
-        let sending = 1 + (service.traffic_share() * self.size as f64 / RECORDS_PER_HOST) as u64;
+        let hosts = profile.hosts(service);
+        let sending =
+            1 + (profile.traffic_share(service) * self.size as f64 / RECORDS_PER_HOST) as u64;
         let offset = Dice::new(self.host_seed, service.0.into()).below(hosts.len() as u64)
             + self.dice.below(sending);
-        Pod::running(
+        let pod = Pod::running(
             service,
             Host(hosts.start + (offset % hosts.len() as u64) as u16),
             self.period.start,
-        )
+        );
+        if profile.is_lifelike() {
+            pod.restarting(self.period.start)
+        } else {
+            pod
+        }
     }
 
     fn is_troubled(&self, pod: Pod, time: i64) -> bool {
-        time >= self.incident_start && Service::TROUBLED.contains(&pod.service)
+        time >= self.incident_start && self.profile.troubled().contains(&pod.service)
     }
 
     fn fails(&mut self, pod: Pod, time: i64) -> bool {
@@ -246,12 +276,5 @@ impl Traffic {
 
     fn span_id(&mut self) -> u64 {
         self.dice.bits().max(1)
-    }
-}
-
-fn duration_of(span: &Record) -> i64 {
-    match span.detail {
-        Detail::Span { duration_ns, .. } => duration_ns,
-        Detail::Log { .. } => 0,
     }
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::dice::Dice;
+use super::profile::Profile;
 use super::slice::{LATE_MAX_NS, Slice};
 
 /// Makes each gateway's request for logs about 6,500 lines, near a Collector's default batch of
@@ -26,6 +27,8 @@ pub fn nanos(duration: Duration) -> i64 {
 /// share no ids.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stream {
+    #[serde(default)]
+    pub profile: Profile,
     pub seed: u64,
     pub records: u64,
     /// Nanoseconds since 1970.
@@ -43,6 +46,7 @@ impl Stream {
         let incident_start = end - nanos(INCIDENT_MAX.min(span / 4));
         let start = end - slice_ns * slices as i64;
         Self {
+            profile: Profile::Thin,
             seed,
             records,
             start,
@@ -62,6 +66,7 @@ impl Stream {
         let slice_records = slice_records.max(1);
         let slice_ns = (slice_records * 1_000_000_000 / rate.max(1)) as i64;
         Self {
+            profile: Profile::Thin,
             seed,
             records: u64::MAX,
             start,
@@ -69,6 +74,16 @@ impl Stream {
             slice_ns,
             incident_start: start,
         }
+    }
+
+    /// The same stream, with another profile than the thin one.
+    pub fn of(self, profile: Profile) -> Self {
+        Self { profile, ..self }
+    }
+
+    /// The slice whose period holds `time`, or else the nearest.
+    pub fn slice_at(&self, time: i64) -> u64 {
+        (((time - self.start).max(0) / self.slice_ns) as u64).min(self.slices().saturating_sub(1))
     }
 
     /// The same stream, ended after its first `slices` slices.
@@ -112,6 +127,7 @@ impl Stream {
             .slice_records
             .min(self.records - slice * self.slice_records);
         Slice::generate(
+            self.profile,
             dice,
             records as usize,
             self.period(slice),

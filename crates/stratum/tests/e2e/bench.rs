@@ -30,6 +30,28 @@ async fn the_benchmark_gets_no_wrong_or_failed_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_web_uis_searches_of_lifelike_logs_get_no_wrong_or_failed_answer() {
+    let report = tempfile::NamedTempFile::new().unwrap();
+    let flags = "bench --benchmark=dense --records=100k --rate=2k --round=true --cores=0 \
+                 --engineers=8 --dashboards=2 --think=50ms --duration=8s --settle-max=5s \
+                 --alone=2 --loose-percentiles";
+    let path = report.path().to_str().unwrap();
+    let line = flags
+        .split_whitespace()
+        .chain(["--binary", BINARY, "--json", path]);
+    bench::run(parse(line)).await.unwrap();
+
+    let report: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert_eq!([&report["wrong"], &report["failed"]], [0, 0], "{report:#}");
+    // However slow the machine, the dashboards open.
+    let panels = report["classes"].as_array().unwrap().last().unwrap();
+    assert!(
+        panels["measured"]["queries"].as_u64() >= Some(18),
+        "{report:#}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_hangs_unasked_fails_the_benchmark() {
     let bed = Bed::start([node("all"), node("query")]).await;
     let (steady, hanging) = (bed.client(0).url(), bed.client(1).url());

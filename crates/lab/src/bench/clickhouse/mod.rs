@@ -48,12 +48,7 @@ pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Resul
         }
         _ => table::read(question, &query(node, &sql, timeout).await?)?,
     };
-    Ok(QueryReply {
-        answer,
-        stale: false,
-        requests: 0,
-        bytes_read: 0,
-    })
+    Ok(QueryReply::new(answer, false, 0, 0))
 }
 
 async fn query<T: DeserializeOwned>(node: &Client, sql: &str, timeout: Duration) -> Result<Vec<T>> {

@@ -3,10 +3,13 @@
 
 use itertools::Itertools;
 
+use crate::bench::group::Group;
 use crate::bench::question::{
-    Condition, Filter, Group, Measure, Order, Place, QUANTILES, Question, Symptom, Window,
+    Condition, Filter, Measure, Order, Place, QUANTILES, Question, Symptom, Window,
 };
 use crate::kestrel::{Attribute, Signal};
+
+const ONLY_THIN: &str = "ClickHouse runs only the thin benchmark";
 
 /// For a trace search, this only finds the ids.
 pub fn phrase(question: &Question) -> String {
@@ -70,7 +73,8 @@ pub fn phrase(question: &Question) -> String {
                 from(filter)
             )
         }
-        Question::Latency { service, window } => {
+        Question::Slowest { .. } | Question::Search(_) => unreachable!("{ONLY_THIN}"),
+        Question::Latency { filter, by } => {
             // `quantiles` samples 8,192 values, which can miss the oracle's tolerance.
             let all = format!(
                 "quantilesTDigest({})(Duration)",
@@ -79,11 +83,11 @@ pub fn phrase(question: &Question) -> String {
             let each = (1..=QUANTILES.len())
                 .map(|position| format!("q[{position}]"))
                 .join(", ");
-            let spans = from(&Filter::spans(
-                Some(window.clone()),
-                [Condition::Service(*service)],
-            ));
-            format!("WITH {all} AS q SELECT SpanName, {each} {spans} GROUP BY SpanName")
+            format!(
+                "WITH {all} AS q SELECT {0}, {each} {1} GROUP BY {0}",
+                group(filter.signal, *by),
+                from(filter)
+            )
         }
         Question::Join { service, window } => format!(
             "SELECT ServiceName, count() AS n FROM otel_traces JOIN (SELECT TraceId {}) AS errors USING TraceId \
@@ -135,6 +139,7 @@ fn from(filter: &Filter) -> String {
                 Place::Either => format!("({} OR {in_attribute})", has_token(&text)),
             }
         }
+        _ => unreachable!("{ONLY_THIN}"),
     });
     let conditions = conditions
         .chain(filter.window.as_ref().map(during))
@@ -191,6 +196,8 @@ fn group(signal: Signal, group: Group) -> String {
         Group::Pod => "PodName".to_owned(),
         Group::Version => "ServiceVersion".to_owned(),
         Group::Level => "SeverityText".to_owned(),
+        Group::Status => unreachable!("{ONLY_THIN}"),
+        Group::Operation => "SpanName".to_owned(),
         Group::Time { seconds } => {
             format!("toStartOfInterval(Timestamp, INTERVAL {seconds} SECOND)")
         }

@@ -5,31 +5,42 @@ use ahash::HashMap;
 use super::check::{Bounds, Check, require, without_repeats};
 use super::witness::Witness;
 use crate::bench::answer::Label;
+use crate::bench::group::Group;
 use crate::bench::question::QUANTILES;
-use crate::kestrel::{Detail, Operation, Service};
+use crate::kestrel::Detail;
 
 /// A percentile passes if a value within 1% of it has a rank within these shares of the right
 /// one...
 const VALUE_TOLERANCE: f64 = 0.01;
-const RANK_TOLERANCES: [f64; QUANTILES.len()] = [0.02, 0.01, 0.005];
+const RANK_TOLERANCES: [f64; QUANTILES.len()] = [0.005; QUANTILES.len()];
+/// ...or these, which a t-digest keeps...
+const LOOSE_RANK_TOLERANCES: [f64; QUANTILES.len()] = [0.02, 0.01, 0.005];
 /// ...give or take this many spans, since estimators interpolate between neighbours.
 const SPANS_TOLERANCE: f64 = 2.0;
 
 pub fn of(
-    service: Service,
+    by: Group,
+    is_loose: bool,
     answered: &[(Label, [f64; QUANTILES.len()])],
 ) -> Result<Box<dyn Check>, String> {
+    let tolerances = if is_loose {
+        LOOSE_RANK_TOLERANCES
+    } else {
+        RANK_TOLERANCES
+    };
     Ok(Box::new(Latency {
-        service,
+        by,
+        tolerances,
         answered: without_repeats(answered.iter().copied())?,
         ranks: HashMap::default(),
     }))
 }
 
 struct Latency {
-    service: Service,
+    by: Group,
+    tolerances: [f64; QUANTILES.len()],
     answered: HashMap<Label, [f64; QUANTILES.len()]>,
-    ranks: HashMap<u8, Ranks>,
+    ranks: HashMap<u64, Ranks>,
 }
 
 #[derive(Default)]
@@ -42,18 +53,14 @@ struct Ranks {
 
 impl Check for Latency {
     fn see(&mut self, witness: &Witness) {
-        let Detail::Span {
-            operation,
-            duration_ns,
-            ..
-        } = witness.record.detail
-        else {
+        let Detail::Span { duration_ns, .. } = witness.record.detail else {
             return;
         };
-        let ranks = self.ranks.entry(operation.0).or_insert_with(|| {
+        let key = self.by.key(witness.record);
+        let ranks = self.ranks.entry(key).or_insert_with(|| {
             let answered = self
                 .answered
-                .get(&Label::new(&[Some(operation.name(self.service))]))
+                .get(&Label::new(&[self.by.name(key)]))
                 .copied();
             Ranks {
                 answered,
@@ -76,7 +83,7 @@ impl Check for Latency {
 
     fn verdict(&self) -> Result<(), String> {
         for (
-            operation,
+            key,
             Ranks {
                 answered,
                 spans,
@@ -85,7 +92,7 @@ impl Check for Latency {
             },
         ) in &self.ranks
         {
-            let name = Operation(*operation).name(self.service);
+            let name = self.by.name(*key).unwrap_or_default();
             let Some(values) = answered else {
                 require(spans.least == 0, || format!("{name} is missing"))?;
                 continue;
@@ -93,9 +100,9 @@ impl Check for Latency {
             for (at, quantile) in QUANTILES.into_iter().enumerate() {
                 let (faster, no_slower) = (faster[at], no_slower[at]);
                 let rank_max =
-                    (quantile + RANK_TOLERANCES[at]) * spans.most as f64 + SPANS_TOLERANCE;
+                    (quantile + self.tolerances[at]) * spans.most as f64 + SPANS_TOLERANCE;
                 let rank_min =
-                    (quantile - RANK_TOLERANCES[at]) * spans.least as f64 - SPANS_TOLERANCE;
+                    (quantile - self.tolerances[at]) * spans.least as f64 - SPANS_TOLERANCE;
                 let is_in_range = no_slower.most > 0 && faster.least < spans.most;
                 require(
                     is_in_range
@@ -116,7 +123,7 @@ impl Check for Latency {
             .filter(|ranks| ranks.answered.is_some())
             .count();
         require(explained == self.answered.len(), || {
-            "an operation has no spans".to_owned()
+            "a group has no spans".to_owned()
         })
     }
 }

@@ -41,6 +41,8 @@ pub struct Exchange<'a> {
     pub answer: &'a Answer,
     pub asked: Instant,
     pub answered: Instant,
+    /// See `--loose-percentiles`.
+    pub has_loose_percentiles: bool,
 }
 
 /// What is wrong with each exchange's answer, if anything.
@@ -48,7 +50,7 @@ pub fn judge(sent: &[Sent], exchanges: &[Exchange]) -> Vec<Option<String>> {
     let mut faults = vec![None; exchanges.len()];
     let mut cases: HashMap<Scope, Vec<Case>> = HashMap::default();
     for (index, exchange) in exchanges.iter().enumerate() {
-        match checks(exchange.question, exchange.answer) {
+        match checks(exchange) {
             Err(fault) => faults[index] = Some(fault),
             Ok(checks) => {
                 for (filter, check) in checks {
@@ -89,8 +91,8 @@ struct Case<'a> {
     check: Mutex<Box<dyn Check>>,
 }
 
-fn checks(question: &Question, answer: &Answer) -> Result<Vec<Filtered>, String> {
-    Ok(match (question, answer) {
+fn checks(exchange: &Exchange) -> Result<Vec<Filtered>, String> {
+    Ok(match (exchange.question, exchange.answer) {
         (Question::Trace { id }, Answer::Traces(traces)) => match traces.as_slice() {
             [] => vec![rows::of_trace(*id, &[])],
             [trace] if trace.id == *id => vec![rows::of_trace(*id, &trace.spans)],
@@ -143,11 +145,14 @@ fn checks(question: &Question, answer: &Answer) -> Result<Vec<Filtered>, String>
             );
             vec![(errors, totals::of_join(window, answered)?)]
         }
-        (Question::Latency { service, window }, Answer::Latency(answered)) => {
+        (Question::Latency { filter, by }, Answer::Latency(answered)) => {
             vec![(
-                Filter::spans(Some(window.clone()), [Condition::Service(*service)]),
-                latency::of(*service, answered)?,
+                filter.clone(),
+                latency::of(*by, exchange.has_loose_percentiles, answered)?,
             )]
+        }
+        (Question::Slowest { filter, limit }, Answer::Slowest(spans)) => {
+            vec![rows::of_slowest(filter, *limit, spans)?]
         }
         _ => return Err("the answer is of another kind than the question".to_owned()),
     })
@@ -189,6 +194,11 @@ impl Scope {
         .chain(record.is_error().then_some(Scope::Errors(signal)))
         .chain(record.trace_id().map(|id| Scope::Trace(signal, id)))
         .chain(Attribute::IDS.map(|id| Scope::Id(signal, id, id.about(record))))
+        .chain([Scope::Id(
+            signal,
+            Attribute::EmailAddress,
+            Attribute::EmailAddress.about(record),
+        )])
     }
 }
 

@@ -10,7 +10,7 @@ use crate::bench::question::{Condition, Filter, Order};
 pub fn of_trace(id: u128, spans: &[Row]) -> Filtered {
     (
         Filter::spans(None, [Condition::Trace(id)]),
-        Rows::boxed(spans, None),
+        Rows::boxed(spans, Cutoff::None),
     )
 }
 
@@ -47,19 +47,50 @@ pub fn of_lines(
             window.start..cutoff + 1
         };
     }
-    Ok((filter, Rows::boxed(lines, cutoff)))
+    Ok((
+        filter,
+        Rows::boxed(lines, cutoff.map_or(Cutoff::None, Cutoff::Time)),
+    ))
+}
+
+pub fn of_slowest(filter: &Filter, limit: usize, spans: &[(i64, Row)]) -> Result<Filtered, String> {
+    require(spans.len() <= limit, || {
+        format!("{} spans, over the limit", spans.len())
+    })?;
+    require(spans.is_sorted_by(|a, b| a.0 >= b.0), || {
+        "the spans are out of order".to_owned()
+    })?;
+
+    let mut filter = filter.clone();
+    let cutoff = spans.get(limit - 1).map(|(nanos, _)| *nanos);
+    filter
+        .conditions
+        .splice(..0, cutoff.map(|nanos| Condition::LastsAtLeast { nanos }));
+    let rows: Vec<Row> = spans.iter().map(|(_, row)| *row).collect();
+    Ok((
+        filter,
+        Rows::boxed(&rows, cutoff.map_or(Cutoff::None, Cutoff::Duration)),
+    ))
+}
+
+/// What the last row of a full page is sorted by. Other rows that tie with it may have been left
+/// out.
+#[derive(Clone, Copy)]
+enum Cutoff {
+    None,
+    Time(i64),
+    Duration(i64),
 }
 
 struct Rows {
     /// How often each row was answered, and how often it was sent.
     rows: HashMap<Row, (u64, Bounds)>,
-    /// The time of the last row of a full page. Other rows with this time may have been left out.
-    cutoff: Option<i64>,
+    cutoff: Cutoff,
     missing: Option<String>,
 }
 
 impl Rows {
-    fn boxed(answered: &[Row], cutoff: Option<i64>) -> Box<dyn Check> {
+    fn boxed(answered: &[Row], cutoff: Cutoff) -> Box<dyn Check> {
         let mut rows: HashMap<Row, (u64, Bounds)> = HashMap::default();
         answered
             .iter()
@@ -77,12 +108,18 @@ impl Check for Rows {
         if self.missing.is_some() {
             return;
         }
-        let presence = if Some(witness.record.time) == self.cutoff {
+        let row = witness.row();
+        let ties = match self.cutoff {
+            Cutoff::None => false,
+            Cutoff::Time(time) => row.time == time,
+            Cutoff::Duration(nanos) => witness.record.duration_ns() == nanos,
+        };
+        let presence = if ties {
             Presence::Possible
         } else {
             witness.presence()
         };
-        match self.rows.get_mut(&witness.row()) {
+        match self.rows.get_mut(&row) {
             Some((_, sent)) => sent.add(1, presence),
             None if presence == Presence::Certain => self.missing = Some(witness.describe()),
             None => {}

@@ -5,17 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use clap::ValueEnum;
 use itertools::Itertools;
 
 use super::witness::{Presence, Replay, Witness, has_token};
 use super::{Exchange, Sent, judge};
 use crate::bench::answer::{Answer, Label, Trace};
+use crate::bench::class::Class;
+use crate::bench::group::Group;
+use crate::bench::investigation::Investigation;
 use crate::bench::kind::{Focus, Kind, Sources, census, compose};
-use crate::bench::question::{
-    Condition, Filter, Group, Measure, Order, QUANTILES, Question, Symptom,
-};
-use crate::kestrel::{Detail, Dice, PARTS, Record, Service, Stream};
+use crate::bench::question::{Condition, Filter, Measure, Order, QUANTILES, Question, Symptom};
+use crate::kestrel::{Detail, Dice, PARTS, Profile, Record, Service, Stream};
 use crate::load::Receipt;
 
 const NOW: i64 = 1_800_000_000_000_000_000;
@@ -82,7 +82,7 @@ impl NaiveStore {
                         .filter(|span| match symptom {
                             Symptom::Error => span.record.is_error(),
                             Symptom::SlowerThan { millis } => {
-                                duration(span.record) >= millis * 1_000_000
+                                span.record.duration_ns() >= millis * 1_000_000
                             }
                         });
                 Answer::Traces(
@@ -127,14 +127,28 @@ impl NaiveStore {
                     None,
                 )
             }
-            Question::Latency { service, window } => {
-                let by_name = spans_of(*service, window)
+            Question::Search(_) => unreachable!("a search is resolved first"),
+            Question::Slowest { filter, limit } => {
+                let spans = self
+                    .select(filter)
                     .into_iter()
-                    .map(|it| (operation(it.record), duration(it.record)));
-                let quantiles = |(name, durations): (String, Vec<i64>)| {
+                    .map(|it| (it.record.duration_ns(), it.row()));
+                Answer::Slowest(
+                    spans
+                        .sorted_by_key(|(nanos, _)| -nanos)
+                        .take(*limit)
+                        .collect(),
+                )
+            }
+            Question::Latency { filter, by } => {
+                let by_name = self
+                    .select(filter)
+                    .into_iter()
+                    .map(|it| (name(*by, it.record), it.record.duration_ns()));
+                let quantiles = |(name, durations): (Option<String>, Vec<i64>)| {
                     let sorted = durations.into_iter().sorted().collect_vec();
                     (
-                        Label::new(&[Some(name)]),
+                        Label::new(&[name]),
                         QUANTILES.map(|q| sorted[(q * sorted.len() as f64) as usize] as f64),
                     )
                 };
@@ -150,40 +164,32 @@ impl NaiveStore {
     }
 }
 
-fn duration(span: &Record) -> i64 {
-    if let Detail::Span { duration_ns, .. } = span.detail {
-        duration_ns
-    } else {
-        0
-    }
-}
-
-fn operation(span: &Record) -> String {
-    if let Detail::Span { operation, .. } = span.detail {
-        operation.name(span.pod.service)
-    } else {
-        String::new()
+fn name(group: Group, record: &Record) -> Option<String> {
+    match (group, record.detail) {
+        (Group::Service, _) => Some(record.pod.service.name().to_owned()),
+        (Group::Host, _) => Some(record.pod.host.name()),
+        (Group::Pod, _) => Some(record.pod.name()),
+        (Group::Version, _) => Some(record.pod.version()),
+        (Group::Level, Detail::Log { level, .. }) => Some(level.name().to_owned()),
+        (Group::Status, Detail::Span { failed, .. }) => {
+            Some((if failed { "ERROR" } else { "UNSET" }).to_owned())
+        }
+        (Group::Operation, Detail::Span { operation, .. }) => {
+            Some(operation.name(record.pod.service))
+        }
+        (Group::Level | Group::Status | Group::Operation, _) => None,
+        (Group::Time { seconds }, _) => Some(format!(
+            "{}000000000",
+            record.time / 1_000_000_000 / seconds * seconds
+        )),
+        (Group::Attribute(attribute), _) => attribute.of(record).map(|value| attribute.text(value)),
     }
 }
 
 fn totals(records: &[Witness], by: &[Group], measure: Measure, top: Option<usize>) -> Answer {
     let mut groups: BTreeMap<Vec<Option<String>>, Vec<&Record>> = BTreeMap::new();
     for Witness { record, .. } in records {
-        let names = by.iter().map(|group| match (*group, record.detail) {
-            (Group::Service, _) => Some(record.pod.service.name().to_owned()),
-            (Group::Host, _) => Some(record.pod.host.name()),
-            (Group::Pod, _) => Some(record.pod.name()),
-            (Group::Version, _) => Some(record.pod.version()),
-            (Group::Level, Detail::Log { level, .. }) => Some(level.name().to_owned()),
-            (Group::Level, Detail::Span { .. }) => None,
-            (Group::Time { seconds }, _) => Some(format!(
-                "{}000000000",
-                record.time / 1_000_000_000 / seconds * seconds
-            )),
-            (Group::Attribute(attribute), _) => {
-                attribute.of(record).map(|value| attribute.text(value))
-            }
-        });
+        let names = by.iter().map(|group| name(*group, record));
         groups.entry(names.collect()).or_default().push(record);
     }
     let total = |records: Vec<&Record>| match measure {
@@ -243,6 +249,11 @@ fn spoil(answer: &Answer) -> Vec<(&'static str, Answer)> {
             ]
             .map(|it| it.map(Answer::Totals)),
         ),
+        Answer::Slowest(spans) => (
+            of_list(spans, Answer::Slowest),
+            [1_000, -1_000].map(|by| altered(spans, |it| it.1.time += by).map(Answer::Slowest)),
+        ),
+        Answer::Unfinished => unreachable!("the naive store always finishes"),
         Answer::Latency(rows) => (
             of_list(rows, Answer::Latency),
             [0.0, 1e12].map(|to| altered(rows, |it| it.1[0] = to).map(Answer::Latency)),
@@ -268,6 +279,7 @@ fn faults(sent: &[Sent], cases: &[(&Question, Answer)], asked: Instant) -> Vec<O
                 answer,
                 asked,
                 answered,
+                has_loose_percentiles: false,
             })
             .collect_vec(),
     )
@@ -282,13 +294,13 @@ fn history() -> Sent {
 
 #[test]
 fn right_answers_of_every_kind_pass_and_spoiled_ones_fail() {
-    let (store, mut dice) = (NaiveStore::of(&[&HISTORY]), Dice::new(1, 1));
+    let mut dice = Dice::new(1, 1);
     let sources = Sources {
         history: &HISTORY,
         newest: (&HISTORY, HISTORY.slices() - 1),
     };
     let mut questions = Vec::new();
-    for (kind, round) in Kind::value_variants().iter().cartesian_product(0..12) {
+    for (kind, round) in Kind::thin().iter().cartesian_product(0..12) {
         let focus = Focus {
             company_wide: round % 2 == 0,
             ..Focus::everyday(&mut dice, &HISTORY, NOW)
@@ -299,8 +311,65 @@ fn right_answers_of_every_kind_pass_and_spoiled_ones_fail() {
                 .map(|question| (*kind, question)),
         );
     }
+    let spoiled = kinds_with_answers_spoiled(&HISTORY, &questions);
+    assert_eq!(
+        spoiled,
+        Kind::thin().len() - 1,
+        "only an unknown trace always comes back empty"
+    );
+}
+
+#[test]
+fn right_answers_to_every_search_pass_and_spoiled_ones_fail() {
+    for profile in [Profile::Dense, Profile::Wide] {
+        let (history, mut dice) = (HISTORY.clone().of(profile), Dice::new(1, 1));
+        let sources = Sources {
+            history: &history,
+            newest: (&history, 0),
+        };
+        let kinds = Class::ALL
+            .into_iter()
+            .flat_map(Class::kinds)
+            .map(|(kind, _)| *kind)
+            .collect_vec();
+        let mut questions = Vec::new();
+        for _ in 0..6 {
+            let begun = Investigation::begin(std::slice::from_ref(&history), false, NOW, &mut dice);
+            let investigation = begun.clone().narrowed().unwrap_or(begun);
+            for kind in &kinds {
+                questions.extend(
+                    investigation
+                        .ask(*kind, &sources, NOW, &mut dice)
+                        .into_iter()
+                        .map(|it| match it {
+                            Question::Search(search) => {
+                                (*kind, search.question(search.window.clone(), 60))
+                            }
+                            other => (*kind, other),
+                        }),
+                );
+            }
+        }
+        let spoiled = kinds_with_answers_spoiled(&history, &questions);
+        assert_eq!(
+            spoiled,
+            kinds.len() - 1,
+            "only an absent word always comes back empty"
+        );
+    }
+}
+
+/// Checks that the oracle passes the right answers and no others.
+fn kinds_with_answers_spoiled(history: &Stream, questions: &[(Kind, Question)]) -> usize {
+    let (store, sent) = (
+        NaiveStore::of(&[history]),
+        Sent {
+            stream: history.clone(),
+            receipts: None,
+        },
+    );
     let (mut cases, mut expected, mut kinds_spoiled) = (Vec::new(), Vec::new(), BTreeSet::new());
-    for (kind, question) in &questions {
+    for (kind, question) in questions {
         let answer = store.answer(question);
         for (how, spoiled) in spoil(&answer) {
             kinds_spoiled.insert(*kind);
@@ -310,7 +379,7 @@ fn right_answers_of_every_kind_pass_and_spoiled_ones_fail() {
         cases.push((question, answer));
         expected.push(None);
     }
-    for ((fault, how), (question, _)) in faults(&[history()], &cases, Instant::now())
+    for ((fault, how), (question, _)) in faults(&[sent], &cases, Instant::now())
         .iter()
         .zip(expected)
         .zip(&cases)
@@ -321,11 +390,7 @@ fn right_answers_of_every_kind_pass_and_spoiled_ones_fail() {
             "{question:?}: spoiled {how:?}, found {fault:?}"
         );
     }
-    assert_eq!(
-        kinds_spoiled.len(),
-        Kind::value_variants().len() - 1,
-        "only an unknown trace always comes back empty"
-    );
+    kinds_spoiled.len()
 }
 
 #[test]
@@ -391,8 +456,8 @@ fn an_answer_holds_all_that_was_acked_and_nothing_unsent() {
 #[test]
 fn a_percentile_a_few_ranks_off_fails() {
     let question = Question::Latency {
-        service: Service(0),
-        window: 0..NOW,
+        filter: Filter::spans(None, [Condition::Service(Service(0))]),
+        by: Group::Operation,
     };
     let Answer::Latency(rows) = NaiveStore::of(&[&HISTORY]).answer(&question) else {
         unreachable!()

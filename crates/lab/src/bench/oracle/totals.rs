@@ -6,12 +6,12 @@ use ahash::HashMap;
 use super::check::{Bounds, Check, require, without_repeats};
 use super::witness::Witness;
 use crate::bench::answer::Label;
-use crate::bench::question::{Group, Measure, Window};
-use crate::kestrel::{Detail, Host, Level, Pod, Record, Service};
+use crate::bench::group::Group;
+use crate::bench::question::{Measure, Window};
+use crate::kestrel::Record;
 
 /// No question groups by more.
 const GROUPS_MAX: usize = 2;
-const NULL: u64 = u64::MAX;
 
 pub fn of_groups(
     by: &[Group],
@@ -64,11 +64,11 @@ impl Totals {
     }
 
     fn sum(&mut self, record: &Record, distinct_value: u64) -> &mut Bounds {
-        let keys = std::array::from_fn(|at| self.by.get(at).map_or(0, |group| key(*group, record)));
+        let keys = std::array::from_fn(|at| self.by.get(at).map_or(0, |group| group.key(record)));
         self.sums.entry((keys, distinct_value)).or_default()
     }
 
-    /// Different keys can have one name: two services' routes, for example.
+    /// Different keys can have one name: two services' loggers, for example.
     fn by_name(&self) -> HashMap<Vec<Option<String>>, Bounds> {
         let mut merged: HashMap<_, Bounds> = HashMap::default();
         for ((keys, value), bounds) in &self.sums {
@@ -76,7 +76,7 @@ impl Totals {
                 .by
                 .iter()
                 .zip(keys)
-                .map(|(group, key)| name(*group, *key))
+                .map(|(group, key)| group.name(*key))
                 .collect();
             merged.entry((names, value)).or_default().absorb(*bounds);
         }
@@ -148,41 +148,4 @@ impl Check for Join {
     fn verdict(&self) -> Result<(), String> {
         self.pairs.verdict()
     }
-}
-
-fn key(group: Group, record: &Record) -> u64 {
-    let Pod {
-        service,
-        host,
-        release,
-    } = record.pod;
-    let pod = |host: u16| u64::from(release) << 32 | u64::from(host) << 16 | u64::from(service.0);
-    match (group, record.detail) {
-        (Group::Service, _) => service.0.into(),
-        (Group::Host | Group::Pod, _) => pod(host.0),
-        (Group::Version, _) => pod(0),
-        (Group::Level, Detail::Log { level, .. }) => level as u64,
-        (Group::Level, Detail::Span { .. }) => NULL,
-        (Group::Time { seconds }, _) => {
-            (record.time - record.time % (seconds * 1_000_000_000)) as u64
-        }
-        (Group::Attribute(attribute), _) => attribute.of(record).unwrap_or(NULL),
-    }
-}
-
-fn name(group: Group, key: u64) -> Option<String> {
-    let pod = Pod {
-        service: Service(key as u16),
-        host: Host((key >> 16) as u16),
-        release: (key >> 32) as u16,
-    };
-    (key != NULL).then(|| match group {
-        Group::Service => pod.service.name().to_owned(),
-        Group::Host => pod.host.name(),
-        Group::Pod => pod.name(),
-        Group::Version => pod.version(),
-        Group::Level => Level::ALL[key as usize].name().to_owned(),
-        Group::Time { .. } => key.to_string(),
-        Group::Attribute(attribute) => attribute.text(key),
-    })
 }

@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 
 use crate::bench::answer::Row;
 use crate::bench::question::{Condition, Place};
-use crate::kestrel::{Detail, PARTS, Record, Slice};
+use crate::kestrel::{Attribute, Detail, PARTS, Record, Slice};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Presence {
@@ -71,8 +71,12 @@ impl<'a> Witness<'a> {
     }
 
     pub fn meets(&self, conditions: &[Condition]) -> bool {
+        conditions.iter().all(|condition| self.meets_one(condition))
+    }
+
+    fn meets_one(&self, condition: &Condition) -> bool {
         let record = self.record;
-        conditions.iter().all(|condition| match condition {
+        match condition {
             Condition::Service(service) => record.pod.service == *service,
             Condition::Host(host) => record.pod.host == *host,
             Condition::Error => record.is_error(),
@@ -92,7 +96,18 @@ impl<'a> Witness<'a> {
                     Place::Either => in_body || in_attribute,
                 }
             }
-        })
+            Condition::Services(services) => services.contains(&record.pod.service),
+            Condition::LevelAtLeast(least) => {
+                matches!(record.detail, Detail::Log { level, .. } if level >= *least)
+            }
+            Condition::Is(group, key) => group.key(record) == *key,
+            Condition::StatusAtLeast(least) => Attribute::StatusCode
+                .of(record)
+                .is_some_and(|status| status >= *least),
+            Condition::LastsAtLeast { nanos } => record.duration_ns() >= *nanos,
+            Condition::Phrase(phrase) => has_token(self.body(), phrase),
+            Condition::Not(condition) => !self.meets_one(condition),
+        }
     }
 
     /// The record as a right answer shows it.

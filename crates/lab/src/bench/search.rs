@@ -1,0 +1,236 @@
+//! A search as the web UI makes it, and how far a server may depart from what was asked.
+//!
+//! The server chooses a histogram's step, and with `round` the bounds and the snapshot too. Its
+//! answer says what it chose: the [`Basis`]. [`Search::resolve`] checks that choice against the
+//! interface's limits, and gives the plain [`Question`] that the answer must then be exact for.
+
+use std::time::Duration;
+
+use super::group::Group;
+use super::question::{Condition, Filter, Measure, Order, Question, Window};
+use crate::kestrel::{Signal, nanos};
+
+/// How old a rounded answer's snapshot, and its `now`, may be.
+pub const ROUND_AGE_MAX: Duration = Duration::from_secs(60);
+/// How many bars the web UI asks for.
+pub const BUCKETS: i64 = 130;
+const SECOND: i64 = 1_000_000_000;
+const DAY: i64 = 86_400 * SECOND;
+/// Between the benchmark's clock and the server's.
+const CLOCK_SKEW_MAX: i64 = 5 * SECOND;
+
+/// One request of the web UI.
+#[derive(Clone, Debug)]
+pub struct Search {
+    pub signal: Signal,
+    pub conditions: Vec<Condition>,
+    pub window: Window,
+    /// The window's end is sent as `now`.
+    pub ends_now: bool,
+    pub view: View,
+    /// The server may move the bounds, and read an older snapshot.
+    pub round: bool,
+    /// That of an earlier answer.
+    pub snapshot: Option<u64>,
+    /// Answers so far are welcome, and the person leaves after this long.
+    pub give_up_after: Option<Duration>,
+}
+
+/// What is shown of the matching records.
+#[derive(Clone, Copy, Debug)]
+pub enum View {
+    Newest {
+        limit: usize,
+    },
+    /// Counts by time, and by level or status.
+    Histogram,
+    /// Counts of a field's commonest values.
+    Values {
+        of: Group,
+        limit: usize,
+    },
+    Percentiles {
+        by: Group,
+    },
+    Slowest {
+        limit: usize,
+    },
+}
+
+/// What a server says that it answered.
+#[derive(Clone, Debug)]
+pub struct Basis {
+    pub window: Window,
+    pub snapshot: u64,
+    /// A histogram's; otherwise 0.
+    pub step_ms: i64,
+}
+
+impl Search {
+    /// The search routes do not offer these views, so the web UI writes SQL.
+    pub fn is_sql(&self) -> bool {
+        matches!(self.view, View::Percentiles { .. } | View::Slowest { .. })
+    }
+
+    /// SQL is never rounded. So the web UI first asks for this histogram of everything, and passes
+    /// its bounds and snapshot on.
+    pub fn overview(&self) -> Option<Self> {
+        (self.round && self.is_sql()).then(|| Self {
+            conditions: Vec::new(),
+            view: View::Histogram,
+            ..self.clone()
+        })
+    }
+
+    pub fn pinned_to(
+        self,
+        Basis {
+            window, snapshot, ..
+        }: Basis,
+    ) -> Self {
+        Self {
+            window,
+            ends_now: false,
+            round: false,
+            snapshot: Some(snapshot),
+            ..self
+        }
+    }
+
+    /// The same in no store's terms, over `window` and in steps of `step_seconds`.
+    pub fn question(&self, window: Window, step_seconds: i64) -> Question {
+        let mut filter = Filter {
+            signal: self.signal,
+            window: Some(window),
+            conditions: self.conditions.clone(),
+        };
+        let count = |filter, by, top| Question::Totals {
+            filter,
+            by,
+            measure: Measure::Count,
+            top,
+        };
+        match self.view {
+            View::Newest { limit } => Question::Lines {
+                filter,
+                order: Order::NewestFirst,
+                limit,
+            },
+            View::Histogram => {
+                let series = if self.signal == Signal::Logs {
+                    Group::Level
+                } else {
+                    Group::Status
+                };
+                count(
+                    filter,
+                    vec![
+                        Group::Time {
+                            seconds: step_seconds,
+                        },
+                        series,
+                    ],
+                    None,
+                )
+            }
+            View::Values { of, limit } => {
+                if let Group::Attribute(attribute) = of {
+                    filter.conditions.insert(0, Condition::Has(attribute));
+                }
+                count(filter, vec![of], Some(limit))
+            }
+            View::Percentiles { by } => Question::Latency { filter, by },
+            View::Slowest { limit } => Question::Slowest { filter, limit },
+        }
+    }
+
+    /// The question that an answer on `basis`, which took `wait`, is to; or how the server went too
+    /// far.
+    pub fn resolve(&self, basis: &Basis, wait: Duration) -> Result<Question, String> {
+        let (asked, given) = (&self.window, &basis.window);
+        let grain = |time: i64| {
+            if asked.end - time > 2 * DAY {
+                60 * SECOND
+            } else {
+                10 * SECOND
+            }
+        };
+        let leeway = |time| {
+            if self.round {
+                ((asked.end - asked.start) / 60).max(grain(time))
+            } else {
+                0
+            }
+        };
+        let ends = if self.ends_now {
+            let age_max = if self.round { nanos(ROUND_AGE_MAX) } else { 0 };
+            -age_max - CLOCK_SKEW_MAX..=nanos(wait) + leeway(asked.end) + CLOCK_SKEW_MAX
+        } else {
+            -leeway(asked.end)..=leeway(asked.end)
+        };
+        if (given.start - asked.start).abs() > leeway(asked.start)
+            || !ends.contains(&(given.end - asked.end))
+        {
+            return Err(format!("the range {asked:?} became {given:?}"));
+        }
+        if let View::Histogram = self.view {
+            let bars_min = if self.conditions.iter().any(Condition::names_resource) {
+                10
+            } else {
+                BUCKETS / 3
+            };
+            let step = basis.step_ms * 1_000_000;
+            let has_enough =
+                step <= grain(asked.start) || (given.end - given.start) / step + 2 >= bars_min;
+            if step == 0 || step % SECOND != 0 || !has_enough {
+                return Err(format!(
+                    "steps of {} ms do not suit the range",
+                    basis.step_ms
+                ));
+            }
+        }
+        Ok(self.question(given.clone(), basis.step_ms / 1_000))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_may_round_only_so_far() {
+        // An hour is asked for. Round, ends now, seconds that each bound moves, step, is allowed.
+        for (round, ends_now, start, end, step_seconds, is_allowed) in [
+            (false, false, 0, 0, 30, true),
+            (false, false, 1, 0, 30, false),
+            (false, true, 0, -30, 30, false),
+            (true, false, -60, 60, 60, true),
+            (true, false, 61, 0, 60, false),
+            (true, true, 0, -55, 60, true),
+            (true, true, 0, -70, 60, false),
+            (true, true, 0, 0, 600, false),
+        ] {
+            let search = Search {
+                signal: Signal::Logs,
+                conditions: Vec::new(),
+                window: DAY..DAY + 3_600 * SECOND,
+                ends_now,
+                view: View::Histogram,
+                round,
+                snapshot: None,
+                give_up_after: None,
+            };
+            let window = search.window.start + start * SECOND..search.window.end + end * SECOND;
+            let basis = Basis {
+                window,
+                snapshot: 1,
+                step_ms: step_seconds * 1_000,
+            };
+            assert_eq!(
+                search.resolve(&basis, Duration::ZERO).is_ok(),
+                is_allowed,
+                "{basis:?}"
+            );
+        }
+    }
+}
