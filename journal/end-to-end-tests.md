@@ -16,7 +16,7 @@ server ran: real processes, the lab's S3, and clients that we did not write (the
 - Replacing a node's settings dropped its S3 endpoint and keys, so it kept asking the cloud's metadata address for credentials. The launcher now
   takes both from the store at every start.
 - The whole TrainTicket day (172,721 logs, 328,848 spans) comes back exactly, but for 45 logs whose time overflowed in the source. Those are
-  counted in `partial_success`. That run took 160 s on a crowded machine, so the repository holds 84 of its 4,483 traces.
+  counted in `partial_success`. That run took 160 s on a crowded machine, so the test takes about 90 of its 4,483 traces.
 
 ## The launcher
 - **Ports** are drawn outside the kernel's ephemeral range and locked by holding the same UDP port. Binding port 0 and letting go is simpler, but

@@ -19,6 +19,7 @@ mod jaeger;
 mod operation;
 mod overload;
 mod python;
+mod real_data;
 mod records;
 mod reference;
 mod retention;

@@ -3,8 +3,6 @@
 mod corpus;
 mod unordered;
 
-use std::collections::BTreeSet;
-
 use serde_json::{Value, json};
 use stratum_lab::client::{Client, Export};
 use stratum_lab::cluster::Port;
@@ -185,7 +183,9 @@ async fn searches_are_the_same() {
 
 #[tokio::test]
 async fn real_traces_are_the_same() {
-    let (exports, ids): (Vec<Export>, BTreeSet<String>) = trainticket::traces();
+    let Some((exports, ids)) = trainticket::traces() else {
+        return;
+    };
     let traces = ids.iter().flat_map(|id| {
         [
             format!("/api/traces/{id}"),

@@ -1,8 +1,9 @@
 //! Real logs and traces come back exactly, repeated rows included.
+//!
+//! They are a day of TrainTicket, from the data set of the Nezha paper; CONTRIBUTING.md says where
+//! the tests look for it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::path::PathBuf;
 
 use futures::{StreamExt, stream};
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
@@ -15,6 +16,7 @@ use serde_json::{Value, json};
 use stratum_lab::client::Export;
 
 use crate::bed::{Bed, eventually, node};
+use crate::real_data;
 use crate::records::{attributes, log, resource_logs, resource_spans, rfc3339};
 
 #[derive(Deserialize)]
@@ -147,14 +149,17 @@ fn service(pod: &str) -> &str {
     pod.rsplitn(3, '-').last().unwrap()
 }
 
-fn read<Row: DeserializeOwned>(name: &str) -> Vec<Row> {
-    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/trainticket");
-    let dir = std::env::var_os("TRAINTICKET_DIR").map_or(PathBuf::from(sample), PathBuf::from);
-    let csv = zstd::Decoder::new(File::open(dir.join(name)).unwrap()).unwrap();
-    csv::Reader::from_reader(csv)
+/// The rows of about 90 of the day's 4,483 traces, which are chosen by their ids.
+fn read<Row: DeserializeOwned>(name: &str, trace: fn(&Row) -> &str) -> Option<Vec<Row>> {
+    let csv = zstd::Decoder::new(real_data::open(&format!("trainticket/{name}"))?).unwrap();
+    let rows = csv::Reader::from_reader(csv)
         .into_deserialize()
-        .map(Result::unwrap)
-        .collect()
+        .map(Result::unwrap);
+    Some(rows.filter(|row| trace(row) < "05").collect())
+}
+
+fn read_spans() -> Option<Vec<SpanRow>> {
+    read("spans.csv.zst", |span: &SpanRow| &span.trace_id)
 }
 
 fn span_exports(spans: &[SpanRow]) -> impl Iterator<Item = Export> {
@@ -166,13 +171,13 @@ fn span_exports(spans: &[SpanRow]) -> impl Iterator<Item = Export> {
 }
 
 /// The spans without their repeats, and the ids of their traces.
-pub fn traces() -> (Vec<Export>, BTreeSet<String>) {
-    let (mut spans, mut seen) = (read::<SpanRow>("spans.csv.zst"), BTreeSet::new());
+pub fn traces() -> Option<(Vec<Export>, BTreeSet<String>)> {
+    let (mut spans, mut seen) = (read_spans()?, BTreeSet::new());
     spans.retain(|span| seen.insert(span.expected().to_string()));
-    (
+    Some((
         span_exports(&spans).collect(),
         spans.iter().map(|span| span.trace_id.clone()).collect(),
-    )
+    ))
 }
 
 async fn assert_rows(bed: &Bed, select: &str, expected: impl Iterator<Item = Value>) {
@@ -200,10 +205,10 @@ async fn assert_rows(bed: &Bed, select: &str, expected: impl Iterator<Item = Val
 
 #[tokio::test]
 async fn trainticket_comes_back_exactly() {
-    let (logs, spans) = (
-        read::<LogRow>("logs.csv.zst"),
-        read::<SpanRow>("spans.csv.zst"),
-    );
+    let logs = read("logs.csv.zst", |log: &LogRow| &log.trace_id);
+    let Some((logs, spans)) = logs.zip(read_spans()) else {
+        return;
+    };
     // The records keep their times, which are from 2023.
     let bed = Bed::start(vec![node("all").flag("retention", "36500d"); 2]).await;
 
