@@ -6,7 +6,10 @@
 
 use std::ops::Range;
 
-use stratum_model::{TraceId, token::is_token_byte};
+use stratum_model::{
+    TraceId,
+    token::{Needle, is_token_byte, normalize},
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
@@ -84,6 +87,7 @@ impl Key {
 
     /// The most telling id in a needle, if it has any.
     pub fn of_needle(needle: &str) -> Option<Self> {
+        let needle = Needle::new(needle).ok()?;
         let mut best: Option<&[u8]> = None;
         for_each_id_text(needle.as_bytes(), |id| {
             best = best.filter(|best| best.len() >= id.len()).or(Some(id))
@@ -92,10 +96,14 @@ impl Key {
     }
 
     pub(crate) fn for_each_id(text: &[u8], mut visit: impl FnMut(Self)) {
-        for_each_id_text(text, |id| visit(Self::folded(KeyClass::Id, id)));
+        for_each_id_text(&normalize(text), |id| visit(Self::folded(KeyClass::Id, id)));
     }
 
-    pub fn for_each_word(text: &str, mut visit: impl FnMut(Self)) {
+    /// The words of a needle.
+    pub fn for_each_word(needle: &str, mut visit: impl FnMut(Self)) {
+        let Ok(text) = Needle::new(needle) else {
+            return;
+        };
         for_each_word_range(text.as_bytes(), |word| {
             visit(Self::folded(KeyClass::Word, &text.as_bytes()[word]))
         });
@@ -109,6 +117,7 @@ impl Key {
         const RECENT_BITS: u32 = 11;
         let mut recent = vec![0; 1 << RECENT_BITS];
         for text in texts {
+            let text = &*normalize(text);
             for_each_word_range(text, |word| {
                 let is_repeat = as_number(text, &word).is_some_and(|number| {
                     let hash =
@@ -197,7 +206,6 @@ fn prefix_start(before: &[u8]) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use stratum_model::token::Needle;
 
     use super::*;
 
@@ -224,16 +232,18 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
         #[test]
         fn a_text_has_the_keys_of_every_needle_in_it(
-            text in "([aB]{1,15}|[12]{1,4}|[1a]{5,7}|[._ -]{1,2}|[12]\\.[12]\\.|é){1,10}",
+            text in "([aB]{1,15}|[12]{1,4}|[1a]{5,7}|[._ -]{1,2}|[12]\\.[12]\\.|é|É|—|支|\x1b\\[1m|\\\\n){1,10}",
+            is_json: bool,
             (from, length) in (0..30usize, 1..30usize),
         ) {
+            let text = if is_json { format!("[\"{text}\"]") } else { text };
             let part: String = text.chars().skip(from).take(length).collect();
             if let Ok(needle) = Needle::new(&part) && needle.is_in(&text, &mut Vec::new()) {
                 let mut keys = Vec::new();
                 Key::for_each_id(text.as_bytes(), |key| keys.push(key));
                 Key::for_each_new_word([text.as_bytes(); 2].into_iter(), |key| keys.push(key));
-                let mut wanted = Vec::from_iter(Key::of_needle(needle.as_str()));
-                Key::for_each_word(needle.as_str(), |key| wanted.push(key));
+                let mut wanted = Vec::from_iter(Key::of_needle(&part));
+                Key::for_each_word(&part, |key| wanted.push(key));
                 prop_assert!(wanted.iter().all(|key| keys.contains(key)));
             }
         }

@@ -78,7 +78,7 @@ pub struct Span<'a> {
     pub name: Cow<'a, str>,
     pub kind: SpanKind,
     pub start: Nanos,
-    /// End less start, wrapping, so that even a senseless end comes back as it was sent.
+    /// See [`Span::duration_between`].
     pub duration_ns: i64,
     pub attributes: Attributes<'a>,
     pub dropped_attributes: u32,
@@ -94,6 +94,12 @@ pub struct Span<'a> {
 pub type StoredSpan = (Arc<Origin<'static>>, Span<'static>);
 
 impl Span<'_> {
+    /// End less start. It is negative only if the span ends before it starts, and stops at 292
+    /// years, which is all that fits.
+    pub fn duration_between(start: u64, end: u64) -> i64 {
+        (i128::from(end) - i128::from(start)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
+    }
+
     /// A span with nothing but its ids.
     pub fn new(trace_id: TraceId, span_id: SpanId) -> Self {
         Self {

@@ -51,7 +51,7 @@ export function highlighter(query: string): (text: string) => string[] {
     .flatMap((it) => (it.startsWith('"') ? unquote(it) : it.split("*")))
     .filter(Boolean)
     .map((word) => word.replace(/[.*+?^${}()|[\]\\]/g, "\\$&"));
-  const pattern = new RegExp(`(${words.join("|")})`, "i");
+  const pattern = new RegExp(`(${words.join("|")})`, "iu");
   return (text) => (words.length > 0 ? text.split(pattern) : [text]);
 }
 

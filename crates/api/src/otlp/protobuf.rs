@@ -258,7 +258,7 @@ fn read_span<'a>(message: &'a [u8], span: &mut Span<'a>) -> Result<bool, Malform
         5 => span.name = field.text()?,
         6 => span.kind = SpanKind::from_number(field.varint()? as i32),
         7 => span.start = field.fixed64()? as Nanos,
-        8 => end = field.fixed64()? as Nanos,
+        8 => end = field.fixed64()?,
         9 => push_attribute(field.bytes()?, &mut span.attributes, 0)?,
         10 => span.dropped_attributes = field.uint32()?,
         11 => span.events.push(read_event(field.bytes()?)?),
@@ -271,7 +271,7 @@ fn read_span<'a>(message: &'a [u8], span: &mut Span<'a>) -> Result<bool, Malform
         }),
         16 => span.flags = field.fixed32()?,
     });
-    span.duration_ns = end.wrapping_sub(span.start);
+    span.duration_ns = Span::duration_between(span.start as u64, end);
     let Some(ids) = trace_id.zip(span_id) else {
         return Ok(false);
     };

@@ -246,7 +246,8 @@ pub(super) fn exact_traces(signal: Signal, filter: &Expr) -> Option<Vec<TraceId>
 /// The parts of a `LIKE` pattern that any match holds as whole tokens: not those that touch a
 /// wildcard.
 fn whole_tokens(pattern: &str) -> impl Iterator<Item = &str> {
-    let is_in_token = |c: char| !c.is_ascii() || is_token_byte(c as u8);
+    // A wildcard may stand for part of a colour code, too.
+    let is_in_token = |c: char| !c.is_ascii() || is_token_byte(c as u8) || matches!(c, '[' | ';');
     let last = pattern.split(['%', '_']).count() - 1;
     pattern
         .split(['%', '_'])

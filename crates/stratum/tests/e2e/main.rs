@@ -26,4 +26,5 @@ mod retention;
 mod retries;
 mod search;
 mod sql;
+mod tokens;
 mod trainticket;

@@ -66,7 +66,7 @@ async fn has_token_finds_whole_tokens() {
         ("PAY_8f3a-77", json!([["pay_8f3a-77 ok"]])),
         ("10.2.0.17", json!([["from 10.2.0.17:80"]])),
         ("étimeout", json!([["étimeout"]])),
-        ("Étimeout", json!([])),
+        ("Étimeout", json!([["étimeout"]])),
     ] {
         let sql = format!("SELECT body FROM logs WHERE has_token(body, '{needle}') ORDER BY body");
         assert_eq!(bed.rows(&sql).await, expected, "{needle}");
@@ -217,4 +217,13 @@ async fn a_narrow_query_reads_little_and_says_what_it_read() {
         (stats.requests, stats.bytes_read),
         (seen.requests, seen.bytes)
     );
+}
+
+#[tokio::test]
+async fn a_span_that_ends_at_the_end_of_time_is_not_negative() {
+    let bed = Bed::single().await;
+    let mut endless = span(1, 1, "endless", now());
+    endless.end_time_unix_nano = u64::MAX;
+    bed.store(&spans_of("shop", [endless])).await;
+    assert_eq!(bed.count("spans WHERE duration_ns > 1000000000").await, 1);
 }

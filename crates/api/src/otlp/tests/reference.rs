@@ -128,9 +128,7 @@ pub fn span(span: &otlp::Span) -> Option<Span<'static>> {
         name: span.name.into(),
         kind: SpanKind::from_number(span.kind),
         start: span.start_time_unix_nano as Nanos,
-        duration_ns: span
-            .end_time_unix_nano
-            .wrapping_sub(span.start_time_unix_nano) as i64,
+        duration_ns: Span::duration_between(span.start_time_unix_nano, span.end_time_unix_nano),
         attributes: attributes(&span.attributes),
         dropped_attributes: span.dropped_attributes_count,
         events: events.collect(),

@@ -1,0 +1,161 @@
+//! The search for whole tokens that `has_token` does.
+
+use std::ops::Range;
+
+use memchr::memmem::Finder;
+
+use super::{is_token_byte, normal_form};
+
+/// A needle that has nothing to search for.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0:?} holds no token to search for: it needs a letter or a digit. Use LIKE to find punctuation"
+)]
+pub struct NoToken(String);
+
+/// One or more tokens with the separators between them, to be found whole, in any case.
+#[derive(Clone, Debug)]
+pub struct Needle(Finder<'static>);
+
+impl Needle {
+    pub fn new(text: &str) -> Result<Self, NoToken> {
+        let mut normal = Vec::new();
+        normal_form::push_reading(text, &mut normal);
+        normal.make_ascii_lowercase();
+        let is_token = |&byte: &u8| is_token_byte(byte);
+        match (
+            normal.iter().position(is_token),
+            normal.iter().rposition(is_token),
+        ) {
+            (Some(first), Some(last)) => Ok(Self(Finder::new(&normal[first..=last]).into_owned())),
+            _ => Err(NoToken(text.to_owned())),
+        }
+    }
+
+    /// Normalized, in lower case, and from its first token to its last.
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.needle()
+    }
+
+    /// `scratch` is passed in so that a scan allocates once.
+    pub fn is_in(&self, text: &str, scratch: &mut Vec<u8>) -> bool {
+        // One pass lowers the case and learns whether that was all that there was to do.
+        let mut is_special = 0;
+        scratch.clear();
+        scratch.extend(text.as_bytes().iter().map(|&byte| {
+            is_special |= u8::from(normal_form::is_special(byte));
+            byte.to_ascii_lowercase()
+        }));
+        if is_special != 0 || normal_form::may_hide_words(text.as_bytes()) {
+            *scratch = normal_form::rewrite(text.as_bytes());
+            scratch.make_ascii_lowercase();
+        }
+        self.is_in_lower_case(scratch)
+    }
+
+    /// For text that is normalized and in lower case already.
+    pub fn is_in_lower_case(&self, text: &[u8]) -> bool {
+        let mut from = 0;
+        // Matches may overlap ("a.a" in "ba.a.a"), so each search resumes one byte on.
+        while let Some(found) = self.0.find(&text[from..]) {
+            let start = from + found;
+            if on_token_boundaries(text, start..start + self.as_bytes().len()) {
+                return true;
+            }
+            from = start + 1;
+        }
+        false
+    }
+}
+
+fn on_token_boundaries(text: &[u8], found: Range<usize>) -> bool {
+    let continues = |byte: Option<&u8>| byte.is_some_and(|&byte| is_token_byte(byte));
+    !continues(text[..found.start].last()) && !continues(text.get(found.end))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check(text: &str, needle: &str, expected: bool) {
+        assert_eq!(
+            Needle::new(needle).unwrap().is_in(text, &mut Vec::new()),
+            expected,
+            "{needle:?} in {text:?}"
+        );
+    }
+
+    #[test]
+    fn finds_whole_tokens_only() {
+        check("read Timeout.", "timeout", true);
+        check("timeouts", "timeout", false);
+        check("read_timeout", "TIMEOUT", true);
+        check("étimeout", "timeout", false);
+        check("id=pay_8f3a-77,", "pay_8f3a-77", true);
+        check("id=pay-8f3a-77", "pay_8f3a-77", false);
+        check("110.2.0.17", "10.2.0.17", false);
+        check("10.2.0.17:80", " 10.2.0.17. ", true);
+        check("ba.a.a", "a.a", true);
+    }
+
+    #[test]
+    fn letters_and_case_are_unicodes() {
+        check("ОШИБКА сети", "ошибка", true);
+        check("École", "école", true);
+        check("ΟΔΟΣ", "οδος", true);
+        check("École", "ecole", false);
+        check("ошибками", "ошибка", false);
+        check("failed—timeout", "timeout", true);
+        check("«timeout»", "timeout", true);
+        check("failed—timeout", "FAILED—timeout", true);
+        check("failed—timeout", "failed–timeout", false);
+    }
+
+    #[test]
+    fn each_han_or_kana_character_is_a_token() {
+        check("支付timeout了", "timeout", true);
+        check("订单支付失败", "支付", true);
+        check("订单支付失败", "支失", false);
+        check("支付timeout了", "付timeout", true);
+        check("サーバーerror", "error", true);
+        check("결제실패", "결제", false);
+    }
+
+    #[test]
+    fn a_colour_code_separates_tokens_and_is_part_of_none() {
+        let text = "\x1b[1;31mERROR\x1b[0m time\x1b[Kout";
+        for (needle, expected) in [
+            ("error", true),
+            ("error time", true),
+            ("out", true),
+            (text, true),
+            ("timeout", false),
+            ("31mERROR", false),
+            ("0m", false),
+            ("1", false),
+        ] {
+            check(text, needle, expected);
+        }
+    }
+
+    #[test]
+    fn json_is_read_as_written_and_as_meant() {
+        check(r#"{"msg":"failed\ntimeout"}"#, "timeout", true);
+        check(r#"{"msg":"failed\ntimeout"}"#, r"failed\ntimeout", true);
+        check(r#"["\u001b[31mERROR"]"#, "error", true);
+        check(
+            r#"{"msg":"card \"gold\" used"}"#,
+            r#"card "gold" used"#,
+            true,
+        );
+        check(r#"{"path":"C:\\new"}"#, "ew", false);
+        check(r"[x] C:\new [y]", "new", true);
+        check(r"[x] C:\new [y]", "ew", false);
+    }
+
+    #[test]
+    fn a_needle_needs_a_token() {
+        assert!(Needle::new(" -- ").is_err());
+        assert!(Needle::new("—\x1b[0m").is_err());
+    }
+}
