@@ -15,6 +15,8 @@ pub enum Column {
     Whole(AttributeMap),
 }
 
+stratum_wire::oneof!(Column { 1 Fixed(column), 2 Attribute(map, key), 3 Whole(map) });
+
 impl Column {
     pub fn attribute(attribute_map: AttributeMap, key: &str) -> Self {
         if attribute_map == AttributeMap::Resource && key == HOST_KEY {
@@ -35,6 +37,8 @@ pub enum AttributeMap {
     Resource,
     Attributes,
 }
+
+stratum_wire::enumeration!(AttributeMap { 0 Resource, 1 Attributes });
 
 impl AttributeMap {
     pub const ALL: [AttributeMap; 2] = [AttributeMap::Resource, AttributeMap::Attributes];
@@ -112,6 +116,14 @@ fixed_columns! {
     /// The resource's signature, and what else of the resource and scope has no column.
     Origin "_origin" Label;
 }
+
+stratum_wire::convert!(Fixed as String, |column| column.name().to_owned(), |name| {
+    let column = Signal::ALL
+        .into_iter()
+        .flat_map(Fixed::of)
+        .find(|column| column.name() == name);
+    column.copied().ok_or(stratum_wire::Error::TooNew("column"))
+});
 
 impl Fixed {
     /// In the order in which files store them.

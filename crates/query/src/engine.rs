@@ -3,11 +3,20 @@
 use std::{panic::AssertUnwindSafe, path::PathBuf, sync::Arc, time::Duration};
 
 use chrono::{DateTime, Utc};
-use datafusion::execution::{memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder};
+use datafusion::execution::{
+    TaskContext, memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder,
+};
 use futures::FutureExt;
 use itertools::Itertools;
 use stratum_catalog::Catalog;
+use stratum_cluster::{QueryPeers, RemoteTasks};
 use stratum_model::{SpanKind, Tenant, TraceId, Version};
+use stratum_plan::ScanRequest;
+use stratum_scan::{
+    AggregateCache, Batches, CpuScheduler, Execution, FooterCache, QueryError, Repairs, Resources,
+    Result, Stats,
+};
+use stratum_sql::Planner;
 use stratum_store::Store;
 use tokio::{
     runtime::Handle,
@@ -17,17 +26,10 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    aggregate_cache::AggregateCache,
-    cpu_scheduler::CpuScheduler,
-    error::{QueryError, Result},
-    execution::{Execution, Resources, Stats},
-    fan_out::QueryPeers,
-    footer_cache::FooterCache,
+    interest::Interest,
     prefetch,
-    remote_tasks::RemoteTasks,
-    repairs::Repairs,
+    session::{Session, Table},
     slow_log::Stopwatch,
-    sql::{Batches, Planner, Table},
     traces::{self, Trace, TraceSearch},
 };
 
@@ -66,6 +68,30 @@ pub struct SqlRequest {
     pub snapshot: Option<Version>,
 }
 
+/// On what terms a query is to be answered.
+#[derive(Clone, Debug)]
+pub struct QueryOptions {
+    pub timeout: Duration,
+    /// Answer without the files that the bucket cannot deliver, and say so, rather than fail.
+    pub allow_partial: bool,
+    /// The default is the newest.
+    pub snapshot: Option<Version>,
+    /// Leaves out the rows that were stored by this version.
+    pub arrived_after: Option<Version>,
+}
+
+impl Default for QueryOptions {
+    fn default() -> Self {
+        Self {
+            timeout: TIMEOUT_DEFAULT,
+            allow_partial: false,
+            snapshot: None,
+            arrived_after: None,
+        }
+    }
+}
+
+/// A value, with the snapshot that it is true of and what it cost.
 #[derive(Clone, Debug)]
 pub struct Answer<T> {
     pub value: T,
@@ -81,7 +107,9 @@ pub struct Engine(Arc<Inner>);
 struct Inner {
     catalog: Catalog,
     resources: Arc<Resources>,
-    planner: Arc<Planner>,
+    peers: Arc<QueryPeers>,
+    interest: Arc<Interest>,
+    planner: Planner,
     admitted: Semaphore,
     running: Semaphore,
     _prefetch: AbortOnDropHandle<()>,
@@ -94,11 +122,8 @@ struct Terms {
     kind: &'static str,
     /// What was asked, for the slow-query log.
     text: String,
-    timeout: Duration,
-    allow_partial: bool,
+    options: QueryOptions,
     never_stale: bool,
-    snapshot: Option<Version>,
-    arrived_after: Option<Version>,
 }
 
 impl Terms {
@@ -106,11 +131,8 @@ impl Terms {
         Self {
             kind,
             text,
-            timeout: TIMEOUT_DEFAULT,
-            allow_partial: false,
+            options: QueryOptions::default(),
             never_stale: false,
-            snapshot: None,
-            arrived_after: None,
         }
     }
 }
@@ -132,21 +154,23 @@ impl Engine {
             })
             .expect("the system's temporary folder is not touched before the first spill");
 
+        let peers = QueryPeers::new(
+            &catalog.peers(),
+            config.fan_out_above_bytes,
+            config.peer_timeout,
+        );
+        let (peers, interest) = (Arc::new(peers), Arc::<Interest>::default());
         let resources = Resources {
             footers: FooterCache::new(store.clone(), footer_bytes),
             store,
             memory: runtime.memory_pool.clone(),
             read_ahead: Arc::new(GreedyMemoryPool::new(read_ahead_bytes)),
             aggregate_cache: AggregateCache::new(config.cache_bytes),
-            interest: Default::default(),
+
             repairs: Repairs::new(catalog.clone()),
-            peers: QueryPeers::new(
-                &catalog.peers(),
-                config.fan_out_above_bytes,
-                config.peer_timeout,
-            ),
+            cluster: peers.clone(),
             scheduler: CpuScheduler::new(config.cores, config.large_queries),
-            working_memory: crate::sql::working_memory(pool_bytes),
+            operators: Arc::new(TaskContext::default().with_runtime(runtime.clone())),
             cores: config.cores,
         };
         let resources = Arc::new(resources);
@@ -154,10 +178,13 @@ impl Engine {
             _prefetch: AbortOnDropHandle::new(tokio::spawn(prefetch::follow(
                 catalog.clone(),
                 resources.clone(),
+                interest.clone(),
             ))),
             catalog,
             resources,
-            planner: Arc::new(Planner::new(runtime)),
+            peers,
+            interest,
+            planner: Planner::new(runtime, pool_bytes, config.cores),
             slow_query: config.slow_query,
             runtime_filter_bytes: config.memory_bytes / 32,
             admitted: Semaphore::new(QUERIES_MAX),
@@ -168,59 +195,74 @@ impl Engine {
     /// Takes the advertised addresses of this node and of the other query nodes. A wrong list costs
     /// only time.
     pub fn set_peers(&self, own: &str, others: &[String]) {
-        self.0.resources.peers.set(own, others);
+        self.0.peers.set(own, others);
     }
 
     /// By which peers have this node read parts of their scans, on `runtime`. They check nobody
     /// themselves.
     pub fn peer_routes(&self, runtime: Handle) -> axum::Router {
-        RemoteTasks::new(
-            self.0.resources.clone(),
-            self.0.planner.clone(),
-            self.0.runtime_filter_bytes,
-        )
-        .routes(runtime)
+        RemoteTasks::new(self.0.resources.clone(), self.0.runtime_filter_bytes).routes(runtime)
+    }
+
+    /// The request's whole answer. Dropping the future stops the work.
+    pub async fn scan(
+        &self,
+        tenant: &Tenant,
+        request: ScanRequest,
+        options: QueryOptions,
+    ) -> Result<Answer<Table>> {
+        let terms = Terms {
+            options,
+            ..Terms::of("search", request.to_string())
+        };
+        self.answer(tenant, terms, async |session| session.answer(request).await)
+            .await
     }
 
     /// Dropping the future stops the work.
     pub async fn sql(&self, tenant: &Tenant, request: SqlRequest) -> Result<Answer<Table>> {
-        self.sql_on(tenant, request, None).await
-    }
-
-    /// As [`Engine::sql`], on tables that hold only the rows that were stored after the version
-    /// `after`.
-    pub async fn sql_on_arrivals(
-        &self,
-        tenant: &Tenant,
-        request: SqlRequest,
-        after: Version,
-    ) -> Result<Answer<Table>> {
-        self.sql_on(tenant, request, Some(after)).await
-    }
-
-    async fn sql_on(
-        &self,
-        tenant: &Tenant,
-        request: SqlRequest,
-        arrived_after: Option<Version>,
-    ) -> Result<Answer<Table>> {
         let SqlRequest {
             sql,
             timeout,
             allow_partial,
             snapshot,
         } = request;
-        let terms = Terms {
+        let options = QueryOptions {
             timeout,
             allow_partial,
             snapshot,
-            arrived_after,
-            ..Terms::of("sql", sql.clone())
+            ..Default::default()
         };
-        self.answer(tenant, terms, |query| async move {
-            self.0.planner.sql(&query, &sql, self.now().await?).await
-        })
+        self.sql_with(tenant, &sql, options).await
+    }
+
+    /// As [`Engine::sql`], with every option.
+    pub async fn sql_with(
+        &self,
+        tenant: &Tenant,
+        sql: &str,
+        options: QueryOptions,
+    ) -> Result<Answer<Table>> {
+        let work = |session: Arc<Session>| async move {
+            session.collect(self.start_sql(&session, sql).await?).await
+        };
+        self.answer(
+            tenant,
+            Terms {
+                options,
+                ..Terms::of("sql", sql.to_owned())
+            },
+            work,
+        )
         .await
+    }
+
+    async fn start_sql(&self, session: &Arc<Session>, sql: &str) -> Result<Batches> {
+        let (now, deadline) = (self.now().await?, session.query.deadline);
+        self.0
+            .planner
+            .start(session.clone(), sql, now, deadline)
+            .await
     }
 
     /// For answers too large to hold: `consume` reads the rows at its own pace, for as long as any
@@ -232,11 +274,12 @@ impl Engine {
         sql: &str,
         consume: impl FnOnce(Batches) -> F,
     ) -> Result<Answer<T>> {
-        let work = |query: Arc<Execution>| async move {
-            consume(self.0.planner.start(&query, sql, self.now().await?).await?).await
-        };
+        let work = |session| async move { consume(self.start_sql(&session, sql).await?).await };
         let terms = Terms {
-            timeout: Duration::MAX,
+            options: QueryOptions {
+                timeout: Duration::MAX,
+                ..Default::default()
+            },
             never_stale: true,
             ..Terms::of("sql_stream", sql.to_owned())
         };
@@ -245,7 +288,7 @@ impl Engine {
 
     /// Those of `ids` that exist, in the order given.
     pub async fn traces(&self, tenant: &Tenant, ids: &[TraceId]) -> Result<Answer<Vec<Trace>>> {
-        let work = |query| async move { traces::fetch(&query, ids).await };
+        let work = |session: Arc<Session>| async move { traces::fetch(&session, ids).await };
         self.answer(tenant, Terms::of("trace", ids.iter().join(" ")), work)
             .await
     }
@@ -257,13 +300,13 @@ impl Engine {
         search: TraceSearch,
     ) -> Result<Answer<Vec<Trace>>> {
         let terms = Terms::of("trace_search", format!("{search:?}"));
-        let work = |query| async move { traces::search(&self.0.planner, &query, &search).await };
+        let work = |session: Arc<Session>| async move { traces::search(&session, &search).await };
         self.answer(tenant, terms, work).await
     }
 
     /// Those that have spans.
     pub async fn services(&self, tenant: &Tenant) -> Result<Answer<Vec<String>>> {
-        let work = |query| async move { traces::services(&self.0.planner, &query).await };
+        let work = |session: Arc<Session>| async move { traces::services(&session).await };
         self.answer(tenant, Terms::of("services", String::new()), work)
             .await
     }
@@ -274,7 +317,7 @@ impl Engine {
         service: &str,
     ) -> Result<Answer<Vec<(String, SpanKind)>>> {
         let work =
-            |query| async move { traces::operations(&self.0.planner, &query, service).await };
+            |session: Arc<Session>| async move { traces::operations(&session, service).await };
         self.answer(tenant, Terms::of("operations", service.to_owned()), work)
             .await
     }
@@ -304,7 +347,7 @@ impl Engine {
         &self,
         tenant: &Tenant,
         terms: Terms,
-        work: impl FnOnce(Arc<Execution>) -> F,
+        work: impl FnOnce(Arc<Session>) -> F,
     ) -> Result<Answer<T>> {
         let Inner {
             catalog,
@@ -314,9 +357,10 @@ impl Engine {
             ..
         } = &*self.0;
         let started = Instant::now();
-        resources.interest.note(tenant);
+        self.0.interest.note(tenant);
+        let options = &terms.options;
         // No longer, or the snapshot's files could be deleted under the query.
-        let timeout = terms.timeout.min(catalog.settings().query_timeout_max);
+        let timeout = options.timeout.min(catalog.settings().query_timeout_max);
         let overloaded = |_| {
             QueryError::Overloaded(
                 "too many queries are waiting on this node: try again".to_owned(),
@@ -338,14 +382,16 @@ impl Engine {
                 None
             };
             let _running = running.acquire().await;
-            let snapshot = match (fresh, terms.arrived_after) {
+            let snapshot = match (fresh, options.arrived_after) {
                 (Some(fresh), _) => fresh,
-                (None, None) => catalog.snapshot(terms.snapshot).await?,
-                (None, Some(after)) => catalog.arrivals(after, terms.snapshot).await?,
+                (None, None) => catalog.snapshot(options.snapshot).await?,
+                (None, Some(after)) => catalog.arrivals(after, options.snapshot).await?,
             };
             metrics::histogram!("stratum_query_wait_seconds", "kind" => terms.kind)
                 .record(started.elapsed());
-            let partial_at = terms.allow_partial.then(|| started + timeout.mul_f32(0.8));
+            let partial_at = options
+                .allow_partial
+                .then(|| started + timeout.mul_f32(0.8));
             let query = Arc::new(Execution::new(
                 resources.clone(),
                 tenant.clone(),
@@ -353,7 +399,11 @@ impl Engine {
                 started + timeout,
                 partial_at,
             ));
-            let value = AssertUnwindSafe(work(query.clone())).catch_unwind().await;
+            let _interrupt = query.interrupt.on_drop();
+            let session = Arc::new(Session {
+                query: query.clone(),
+            });
+            let value = AssertUnwindSafe(work(session)).catch_unwind().await;
             Ok(Answer {
                 value: value.unwrap_or_else(|_| {
                     Err(QueryError::Internal("see this node's log".to_owned()))

@@ -9,10 +9,11 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use itertools::iproduct;
 use stratum_catalog::{Catalog, Snapshot};
 use stratum_model::{Entry, Kind, MINUTE, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
+use stratum_scan::{Resources, Result};
 use stratum_store::Reads;
 use tokio::task::JoinSet;
 
-use crate::{error::Result, execution::Resources};
+use crate::interest::Interest;
 
 const NEWEST: Nanos = 15 * MINUTE;
 /// Between looks at the catalog, each of which asks the leader once.
@@ -21,11 +22,11 @@ const PAUSE: Duration = Duration::from_millis(50);
 const OPENS_MAX: usize = 256;
 
 /// Runs until it is dropped. Failures are left for a query to meet and report.
-pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>) {
+pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>, interest: Arc<Interest>) {
     let mut changes = catalog.changes();
     let (mut seen, mut opening) = (Seen::default(), JoinSet::new());
     while changes.changed().await.is_ok() {
-        let tenants = resources.interest.tenants();
+        let tenants = interest.tenants();
         if !tenants.is_empty()
             && let (Ok(snapshot), Ok(clock)) = (catalog.snapshot(None).await, catalog.clock())
         {

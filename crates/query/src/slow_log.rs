@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use stratum_model::Tenant;
+use stratum_scan::{QueryError, Stats};
 use tokio::time::Instant;
-
-use crate::{error::QueryError, execution::Stats};
 
 const TEXT_BYTES_MAX: usize = 2000;
 

@@ -6,22 +6,15 @@ use std::{
 };
 
 use arrow::array::AsArray;
-use datafusion::{
-    common::ScalarValue,
-    functions::core::expr_fn::get_field,
-    logical_expr::{Expr, LogicalPlanBuilder, col, lit},
-};
 use futures::TryStreamExt;
-use stratum_format::{Column, Footer};
-use stratum_model::{Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId};
-use tokio::sync::mpsc;
 
-use crate::{
-    error::{QueryError, Result},
-    execution::Execution,
-    scan::{Filter, Morsel, Output, Scan},
-    sql::{Planner, Table},
+use stratum_model::{Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId};
+use stratum_plan::{
+    AttributeMap, Comparison, Fixed, Output, Predicate, Scalar, ScanRequest, SortKey,
 };
+use stratum_scan::{QueryError, Result, Scan};
+
+use crate::session::{Session, Table};
 
 /// For one answer, which is held whole in memory.
 const SPANS_MAX: usize = 500_000;
@@ -45,36 +38,24 @@ pub struct TraceSearch {
     pub limit: usize,
 }
 
-struct WholeSpans(Vec<Column>);
-
-impl Output for WholeSpans {
-    type Item = Vec<StoredSpan>;
-
-    fn columns(&self) -> &[Column] {
-        &self.0
-    }
-
-    async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
-        morsel
-            .send_each(&self.0, results, |rows| Ok(rows.reader().spans()?))
-            .await
-    }
-}
-
 /// Those of `ids` that exist, in the order given.
-pub(crate) async fn fetch(query: &Arc<Execution>, ids: &[TraceId]) -> Result<Vec<Trace>> {
+pub(crate) async fn fetch(session: &Session, ids: &[TraceId]) -> Result<Vec<Trace>> {
     if ids.is_empty() {
         return Ok(Vec::new());
     }
-    let wanted =
-        col("trace_id").in_list(ids.iter().map(|id| text(&id.to_string())).collect(), false);
-    let filter = Filter::new(Signal::Spans, &[wanted], &Default::default())?;
+    let wanted = ids.iter().map(|id| id.to_string().into()).collect();
+    let wanted = Predicate::In(Fixed::TraceId.into(), wanted);
+    let request = ScanRequest::new(
+        Signal::Spans,
+        TimeRange::ALL,
+        wanted,
+        Output::Rows(Vec::new()),
+    );
 
     let mut by_trace: HashMap<TraceId, Vec<_>> = HashMap::new();
     let mut count = 0;
-    let memory = query.reserve("traces");
-    let mut found = Scan::new(query.clone(), filter, None)
-        .run(Arc::new(WholeSpans(Footer::all_columns(Signal::Spans))));
+    let memory = session.query.reserve("traces");
+    let mut found = Scan::new(session.query.clone(), request, Arc::default())?.spans();
     while let Some(spans) = found.try_next().await? {
         count += spans.len();
         if count > SPANS_MAX {
@@ -109,24 +90,16 @@ fn memory_bytes(span: &Span) -> usize {
         .sum::<usize>()
 }
 
-pub(crate) async fn search(
-    planner: &Planner,
-    query: &Arc<Execution>,
-    search: &TraceSearch,
-) -> Result<Vec<Trace>> {
+pub(crate) async fn search(session: &Session, search: &TraceSearch) -> Result<Vec<Trace>> {
     // One trace may have any number of the newest matching spans, so ask for more until there are
     // enough traces.
     let mut spans_max = search.limit.saturating_mul(8).min(SPANS_MAX);
     let ids = loop {
-        let plan = spans()?
-            .filter(search.predicate())?
-            .sort([
-                col("time").sort(false, false),
-                col("trace_id").sort(true, false),
-            ])?
-            .limit(0, Some(spans_max))?
-            .project([col("trace_id")])?;
-        let table = planner.run(query, plan.build()?).await?;
+        let output = Output::Rows(vec![Fixed::TraceId.into(), Fixed::Time.into()]);
+        let request = ScanRequest::new(Signal::Spans, search.start, search.predicate(), output)
+            .ordered_by([SortKey::descending(1), SortKey::ascending(0)])
+            .limited_to(spans_max);
+        let table = session.answer(request).await?;
         let mut seen = HashSet::new();
         let ids = texts(&table, 0)
             .filter_map(TraceId::from_hex)
@@ -137,86 +110,81 @@ pub(crate) async fn search(
         }
         spans_max *= 16;
     };
-    fetch(query, &ids).await
+    fetch(session, &ids).await
 }
 
 impl TraceSearch {
-    fn predicate(&self) -> Expr {
-        let time = |nanos| {
-            lit(ScalarValue::TimestampNanosecond(
-                Some(nanos),
-                Some("UTC".into()),
-            ))
+    fn predicate(&self) -> Predicate {
+        let lasts = |comparison, nanos: i64| {
+            Predicate::Compare(Fixed::Duration.into(), comparison, nanos.into())
         };
         let conditions = [
             self.service
                 .as_deref()
-                .map(|service| col("service").eq(text(service))),
+                .map(|name| Predicate::equals(Fixed::Service, name)),
             self.operation
                 .as_deref()
-                .map(|name| col("name").eq(text(name))),
+                .map(|name| Predicate::equals(Fixed::Name, name)),
             self.duration_min_ns
-                .map(|min| col("duration_ns").gt_eq(lit(min))),
+                .map(|min| lasts(Comparison::AtLeast, min)),
             self.duration_max_ns
-                .map(|max| col("duration_ns").lt_eq(lit(max))),
+                .map(|max| lasts(Comparison::AtMost, max)),
         ];
-        let in_range = col("time").between(time(self.start.min), time(self.start.max));
-        conditions
-            .into_iter()
-            .flatten()
-            .chain(self.tags.iter().map(has_tag))
-            .fold(in_range, Expr::and)
+        Predicate::all(
+            conditions
+                .into_iter()
+                .flatten()
+                .chain(self.tags.iter().map(has_tag)),
+        )
     }
 }
 
 /// Jaeger shows some of a span's own fields as tags, so they can be searched as tags.
-fn has_tag((key, value): &(String, String)) -> Expr {
+fn has_tag((key, value): &(String, String)) -> Predicate {
+    let is = |column: Fixed, value: &str| Predicate::equals(column, value);
     match (key.as_str(), value.as_str()) {
-        ("error", "true") => col("status").eq(text("ERROR")),
-        ("error", "false") => col("status").not_eq(text("ERROR")),
-        ("span.kind", kind) => col("kind").eq(text(&kind.to_ascii_uppercase())),
-        ("otel.status_code", status) => col("status").eq(text(status)),
-        ("otel.status_description", message) => col("status_message").eq(text(message)),
-        ("otel.scope.name", name) => col("scope_name").eq(text(name)),
-        ("otel.scope.version", version) => col("scope_version").eq(text(version)),
+        ("error", "true") => is(Fixed::Status, "ERROR"),
+        ("error", "false") => Predicate::Not(is(Fixed::Status, "ERROR").into()),
+        ("span.kind", kind) => is(Fixed::Kind, &kind.to_ascii_uppercase()),
+        ("otel.status_code", status) => is(Fixed::Status, status),
+        ("otel.status_description", message) => is(Fixed::StatusMessage, message),
+        ("otel.scope.name", name) => is(Fixed::ScopeName, name),
+        ("otel.scope.version", version) => is(Fixed::ScopeVersion, version),
         (key, value) => {
-            let is_in = |attribute_map| get_field(col(attribute_map), key).eq(text(value));
-            is_in("attributes").or(is_in("resource"))
+            let is_in = |map| Predicate::equals(Scalar::attribute(map, key), value);
+            Predicate::any([AttributeMap::Attributes, AttributeMap::Resource].map(is_in))
         }
     }
 }
 
-pub(crate) async fn services(planner: &Planner, query: &Arc<Execution>) -> Result<Vec<String>> {
-    let plan = spans()?
-        .project([col("service")])?
-        .distinct()?
-        .sort_by([col("service")])?;
-    Ok(texts(&planner.run(query, plan.build()?).await?, 0)
-        .map(str::to_owned)
-        .collect())
+pub(crate) async fn services(session: &Session) -> Result<Vec<String>> {
+    let table = session
+        .answer(distinct(Predicate::TRUE, &[Fixed::Service]))
+        .await?;
+    Ok(texts(&table, 0).map(str::to_owned).collect())
 }
 
 pub(crate) async fn operations(
-    planner: &Planner,
-    query: &Arc<Execution>,
+    session: &Session,
     service: &str,
 ) -> Result<Vec<(String, SpanKind)>> {
-    let columns = [col("name"), col("kind")];
-    let plan = spans()?
-        .filter(col("service").eq(text(service)))?
-        .project(columns.clone())?
-        .distinct()?;
-    let table = planner.run(query, plan.sort_by(columns)?.build()?).await?;
+    let of_service = Predicate::equals(Fixed::Service, service);
+    let table = session
+        .answer(distinct(of_service, &[Fixed::Name, Fixed::Kind]))
+        .await?;
     let kinds = texts(&table, 1).map(|kind| SpanKind::from_name(kind).unwrap_or_default());
     Ok(texts(&table, 0).map(str::to_owned).zip(kinds).collect())
 }
 
-fn spans() -> Result<LogicalPlanBuilder> {
-    Planner::table(Signal::Spans)
-}
-
-fn text(text: &str) -> Expr {
-    lit(ScalarValue::Utf8View(Some(text.to_owned())))
+/// Each combination of these columns that a matching span has, in order.
+fn distinct(predicate: Predicate, columns: &[Fixed]) -> ScanRequest {
+    let keys = columns.iter().map(|&column| column.into()).collect();
+    let output = Output::Groups {
+        keys,
+        measures: Vec::new(),
+    };
+    ScanRequest::new(Signal::Spans, TimeRange::ALL, predicate, output)
+        .ordered_by((0..columns.len()).map(SortKey::ascending))
 }
 
 fn texts(table: &Table, column: usize) -> impl Iterator<Item = &str> {

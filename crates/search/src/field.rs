@@ -3,8 +3,9 @@
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Signal;
+use stratum_plan::{AttributeMap, Fixed, Scalar};
 
-use crate::{literal, parser::is_plain_name};
+use crate::parser::is_plain_name;
 
 /// Where a row keeps a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, JsonSchema)]
@@ -17,7 +18,7 @@ pub enum Source {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Field<'a> {
-    Column(&'static str),
+    Column(Fixed),
     Attribute(&'a str),
     Resource(&'a str),
     /// Whoever searches seldom knows which of the two holds a key.
@@ -25,19 +26,20 @@ pub(crate) enum Field<'a> {
 }
 
 /// The columns of a search's rows, between `time` and the two maps.
-pub(crate) fn columns(signal: Signal) -> &'static [&'static str] {
+pub(crate) fn columns(signal: Signal) -> &'static [Fixed] {
+    use Fixed::*;
     match signal {
-        Signal::Logs => &["service", "host", "level", "body", "trace_id", "span_id"],
+        Signal::Logs => &[Service, Host, Level, Body, TraceId, SpanId],
         Signal::Spans => &[
-            "service",
-            "host",
-            "name",
-            "kind",
-            "status",
-            "duration_ns",
-            "trace_id",
-            "span_id",
-            "parent_span_id",
+            Service,
+            Host,
+            Name,
+            Kind,
+            Status,
+            Duration,
+            TraceId,
+            SpanId,
+            ParentSpanId,
         ],
     }
 }
@@ -54,20 +56,20 @@ impl<'a> Field<'a> {
         };
         let column = columns(signal)
             .iter()
-            .find(|&&known| known == column)
-            .map(|column| Self::Column(column));
+            .find(|known| known.name() == column)
+            .map(|&column| Self::Column(column));
         column
             .or_else(|| name.strip_prefix("attributes.").map(Self::Attribute))
             .or_else(|| name.strip_prefix("resource.").map(Self::Resource))
             .unwrap_or(Self::Either(name))
     }
 
-    /// The SQL for each place where its value may be.
-    pub fn places(self) -> Vec<String> {
+    /// Each place where its value may be.
+    pub fn places(self) -> Vec<Scalar> {
         match self {
-            Self::Column(name) => vec![name.to_owned()],
-            Self::Attribute(key) => vec![format!("attributes[{}]", literal::text(key))],
-            Self::Resource(key) => vec![format!("resource[{}]", literal::text(key))],
+            Self::Column(column) => vec![column.into()],
+            Self::Attribute(key) => vec![Scalar::attribute(AttributeMap::Attributes, key)],
+            Self::Resource(key) => vec![Scalar::attribute(AttributeMap::Resource, key)],
             Self::Either(key) => [Self::Attribute(key), Self::Resource(key)]
                 .map(Self::places)
                 .concat(),
@@ -77,7 +79,7 @@ impl<'a> Field<'a> {
     /// The same place under another key.
     pub fn with_key(self, key: &str) -> Field<'_> {
         match self {
-            Self::Column(name) => Field::Column(name),
+            Self::Column(column) => Field::Column(column),
             Self::Attribute(_) => Field::Attribute(key),
             Self::Resource(_) => Field::Resource(key),
             Self::Either(_) => Field::Either(key),
@@ -86,7 +88,7 @@ impl<'a> Field<'a> {
 
     pub fn key(self) -> &'a str {
         match self {
-            Self::Column(name) => name,
+            Self::Column(column) => column.name(),
             Self::Attribute(key) | Self::Resource(key) | Self::Either(key) => key,
         }
     }

@@ -1,12 +1,12 @@
-//! The search language, and the questions that are asked in it, as SQL text.
+//! The search language, and the questions that are asked in it, as `ScanRequest`s.
 //!
-//! A search has no engine of its own: it gets the plans that SQL gets, and can be shown to whoever
-//! typed it. Nothing here does I/O or reads a clock.
+//! A search has no engine of its own: it gets the scans that SQL gets, and can be shown as SQL to
+//! whoever typed it. Nothing here does I/O or reads a clock.
 
 mod compile;
 mod cursor;
 mod field;
-mod literal;
+
 mod mistake;
 mod parser;
 mod quantity;

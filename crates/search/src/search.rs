@@ -1,22 +1,24 @@
-//! A compiled query, and the SQL for each question about the rows that match it.
+//! A compiled query, and the request for each question about the rows that match it.
 
-use stratum_model::{Nanos, Signal, TimeRange, TraceId};
+use stratum_model::{Signal, TimeRange, TraceId};
+use stratum_plan::{
+    AttributeMap, Column, Fixed, Measure, Output, Pattern, Predicate, Scalar, ScanRequest, SortKey,
+};
 
 use crate::{
     compile,
     cursor::Order,
     field::{self, Field},
-    literal,
     mistake::Result,
     parser::parse,
     syntax::{Form, Query, Term},
-    time::{Steps, format_time},
+    time::Steps,
 };
 
 #[derive(Clone, Debug)]
 pub struct Search {
     signal: Signal,
-    predicate: String,
+    predicate: Predicate,
     trace_id: Option<TraceId>,
 }
 
@@ -39,7 +41,8 @@ impl Search {
         self.signal
     }
 
-    pub fn predicate(&self) -> &str {
+    /// It prints as SQL.
+    pub fn predicate(&self) -> &Predicate {
         &self.predicate
     }
 
@@ -48,66 +51,70 @@ impl Search {
         self.trace_id
     }
 
+    /// A request for `output` of the rows that match in these times.
+    pub fn request(&self, times: TimeRange, output: Output) -> ScanRequest {
+        ScanRequest::new(self.signal, times, self.predicate.clone(), output)
+    }
+
     /// The search as a person would write it in SQL.
     pub fn plain_sql(&self, times: TimeRange) -> String {
-        format!(
-            "SELECT * FROM {} ORDER BY time DESC LIMIT 100",
-            self.matches(times)
-        )
+        let matches = self.request(times, Output::Rows(Vec::new())).table_sql();
+        format!("SELECT * FROM {matches} ORDER BY time DESC LIMIT 100")
     }
 
-    /// Rows in the one order that cursors rely on. `time` is the first column.
-    pub fn page_sql(&self, times: TimeRange, order: Order, skip: u32, limit: usize) -> String {
-        let (columns, matches) = (self.columns(), self.matches(times));
-        let direction = if order == Order::Newest {
-            "DESC"
-        } else {
-            "ASC"
+    /// The first rows in the one order that cursors rely on. `time` is the first column.
+    pub fn page(&self, times: TimeRange, order: Order, limit: usize) -> ScanRequest {
+        let columns = self.columns();
+        let by_time = SortKey {
+            column: 0,
+            descending: order == Order::Newest,
         };
-        format!(
-            "SELECT time, {columns} FROM {matches} ORDER BY time {direction}, {columns} LIMIT {limit} OFFSET {skip}"
-        )
+        let order = [by_time]
+            .into_iter()
+            .chain((1..columns.len()).map(SortKey::ascending));
+        self.request(times, Output::Rows(columns))
+            .ordered_by(order)
+            .limited_to(limit)
     }
 
-    /// The newest rows, without their times, of a `share` of all. A hash picks that share, so that
-    /// the same search gets the same sample.
-    pub fn sample_sql(&self, times: TimeRange, share: f64, limit: usize) -> String {
-        let mut matches = self.matches(times);
+    /// The newest rows of a `share` of all. A hash picks that share, so that the same search gets
+    /// the same sample.
+    pub fn sample(&self, times: TimeRange, share: f64, limit: usize) -> ScanRequest {
+        let mut request = self.request(times, Output::Rows(self.columns()));
         if share < 1.0 {
             let own = if self.signal == Signal::Logs {
-                "body"
+                Fixed::Body
             } else {
-                "span_id"
+                Fixed::SpanId
             };
-            let threshold = (share * f64::from(u32::MAX)) as u32;
-            matches +=
-                &format!(" AND md5(concat(CAST(time AS BIGINT), host, {own})) < '{threshold:08x}'");
+            let by = [Fixed::Time, Fixed::Host, own].map(Scalar::from).into();
+            let below = (share * f64::from(u32::MAX)) as u32;
+            request.predicate =
+                Predicate::all([request.predicate, Predicate::Sampled { by, below }]);
         }
-        format!(
-            "SELECT {} FROM {matches} ORDER BY time DESC LIMIT {limit}",
-            self.columns()
-        )
+        request
+            .ordered_by([SortKey::descending(0)])
+            .limited_to(limit)
     }
 
     /// A step's start, a level or status, and a count.
-    pub fn histogram_sql(&self, times: TimeRange, steps: Steps) -> String {
-        let step = format!(
-            "date_bin(INTERVAL '{} milliseconds', time)",
-            steps.milliseconds()
-        );
-        let series = if self.signal == Signal::Logs {
-            "level"
-        } else {
-            "status"
+    pub fn histogram(&self, times: TimeRange, steps: Steps) -> ScanRequest {
+        let step = Scalar::TimeBucket {
+            width: steps.length,
+            origin: 0,
         };
-        format!(
-            "SELECT {step}, {series}, count(*) FROM {} GROUP BY 1, 2",
-            self.matches(times)
+        let keys = vec![step, Fixed::severity(self.signal).into()];
+        self.request(
+            times,
+            Output::Groups {
+                keys,
+                measures: vec![Measure::CountRows],
+            },
         )
     }
 
     /// A value and its count, commonest first. `field` is a name as it is typed in a query.
-    pub fn values_sql(&self, times: TimeRange, field: &str, prefix: &str, limit: usize) -> String {
+    pub fn values(&self, times: TimeRange, field: &str, prefix: &str, limit: usize) -> ScanRequest {
         let name = match parse(field) {
             Ok(Query::Term(Term {
                 field: None,
@@ -119,40 +126,37 @@ impl Search {
         };
         let value = match &Field::named(self.signal, &name).places()[..] {
             [only] => only.clone(),
-            places => format!("coalesce({})", places.join(", ")),
+            places => Scalar::Coalesce(places.to_vec()),
         };
-        let wanted = match prefix {
-            "" => format!("{value} IS NOT NULL"),
-            _ => format!(
-                "CAST({value} AS VARCHAR) ILIKE {}",
-                literal::pattern([prefix, ""])
-            ),
+        let starts_so = || Pattern::LikeInAnyCase(compile::like([prefix, ""]));
+        let wanted = match value.clone() {
+            value if prefix.is_empty() => Predicate::Exists(value),
+            value if value.is(Fixed::Duration) => {
+                Predicate::Matches(Scalar::Text(value.into()), starts_so())
+            }
+            value => Predicate::Matches(value, starts_so()),
         };
-        let matches = self.matches(times);
-        format!(
-            "SELECT {value}, count(*) FROM {matches} AND {wanted} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {limit}"
+        let output = Output::Groups {
+            keys: vec![value],
+            measures: vec![Measure::CountRows],
+        };
+        ScanRequest::new(
+            self.signal,
+            times,
+            Predicate::all([self.predicate.clone(), wanted]),
+            output,
         )
+        .ordered_by([SortKey::descending(1), SortKey::ascending(0)])
+        .limited_to(limit)
     }
 
-    fn columns(&self) -> String {
-        format!(
-            "{}, attributes, resource",
-            field::columns(self.signal).join(", ")
-        )
-    }
-
-    /// A table and its `WHERE`.
-    fn matches(&self, times: TimeRange) -> String {
-        let from =
-            (times.min > Nanos::MIN).then(|| format!("time >= '{}'", format_time(times.min)));
-        let to = times
-            .max
-            .checked_add(1)
-            .map(|end| format!("time < '{}'", format_time(end)));
-        let mut conditions: Vec<_> = from.into_iter().chain(to).collect();
-        if conditions.is_empty() || self.predicate != "true" {
-            conditions.push(self.predicate.clone());
-        }
-        format!("{} WHERE {}", self.signal.name(), conditions.join(" AND "))
+    /// Of a row that is shown: `time`, the main columns, and the two maps.
+    fn columns(&self) -> Vec<Scalar> {
+        let main = [&[Fixed::Time], field::columns(self.signal)]
+            .concat()
+            .into_iter()
+            .map(Column::Fixed);
+        let maps = [AttributeMap::Attributes, AttributeMap::Resource].map(Column::Whole);
+        main.chain(maps).map(Scalar::Column).collect()
     }
 }

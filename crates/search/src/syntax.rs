@@ -42,22 +42,18 @@ pub(crate) enum Comparison {
 impl Comparison {
     /// The same in a query and in SQL.
     pub fn symbol(self) -> &'static str {
-        match self {
-            Self::Is => "=",
-            Self::Below => "<",
-            Self::AtMost => "<=",
-            Self::Above => ">",
-            Self::AtLeast => ">=",
-        }
+        self.typed().symbol()
     }
 
-    pub fn holds<T: Ord>(self, left: T, right: T) -> bool {
+    /// As a predicate has it.
+    pub fn typed(self) -> stratum_plan::Comparison {
+        use stratum_plan::Comparison::*;
         match self {
-            Self::Is => left == right,
-            Self::Below => left < right,
-            Self::AtMost => left <= right,
-            Self::Above => left > right,
-            Self::AtLeast => left >= right,
+            Self::Is => Equal,
+            Self::Below => Below,
+            Self::AtMost => AtMost,
+            Self::Above => Above,
+            Self::AtLeast => AtLeast,
         }
     }
 }

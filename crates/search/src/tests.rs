@@ -12,7 +12,10 @@ use crate::Search;
 #[track_caller]
 fn check(signal: Signal, query: &str, predicate: &str) {
     assert_eq!(
-        Search::compile(signal, query).unwrap().predicate(),
+        Search::compile(signal, query)
+            .unwrap()
+            .predicate()
+            .to_string(),
         predicate
     );
 }
@@ -125,6 +128,7 @@ fn comparisons() {
     assert!(
         on_logs
             .predicate()
+            .to_string()
             .starts_with("(TRY_CAST(attributes['duration_ms'] AS DOUBLE) > 200.0 OR ")
     );
 }
@@ -224,7 +228,9 @@ proptest! {
         match Search::compile(if is_logs { Logs } else { Spans }, &query) {
             Err(mistake) => prop_assert!(mistake.at.start <= mistake.at.end && mistake.at.end <= query.chars().count()),
             Ok(search) => {
-                let sql = search.values_sql(TimeRange::ALL, &field, &field, 1);
+                let request = search.values(TimeRange::ALL, &field, &field, 1);
+                prop_assert_eq!(request.check(), Ok(()));
+                let sql = request.to_string();
                 let outside = LITERAL.replace_all(&sql, " ").replace("count(*)", "");
                 prop_assert_eq!(outside.matches('(').count(), outside.matches(')').count());
                 for word in outside.split(|character| " ()[],<=>".contains(character)).filter(|word| !word.is_empty()) {

@@ -1,6 +1,6 @@
-//! What every search request and answer has, and the running of its SQL.
+//! What every search request and answer has, and the running of its scans.
 //!
-//! Invariant: however many statements an answer takes, they read one snapshot and share one
+//! Invariant: however many scans an answer takes, they read one snapshot and share one
 //! deadline.
 
 use std::time::Duration;
@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use stratum_catalog::Catalog;
 use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
-use stratum_query::{Answer, QueryError, SqlRequest, Stats, Table};
+use stratum_plan::ScanRequest;
+use stratum_query::{Answer, QueryError, QueryOptions, Stats, Table};
 use stratum_search::{Mistake, Search, format_time, parse_time};
 use tokio::time::Instant;
 
@@ -46,7 +47,7 @@ struct Request<T> {
 }
 
 #[derive(Serialize, JsonSchema)]
-struct SearchReply<'t, T> {
+struct SearchReply<T> {
     #[serde(flatten)]
     particulars: T,
     #[schemars(with = "Option<u64>")]
@@ -57,7 +58,7 @@ struct SearchReply<'t, T> {
     from: Option<String>,
     to: Option<String>,
     /// The query alone, as SQL.
-    predicate: &'t str,
+    predicate: String,
     /// A statement that finds the same rows.
     sql: String,
     /// Set if the query is nothing but a trace id.
@@ -75,7 +76,7 @@ pub trait Particulars: DeserializeOwned + Send + 'static {
 pub struct SearchContext {
     pub search: Search,
     pub times: TimeRange,
-    /// Set by the first statement, if not before.
+    /// Set by the first scan, if not before.
     pub snapshot: Option<Version>,
     /// Leaves out the rows that were stored by this version.
     pub arrived_after: Option<Version>,
@@ -225,36 +226,39 @@ impl SearchContext {
         read_range(from, to, default, self.now)
     }
 
-    pub async fn ask(&mut self, sql: String) -> Result<RecordBatch, Failure> {
-        let answer = self.run(sql).await?;
+    /// The request's whole answer.
+    pub async fn scan(&mut self, request: ScanRequest) -> Result<RecordBatch, Failure> {
+        let answer = self
+            .queries
+            .engine
+            .scan(&self.tenant, request, self.options())
+            .await?;
         self.account_for(answer)
     }
 
-    /// All at once, so it must follow an [`Self::ask`], which settles the snapshot.
-    pub async fn ask_all(&mut self, statements: Vec<String>) -> Result<Vec<RecordBatch>, Failure> {
-        let answers = try_join_all(statements.into_iter().map(|sql| self.run(sql))).await?;
+    /// All at once, so it must follow a [`Self::scan`], which settles the snapshot.
+    pub async fn scan_all(
+        &mut self,
+        requests: Vec<ScanRequest>,
+    ) -> Result<Vec<RecordBatch>, Failure> {
+        let scan = |request| {
+            self.queries
+                .engine
+                .scan(&self.tenant, request, self.options())
+        };
+        let answers = try_join_all(requests.into_iter().map(scan)).await?;
         answers
             .into_iter()
             .map(|answer| self.account_for(answer))
             .collect()
     }
 
-    async fn run(&self, sql: String) -> Result<Answer<Table>, QueryError> {
-        let timeout = self.deadline.saturating_duration_since(Instant::now());
-        let request = SqlRequest {
-            sql,
-            timeout,
+    fn options(&self) -> QueryOptions {
+        QueryOptions {
+            timeout: self.deadline.saturating_duration_since(Instant::now()),
             allow_partial: self.allow_partial,
             snapshot: self.snapshot,
-        };
-        match self.arrived_after {
-            None => self.queries.engine.sql(&self.tenant, request).await,
-            Some(after) => {
-                self.queries
-                    .engine
-                    .sql_on_arrivals(&self.tenant, request, after)
-                    .await
-            }
+            arrived_after: self.arrived_after,
         }
     }
 
@@ -282,7 +286,7 @@ impl SearchContext {
             stats: (&self.stats).into(),
             from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),
             to: self.times.max.checked_add(1).map(format_time),
-            predicate: self.search.predicate(),
+            predicate: self.search.predicate().to_string(),
             sql: self.search.plain_sql(self.times),
             trace_id: self.search.trace_id().map(|id| id.to_string()),
         })

@@ -113,9 +113,7 @@ pub(super) async fn count_by_step(
     times: TimeRange,
     steps: Steps,
 ) -> Result<BTreeMap<Nanos, BTreeMap<String, u64>>, Failure> {
-    let table = context
-        .ask(context.search.histogram_sql(times, steps))
-        .await?;
+    let table = context.scan(context.search.histogram(times, steps)).await?;
     let starts = cast_to(table.column(0), DataType::Int64)?;
     let (series, counts) = (
         cast_to(table.column(1), DataType::Utf8View)?,
@@ -158,10 +156,10 @@ pub async fn values(
                 request.limit.unwrap_or(10).min(VALUES_MAX),
             );
             let table = context
-                .ask(
+                .scan(
                     context
                         .search
-                        .values_sql(context.times, &request.field, &prefix, limit + 1),
+                        .values(context.times, &request.field, &prefix, limit + 1),
                 )
                 .await?;
             let (texts, counts) = (

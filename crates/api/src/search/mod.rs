@@ -1,4 +1,4 @@
-//! `POST /api/v1/search` and the routes below it. Each compiles its query to SQL, and asks that of
+//! `POST /api/v1/search` and the routes below it. Each compiles its query to `ScanRequest`s, and asks those of
 //! one snapshot.
 
 mod context;

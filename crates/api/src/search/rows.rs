@@ -192,8 +192,10 @@ async fn read_page(
     }
     let (times, skip) = (context.times, cursor.map_or(0, |cursor| cursor.skip));
     let found = context
-        .ask(context.search.page_sql(times, order, skip, limit + 1))
+        .scan(context.search.page(times, order, skip as usize + limit + 1))
         .await?;
+    let skipped = found.num_rows().min(skip as usize);
+    let found = found.slice(skipped, found.num_rows() - skipped);
     let rows = found.slice(0, found.num_rows().min(limit));
     let next = context
         .snapshot

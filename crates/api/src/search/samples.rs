@@ -92,11 +92,7 @@ pub async fn fields(
         body,
         async |mut context: SearchContext, FieldsRequest {}| {
             let found = context
-                .ask(
-                    context
-                        .search
-                        .sample_sql(context.times, 1.0, FIELDS_ROWS + 1),
-                )
+                .scan(context.search.sample(context.times, 1.0, FIELDS_ROWS + 1))
                 .await?;
             let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
             let (fields, sampled) = (
@@ -172,18 +168,18 @@ async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<(Samp
     }
     let total = slices.iter().map(|(_, count)| count).sum();
     let share = (DIFFERENCE_ROWS as f64 / total as f64).max(SHARE_MIN);
-    let statements = slices
+    let requests = slices
         .into_iter()
         .filter(|&(_, count)| count > 0)
         .map(|(times, count)| {
-            context.search.sample_sql(
+            context.search.sample(
                 times,
                 share,
                 (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize,
             )
         });
     Ok((
-        Sample::of(&context.ask_all(statements.collect()).await?)?,
+        Sample::of(&context.scan_all(requests.collect()).await?)?,
         total,
     ))
 }
@@ -206,6 +202,7 @@ impl Sample {
             sample.rows += table.num_rows();
             for (field, column) in table.schema_ref().fields().iter().zip(table.columns()) {
                 match field.name().as_str() {
+                    "time" => {}
                     "attributes" => sample
                         .maps
                         .push((Source::Attributes, keys_and_values(column.as_map())?)),

@@ -103,7 +103,7 @@ checks! {
     a_reply_that_ends_early_does_not_pass_for_whole: [EndsEarly], false;
     a_paused_peer_is_not_waited_for: [IsPaused], false;
     a_busy_peer_is_done_without: [IsBusy], false;
-    a_peer_that_plans_otherwise_refuses: [PlansOtherwise], true;
+    a_peer_refuses_a_request_that_is_too_new_for_it: [IsOlder], true;
     a_peer_reads_only_the_files_of_the_tenant: [IsMisled], true;
 }
 
@@ -202,7 +202,15 @@ async fn what_is_small_or_cached_asks_nobody() {
 async fn a_yield_too_large_to_send_is_made_here() {
     let mut fixture = logs().await;
     let peers = [fixture.peer(&[Sound]).await];
-    let sql = "SELECT count(*), sum(length(text)) FROM (SELECT DISTINCT repeat(span_id, 50) AS text FROM logs)";
+    // Fifty keys that the scan itself works out, each the span's id.
+    let keys: Vec<_> = (0..50)
+        .map(|key| format!("coalesce(attributes['k{key}'], span_id)"))
+        .collect();
+    let texts = format!(
+        "SELECT DISTINCT concat({}) AS text FROM logs",
+        keys.join(", ")
+    );
+    let sql = &format!("SELECT count(*), sum(length(text)) FROM ({texts})");
     fixture.fan_out_to(&peers);
     assert_eq!(fixture.lines(sql).await, ["120000 | 96000000"]);
     let plan = fixture

@@ -20,10 +20,11 @@ use stratum_format::{
     merge_rollups,
 };
 use stratum_model::*;
+use stratum_sql::HasToken;
 use stratum_store::{CacheConfig, Store};
 
 use super::records::{Record, record};
-use crate::{Answer, Config, Engine, QueryError, SqlRequest, Table, sql::HasToken};
+use crate::{Answer, Config, Engine, QueryError, SqlRequest, Table};
 
 pub struct Fixture {
     pub engine: Engine,

@@ -11,6 +11,7 @@ mod large;
 mod peers;
 mod random;
 mod records;
+mod requests;
 mod shortcuts;
 mod tiny_files;
 mod traces;

@@ -14,14 +14,13 @@ use axum::{
 };
 use futures::stream;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use stratum_cluster::wire::{Refusal, RuntimeFilter, Task, TaskReply};
 use stratum_store::Store;
+use stratum_wire::{decode, encode};
 use tokio::{net::TcpListener, runtime::Handle};
 
 use super::fixture::{Fixture, config};
-use crate::{
-    Config, Engine,
-    fan_out::{Refusal, RuntimeFilter, Task, TaskReply},
-};
+use crate::{Config, Engine};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {
@@ -35,7 +34,8 @@ pub enum Conduct {
     /// It does the work, and never replies.
     IsPaused,
     IsBusy,
-    PlansOtherwise,
+    /// It is sent a request of a version that it does not know.
+    IsOlder,
     /// It is told that the files are for another tenant.
     IsMisled,
     /// It no longer has the traces of a join.
@@ -153,33 +153,29 @@ async fn behave(
     next: Next,
 ) -> Response {
     let (head, body) = request.into_parts();
-    let mut task: Task = postcard::from_bytes(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
+    let mut task: Task = decode(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
     match conduct {
         Conduct::Panics if let Some(split) = task.splits.last_mut() => {
             split.groups[0].group = usize::MAX
         }
         Conduct::Forgets if let Some(RuntimeFilter::Named(name)) = &mut task.runtime_filter => {
-            *name += 1
+            name[0] ^= 1
         }
-        Conduct::PlansOtherwise => {
-            task.statement.sql = task.statement.sql.replace("card", "ok").into()
+        Conduct::IsOlder => {
+            let (version, request): (u32, Bytes) = decode(&task.request).unwrap();
+            task.request = encode(&(version + 1, request)).into();
         }
         Conduct::IsMisled => task.tenant = "other".parse().unwrap(),
         Conduct::IsBusy => {
-            return postcard::to_stdvec(&TaskReply::refusing(Refusal::Busy))
-                .unwrap()
-                .into_response();
+            return encode(&TaskReply::refusing(Refusal::Busy)).into_response();
         }
         _ => {}
     }
     let response = next
-        .run(Request::from_parts(
-            head,
-            postcard::to_stdvec(&task).unwrap().into(),
-        ))
+        .run(Request::from_parts(head, encode(&task).into()))
         .await;
     let reply = to_bytes(response.into_body(), usize::MAX).await.unwrap();
-    let outcome = postcard::from_bytes::<TaskReply>(&reply).unwrap().outcome;
+    let outcome = decode::<TaskReply>(&reply).unwrap().outcome;
     failed.fetch_add(
         usize::from(matches!(outcome, Err(Refusal::Failed(_)))),
         Relaxed,

@@ -364,7 +364,7 @@ async fn answers_shared_among_nodes_equal_full_scans() {
         fixture.fan_out_to(&peers);
         check(fixture).await;
         assert!(peers[0].asked.load(Relaxed) > 100 && peers[1].asked.load(Relaxed) >= fickle.len());
-        assert_eq!(peers[0].failed.load(Relaxed), 0, "a peer planned otherwise");
+        assert_eq!(peers[0].failed.load(Relaxed), 0, "a peer refused a task");
     })
     .await;
 }

@@ -1,0 +1,25 @@
+//! Scatter and gather: shares a large scan among the query nodes.
+//!
+//! 1. The node that was asked prunes as ever, and offers each morsel that is left to `scatter`.
+//!    Until those add up to more than a small query would read, it gets them all back.
+//! 2. `schedule` gives each further morsel a home node, and packs them into tasks.
+//! 3. A task (`wire`) carries the `ScanRequest` as it is, and the row groups to read. `peers` sends
+//!    it.
+//! 4. The peer (`remote_tasks`) compiles the request, reads those row groups and answers with what
+//!    each morsel yields: rows, or partial states. It plans no SQL, and since files never change it
+//!    needs no snapshot.
+//!
+//! journal/fan-out.md has the reasons and the numbers.
+//!
+//! Invariant: a morsel is in one place at a time, and a reply counts whole or not at all. Whatever
+//! goes wrong with a task, its morsels return to the queue, and in the end the asking node reads
+//! them itself. So no row is lost or counted twice, and no error is a peer's word alone. Tested in
+//! `query/src/tests/fan_out.rs`.
+
+mod peers;
+mod remote_tasks;
+mod scatter;
+mod schedule;
+pub mod wire;
+
+pub use self::{peers::QueryPeers, remote_tasks::RemoteTasks};

@@ -1,0 +1,132 @@
+//! The other query nodes, which of them to leave alone for now, and calls to them.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use datafusion::execution::memory_pool::MemoryReservation;
+use parking_lot::Mutex;
+use stratum_net::Peers;
+use tokio::{sync::Semaphore, time::Instant};
+
+use crate::wire::{PATH, Refusal, Task, TaskReply};
+
+/// Each is a connection.
+const CALLS_MAX: usize = 1024;
+
+/// This node's view of the others, which all of its scans share.
+pub struct QueryPeers {
+    peers: Peers,
+    /// A scan stays on this node until it has this much to read.
+    pub(crate) above_bytes: usize,
+    /// The least that a peer is waited for.
+    pub(crate) timeout: Duration,
+    members: Mutex<Members>,
+    calls: Semaphore,
+}
+
+#[derive(Default)]
+struct Members {
+    /// This node's first.
+    addresses: Arc<[Arc<str>]>,
+    resting_until: HashMap<Arc<str>, Instant>,
+}
+
+/// Why a task came back undone.
+#[derive(Debug)]
+pub(crate) enum TaskFailure {
+    Refused(Refusal),
+    /// No reply came, or not all of one.
+    Lost(String),
+    /// The asking node would wait no longer.
+    Overdue,
+    /// The asking node has no memory for the reply.
+    NoRoom,
+}
+
+impl TaskFailure {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Refused(Refusal::Busy) => "busy",
+            Self::Refused(Refusal::Bulky) => "bulky",
+            Self::Refused(Refusal::Failed(_)) => "failed",
+            Self::Lost(_) => "lost",
+            Self::Overdue => "overdue",
+            Self::NoRoom => "no_room",
+        }
+    }
+}
+
+impl QueryPeers {
+    /// It knows of no other node until it is [`Self::set`].
+    pub fn new(peers: &Peers, above_bytes: usize, timeout: Duration) -> Self {
+        Self {
+            peers: peers.with_own_connections(),
+            above_bytes,
+            timeout,
+            members: Mutex::default(),
+            calls: Semaphore::new(CALLS_MAX),
+        }
+    }
+
+    /// Takes the advertised addresses of this node and of the others.
+    pub fn set(&self, own: &str, others: &[String]) {
+        let addresses: Arc<[_]> = [own]
+            .into_iter()
+            .chain(others.iter().map(String::as_str))
+            .map(Arc::from)
+            .collect();
+        let mut members = self.members.lock();
+        members
+            .resting_until
+            .retain(|_, until| Instant::now() < *until);
+        members.addresses = addresses;
+    }
+
+    /// This node first, then the others. `None` if none of them is worth asking now.
+    pub(crate) fn addresses(&self) -> Option<Arc<[Arc<str>]>> {
+        let addresses = self.members.lock().addresses.clone();
+        addresses
+            .iter()
+            .skip(1)
+            .any(|peer| !self.is_resting(peer))
+            .then_some(addresses)
+    }
+
+    /// Spares every query on this node from finding out the same thing.
+    pub(crate) fn rest(&self, peer: &Arc<str>, time: Duration) {
+        self.members
+            .lock()
+            .resting_until
+            .insert(peer.clone(), Instant::now() + time);
+    }
+
+    pub(crate) fn is_resting(&self, peer: &str) -> bool {
+        self.members
+            .lock()
+            .resting_until
+            .get(peer)
+            .is_some_and(|until| Instant::now() < *until)
+    }
+
+    /// Dropping the future closes the connection, which stops the peer's work.
+    pub(crate) async fn call(
+        &self,
+        peer: &str,
+        task: &Task,
+        memory: &MemoryReservation,
+    ) -> Result<TaskReply, TaskFailure> {
+        let _call = self.calls.acquire().await;
+        let lost = |error: &dyn std::error::Error| TaskFailure::Lost(error.to_string());
+        let request = stratum_wire::encode(task);
+        let response = self.peers.post(peer, PATH).body(request).send().await;
+        let response = response
+            .and_then(|response| response.error_for_status())
+            .map_err(|error| lost(&error))?;
+        // Once as it came, and once decoded.
+        memory
+            .try_grow(2 * response.content_length().unwrap_or(0) as usize)
+            .map_err(|_| TaskFailure::NoRoom)?;
+        // The outcome comes last and states its length, so a reply that ends early does not parse.
+        stratum_wire::decode(&response.bytes().await.map_err(|error| lost(&error))?)
+            .map_err(|error| lost(&error))
+    }
+}

@@ -1,0 +1,202 @@
+//! Reads tasks of other nodes' scans, with the cores and memory that this node's own queries leave.
+
+use std::{
+    collections::HashMap,
+    hash::Hash,
+    sync::{Arc, Weak},
+};
+
+use axum::{Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, routing::post};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use foyer::{Cache, CacheBuilder};
+use parking_lot::Mutex;
+use stratum_catalog::Snapshot;
+use stratum_plan::ScanRequest;
+use stratum_scan::{
+    Account, Execution, Interrupt, QueryError, Resources, Result, Scan, TraceBloom,
+};
+use tokio::{
+    runtime::Handle,
+    sync::OnceCell,
+    time::{Instant, timeout_at},
+};
+use tokio_util::task::AbortOnDropHandle;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::wire::{Done, PATH, REPLY_BYTES_MAX, Refusal, RuntimeFilter, Task, TaskReply, Yield};
+
+/// The longest request and the largest task fit many times.
+const REQUEST_BYTES_MAX: usize = 16 << 20;
+/// What a task is charged beside the bytes that it fetches, which bounds their number.
+const TASK_OVERHEAD_BYTES: usize = 256 << 10;
+
+const RUNTIME_FILTER_OVERHEAD_BYTES: usize = 256;
+
+/// The route by which peers have this node read for them.
+pub struct RemoteTasks {
+    resources: Arc<Resources>,
+
+    /// The scans that have a task here now.
+    present: Mutex<HashMap<u128, Weak<RemoteScan>>>,
+    runtime_filters: Cache<u128, Arc<TraceBloom>>,
+}
+
+/// What the tasks of one scan share.
+struct RemoteScan {
+    account: Arc<Account>,
+    compiled: OnceCell<Scan>,
+}
+
+impl RemoteTasks {
+    /// It keeps `runtime_filter_bytes` of the traces of other nodes' joins.
+    pub fn new(resources: Arc<Resources>, runtime_filter_bytes: usize) -> Self {
+        let runtime_filters = CacheBuilder::new(runtime_filter_bytes).with_shards(1);
+        let runtime_filters = runtime_filters
+            .with_weighter(|_: &u128, traces: &Arc<TraceBloom>| {
+                RUNTIME_FILTER_OVERHEAD_BYTES + traces.bytes.len()
+            })
+            .build();
+        Self {
+            resources,
+            present: Mutex::default(),
+            runtime_filters,
+        }
+    }
+
+    /// They read on `runtime`, and check nobody themselves.
+    pub fn routes(self, runtime: Handle) -> Router {
+        let remote_tasks = Arc::new(self);
+        let answer = async move |request: Bytes| {
+            let task: Task = stratum_wire::decode(&request).or(Err(StatusCode::BAD_REQUEST))?;
+            let deadline = Instant::now()
+                .checked_add(task.time_left)
+                .ok_or(StatusCode::BAD_REQUEST)?;
+            // If the caller hangs up, these two are dropped.
+            let interrupt = Interrupt::at(deadline);
+            let _interrupt = interrupt.on_drop();
+            let work = AbortOnDropHandle::new(
+                runtime.spawn(async move { remote_tasks.read(task, deadline, interrupt).await }),
+            );
+            let reply = work
+                .await
+                .unwrap_or_else(|panic| TaskReply::refusing(Refusal::Failed(panic.to_string())));
+            Ok::<_, StatusCode>(stratum_wire::encode(&reply))
+        };
+        Router::new()
+            .route(PATH, post(answer))
+            .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
+    }
+
+    async fn read(&self, task: Task, deadline: Instant, interrupt: Interrupt) -> TaskReply {
+        let traces = match task
+            .runtime_filter
+            .as_ref()
+            .map(|runtime_filter| self.traces(runtime_filter))
+        {
+            Some(None) => {
+                return TaskReply::refusing(Refusal::Failed(
+                    "the join's traces are not kept here".to_owned(),
+                ));
+            }
+            traces => traces.flatten(),
+        };
+        let remote_scan = self.remote_scan(&task);
+        let Some(_memory) = self.admit(&remote_scan, &task) else {
+            return TaskReply::refusing(Refusal::Busy);
+        };
+        let Task {
+            tenant,
+            request,
+            scan_weight,
+            runtime_filter: _,
+            time_left: _,
+            splits,
+        } = task;
+        let resources = self.resources.clone();
+        // With no files, and no partial answers: it reads the splits, all of them, and nothing
+        // else.
+        let mut query = Execution::new(resources, tenant, Snapshot::empty(), deadline, None);
+        (query.account, query.interrupt) = (remote_scan.account.clone(), interrupt);
+        query.reads.expect(scan_weight as u64);
+        let query = Arc::new(query);
+        let read = async {
+            let compile = async || {
+                let request = ScanRequest::decode(&request)
+                    .map_err(|error| QueryError::Invalid(error.to_string()))?;
+                Scan::new(query.clone(), request, Arc::default())
+            };
+            let scan = remote_scan
+                .compiled
+                .get_or_try_init(compile)
+                .await?
+                .charged_to(query.clone());
+            let scan = traces.into_iter().fold(scan, Scan::among);
+            let read = scan.read_splits(splits, REPLY_BYTES_MAX).await?;
+            Ok(Done {
+                yields: read
+                    .batches
+                    .iter()
+                    .map(|batches| Yield::of(batches))
+                    .collect::<Result<_>>()?,
+                first_times: read.first_times,
+                files_read: query.files_read(),
+                counters: scan.counters.counts(),
+            })
+        };
+        let refusal = |error| match error {
+            QueryError::Overloaded(_) => Refusal::Busy,
+            QueryError::TooLarge(_) => Refusal::Bulky,
+            error => Refusal::Failed(error.to_string()),
+        };
+        let outcome = timeout_at(deadline, read)
+            .await
+            .unwrap_or(Err(QueryError::Deadline))
+            .map_err(refusal);
+        TaskReply {
+            outcome,
+            requests: query.reads.requests(),
+            bytes_read: query.reads.bytes(),
+        }
+    }
+
+    fn traces(&self, runtime_filter: &RuntimeFilter) -> Option<Arc<TraceBloom>> {
+        match runtime_filter {
+            RuntimeFilter::Named(name) => self
+                .runtime_filters
+                .get(&u128::from_le_bytes(*name))
+                .map(|kept| kept.value().clone()),
+            RuntimeFilter::Whole(bytes) => {
+                let traces = Arc::new(TraceBloom::decode(bytes.clone()));
+                self.runtime_filters.insert(traces.name, traces.clone());
+                Some(traces)
+            }
+        }
+    }
+
+    /// Where cores are queued for already, a task would only add the cost of moving it.
+    fn admit(&self, remote_scan: &RemoteScan, task: &Task) -> Option<MemoryReservation> {
+        let memory = MemoryConsumer::new("task").register(&self.resources.read_ahead);
+        let bytes =
+            TASK_OVERHEAD_BYTES + task.splits.iter().map(|split| split.bytes).sum::<usize>();
+        (!remote_scan.account.is_crowded_out() && memory.try_grow(bytes).is_ok()).then_some(memory)
+    }
+
+    fn remote_scan(&self, task: &Task) -> Arc<RemoteScan> {
+        let mut hasher = Xxh3::new();
+        (&task.tenant, &task.request).hash(&mut hasher);
+        let mut present = self.present.lock();
+        present
+            .get(&hasher.digest128())
+            .and_then(Weak::upgrade)
+            .unwrap_or_else(|| {
+                let account = Arc::new(self.resources.scheduler.open_account().known_to_be_large());
+                let remote_scan = Arc::new(RemoteScan {
+                    account,
+                    compiled: OnceCell::new(),
+                });
+                present.retain(|_, remote_scan| remote_scan.strong_count() > 0);
+                present.insert(hasher.digest128(), Arc::downgrade(&remote_scan));
+                remote_scan
+            })
+    }
+}

@@ -1,0 +1,366 @@
+//! The morsels of a large scan, on their way to every query node and back.
+//!
+//! The future that carries a task owns its morsels, and either delivers all that they yield or
+//! returns them untouched.
+
+use std::{sync::Arc, time::Duration};
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use bytes::Bytes;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use futures::future::try_join_all;
+use stratum_scan::{Cluster, Morsel, Result, Scan, Scatter};
+use tokio::{
+    sync::{OnceCell, mpsc},
+    task::JoinSet,
+    time::{Instant, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    QueryPeers,
+    peers::TaskFailure,
+    schedule::{HERE, Schedule},
+    wire::{Done, Refusal, RuntimeFilter, Task, Yield},
+};
+
+/// Enough that a core has work while the other tasks wait for the bucket, and so few that nodes
+/// finish together.
+const TASKS_PER_CORE: usize = 8;
+const TASKS_PER_NODE_MAX: usize = 48;
+/// Pruning waits while this many morsels are queued.
+const QUEUED_MORSELS_MAX: usize = 16_384;
+const TICK: Duration = Duration::from_millis(50);
+const REST_WHEN_BUSY: Duration = Duration::from_millis(250);
+/// By then the catalog has struck a dead or paused node off its list.
+const REST_WHEN_SILENT: Duration = Duration::from_secs(5);
+
+/// Morsels, each with its weight.
+type Morsels = Vec<(Morsel, usize)>;
+
+/// What all the tasks of one scan share.
+struct Shared {
+    scan: Scan,
+    peers: Arc<QueryPeers>,
+    results: mpsc::Sender<RecordBatch>,
+    /// Encoded for the first task.
+    request: std::sync::OnceLock<Bytes>,
+}
+
+struct ScatterGather {
+    shared: Arc<Shared>,
+    /// Of the morsels offered so far.
+    weight: usize,
+    /// `None` while the scan is small, or has nobody to help it.
+    dispatch: Option<Dispatch>,
+}
+
+struct Dispatch {
+    addresses: Arc<[Arc<str>]>,
+    schedule: Schedule<Morsel>,
+    /// By node: when it was last sent a task, and what its tasks share.
+    peer_states: Vec<(Option<Instant>, Arc<PeerState>)>,
+    in_flight: JoinSet<Result<TaskResult>>,
+    /// How many tasks are done, and how long they took together.
+    done: (u32, Duration),
+}
+
+#[derive(Default)]
+struct PeerState {
+    /// Calls back the tasks that the node has.
+    recall: CancellationToken,
+    has_runtime_filter: OnceCell<()>,
+}
+
+struct TaskResult {
+    node: usize,
+    sent: Instant,
+    undone: Option<(Morsels, TaskFailure)>,
+}
+
+impl Cluster for QueryPeers {
+    fn scatter(
+        self: Arc<Self>,
+        scan: Scan,
+        results: mpsc::Sender<RecordBatch>,
+    ) -> Box<dyn Scatter> {
+        let shared = Arc::new(Shared {
+            scan,
+            peers: self,
+            results,
+            request: Default::default(),
+        });
+        Box::new(ScatterGather {
+            shared,
+            weight: 0,
+            dispatch: None,
+        })
+    }
+
+    fn shares_everything(&self) -> bool {
+        self.above_bytes == 0 && self.addresses().is_some()
+    }
+}
+
+#[async_trait]
+impl Scatter for ScatterGather {
+    async fn offer(&mut self, morsel: Morsel) -> Result<Option<Morsel>> {
+        let weight = morsel.weight();
+        self.weight += weight;
+        let Shared { scan, peers, .. } = &*self.shared;
+        if self.dispatch.is_none() && self.weight > peers.above_bytes {
+            self.dispatch = peers
+                .addresses()
+                .map(|addresses| Dispatch::new(addresses, scan.query.resources.cores));
+        }
+        let Some(dispatch) = &mut self.dispatch else {
+            return Ok(Some(morsel));
+        };
+        scan.query.reads.expect(self.weight as u64);
+        dispatch.schedule.push(morsel.block(), morsel, weight);
+        while let Some(result) = dispatch.in_flight.try_join_next() {
+            dispatch.land(&self.shared, result??);
+        }
+        self.dispatch(true);
+        self.work_until(|dispatch| dispatch.schedule.queued() < QUEUED_MORSELS_MAX)
+            .await?;
+        Ok(None)
+    }
+
+    async fn finish(&mut self) -> Result<()> {
+        self.work_until(|dispatch| dispatch.schedule.queued() == 0 && dispatch.in_flight.is_empty())
+            .await
+    }
+}
+
+impl ScatterGather {
+    async fn work_until(&mut self, is_enough: impl Fn(&Dispatch) -> bool) -> Result<()> {
+        while self
+            .dispatch
+            .as_ref()
+            .is_some_and(|dispatch| !is_enough(dispatch))
+        {
+            self.dispatch(false);
+            let Some(dispatch) = &mut self.dispatch else {
+                break;
+            };
+            match timeout(TICK, dispatch.in_flight.join_next()).await {
+                Ok(Some(result)) => dispatch.land(&self.shared, result??),
+                Ok(None) | Err(_) => dispatch.recall_overdue(self.shared.peers.timeout),
+            }
+        }
+        Ok(())
+    }
+
+    fn dispatch(&mut self, may_grow: bool) {
+        let (Some(dispatch), Shared { scan, peers, .. }) = (&mut self.dispatch, &*self.shared)
+        else {
+            return;
+        };
+        let is_open = |node: usize| node == HERE || !peers.is_resting(&dispatch.addresses[node]);
+        while let Some((node, morsels)) = dispatch.schedule.next(may_grow, is_open) {
+            let shared = self.shared.clone();
+            let (sent, (last_sent, peer_state)) = (Instant::now(), &mut dispatch.peer_states[node]);
+            scan.counters
+                .nodes_used
+                .add(usize::from(last_sent.replace(sent).is_none()));
+            if node != HERE {
+                let (peer, peer_state, weight) = (
+                    dispatch.addresses[node].clone(),
+                    peer_state.clone(),
+                    self.weight,
+                );
+                let flight = async move {
+                    let undone = shared
+                        .read_there(&peer, &peer_state, weight, morsels)
+                        .await?;
+                    Ok(TaskResult { node, sent, undone })
+                };
+                dispatch
+                    .in_flight
+                    .spawn_on(flight, &scan.query.account.runtime());
+                continue;
+            }
+            // One task goes ahead regardless, so that scans cannot deadlock each other.
+            let memory = MemoryConsumer::new("scan").register(&scan.query.resources.read_ahead);
+            if memory.try_grow(bytes_of(&morsels)).is_err() && dispatch.schedule.in_flight(HERE) > 1
+            {
+                dispatch.schedule.give_back(HERE, morsels);
+                continue;
+            }
+            let flight = async move {
+                try_join_all(
+                    morsels
+                        .into_iter()
+                        .map(|(morsel, _)| morsel.read_here(&shared.results)),
+                )
+                .await?;
+                drop(memory);
+                Ok(TaskResult {
+                    node,
+                    sent,
+                    undone: None,
+                })
+            };
+            dispatch
+                .in_flight
+                .spawn_on(flight, &scan.query.account.runtime());
+        }
+    }
+}
+
+impl Dispatch {
+    fn new(addresses: Arc<[Arc<str>]>, cores: usize) -> Self {
+        Self {
+            schedule: Schedule::new(&addresses, (TASKS_PER_CORE * cores).min(TASKS_PER_NODE_MAX)),
+            peer_states: addresses.iter().map(|_| Default::default()).collect(),
+            in_flight: JoinSet::new(),
+            done: Default::default(),
+            addresses,
+        }
+    }
+
+    fn land(
+        &mut self,
+        Shared { scan, peers, .. }: &Shared,
+        TaskResult { node, sent, undone }: TaskResult,
+    ) {
+        let outcome = undone
+            .as_ref()
+            .map_or("done", |(_, failure)| failure.name());
+        metrics::counter!("stratum_query_tasks_total", "outcome" => outcome)
+            .increment(u64::from(node != HERE));
+        let Some((morsels, failure)) = undone else {
+            self.done = (self.done.0 + 1, self.done.1 + sent.elapsed());
+            return self.schedule.done(node);
+        };
+        let peer = &self.addresses[node];
+        if let TaskFailure::Lost(reason) | TaskFailure::Refused(Refusal::Failed(reason)) = &failure
+        {
+            tracing::debug!(%peer, reason, "a task came back undone");
+        }
+        scan.counters.tasks_taken_back.add(1);
+        self.schedule.give_back(node, morsels);
+        match failure {
+            // If it has taken others, it only wants fewer at a time.
+            TaskFailure::Refused(Refusal::Busy) if self.schedule.in_flight(node) > 0 => {}
+            TaskFailure::Refused(Refusal::Busy) => peers.rest(peer, REST_WHEN_BUSY),
+            TaskFailure::Refused(Refusal::Failed(_)) => self.schedule.dismiss(node),
+            TaskFailure::Refused(Refusal::Bulky) | TaskFailure::NoRoom => {
+                (HERE + 1..self.addresses.len()).for_each(|node| self.schedule.dismiss(node));
+            }
+            TaskFailure::Lost(_) | TaskFailure::Overdue => peers.rest(peer, REST_WHEN_SILENT),
+        }
+    }
+
+    /// Overdue is three times what a task usually takes. But while this node has work, waiting
+    /// costs nothing.
+    fn recall_overdue(&mut self, timeout_min: Duration) {
+        let timeout = timeout_min.max(3 * self.done.1 / self.done.0.max(1));
+        for (node, (last_sent, peer_state)) in self.peer_states.iter().enumerate().skip(HERE + 1) {
+            let is_overdue = self.schedule.in_flight(node) > 0
+                && last_sent.is_some_and(|at| at.elapsed() > timeout);
+            if is_overdue && self.schedule.in_flight(HERE) == 0 {
+                peer_state.recall.cancel();
+                self.schedule.dismiss(node);
+            }
+        }
+    }
+}
+
+fn bytes_of(morsels: &Morsels) -> usize {
+    morsels.iter().map(|(morsel, _)| morsel.bytes()).sum()
+}
+
+impl Shared {
+    /// Returns the morsels if the peer did not read them.
+    async fn read_there(
+        &self,
+        peer: &str,
+        peer_state: &PeerState,
+        scan_weight: usize,
+        morsels: Morsels,
+    ) -> Result<Option<(Morsels, TaskFailure)>> {
+        let scan = &self.scan;
+        let memory = scan.query.reserve("reply");
+        let asked = peer_state
+            .recall
+            .run_until_cancelled(self.ask(peer, peer_state, scan_weight, &morsels, &memory))
+            .await;
+        let (mut done, yields) = match asked.unwrap_or(Err(TaskFailure::Overdue)) {
+            Ok(answer) => answer,
+            Err(failure) => return Ok(Some((morsels, failure))),
+        };
+        scan.counters.add(&done.counters);
+        done.files_read
+            .iter()
+            .for_each(|file| scan.query.count_as_read(file));
+
+        for ((morsel, _), batches) in morsels.into_iter().zip(yields) {
+            scan.counters.row_groups_on_peers.add(morsel.group_count());
+            let first_times = std::mem::take(&mut done.first_times);
+            morsel.adopt(batches, &first_times, &self.results).await?;
+        }
+        Ok(None)
+    }
+
+    async fn ask(
+        &self,
+        peer: &str,
+        peer_state: &PeerState,
+        scan_weight: usize,
+        morsels: &Morsels,
+        memory: &MemoryReservation,
+    ) -> Result<(Done, Vec<Vec<RecordBatch>>), TaskFailure> {
+        let Self {
+            scan: Scan { query, request, .. },
+            peers,
+            ..
+        } = self;
+        let request = self.request.get_or_init(|| request.encode().into());
+        let task = |runtime_filter, splits| Task {
+            tenant: query.tenant.clone(),
+            request: request.clone(),
+            scan_weight,
+            runtime_filter,
+            time_left: query.deadline - Instant::now(),
+            splits,
+        };
+        let traces = self.scan.traces_from_join();
+        if let Some(traces) = traces {
+            let whole = || task(Some(RuntimeFilter::Whole(traces.bytes.clone())), Vec::new());
+            peer_state
+                .has_runtime_filter
+                .get_or_try_init(async || peers.call(peer, &whole(), memory).await.map(drop))
+                .await?;
+        }
+        let splits = morsels
+            .iter()
+            .map(|(morsel, _)| morsel.to_split())
+            .collect();
+        let reply = peers
+            .call(
+                peer,
+                &task(
+                    traces.map(|traces| RuntimeFilter::Named(traces.name.to_le_bytes())),
+                    splits,
+                ),
+                memory,
+            )
+            .await?;
+        query.reads.add(reply.requests, reply.bytes_read);
+        let done = reply.outcome.map_err(TaskFailure::Refused)?;
+        match done
+            .yields
+            .iter()
+            .map(Yield::batches)
+            .collect::<Result<Vec<_>>>()
+        {
+            Ok(yields) if yields.len() == morsels.len() => Ok((done, yields)),
+            _ => Err(TaskFailure::Lost(
+                "the reply does not answer the task".to_owned(),
+            )),
+        }
+    }
+}

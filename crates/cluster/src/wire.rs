@@ -1,0 +1,105 @@
+//! What nodes say to each other about a scan: protobuf, around Arrow's IPC format.
+
+use std::time::Duration;
+
+use arrow::{
+    array::RecordBatch,
+    buffer::Buffer,
+    ipc::{reader::StreamDecoder, writer::StreamWriter},
+};
+use bytes::Bytes;
+use stratum_model::{Nanos, ObjectName, Tenant};
+use stratum_scan::{Result, Split};
+use stratum_wire::{message, oneof};
+
+/// Releases may differ in what a morsel yields, so only nodes of one release help each other.
+pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"));
+/// A task that yields more than this is read sooner than its yield is sent.
+pub(crate) const REPLY_BYTES_MAX: usize = 8 << 20;
+
+/// Some splits of one scan, for a peer to read.
+pub struct Task {
+    pub tenant: Tenant,
+    /// The encoded `ScanRequest`. It is the same bytes in every task of the scan.
+    pub request: Bytes,
+    /// Of the whole scan, as far as it is known. The more there is, the lower its priority.
+    pub scan_weight: usize,
+    pub runtime_filter: Option<RuntimeFilter>,
+    pub time_left: Duration,
+    pub splits: Vec<Split>,
+}
+message!(Task { 1 tenant, 2 request, 3 scan_weight, 4 runtime_filter, 5 time_left, 6 splits });
+
+/// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a task
+/// with no splits, and from then on by their hash.
+pub enum RuntimeFilter {
+    Whole(Bytes),
+    Named([u8; 16]),
+}
+oneof!(RuntimeFilter { 1 Whole(bytes), 2 Named(name) });
+
+/// It tells what was spent even if that was in vain.
+pub struct TaskReply {
+    pub requests: u64,
+    pub bytes_read: u64,
+    pub outcome: Result<Done, Refusal>,
+}
+message!(TaskReply { 1 requests, 2 bytes_read, 3 outcome });
+
+/// All that a task yields.
+pub struct Done {
+    /// One for each split.
+    pub yields: Vec<Yield>,
+    /// If only the first rows by time are wanted, the times of the task's own.
+    pub first_times: Vec<Nanos>,
+    pub files_read: Vec<ObjectName>,
+    pub counters: Vec<(String, usize)>,
+}
+message!(Done { 1 yields, 2 first_times, 3 files_read, 4 counters });
+
+/// Why a peer did not read a task.
+#[derive(Debug)]
+pub enum Refusal {
+    /// It has no core or no memory to spare.
+    Busy,
+    /// The yield is over `REPLY_BYTES_MAX`.
+    Bulky,
+    Failed(String),
+}
+oneof!(Refusal { 1 Busy, 2 Bulky, 3 Failed(reason) });
+
+/// Batches of one schema, as an Arrow IPC stream.
+pub struct Yield(Bytes);
+stratum_wire::newtype!(Yield(Bytes));
+
+impl Yield {
+    pub fn of(batches: &[RecordBatch]) -> Result<Self> {
+        let Some(first) = batches.first() else {
+            return Ok(Self(Bytes::new()));
+        };
+        let mut writer = StreamWriter::try_new(Vec::new(), first.schema_ref())?;
+        batches.iter().try_for_each(|batch| writer.write(batch))?;
+        Ok(Self(writer.into_inner()?.into()))
+    }
+
+    pub fn batches(&self) -> Result<Vec<RecordBatch>> {
+        // Unlike Arrow's reader, its decoder does not allocate whatever length the bytes claim.
+        let (mut decoder, mut rest, mut batches) =
+            (StreamDecoder::new(), Buffer::from(&self.0[..]), Vec::new());
+        while !rest.is_empty() {
+            batches.extend(decoder.decode(&mut rest)?);
+        }
+        decoder.finish()?;
+        Ok(batches)
+    }
+}
+
+impl TaskReply {
+    pub fn refusing(refusal: Refusal) -> Self {
+        Self {
+            outcome: Err(refusal),
+            requests: 0,
+            bytes_read: 0,
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! What can be asked of stored data, and the decisions that need no I/O.
+//!
+//! A [`ScanRequest`] is the only way in. The search routes and Jaeger's API build one directly, SQL
+//! builds one for each table that it reads, and peers receive it as it is. It names a signal, a
+//! range of times, a [`Predicate`], and either columns or groups with their [`Measure`]s.
+//!
+//! Predicates, [`Scalar`]s and measures are closed lists. Each entry costs time and memory in
+//! proportion to the rows that it reads, and means exactly what the SQL that it prints as means.
+//! So a request can be run for anybody without a sandbox, and an index or a rollup can tell by
+//! looking at it whether it can answer.
+//!
+//! Two things are decided here, as functions of the request:
+//!
+//! - [`Sources`]: which part of the answer comes from rollups, and which from rows.
+//! - [`Condition`]: what a matching row must have, by which indexes and footers rule rows out.
+
+mod condition;
+mod estimate;
+pub mod postings;
+mod predicate;
+mod request;
+mod scalar;
+mod sources;
+mod sql_text;
+pub mod table;
+mod wire;
+
+pub use condition::{Condition, Fact};
+pub use estimate::SELECTIVITY_DEFAULT;
+pub use postings::Postings;
+pub use predicate::{Comparison, Literal, Pattern, Predicate};
+pub use request::{InvalidRequest, Measure, Output, ScanRequest, SortKey};
+pub use scalar::Scalar;
+pub use sources::{RollupPlan, Share, Sources};
+pub use stratum_format::{AttributeMap, Column, Fixed};

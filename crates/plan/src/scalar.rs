@@ -1,0 +1,120 @@
+//! The values that a request can work out from one row.
+
+use arrow::datatypes::DataType;
+use stratum_format::{AttributeMap, Column, Fixed};
+use stratum_model::{Nanos, Signal};
+
+use crate::{InvalidRequest, Predicate, request::require, table};
+
+/// A value of one row: a column to return, a key to group by, or the operand of a test.
+///
+/// None can fail on a row, and none is much larger than the columns that it reads.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Scalar {
+    /// A stored column, one key of an attribute map, or a whole map.
+    Column(Column),
+    /// The first of these that is not NULL. They are of one type.
+    Coalesce(Vec<Scalar>),
+    /// A text or an integer as an integer. NULL if it is not one.
+    Integer(Box<Scalar>),
+    /// A text or an integer as a float. NULL if it is not a number.
+    Float(Box<Scalar>),
+    /// An integer as text.
+    Text(Box<Scalar>),
+    /// A text in lower case.
+    Lower(Box<Scalar>),
+    /// The start of the bucket that holds the row's time. Buckets start at `origin` and at every
+    /// multiple of `width` from it.
+    TimeBucket { width: Nanos, origin: Nanos },
+    /// Whether the row passes: true, false or NULL.
+    Test(Box<Predicate>),
+}
+
+impl Scalar {
+    /// `attributes[key]` or `resource[key]`.
+    pub fn attribute(map: AttributeMap, key: &str) -> Self {
+        Self::Column(Column::attribute(map, key))
+    }
+
+    /// The stored column that it is, if it is nothing more.
+    pub fn as_column(&self) -> Option<&Column> {
+        if let Self::Column(column) = self {
+            Some(column)
+        } else {
+            None
+        }
+    }
+
+    /// Whether it is this column, and nothing more.
+    pub fn is(&self, column: Fixed) -> bool {
+        *self == column.into()
+    }
+
+    /// The type that it has in an answer, which is the type that SQL gives it.
+    pub fn data_type(&self) -> DataType {
+        match self {
+            Self::Column(column) => table::field(column).data_type().clone(),
+            Self::Coalesce(choices) => choices.first().map_or(DataType::Null, Self::data_type),
+            Self::Integer(_) => DataType::Int64,
+            Self::Float(_) => DataType::Float64,
+            Self::Text(_) | Self::Lower(_) => DataType::Utf8View,
+            Self::TimeBucket { .. } => Self::from(Fixed::Time).data_type(),
+            Self::Test(_) => DataType::Boolean,
+        }
+    }
+
+    /// The columns and time buckets that it is made of, with repeats.
+    pub fn leaves(&self) -> Vec<&Scalar> {
+        match self {
+            Self::Column(_) | Self::TimeBucket { .. } => vec![self],
+            Self::Coalesce(choices) => choices.iter().flat_map(Self::leaves).collect(),
+            Self::Integer(of) | Self::Float(of) | Self::Text(of) | Self::Lower(of) => of.leaves(),
+            Self::Test(predicate) => predicate.leaves(),
+        }
+    }
+
+    /// The stored columns that it reads, with repeats.
+    pub fn columns(&self) -> impl Iterator<Item = Column> {
+        self.leaves().into_iter().map(Self::column_of_leaf)
+    }
+
+    pub(crate) fn column_of_leaf(&self) -> Column {
+        self.as_column()
+            .cloned()
+            .unwrap_or(Column::Fixed(Fixed::Time))
+    }
+
+    pub(crate) fn check(&self, signal: Signal) -> Result<(), InvalidRequest> {
+        use DataType::{Int64, Utf8View};
+        let takes = |operand: &Self, types: &[DataType]| {
+            operand
+                .check(signal)
+                .map(|()| types.contains(&operand.data_type()))
+        };
+        let is_valid = match self {
+            Self::Column(Column::Fixed(column)) => Fixed::of(signal).contains(column),
+            Self::Column(_) => true,
+            Self::Coalesce(choices) => {
+                let data_type = self.data_type();
+                choices.iter().try_fold(
+                    !choices.is_empty() && !data_type.is_nested(),
+                    |all, it| {
+                        takes(it, std::slice::from_ref(&data_type)).map(|is_alike| all && is_alike)
+                    },
+                )?
+            }
+            Self::Integer(of) | Self::Float(of) => takes(of, &[Utf8View, Int64])?,
+            Self::Text(of) => takes(of, &[Int64])?,
+            Self::Lower(of) => takes(of, &[Utf8View])?,
+            Self::TimeBucket { width, origin } => (0..*width).contains(origin),
+            Self::Test(predicate) => predicate.check(signal).map(|()| true)?,
+        };
+        require(is_valid, self)
+    }
+}
+
+impl From<Fixed> for Scalar {
+    fn from(column: Fixed) -> Self {
+        Self::Column(Column::Fixed(column))
+    }
+}

@@ -1,0 +1,175 @@
+//! The one place that decides where an answer comes from: rollups, or rows.
+//!
+//! 1. The measures must take weights, since a rollup's cell stands for many rows.
+//! 2. Every scalar must be a column that rollups count by. The time buckets among them set the
+//!    coarsest grain that will do.
+//! 3. The range of times is tiled with whole periods, each as coarse as it can be.
+//!
+//! Invariant: each row is counted once. Rollups answer for the rows of covered files within the
+//! tiles, and rows are read for all else: the edges, and the files that are not covered.
+
+use stratum_format::{Column, Counts, Fixed, Grain, Severities};
+use stratum_model::TimeRange;
+
+use crate::{Measure, Output, Scalar, ScanRequest};
+
+/// This many cells are less to read than one more request.
+const THIN_CELLS_MAX: f64 = 50_000.0;
+/// Errors are seldom more than one cell in this many.
+const CELLS_PER_ERROR: f64 = 20.0;
+
+/// Where a request's answer comes from.
+#[derive(Clone, Debug)]
+pub struct Sources {
+    /// `None` if rollups can answer no part of it.
+    pub rollups: Option<RollupPlan>,
+    /// The rows that must be read.
+    pub rows: Share,
+}
+
+/// The periods to read from rollups.
+#[derive(Clone, Debug)]
+pub struct RollupPlan {
+    /// The times that they answer for, in covered files.
+    pub counted: TimeRange,
+    /// The grain of the edges.
+    pub finest: Grain,
+    /// They make up `counted`. Edges that seem thin are left to the finest grain.
+    pub tiles: Vec<(Grain, TimeRange)>,
+    /// The same times by every grain, for when those edges turn out dense.
+    pub dense_tiles: Vec<(Grain, TimeRange)>,
+}
+
+/// Which rows a scan is responsible for, when rollups answer for others.
+#[derive(Clone, Copy, Debug)]
+pub enum Share {
+    All,
+    /// All but the rows of covered files in these times.
+    Besides(TimeRange),
+    /// Exactly those, for when the rollups cannot be read after all.
+    Instead(TimeRange),
+}
+
+impl Sources {
+    /// Only rows with one of `severities` pass the predicate. `cells_in` guesses how many cells, of
+    /// all grains, the rollups have in a range.
+    pub fn choose(
+        request: &ScanRequest,
+        severities: Severities,
+        cells_in: impl Fn(TimeRange) -> f64,
+    ) -> Self {
+        let rollups = RollupPlan::new(request, severities, cells_in);
+        Self {
+            rows: rollups
+                .as_ref()
+                .map_or(Share::All, |it| Share::Besides(it.counted)),
+            rollups,
+        }
+    }
+}
+
+impl RollupPlan {
+    fn new(
+        request: &ScanRequest,
+        severities: Severities,
+        cells_in: impl Fn(TimeRange) -> f64,
+    ) -> Option<Self> {
+        let coarsest = coarsest_grain(request)?;
+        let (finest, cells_max) = match severities.is_within(Severities::ERRORS) {
+            true => (Grain::Exact, THIN_CELLS_MAX * CELLS_PER_ERROR),
+            false => (Grain::Second, THIN_CELLS_MAX),
+        };
+        let tiles = coarsest.tile(finest, request.times, |times| cells_in(times) <= cells_max);
+        let counted = tiles.iter().map(|tile| tile.1).reduce(TimeRange::hull)?;
+        let dense_tiles = coarsest.tile(finest, request.times, |_| false);
+        Some(Self {
+            counted,
+            finest,
+            tiles,
+            dense_tiles,
+        })
+    }
+}
+
+impl Share {
+    /// The parts of `times` that are wanted of a file that is covered, or is not. Either may be
+    /// empty.
+    pub fn windows(self, times: TimeRange, is_covered: bool) -> [TimeRange; 2] {
+        match (self, is_covered) {
+            (Self::All, _) | (Self::Besides(_), false) => [times, TimeRange::EMPTY],
+            (Self::Besides(counted), true) => times.without(counted),
+            (Self::Instead(counted), true) => [times.intersection(counted), TimeRange::EMPTY],
+            (Self::Instead(_), false) => [TimeRange::EMPTY; 2],
+        }
+    }
+}
+
+/// The coarsest grain whose periods the request cannot see inside. `None` if it needs what rollups
+/// lack.
+fn coarsest_grain(request: &ScanRequest) -> Option<Grain> {
+    let Output::Groups { measures, .. } = &request.output else {
+        return None;
+    };
+    let grain_of = |leaf: &Scalar| match *leaf {
+        Scalar::TimeBucket { width, origin } => Grain::ALL
+            .into_iter()
+            .rfind(|it| width % it.length() == 0 && origin % it.length() == 0),
+        Scalar::Column(Column::Fixed(Fixed::Time)) => Some(Grain::Exact),
+        Scalar::Column(Column::Fixed(column)) => {
+            Counts::DIMENSIONS.contains(&column).then_some(Grain::Hour)
+        }
+        _ => None,
+    };
+    let leaves = request.output.scalars().flat_map(Scalar::leaves);
+    let mut leaves = leaves.chain(request.predicate.leaves());
+    let grain = leaves.try_fold(Grain::Hour, |grain, leaf| Some(grain.min(grain_of(leaf)?)));
+    grain.filter(|_| measures.iter().all(Measure::takes_weights))
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::{DAY, HOUR, MINUTE, SECOND, Signal};
+
+    use super::*;
+    use crate::Predicate;
+
+    #[test]
+    fn rollups_answer_only_what_they_count_by() {
+        let check = |key: Scalar, measure, expected| {
+            let output = Output::Groups {
+                keys: vec![key],
+                measures: vec![measure],
+            };
+            let request = ScanRequest::new(Signal::Logs, TimeRange::ALL, Predicate::TRUE, output);
+            assert_eq!(coarsest_grain(&request), expected, "{request}");
+        };
+        let bucket = |width, origin| Scalar::TimeBucket { width, origin };
+        check(Fixed::Service.into(), Measure::CountRows, Some(Grain::Hour));
+        check(
+            bucket(DAY, 0),
+            Measure::Max(Fixed::Level.into()),
+            Some(Grain::Hour),
+        );
+        check(
+            bucket(HOUR, 30 * MINUTE),
+            Measure::CountRows,
+            Some(Grain::Minute),
+        );
+        check(
+            bucket(90 * SECOND, 0),
+            Measure::CountRows,
+            Some(Grain::Second),
+        );
+        check(
+            Fixed::Level.into(),
+            Measure::Min(Fixed::Time.into()),
+            Some(Grain::Exact),
+        );
+        check(Fixed::Host.into(), Measure::CountRows, None);
+        check(
+            Fixed::Level.into(),
+            Measure::CountDistinct(Fixed::Service.into()),
+            None,
+        );
+    }
+}

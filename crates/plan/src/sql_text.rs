@@ -1,0 +1,168 @@
+//! A request and its parts as SQL, for people to read and to run. Nothing plans this text again.
+//!
+//! Invariant: it gives the request's own answer. Tested by `requests_answer_as_their_sql_does`.
+//! Text gets into it only through [`Quoted`], so none can leave its literal.
+
+use std::fmt::{Display, Formatter, Result};
+
+use chrono::{DateTime, SecondsFormat};
+use itertools::Itertools;
+use stratum_format::Column;
+use stratum_model::Nanos;
+
+use crate::{Literal, Measure, Output, Pattern, Predicate, Scalar, ScanRequest};
+
+/// A text as a literal. A backslash means nothing in this dialect's literals.
+struct Quoted<'a>(&'a str);
+
+impl Display for Quoted<'_> {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        write!(out, "'{}'", self.0.replace('\'', "''"))
+    }
+}
+
+fn time(time: Nanos) -> String {
+    let time = DateTime::from_timestamp_nanos(time);
+    format!("'{}'", time.to_rfc3339_opts(SecondsFormat::Nanos, true))
+}
+
+impl Display for Literal {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        match self {
+            Self::Text(text) => Quoted(text).fmt(out),
+            Self::Integer(number) => write!(out, "{number}"),
+            Self::Float(number) if number.is_finite() => write!(out, "{number:?}"),
+            Self::Float(number) => write!(out, "CAST('{number}' AS DOUBLE)"),
+        }
+    }
+}
+
+impl Display for Scalar {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        match self {
+            Self::Column(Column::Fixed(column)) => out.write_str(column.name()),
+            Self::Column(Column::Attribute(map, key)) => {
+                write!(out, "{}[{}]", map.name(), Quoted(key))
+            }
+            Self::Column(Column::Whole(map)) => out.write_str(map.name()),
+            Self::Coalesce(choices) => write!(out, "coalesce({})", choices.iter().format(", ")),
+            Self::Integer(of) => write!(out, "TRY_CAST({of} AS BIGINT)"),
+            Self::Float(of) => write!(out, "TRY_CAST({of} AS DOUBLE)"),
+            Self::Text(of) => write!(out, "CAST({of} AS VARCHAR)"),
+            Self::Lower(of) => write!(out, "lower({of})"),
+            Self::TimeBucket { width, origin } => {
+                let origin = if *origin == 0 {
+                    String::new()
+                } else {
+                    format!(", {}", time(*origin))
+                };
+                write!(
+                    out,
+                    "date_bin(INTERVAL '{width} nanoseconds', time{origin})"
+                )
+            }
+            Self::Test(predicate) => write!(out, "({predicate})"),
+        }
+    }
+}
+
+/// Safe to join to others with `AND`.
+impl Display for Predicate {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        match self {
+            Self::And(parts) if parts.is_empty() => out.write_str("true"),
+            Self::Or(parts) if parts.is_empty() => out.write_str("false"),
+            Self::And(parts) => write!(out, "{}", parts.iter().format(" AND ")),
+            Self::Or(parts) => write!(out, "({})", parts.iter().format(" OR ")),
+            Self::Not(part) => write!(out, "NOT ({part})"),
+            Self::NotTrue(part) => write!(out, "({part}) IS NOT TRUE"),
+            Self::Exists(value) => write!(out, "{value} IS NOT NULL"),
+            Self::Compare(value, comparison, Literal::Integer(bound))
+                if value.data_type().is_temporal() =>
+            {
+                write!(out, "{value} {} {}", comparison.symbol(), time(*bound))
+            }
+            Self::Compare(value, comparison, literal) => {
+                write!(out, "{value} {} {literal}", comparison.symbol())
+            }
+            Self::In(value, literals) => {
+                write!(out, "{value} IN ({})", literals.iter().format(", "))
+            }
+            Self::Matches(value, pattern) => match pattern {
+                Pattern::Tokens(text) => write!(out, "has_token({value}, {})", Quoted(text)),
+                Pattern::Like(text) => write!(out, "{value} LIKE {}", Quoted(text)),
+                Pattern::LikeInAnyCase(text) => write!(out, "{value} ILIKE {}", Quoted(text)),
+                Pattern::Regex(text) => write!(out, "regexp_like({value}, {})", Quoted(text)),
+            },
+            Self::Sampled { by, below } => {
+                let part = |value: &Scalar| match value.data_type().is_temporal() {
+                    true => format!("CAST({value} AS BIGINT)"),
+                    false => value.to_string(),
+                };
+                write!(
+                    out,
+                    "md5(concat({})) < '{below:08x}'",
+                    by.iter().map(part).format(", ")
+                )
+            }
+        }
+    }
+}
+
+impl Display for Measure {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        match self {
+            Self::CountRows => out.write_str("count(*)"),
+            Self::Count(of) => write!(out, "count({of})"),
+            Self::CountDistinct(of) => write!(out, "count(DISTINCT {of})"),
+            Self::Sum(of) => write!(out, "sum({of})"),
+            Self::Min(of) => write!(out, "min({of})"),
+            Self::Max(of) => write!(out, "max({of})"),
+            Self::Average(of) => write!(out, "avg({of})"),
+            Self::Percentile(of, rank) => write!(out, "approx_percentile_cont({of}, {rank:?})"),
+        }
+    }
+}
+
+impl ScanRequest {
+    /// Its table and its `WHERE`, as SQL.
+    pub fn table_sql(&self) -> String {
+        let times = self.times;
+        let from = (times.min > Nanos::MIN).then(|| format!("time >= {}", time(times.min)));
+        let to = times
+            .max
+            .checked_add(1)
+            .map(|end| format!("time < {}", time(end)));
+        let mut conditions: Vec<_> = from.into_iter().chain(to).collect();
+        if conditions.is_empty() || self.predicate != Predicate::TRUE {
+            conditions.push(self.predicate.to_string());
+        }
+        format!("{} WHERE {}", self.signal.name(), conditions.join(" AND "))
+    }
+}
+
+impl Display for ScanRequest {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let (scalars, measures) = self.output.parts();
+        let columns = scalars.iter().map(Scalar::to_string);
+        let columns = columns
+            .chain(measures.iter().map(Measure::to_string))
+            .join(", ");
+        let columns = if columns.is_empty() { "NULL" } else { &columns };
+        write!(out, "SELECT {columns} FROM {}", self.table_sql())?;
+        if matches!(self.output, Output::Groups { .. }) && !scalars.is_empty() {
+            write!(out, " GROUP BY {}", (1..=scalars.len()).format(", "))?;
+        }
+        for (place, key) in self.order.iter().enumerate() {
+            let before = if place == 0 { " ORDER BY" } else { "," };
+            write!(
+                out,
+                "{before} {}{}",
+                key.column + 1,
+                if key.descending { " DESC" } else { "" }
+            )?;
+        }
+        self.limit
+            .map_or(Ok(()), |limit| write!(out, " LIMIT {limit}"))
+    }
+}

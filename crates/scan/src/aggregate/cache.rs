@@ -1,0 +1,114 @@
+//! Partial states that were worked out before, by plan and rows. Files never change, so none ever
+//! goes stale.
+//!
+//! A dashboard that refreshes, or that 200 people open, reads only the rows that nobody has
+//! aggregated yet.
+
+use std::{
+    collections::HashMap,
+    hash::Hash,
+    sync::{Arc, Weak},
+};
+
+use arrow::array::{Array, RecordBatch};
+use foyer::{Cache, CacheBuilder, S3FifoConfig};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::error::Result;
+
+/// What a batch and its place in the cache cost, beside its buffers.
+const OVERHEAD_BYTES: usize = 256;
+const SHARDS: usize = 4;
+
+pub struct AggregateCache {
+    states: Cache<u128, RecordBatch>,
+    /// A larger batch has hardly been aggregated, and would push out many that have.
+    batch_bytes_max: usize,
+    /// Held by whoever is working out the states of a key, so that others wait for them.
+    working: Mutex<HashMap<u128, Weak<tokio::sync::Mutex<()>>>>,
+}
+
+impl AggregateCache {
+    /// `None` if there is no room for one.
+    pub fn new(bytes: usize) -> Option<Self> {
+        let cache = CacheBuilder::new(bytes)
+            .with_shards(SHARDS)
+            .with_eviction_config(S3FifoConfig::default())
+            .with_weighter(|_: &u128, states: &RecordBatch| {
+                OVERHEAD_BYTES + states.get_array_memory_size()
+            });
+        (bytes > 0).then(|| Self {
+            states: cache.build(),
+            batch_bytes_max: bytes / SHARDS / 16,
+            working: Mutex::default(),
+        })
+    }
+
+    pub fn key(&self, plan: u128, rows: impl Hash) -> u128 {
+        let mut hasher = Xxh3::new();
+        (plan, rows).hash(&mut hasher);
+        hasher.digest128()
+    }
+
+    /// Also says whether the states were cached.
+    pub async fn get_or_compute(
+        &self,
+        key: u128,
+        aggregate: impl Future<Output = Result<RecordBatch>>,
+    ) -> Result<(RecordBatch, bool)> {
+        let recall = || {
+            self.states
+                .get(&key)
+                .map(|states| (states.value().clone(), true))
+        };
+        if let Some(aggregate_cache) = recall() {
+            return Ok(aggregate_cache);
+        }
+        let lock = self.lock_of(key);
+        let working = match lock.try_lock() {
+            Ok(first) => Some(first),
+            Err(_) => {
+                // If the first fails, or its states are not kept, the others all go ahead at once.
+                drop(lock.lock().await);
+                None
+            }
+        };
+        if let Some(aggregate_cache) = recall() {
+            return Ok(aggregate_cache);
+        }
+        let states = self.insert(key, aggregate.await?)?;
+        drop(working);
+        Ok((states, false))
+    }
+
+    pub fn has(&self, key: u128) -> bool {
+        self.states.contains(&key)
+    }
+
+    pub fn insert(&self, key: u128, states: RecordBatch) -> Result<RecordBatch> {
+        let (schema, mut columns, _) = states.into_parts();
+        columns.iter_mut().for_each(Array::shrink_to_fit);
+        let states = RecordBatch::try_new(schema, columns)?;
+        if states.get_array_memory_size() <= self.batch_bytes_max {
+            self.states.insert(key, states.clone());
+        }
+        Ok(states)
+    }
+
+    fn lock_of(&self, key: u128) -> Arc<tokio::sync::Mutex<()>> {
+        let mut working = self.working.lock();
+        if let Some(lock) = working.get(&key).and_then(Weak::upgrade) {
+            return lock;
+        }
+        // Sweeping only when the map is full keeps it in proportion to the work in flight.
+        if working.len() == working.capacity() {
+            working.retain(|_, lock| lock.strong_count() > 0);
+            let in_flight = working.len();
+            working.reserve(in_flight);
+        }
+        let lock = Arc::default();
+        working.insert(key, Arc::downgrade(&lock));
+        lock
+    }
+}

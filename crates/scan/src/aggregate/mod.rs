@@ -1,0 +1,23 @@
+//! The first half of a `GROUP BY`, done inside the scan, where it need not always read the rows.
+//!
+//! It yields partial states, which the second half adds up. They come from three places:
+//!
+//! - `rollups`, for the periods that the plan gives them;
+//! - `cache`, for a morsel that a request of the same shape has aggregated before;
+//! - `partial`, which aggregates a morsel's rows: by their dictionary codes where it can
+//!   (`weighted`), and else by DataFusion's operator (`operators`).
+//!
+//! Invariant: each row goes into exactly one state.
+
+mod cache;
+mod operators;
+mod partial;
+mod rollups;
+mod weighted;
+
+pub use self::{cache::AggregateCache, operators::state_schema};
+pub(crate) use self::{
+    operators::Operators,
+    partial::Aggregation,
+    rollups::{RollupScan, cells_in},
+};

@@ -1,0 +1,183 @@
+//! Aggregates the rows of one morsel: by counting, or else by DataFusion's own first half of the
+//! aggregation.
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch},
+    compute::{concat_batches, kernels::numeric::mul_wrapping},
+    datatypes::Int64Type,
+};
+use datafusion::{
+    datasource::memory::MemorySourceConfig,
+    physical_plan::{aggregates::AggregateMode, collect},
+};
+use itertools::Itertools;
+use stratum_model::TimeRange;
+use stratum_plan::{Measure, ScanRequest};
+use tokio::sync::mpsc;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{AggregateCache, Operators, weighted::Weighted};
+use crate::{Compiler, Interrupt, Morsel, Result, compacted, projection::Projection};
+
+/// The keys and measures of a request, compiled.
+pub(crate) struct Aggregation {
+    /// The keys, then the arguments of the measures.
+    pub input: Projection,
+    measures: Vec<Measure>,
+    operators: Operators,
+    /// The same for any two requests that make the same states of the same rows.
+    fingerprint: u128,
+}
+
+impl Aggregation {
+    pub fn new(request: &ScanRequest, compiler: &mut Compiler) -> Result<Self> {
+        let ScanRequest {
+            signal,
+            predicate,
+            output,
+            ..
+        } = request.clone();
+        let shape = ScanRequest::new(signal, TimeRange::ALL, predicate, output);
+        let fingerprint = xxh3_128(&shape.encode());
+        let operators = Operators::new(&request.output)?;
+        let input = Projection::new(&request.output, operators.input.clone(), compiler)?;
+        Ok(Self {
+            input,
+            measures: request.output.parts().1.to_vec(),
+            operators,
+            fingerprint,
+        })
+    }
+
+    pub async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+        let (scan, groups) = (morsel.scan.clone(), morsel.group_count());
+        let states = match scan
+            .query
+            .resources
+            .aggregate_cache
+            .as_ref()
+            .zip(self.key(&morsel))
+        {
+            None => self.aggregate(morsel).await?,
+            Some((cache, key)) => {
+                let (states, was_cached) =
+                    cache.get_or_compute(key, self.aggregate(morsel)).await?;
+                scan.counters
+                    .row_groups_from_cache
+                    .add(if was_cached { groups } else { 0 });
+                states
+            }
+        };
+        if states.num_rows() > 0 {
+            let _ = results.send(states).await;
+        }
+        Ok(())
+    }
+
+    pub fn has_cached(&self, morsel: &Morsel) -> bool {
+        self.place(morsel)
+            .is_some_and(|(cache, key)| cache.has(key))
+    }
+
+    /// Keeps the states that a peer made of the morsel.
+    pub fn cache(&self, morsel: &Morsel, states: &[RecordBatch]) -> Result<()> {
+        let Some((cache, key)) = self.place(morsel) else {
+            return Ok(());
+        };
+        cache
+            .insert(key, concat_batches(&self.operators.states, states)?)
+            .map(drop)
+    }
+
+    /// The keys, then a state for each measure. All the measures must take weights.
+    pub(super) fn states(&self, rows: &mut Weighted, interrupt: &Interrupt) -> Result<RecordBatch> {
+        let values = self
+            .input
+            .formulas
+            .iter()
+            .map(|it| it.evaluate(rows, interrupt));
+        let mut columns: Vec<_> = values.try_collect()?;
+        let key_count = self.operators.states.fields().len() - self.measures.len();
+        let mut arguments = columns.split_off(key_count).into_iter();
+        for measure in &self.measures {
+            let (argument, weights) = (
+                measure.argument().and_then(|_| arguments.next()),
+                &rows.weights,
+            );
+            columns.push(match (measure, argument) {
+                (_, None) => weights.clone(),
+                (Measure::Count(_), Some(values)) => where_not_null(weights, &values),
+                (Measure::Sum(_), Some(values)) => mul_wrapping(&values, weights)?,
+                // To the least and the greatest, it does not matter how many rows have a value.
+                (_, Some(values)) => values,
+            });
+        }
+        Ok(RecordBatch::try_new(
+            self.operators.states.clone(),
+            columns,
+        )?)
+    }
+
+    /// Where the states of a morsel are cached, if they can be.
+    fn place<'a>(&self, morsel: &'a Morsel) -> Option<(&'a AggregateCache, u128)> {
+        Some((
+            morsel.scan.query.resources.aggregate_cache.as_ref()?,
+            self.key(morsel)?,
+        ))
+    }
+
+    fn key(&self, morsel: &Morsel) -> Option<u128> {
+        let resources = &morsel.scan.query.resources;
+        // What the other side of a join finds depends on the snapshot.
+        let cache = resources
+            .aggregate_cache
+            .as_ref()
+            .filter(|_| morsel.scan.request.joined_to.is_none())?;
+        Some(cache.key(self.fingerprint, morsel.identity()?))
+    }
+
+    async fn aggregate(&self, morsel: Morsel) -> Result<RecordBatch> {
+        let (query, columns) = (morsel.scan.query.clone(), &self.input.columns);
+        let mut fetched = morsel.fetch(columns).await?;
+        // One CPU permit for it all, or every morsel in flight could be left waiting with its rows
+        // decoded.
+        let _permit = query.cpu_permit().await;
+        let takes_weights = self.measures.iter().all(Measure::takes_weights);
+        let (mut states, mut uncounted) = (Vec::new(), Vec::new());
+        while let Some(mut rows) = fetched.next()? {
+            match if takes_weights {
+                Weighted::of_rows(&mut rows, columns)?
+            } else {
+                None
+            } {
+                Some(mut counted) => states.push(self.states(&mut counted, &query.interrupt)?),
+                None => uncounted.push(self.input.project(&mut rows, &query.interrupt)?),
+            }
+        }
+        if !uncounted.is_empty() {
+            let rows =
+                MemorySourceConfig::try_new_exec(&[uncounted], self.operators.input.clone(), None)?;
+            let operator = self.operators.over(rows, AggregateMode::Partial)?;
+            states.extend(collect(operator, query.resources.operators.clone()).await?);
+        }
+        Ok(compacted(&concat_batches(
+            &self.operators.states,
+            &states,
+        )?)?)
+    }
+}
+
+/// Each weight, or 0 where the value is NULL.
+fn where_not_null(weights: &ArrayRef, values: &ArrayRef) -> ArrayRef {
+    let Some(is_valid) = values.logical_nulls() else {
+        return weights.clone();
+    };
+    let weights = weights
+        .as_primitive::<Int64Type>()
+        .values()
+        .iter()
+        .zip(&is_valid);
+    std::sync::Arc::new(Int64Array::from_iter_values(
+        weights.map(|(&n, is_valid)| n * i64::from(is_valid)),
+    ))
+}

@@ -1,0 +1,69 @@
+//! What each step of a scan skipped and read, as `EXPLAIN ANALYZE` shows it.
+
+use datafusion::physical_plan::metrics::{
+    Count, ExecutionPlanMetricsSet, MetricBuilder, MetricsSet,
+};
+
+macro_rules! counters {
+    ($($name:ident),+ $(,)?) => {
+        pub struct Counters {
+            all: ExecutionPlanMetricsSet,
+            $(pub $name: Count),+
+        }
+
+        impl Counters {
+            fn each(&self) -> impl Iterator<Item = (&'static str, &Count)> {
+                [$((stringify!($name), &self.$name)),+].into_iter()
+            }
+        }
+
+        impl Default for Counters {
+            fn default() -> Self {
+                let all = ExecutionPlanMetricsSet::new();
+                Self { $($name: MetricBuilder::new(&all).global_counter(stringify!($name))),+, all }
+            }
+        }
+    };
+}
+
+counters! {
+    rollup_blocks_read,
+    rollup_cells_used,
+    traces_from_join,
+    index_blocks_read,
+    index_hits,
+    files_in_range,
+    files_skipped,
+    files_opened,
+    row_groups_skipped_by_footer,
+    row_groups_skipped_by_bloom,
+    row_groups_from_cache,
+    row_groups_read,
+    data_bytes_fetched,
+    rows_selected,
+    nodes_used,
+    row_groups_on_peers,
+    tasks_taken_back,
+}
+
+impl Counters {
+    pub fn metrics(&self) -> MetricsSet {
+        self.all.clone_inner()
+    }
+
+    pub fn counts(&self) -> Vec<(String, usize)> {
+        self.each()
+            .map(|(name, count)| (name.to_owned(), count.value()))
+            .filter(|(_, count)| *count > 0)
+            .collect()
+    }
+
+    /// Takes a peer's `counts`.
+    pub fn add(&self, counts: &[(String, usize)]) {
+        for (name, more) in counts {
+            self.each()
+                .filter(|(step, _)| step == name)
+                .for_each(|(_, count)| count.add(*more));
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Why a query failed, sorted by what the caller should do.
+
+use arrow::error::ArrowError;
+use datafusion::error::DataFusionError;
+use stratum_catalog::CatalogError;
+use stratum_format::FormatError;
+use stratum_store::StoreError;
+
+pub type Result<T, E = QueryError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QueryError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    TooLarge(String),
+    #[error("{0}")]
+    SnapshotGone(String),
+    #[error("{0}")]
+    Overloaded(String),
+    #[error("{0}")]
+    Unavailable(String),
+    /// A data file is lost or unreadable. The text names it.
+    #[error("{0}; set allow_partial to query without it")]
+    Damaged(String),
+    #[error("the query ran out of time: narrow it, or raise timeout_ms")]
+    Deadline,
+    #[error("a bug in Stratum stopped the query: {0}")]
+    Internal(String),
+}
+
+impl QueryError {
+    pub fn is_retryable(&self) -> bool {
+        matches!(
+            self,
+            Self::Overloaded(_) | Self::Unavailable(_) | Self::Deadline
+        )
+    }
+}
+
+impl From<StoreError> for QueryError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Missing(_) | StoreError::Damaged(_) => Self::Damaged(error.to_string()),
+            StoreError::Unavailable(_) | StoreError::Config(_) => {
+                Self::Unavailable(error.to_string())
+            }
+        }
+    }
+}
+
+impl From<FormatError> for QueryError {
+    fn from(error: FormatError) -> Self {
+        Self::Damaged(error.to_string())
+    }
+}
+
+impl From<CatalogError> for QueryError {
+    fn from(error: CatalogError) -> Self {
+        match error {
+            CatalogError::Expired(_) => Self::SnapshotGone(error.to_string()),
+            CatalogError::UnknownVersion(_) | CatalogError::Invalid(_) => {
+                Self::Invalid(error.to_string())
+            }
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<stratum_plan::InvalidRequest> for QueryError {
+    fn from(error: stratum_plan::InvalidRequest) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl From<ArrowError> for QueryError {
+    fn from(error: ArrowError) -> Self {
+        DataFusionError::from(error).into()
+    }
+}
+
+impl From<tokio::task::JoinError> for QueryError {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::Internal(error.to_string())
+    }
+}
+
+impl From<QueryError> for DataFusionError {
+    fn from(error: QueryError) -> Self {
+        Self::External(Box::new(error))
+    }
+}
+
+impl From<DataFusionError> for QueryError {
+    fn from(error: DataFusionError) -> Self {
+        let root = error.find_root();
+        match root {
+            DataFusionError::External(ours) if let Some(ours) = ours.downcast_ref::<Self>() => {
+                ours.clone()
+            }
+            DataFusionError::ResourcesExhausted(_) => Self::Overloaded(
+                "the query needs more memory than this node has free: narrow it, or try again"
+                    .to_owned(),
+            ),
+            DataFusionError::ExecutionJoin(_) => Self::Internal(root.to_string()),
+            _ if is_of_the_disk(root) => {
+                Self::Unavailable(format!("could not spill to --cache-dir: {root}"))
+            }
+            _ => Self::Invalid(root.strip_backtrace()),
+        }
+    }
+}
+
+/// Arrow's writer wraps the failures of the file that it is given.
+fn is_of_the_disk(error: &DataFusionError) -> bool {
+    match error {
+        DataFusionError::ArrowError(error, _) => matches!(**error, ArrowError::IoError(..)),
+        error => matches!(error, DataFusionError::IoError(_)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Error, ErrorKind};
+
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_not_the_fault_of_the_query() {
+        let full = || DataFusionError::from(Error::from(ErrorKind::StorageFull));
+        let while_writing = ArrowError::from(Error::from(full()));
+        for error in [QueryError::from(full()), while_writing.into()] {
+            assert!(matches!(error, QueryError::Unavailable(_)), "{error}");
+        }
+    }
+}

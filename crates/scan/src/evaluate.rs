@@ -1,0 +1,354 @@
+//! Works out a request's scalars and predicates over stored columns, with Arrow's kernels.
+//!
+//! Most text is stored as a dictionary, so a function of one column is worked out once for each
+//! distinct value and then spread over the rows.
+
+use std::{collections::HashSet, sync::Arc};
+
+use arrow::{
+    array::{
+        Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, StringViewArray,
+        StringViewBuilder, TimestampNanosecondArray,
+    },
+    compute::{
+        and_kleene, cast, is_not_null,
+        kernels::{cmp, zip::zip},
+        not, or_kleene, prep_null_mask_filter, take,
+    },
+    datatypes::{DataType, Float64Type, Int32Type, Int64Type, TimestampNanosecondType},
+};
+use itertools::Itertools;
+use md5::{Digest, Md5};
+use stratum_format::{Column, Fixed};
+use stratum_plan::{Comparison, Literal, Predicate, Scalar};
+
+use crate::{
+    error::{QueryError, Result},
+    interrupt::Interrupt,
+    search::Search,
+};
+
+/// For all the patterns of one request. A search may have 200, of which few are large.
+const PATTERN_BYTES_MAX: usize = 64 << 20;
+
+/// Rows that a [`Formula`] can be evaluated over.
+pub(crate) trait Columns {
+    fn len(&self) -> usize;
+
+    /// In the form in which it is stored.
+    fn column(&mut self, column: &Column) -> Result<ArrayRef>;
+
+    /// Keeps the rows for which `verdicts` is true, and not those for which it is NULL.
+    fn keep(&mut self, verdicts: &BooleanArray) -> Result<()>;
+}
+
+/// A compiled scalar or predicate.
+#[derive(Clone)]
+pub(crate) struct Formula {
+    /// Those that it reads, each once.
+    pub columns: Vec<Column>,
+    data_type: DataType,
+    root: Arc<Node>,
+}
+
+enum Node {
+    Column(Column),
+    /// A function of one value, as [`plain`] gives it, that keeps a NULL.
+    Map(Box<Node>, Function),
+    Exists(Box<Node>),
+    NotTrue(Box<Node>),
+    And(Vec<Node>),
+    Or(Vec<Node>),
+    Coalesce(Vec<Node>),
+    Sampled(Vec<Node>, u32),
+}
+
+type Function = Box<dyn Fn(&ArrayRef, &Interrupt) -> Result<ArrayRef> + Send + Sync>;
+
+/// Compiles the parts of one request, which must have passed its `check`.
+#[derive(Default)]
+pub(crate) struct Compiler {
+    pattern_bytes: usize,
+}
+
+impl Compiler {
+    pub fn scalar(&mut self, scalar: &Scalar) -> Result<Formula> {
+        let (columns, data_type) = (scalar.columns().unique().collect(), scalar.data_type());
+        Ok(Formula {
+            columns,
+            data_type,
+            root: Arc::new(self.value(scalar)?),
+        })
+    }
+
+    pub fn predicate(&mut self, predicate: &Predicate) -> Result<Formula> {
+        let (columns, data_type) = (predicate.columns().unique().collect(), DataType::Boolean);
+        Ok(Formula {
+            columns,
+            data_type,
+            root: Arc::new(self.test(predicate)?),
+        })
+    }
+
+    fn value(&mut self, scalar: &Scalar) -> Result<Node> {
+        Ok(match scalar {
+            Scalar::Column(column) => Node::Column(column.clone()),
+            Scalar::Coalesce(choices) => Node::Coalesce(self.values(choices)?),
+            Scalar::Integer(of) | Scalar::Float(of) | Scalar::Text(of) => {
+                let data_type = scalar.data_type();
+                self.value(of)?
+                    .map(move |values, _| Ok(cast(values, &data_type)?))
+            }
+            Scalar::Lower(of) => self.value(of)?.map(|texts, _| {
+                let lower = texts
+                    .as_string_view()
+                    .iter()
+                    .map(|text| text.map(str::to_lowercase));
+                Ok(lower.collect::<StringViewArray>())
+            }),
+            &Scalar::TimeBucket { width, origin } => {
+                Node::Column(Column::Fixed(Fixed::Time)).map(move |times, _| {
+                    let start =
+                        |time: i64| time.wrapping_sub(time.wrapping_sub(origin).rem_euclid(width));
+                    let times = times.as_primitive::<TimestampNanosecondType>();
+                    Ok(times
+                        .unary::<_, TimestampNanosecondType>(start)
+                        .with_timezone("UTC"))
+                })
+            }
+            Scalar::Test(predicate) => self.test(predicate)?,
+        })
+    }
+
+    fn values(&mut self, scalars: &[Scalar]) -> Result<Vec<Node>> {
+        scalars.iter().map(|scalar| self.value(scalar)).collect()
+    }
+
+    fn test(&mut self, predicate: &Predicate) -> Result<Node> {
+        let mut tests = |parts: &[Predicate]| parts.iter().map(|it| self.test(it)).try_collect();
+        Ok(match predicate {
+            Predicate::And(parts) => Node::And(tests(parts)?),
+            Predicate::Or(parts) => Node::Or(tests(parts)?),
+            Predicate::Not(part) => self.test(part)?.map(|all, _| Ok(not(all.as_boolean())?)),
+            Predicate::NotTrue(part) => Node::NotTrue(self.test(part)?.into()),
+            Predicate::Exists(value) => Node::Exists(self.value(value)?.into()),
+            Predicate::Compare(value, comparison, literal) => {
+                let (comparison, constant) = (*comparison, constant(literal, &value.data_type()));
+                self.value(value)?
+                    .map(move |values, _| compare(values, comparison, &constant))
+            }
+            Predicate::In(value, literals) => is_in(self.value(value)?, literals),
+            Predicate::Matches(value, pattern) => {
+                // As in SQL, a bad pattern is an error only if some text is searched with it.
+                let search = Search::new(pattern);
+                self.pattern_bytes += search.as_ref().map_or(0, Search::memory_bytes);
+                if self.pattern_bytes > PATTERN_BYTES_MAX {
+                    let message = "the patterns are too large together: use fewer or simpler ones";
+                    return Err(QueryError::TooLarge(message.to_owned()));
+                }
+                let value = self.value(value)?;
+                value.map(move |texts, interrupt| {
+                    search
+                        .as_ref()
+                        .map_err(Clone::clone)?
+                        .in_each(texts.as_string_view(), interrupt)
+                })
+            }
+            Predicate::Sampled { by, below } => Node::Sampled(self.values(by)?, *below),
+        })
+    }
+}
+
+impl Formula {
+    /// One value for each row, of the type that SQL gives it.
+    pub fn evaluate(&self, rows: &mut impl Columns, interrupt: &Interrupt) -> Result<ArrayRef> {
+        let values = self
+            .root
+            .evaluate(rows.len(), &mut |it| rows.column(it), interrupt)?;
+        Ok(cast(&plain(&values)?, &self.data_type)?)
+    }
+
+    /// For a predicate that reads one column, of which these are values.
+    pub fn evaluate_on(&self, values: &ArrayRef, interrupt: &Interrupt) -> Result<ArrayRef> {
+        self.root
+            .evaluate(values.len(), &mut |_| Ok(values.clone()), interrupt)
+    }
+}
+
+impl Node {
+    fn map<A: Array + 'static>(
+        self,
+        function: impl Fn(&ArrayRef, &Interrupt) -> Result<A> + Send + Sync + 'static,
+    ) -> Self {
+        let function = move |values: &_, interrupt: &_| {
+            function(values, interrupt).map(|array| arrow::array::make_array(array.into_data()))
+        };
+        match self {
+            // One function of the column, so that a dictionary is spread only once.
+            Self::Map(of, first) => Self::Map(
+                of,
+                Box::new(move |values, it| function(&first(values, it)?, it)),
+            ),
+            of => Self::Map(of.into(), Box::new(function)),
+        }
+    }
+
+    /// A column comes as it is stored, and all else as [`plain`] gives it.
+    fn evaluate(
+        &self,
+        count: usize,
+        read: &mut dyn FnMut(&Column) -> Result<ArrayRef>,
+        interrupt: &Interrupt,
+    ) -> Result<ArrayRef> {
+        let mut evaluate = |node: &Self| node.evaluate(count, read, interrupt);
+        Ok(match self {
+            Self::Column(column) => read(column)?,
+            Self::Map(of, function) => {
+                let values = evaluate(of)?;
+                match values.as_dictionary_opt::<Int32Type>() {
+                    Some(coded) if coded.values().len() < count => take(
+                        &function(&plain(coded.values())?, interrupt)?,
+                        coded.keys(),
+                        None,
+                    )?,
+                    _ => function(&plain(&values)?, interrupt)?,
+                }
+            }
+            Self::Exists(of) => Arc::new(is_not_null(&evaluate(of)?)?),
+            Self::NotTrue(of) => Arc::new(not(&only_true(evaluate(of)?.as_boolean()))?),
+            Self::And(parts) | Self::Or(parts) => {
+                let is_and = matches!(self, Self::And(_));
+                let mut all = BooleanArray::from(vec![is_and; count]);
+                for part in parts {
+                    let join = if is_and { and_kleene } else { or_kleene };
+                    all = join(&all, evaluate(part)?.as_boolean())?;
+                    // The parts that are left could change nothing.
+                    if count
+                        == if is_and {
+                            all.false_count()
+                        } else {
+                            all.true_count()
+                        }
+                    {
+                        break;
+                    }
+                }
+                Arc::new(all)
+            }
+            Self::Coalesce(choices) => {
+                let mut values = plain(&evaluate(&choices[0])?)?;
+                for choice in &choices[1..] {
+                    if values.null_count() > 0 {
+                        values = zip(&is_not_null(&values)?, &values, &plain(&evaluate(choice)?)?)?;
+                    }
+                }
+                values
+            }
+            Self::Sampled(by, below) => {
+                let texts: Vec<_> = by.iter().map(|it| as_text(&evaluate(it)?)).try_collect()?;
+                Arc::new(
+                    (0..count)
+                        .map(|row| hash(&texts, row) < *below)
+                        .collect::<BooleanArray>(),
+                )
+            }
+        })
+    }
+}
+
+/// From any form in which text is stored, to views. Ids become their hex.
+fn plain(stored: &ArrayRef) -> Result<ArrayRef> {
+    let ids = match stored.data_type() {
+        DataType::FixedSizeBinary(_) => stored.as_fixed_size_binary(),
+        DataType::Dictionary(..) | DataType::Utf8 => return Ok(cast(stored, &DataType::Utf8View)?),
+        _ => return Ok(stored.clone()),
+    };
+    let mut texts = StringViewBuilder::with_capacity(ids.len());
+    let digits = &mut [0; 32][..2 * ids.value_length() as usize];
+    for id in ids {
+        texts.append_option(id.map(|id| {
+            hex::encode_to_slice(id, digits).expect("there are two digits for each byte");
+            str::from_utf8(digits).expect("hex is ASCII")
+        }));
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+/// With NULL as false.
+fn only_true(verdicts: &BooleanArray) -> BooleanArray {
+    if verdicts.null_count() > 0 {
+        prep_null_mask_filter(verdicts)
+    } else {
+        verdicts.clone()
+    }
+}
+
+fn constant(literal: &Literal, data_type: &DataType) -> arrow::array::Scalar<ArrayRef> {
+    arrow::array::Scalar::new(match *literal {
+        Literal::Text(ref text) => Arc::new(StringViewArray::from(vec![text.as_str()])) as ArrayRef,
+        Literal::Integer(time) if data_type.is_temporal() => {
+            Arc::new(TimestampNanosecondArray::from(vec![time]).with_timezone("UTC"))
+        }
+        Literal::Integer(number) => Arc::new(Int64Array::from(vec![number])),
+        Literal::Float(number) => Arc::new(Float64Array::from(vec![number + 0.0])),
+    })
+}
+
+fn compare(
+    values: &ArrayRef,
+    comparison: Comparison,
+    constant: &arrow::array::Scalar<ArrayRef>,
+) -> Result<BooleanArray> {
+    let kernel = match comparison {
+        Comparison::Equal => cmp::eq,
+        Comparison::NotEqual => cmp::neq,
+        Comparison::Below => cmp::lt,
+        Comparison::AtMost => cmp::lt_eq,
+        Comparison::Above => cmp::gt,
+        Comparison::AtLeast => cmp::gt_eq,
+    };
+    Ok(match values.as_primitive_opt::<Float64Type>() {
+        // Arrow puts -0 below 0, and SQL does not. Adding 0 makes them one.
+        Some(floats) => kernel(&floats.unary::<_, Float64Type>(|it| it + 0.0), constant)?,
+        None => kernel(values, constant)?,
+    })
+}
+
+fn is_in(value: Node, literals: &[Literal]) -> Node {
+    let mut texts = HashSet::with_hasher(ahash::RandomState::new());
+    let mut integers = HashSet::with_hasher(ahash::RandomState::new());
+    for literal in literals {
+        match literal {
+            Literal::Text(text) => drop(texts.insert(text.clone())),
+            Literal::Integer(number) => drop(integers.insert(*number)),
+            Literal::Float(_) => {}
+        }
+    }
+    value.map(move |values, _| {
+        Ok(match values.as_primitive_opt::<Int64Type>() {
+            Some(values) => BooleanArray::from_unary(values, |it| integers.contains(&it)),
+            None => BooleanArray::from_unary(values.as_string_view(), |it| texts.contains(it)),
+        })
+    })
+}
+
+/// A time is its nanoseconds.
+fn as_text(stored: &ArrayRef) -> Result<StringViewArray> {
+    let is_time = stored.data_type().is_temporal();
+    let values = if is_time {
+        cast(stored, &DataType::Int64)?
+    } else {
+        plain(stored)?
+    };
+    Ok(cast(&values, &DataType::Utf8View)?.as_string_view().clone())
+}
+
+/// MD5, because SQL has it: whoever runs the request's SQL gets the same sample.
+fn hash(columns: &[StringViewArray], row: usize) -> u32 {
+    let texts = columns
+        .iter()
+        .filter(|texts| texts.is_valid(row))
+        .map(|texts| texts.value(row));
+    let digest = texts.fold(Md5::new(), Md5::chain_update).finalize();
+    u32::from_be_bytes([digest[0], digest[1], digest[2], digest[3]])
+}

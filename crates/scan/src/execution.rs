@@ -1,0 +1,197 @@
+//! One running query: the snapshot that it reads, its deadline, and what it has cost.
+
+use std::{
+    collections::HashSet,
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use datafusion::execution::{
+    TaskContext,
+    memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation},
+};
+use parking_lot::Mutex;
+use stratum_catalog::Snapshot;
+use stratum_model::{ObjectName, Tenant};
+use stratum_store::{Reads, Store};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    AggregateCache, Cluster, Interrupt,
+    cpu_scheduler::{Account, CpuPermit, CpuScheduler},
+    error::{QueryError, Result},
+    footer_cache::FooterCache,
+    repairs::Repairs,
+};
+
+/// What all of a node's queries share.
+pub struct Resources {
+    pub store: Store,
+    pub footers: FooterCache,
+    pub memory: Arc<dyn MemoryPool>,
+    /// For bytes fetched and not yet decoded. Scans take all that they can of it, so it is apart
+    /// from what others need.
+    pub read_ahead: Arc<dyn MemoryPool>,
+    /// `None` if caching is off.
+    pub aggregate_cache: Option<AggregateCache>,
+
+    pub repairs: Repairs,
+    pub cluster: Arc<dyn Cluster>,
+    pub scheduler: Arc<CpuScheduler>,
+    /// For DataFusion's operators. They charge `memory`, and spill to the node's disk.
+    pub operators: Arc<TaskContext>,
+    pub cores: usize,
+}
+
+/// What a query has cost.
+#[derive(Clone, Debug, Default)]
+pub struct Stats {
+    pub elapsed: Duration,
+    pub files_total: u64,
+    pub files_read: u64,
+    pub bytes_total: u64,
+    pub bytes_read: u64,
+    pub requests: u64,
+    /// Only of a partial answer.
+    pub coverage: Option<Coverage>,
+}
+
+/// How far the scans got, among the rows that nothing cheaper could rule out or answer for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Coverage {
+    pub rows_searched: u64,
+    /// At most: a file that was never opened counts whole.
+    pub rows_left: u64,
+}
+
+/// One query, of any number of scans.
+pub struct Execution {
+    pub resources: Arc<Resources>,
+    pub tenant: Tenant,
+    pub snapshot: Snapshot,
+    pub reads: Reads,
+    pub deadline: Instant,
+    /// When the scans of a partial answer stop, to leave time for the rest. `None` unless one is
+    /// allowed.
+    pub partial_at: Option<Instant>,
+    pub interrupt: Interrupt,
+    pub account: Arc<Account>,
+    rows_searched: AtomicU64,
+    rows_left: AtomicU64,
+    /// Cancelled when the bucket first fails to deliver some rows.
+    whole: CancellationToken,
+    files_read: Mutex<HashSet<ObjectName>>,
+}
+
+impl Execution {
+    pub fn new(
+        resources: Arc<Resources>,
+        tenant: Tenant,
+        snapshot: Snapshot,
+        deadline: Instant,
+        partial_at: Option<Instant>,
+    ) -> Self {
+        let (reads, rows_searched, rows_left, whole, files_read) = Default::default();
+        let account = Arc::new(resources.scheduler.open_account());
+        Self {
+            resources,
+            tenant,
+            snapshot,
+            reads,
+            deadline,
+            partial_at,
+            interrupt: Interrupt::at(deadline),
+            account,
+            rows_searched,
+            rows_left,
+            whole,
+            files_read,
+        }
+    }
+
+    /// The only way to go on without some rows: it marks the answer, or gives the error back.
+    pub fn tolerate(&self, error: QueryError) -> Result<()> {
+        let is_of_storage = matches!(error, QueryError::Damaged(_) | QueryError::Unavailable(_));
+        if self.partial_at.is_none() || !is_of_storage {
+            return Err(error);
+        }
+        self.whole.cancel();
+        Ok(())
+    }
+
+    pub fn is_partial(&self) -> bool {
+        self.whole.is_cancelled()
+    }
+
+    /// Returns once the answer is partial already and time is short: a silent bucket takes long to
+    /// give up on, file after file. Lateness alone makes no answer partial, since a busy node is
+    /// late too.
+    pub async fn time_to_cut_losses(&self) {
+        self.whole.cancelled().await;
+        sleep_until(self.partial_at.unwrap_or(self.deadline)).await;
+    }
+
+    /// Waits for a core.
+    pub async fn cpu_permit(&self) -> CpuPermit {
+        self.account.cpu_permit().await
+    }
+
+    /// An empty share of the node's memory for queries.
+    pub fn reserve(&self, purpose: &str) -> MemoryReservation {
+        MemoryConsumer::new(purpose).register(&self.resources.memory)
+    }
+
+    pub fn count_as_read(&self, object: &ObjectName) {
+        self.files_read.lock().insert(object.clone());
+    }
+
+    pub fn files_read(&self) -> Vec<ObjectName> {
+        self.files_read.lock().iter().cloned().collect()
+    }
+
+    /// Each of these rows is left until it is counted as ruled out or as searched.
+    pub fn count_as_left(&self, rows: u64) {
+        self.rows_left.fetch_add(rows, Relaxed);
+    }
+
+    pub fn count_as_ruled_out(&self, rows: u64) {
+        self.rows_left.fetch_sub(rows, Relaxed);
+    }
+
+    pub fn count_as_searched(&self, rows: u64) {
+        self.count_as_ruled_out(rows);
+        self.rows_searched.fetch_add(rows, Relaxed);
+    }
+
+    pub fn stats(&self, elapsed: Duration) -> Stats {
+        let totals = self.snapshot.totals(&self.tenant);
+        Stats {
+            elapsed,
+            files_total: totals.files,
+            files_read: self.files_read.lock().len() as u64,
+            bytes_total: totals.bytes,
+            bytes_read: self.reads.bytes(),
+            requests: self.reads.requests(),
+            coverage: self.is_partial().then(|| Coverage {
+                rows_searched: self.rows_searched.load(Relaxed),
+                rows_left: self.rows_left.load(Relaxed),
+            }),
+        }
+    }
+}
+
+impl fmt::Debug for Execution {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            formatter,
+            "Execution({} at {})",
+            self.tenant,
+            self.snapshot.version()
+        )
+    }
+}

@@ -1,0 +1,299 @@
+//! A scan's `WHERE`: what it rules out unread, and how it is applied to what is read.
+
+use std::{collections::HashSet, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, AsArray, BooleanArray, StringViewArray},
+    compute::and,
+};
+use stratum_format::{Column, Fixed, Footer, Key, KeyClass, Severities, Severity, Storage};
+use stratum_model::{Signal, TimeRange, TimeRanges, TraceId};
+use stratum_plan::{Condition, Fact, Postings, ScanRequest};
+
+use crate::{Columns, Compiler, Formula, Interrupt, Result, Selected, TraceBloom};
+
+/// With more keys than this, reading the index could cost more than the scan that it is to save.
+const KEYS_MAX: usize = 2_000;
+
+type Traces = HashSet<TraceId, ahash::RandomState>;
+
+#[derive(Clone)]
+pub(crate) struct Filter {
+    pub signal: Signal,
+    /// The request's times. They are tested only in the row groups that they cut through.
+    pub window: TimeRange,
+    /// The severities that can pass.
+    pub severities: Severities,
+
+    pub(crate) condition: Condition,
+    /// Of the service alone. A footer settles these.
+    service_tests: Vec<Formula>,
+    /// Of the severity alone. A footer mostly settles these.
+    severity_tests: Vec<Formula>,
+    /// Lists of trace ids, one of which a row must have from each. They are compared as bytes, not
+    /// as hex.
+    trace_tests: Vec<Traces>,
+    /// What a join has use for.
+    pub(crate) trace_bloom: Option<Arc<TraceBloom>>,
+    /// Cheapest first.
+    other_tests: Vec<Formula>,
+    names_ids: bool,
+}
+
+impl Filter {
+    pub fn new(
+        request: &ScanRequest,
+        compiler: &mut Compiler,
+        interrupt: &Interrupt,
+    ) -> Result<Self> {
+        let (signal, mut trace_tests) = (request.signal, Vec::new());
+        let (mut service_tests, mut severity_tests, mut other_tests) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for predicate in request.predicate.conjuncts() {
+            if let Some(traces) = predicate.exact_traces() {
+                trace_tests.push(traces.into_iter().collect());
+                continue;
+            }
+            let test = compiler.predicate(predicate)?;
+            match test.columns[..] {
+                [Column::Fixed(Fixed::Service)] => service_tests.push(test),
+                [Column::Fixed(column)] if column == Fixed::severity(signal) => {
+                    severity_tests.push(test)
+                }
+                _ => other_tests.push(test),
+            }
+        }
+        other_tests.sort_by_key(|test| test.columns.iter().map(cost).max());
+
+        let verdicts = judge(&severity_tests, Severity::NAMES.into_iter(), interrupt)?;
+        let passing = verdicts.map_or(u16::MAX, |verdicts| {
+            verdicts
+                .iter()
+                .enumerate()
+                .map(|(bit, verdict)| u16::from(verdict == Some(true)) << bit)
+                .sum()
+        });
+        let severities = Severities(passing & Severities::of(signal).0);
+        let condition = Condition::of(&request.predicate);
+        let names_ids = condition.names_ids();
+        // A predicate that is plainly false passes no time.
+        let window = if condition.times().is_empty() {
+            TimeRange::EMPTY
+        } else {
+            request.times
+        };
+        Ok(Self {
+            signal,
+            window,
+            severities,
+            condition,
+            service_tests,
+            severity_tests,
+            trace_tests,
+            trace_bloom: None,
+            other_tests,
+            names_ids,
+        })
+    }
+
+    /// Rules out the rows that the index knows to have none of these keys, if they are few enough
+    /// to look up.
+    pub(crate) fn looking_up(&self, keys: impl ExactSizeIterator<Item = Key>) -> Self {
+        let mut filter = self.clone();
+        if keys.len() <= KEYS_MAX {
+            let keys = keys.map(|key| Condition::Is(Fact::Key(key))).collect();
+            filter.condition = Condition::All(vec![filter.condition, Condition::Any(keys)]);
+            filter.names_ids = true;
+        }
+        filter
+    }
+
+    /// Passes the rows of these traces, and hardly any others.
+    pub(crate) fn among(self, traces: Arc<TraceBloom>) -> Self {
+        Self {
+            trace_bloom: Some(traces),
+            ..self
+        }
+    }
+
+    /// Holds the time of every row that passes.
+    pub(crate) fn bounds(&self) -> TimeRange {
+        self.window.intersection(self.condition.times())
+    }
+
+    /// The only services whose rows can pass, if it names them.
+    pub fn services(&self) -> Option<Vec<String>> {
+        match self.condition.postings(&Default::default()) {
+            Postings::Anywhere => None,
+            Postings::Only(services) => Some(services.into_keys().collect()),
+        }
+    }
+
+    /// Whether only rows with certain traces or other ids can pass.
+    pub(crate) fn names_ids(&self) -> bool {
+        self.names_ids
+    }
+
+    /// Whether rows that pass must have one of some keys, among them keys of this class.
+    pub(crate) fn needs_key_of(&self, class: KeyClass) -> bool {
+        match class {
+            KeyClass::Trace | KeyClass::Id => self.names_ids,
+            _ => self.condition.needs_key(|key| key.class() == class),
+        }
+    }
+
+    /// In order. None if the index could rule nothing out, or would only name the services that are
+    /// named already.
+    pub(crate) fn keys_to_look_up(&self) -> Vec<Key> {
+        let is_wanted = |key: Key| match key.class() {
+            KeyClass::Trace | KeyClass::Id => true,
+            KeyClass::Trait => !self.names_ids,
+            KeyClass::Word => false,
+        };
+        let is_useful =
+            self.names_ids || self.services().is_none() && self.condition.needs_key(is_wanted);
+        let mut keys = self.condition.keys();
+        keys.retain(|&key| is_useful && is_wanted(key));
+        keys.sort_unstable();
+        keys.dedup();
+        if keys.len() > KEYS_MAX {
+            Vec::new()
+        } else {
+            keys
+        }
+    }
+
+    pub(crate) fn may_match_times(&self, times: &TimeRanges) -> bool {
+        self.condition
+            .may_hold(&|fact| !matches!(fact, Fact::Time(range) if !times.overlaps(*range)))
+    }
+
+    pub(crate) fn may_match_group(&self, footer: &Footer, index: usize) -> bool {
+        let group = &footer.groups()[index];
+        self.condition.may_hold(&|fact| match fact {
+            Fact::Time(range) => group.times.overlaps(*range),
+            Fact::Duration(range) => (group.durations.as_ref()).is_some_and(|durations| {
+                durations.start() <= range.end() && range.start() <= durations.end()
+            }),
+            Fact::NotNull(column) => footer.may_have(index, column),
+            Fact::Service(_) | Fact::Key(_) => true,
+        })
+    }
+
+    pub(crate) fn may_match_keys(&self, may_have: impl Fn(Key) -> bool) -> bool {
+        !self.condition.needs_key(|key| !may_have(key))
+    }
+
+    /// For each service, whether its rows may pass. `None` if that does not depend on the service
+    /// alone.
+    pub(crate) fn judge_services<'a>(
+        &self,
+        services: impl Iterator<Item = &'a str>,
+        interrupt: &Interrupt,
+    ) -> Result<Option<BooleanArray>> {
+        judge(&self.service_tests, services.map(Some), interrupt)
+    }
+
+    /// Whether rows can still fail once their service, severity and time are known to pass.
+    pub(crate) fn tests_more(&self) -> bool {
+        self.tests_traces() || !self.other_tests.is_empty()
+    }
+
+    fn tests_traces(&self) -> bool {
+        !self.trace_tests.is_empty() || self.trace_bloom.is_some()
+    }
+
+    /// Those that `test_more` reads.
+    pub(crate) fn columns(&self) -> impl Iterator<Item = &Column> {
+        let traces = self
+            .tests_traces()
+            .then_some(&Column::Fixed(Fixed::TraceId));
+        traces
+            .into_iter()
+            .chain(self.other_tests.iter().flat_map(|test| &test.columns))
+    }
+
+    pub(crate) fn test_severities(&self, rows: &mut Selected, interrupt: &Interrupt) -> Result<()> {
+        apply(&self.severity_tests, rows, interrupt)
+    }
+
+    pub(crate) fn test_more(&self, rows: &mut Selected, interrupt: &Interrupt) -> Result<()> {
+        if self.tests_traces() && rows.len() > 0 {
+            let ids = rows.column(&Column::Fixed(Fixed::TraceId))?;
+            let passes = |id| {
+                self.trace_tests.iter().all(|wanted| wanted.contains(&id))
+                    && self
+                        .trace_bloom
+                        .as_ref()
+                        .is_none_or(|wanted| wanted.may_contain(id))
+            };
+            let is_wanted = |id: &[u8]| TraceId::from_bytes(id).is_some_and(passes);
+            rows.keep(&BooleanArray::from_unary(
+                ids.as_fixed_size_binary(),
+                is_wanted,
+            ))?;
+        }
+        apply(&self.other_tests, rows, interrupt)
+    }
+
+    /// Whether `test_all` reads this column.
+    pub fn reads(&self, column: &Column) -> bool {
+        let tests = self
+            .service_tests
+            .iter()
+            .chain(&self.severity_tests)
+            .chain(&self.other_tests);
+        tests
+            .flat_map(|test| &test.columns)
+            .any(|read| read == column)
+    }
+
+    /// All but the window, for rows that no footer has judged. It must name no traces.
+    pub fn test_all(&self, rows: &mut impl Columns, interrupt: &Interrupt) -> Result<()> {
+        [&self.service_tests, &self.severity_tests, &self.other_tests]
+            .into_iter()
+            .try_for_each(|tests| apply(tests, rows, interrupt))
+    }
+}
+
+fn apply(tests: &[Formula], rows: &mut impl Columns, interrupt: &Interrupt) -> Result<()> {
+    for test in tests {
+        if rows.len() > 0 {
+            let verdicts = test.evaluate(rows, interrupt)?;
+            rows.keep(verdicts.as_boolean())?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether each value passes all of some tests of one column. `None` if there are no tests.
+fn judge<'a>(
+    tests: &[Formula],
+    values: impl Iterator<Item = Option<&'a str>>,
+    interrupt: &Interrupt,
+) -> Result<Option<BooleanArray>> {
+    let Some((first, others)) = tests.split_first() else {
+        return Ok(None);
+    };
+    let values: ArrayRef = Arc::new(values.collect::<StringViewArray>());
+    let verdicts = |test: &Formula| {
+        test.evaluate_on(&values, interrupt)
+            .map(|it| it.as_boolean().clone())
+    };
+    others
+        .iter()
+        .try_fold(verdicts(first)?, |all, test| {
+            Ok(and(&all, &verdicts(test)?)?)
+        })
+        .map(Some)
+}
+
+/// Ranks columns by the work of decoding them.
+fn cost(column: &Column) -> u8 {
+    match column {
+        Column::Fixed(fixed) if fixed.storage() == Storage::Prose => 2,
+        Column::Fixed(_) => 0,
+        Column::Attribute(..) => 1,
+        Column::Whole(_) => 3,
+    }
+}

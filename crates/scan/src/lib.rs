@@ -1,0 +1,67 @@
+//! Runs a `ScanRequest` against one snapshot, on one node.
+//!
+//! 1. The request is checked and compiled (`scan`, `filter`, `evaluate`). What rollups can answer
+//!    is taken from them (`aggregate`), and the steps below read the rest.
+//! 2. The id index says in which services and seconds the predicate's ids occur (`look_up`).
+//! 3. Files are ruled out by their catalog entries, and rows by their files' footers and bloom
+//!    filters (`pruner`).
+//! 4. What is left is fetched in morsels of neighbouring row groups, many at once (`driver`). If
+//!    that is much, they are offered to a [`Cluster`] (`splits`). Tiny files are read many to a
+//!    morsel (`small_files`).
+//! 5. Each row group is filtered column by column before anything wide is decoded (`morsel`), and
+//!    becomes a batch of rows (`projection`) or of partial aggregates (`aggregate`).
+//!
+//! Those batches are yielded as their morsels finish, and dropping the stream stops the work.
+//! [`finish`] merges, sorts and cuts them into the answer.
+//!
+//! Invariant: pruning only skips what cannot match, and a row group that cannot be read fails the
+//! scan or marks the answer partial. Tested by `pruned_answers_equal_full_scans`.
+
+mod aggregate;
+mod counters;
+mod cpu_scheduler;
+mod driver;
+mod error;
+mod evaluate;
+mod execution;
+mod filter;
+mod finish;
+mod footer_cache;
+mod interrupt;
+mod look_up;
+mod morsel;
+mod producer;
+mod projection;
+mod pruner;
+mod reducer;
+mod repairs;
+mod runtime_filter;
+mod scan;
+mod search;
+mod selected;
+mod small_files;
+mod splits;
+mod top_k;
+mod trace_bloom;
+
+pub use self::{
+    aggregate::{AggregateCache, state_schema},
+    counters::Counters,
+    cpu_scheduler::{Account, CpuPermit, CpuScheduler},
+    error::{QueryError, Result},
+    execution::{Coverage, Execution, Resources, Stats},
+    finish::{Batches, finish},
+    footer_cache::FooterCache,
+    interrupt::{Interrupt, InterruptOnDrop},
+    morsel::Morsel,
+    projection::compacted,
+    repairs::Repairs,
+    scan::Scan,
+    splits::{Cluster, GroupRows, Scatter, Split, SplitsRead},
+    trace_bloom::TraceBloom,
+};
+use self::{
+    evaluate::{Columns, Compiler, Formula},
+    reducer::Reducer,
+    selected::Selected,
+};

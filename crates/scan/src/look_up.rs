@@ -1,0 +1,117 @@
+//! Finds keys in the id index: one round of reads, in all of its objects at once.
+
+use std::{collections::HashMap, sync::Arc};
+
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use stratum_format::{Bloom, Key, KeyClass};
+use stratum_model::{Entry, TimeRange, TimeRanges};
+use stratum_plan::Postings;
+
+use crate::Scan;
+use crate::error::{QueryError, Result};
+
+const OBJECTS_AT_ONCE_MAX: usize = 512;
+/// For fewer traces, their blocks are less to read than an object's filter.
+const FILTERED_TRACES_MIN: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Found {
+    pub postings: HashMap<Key, Postings>,
+    /// The times of index objects that could not be read. Nothing is known of files that overlap
+    /// them.
+    pub blind: Vec<TimeRanges>,
+}
+
+/// `keys` are in order.
+pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
+    if keys.is_empty() {
+        return Found::default();
+    }
+    let search = |entry: Arc<Entry>| async move { (in_object(scan, &entry, keys).await, entry) };
+    let positions: Vec<_> = keys.iter().map(|key| key.position()).collect();
+    let (mut entries, bounds) = (
+        scan.query
+            .snapshot
+            .indexes_at(&scan.query.tenant, scan.filter.signal, &positions),
+        scan.filter.bounds(),
+    );
+    entries.retain(|entry| entry.times.overlaps(bounds));
+    let mut outcomes = stream::iter(entries)
+        .map(search)
+        .buffer_unordered(OBJECTS_AT_ONCE_MAX)
+        .boxed();
+
+    let mut hits: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();
+    let mut blind = Vec::new();
+    while let Some((outcome, entry)) = outcomes.next().await {
+        match outcome {
+            Ok(found) => {
+                scan.counters.index_hits.add(found.len());
+                found.into_iter().for_each(|(key, service, times)| {
+                    hits.entry(key).or_default().push((service, times))
+                });
+            }
+            Err(QueryError::Damaged(_)) => {
+                blind.push(entry.times.clone());
+                scan.query.resources.repairs.report(entry);
+            }
+            // If the store is down, the files will fail too, and each says so for itself.
+            Err(_) => blind.push(entry.times.clone()),
+        }
+    }
+    Found {
+        postings: hits
+            .into_iter()
+            .map(|(key, postings)| (key, Postings::of(postings)))
+            .collect(),
+        blind,
+    }
+}
+
+async fn in_object(
+    scan: &Scan,
+    entry: &Entry,
+    keys: &[Key],
+) -> Result<Vec<(Key, String, TimeRange)>> {
+    let (query, footers) = (&scan.query, &scan.query.resources.footers);
+    let mut keys: Vec<_> = keys
+        .iter()
+        .copied()
+        .filter(|key| entry.part.contains(key.position()))
+        .collect();
+    let index = footers.index(entry, &query.reads).await?;
+    let is_trace = |key: &Key| key.class() == KeyClass::Trace;
+    if let Some(extent) = index.trace_filter() {
+        let filter = match keys.iter().copied().filter(is_trace).count() {
+            ..FILTERED_TRACES_MIN => footers.held::<Bloom>(entry),
+            _ => Some(footers.bloom(entry, extent, &query.reads).await?),
+        };
+        keys.retain(|key| {
+            !is_trace(key)
+                || filter
+                    .as_ref()
+                    .is_none_or(|filter| filter.may_contain(*key))
+        });
+    }
+
+    let blocks: Vec<_> = keys
+        .iter()
+        .filter_map(|&key| index.block_of(key))
+        .dedup()
+        .collect();
+    let extents: Vec<_> = blocks.iter().map(|&block| index.extent(block)).collect();
+    scan.counters.index_blocks_read.add(blocks.len());
+    let fetched = query
+        .resources
+        .store
+        .read(&entry.object, &extents, &query.reads)
+        .await?;
+    let mut found = Vec::new();
+    for (block, bytes) in blocks.into_iter().zip(fetched) {
+        let _permit = query.cpu_permit().await;
+        let hits = index.find(block, &bytes, &keys)?.into_iter();
+        found.extend(hits.map(|hit| (hit.key, hit.service.to_owned(), hit.times)));
+    }
+    Ok(found)
+}

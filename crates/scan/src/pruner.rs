@@ -1,0 +1,388 @@
+//! Decides which rows of which files may match, from the index, the catalog, footers and bloom
+//! filters.
+
+use std::{ops::Range, sync::Arc};
+
+use futures::future::{join, join_all};
+use itertools::{Either, Itertools};
+use stratum_format::{Bloom, Footer, KeyClass, Segment};
+use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, TimeRanges};
+use stratum_plan::{
+    Postings,
+    postings::{common, join_overlaps, overlaps},
+};
+
+use crate::{Scan, look_up::look_up};
+use crate::{error::Result, footer_cache::IdFilter};
+
+/// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save
+/// this many rows.
+const WORD_FILTER_ROWS_MIN: u32 = 20_000;
+const OPENED_EARLY_MAX: usize = 64;
+/// Judging this many files is about as much work as decoding a row group.
+const FILES_PER_PERMIT: usize = 1024;
+/// Times this near lie mostly in the same files, so the catalog is searched once for both.
+const NEAR: Nanos = 5 * MINUTE;
+
+/// The rows of one row group that may match.
+pub(crate) struct Candidate {
+    pub file: Arc<Entry>,
+    pub footer: Arc<Footer>,
+    pub group: usize,
+    pub rows: Vec<Range<u32>>,
+    /// Holds the times of all of `rows`.
+    pub times: TimeRange,
+    /// The times among them that are wanted: in order, and not none.
+    pub windows: Vec<TimeRange>,
+    /// Whether some rows have a severity that the filter rejects.
+    pub has_other_severities: bool,
+}
+
+impl Candidate {
+    pub fn row_count(&self) -> u32 {
+        self.rows.iter().map(|rows| rows.end - rows.start).sum()
+    }
+
+    pub fn wanted_times(&self) -> TimeRange {
+        self.windows
+            .iter()
+            .copied()
+            .fold(TimeRange::EMPTY, TimeRange::hull)
+    }
+
+    /// Whether the rows' times must be read to tell which are wanted.
+    pub fn is_cut(&self) -> bool {
+        self.windows != [self.times]
+    }
+}
+
+pub(crate) struct Pruner {
+    pub scan: Scan,
+    uncovered: Vec<Arc<Entry>>,
+    /// What the filter says by itself, and what it says with the index's help.
+    postings: Postings,
+    indexed_postings: Postings,
+    blind: Vec<TimeRanges>,
+    /// Whether the filter names its services and passes them all, so that no file's need be judged.
+    passes_named_services: bool,
+}
+
+impl Pruner {
+    pub async fn new(scan: Scan) -> Self {
+        let (query, signal, keys) = (
+            &scan.query,
+            scan.filter.signal,
+            scan.filter.keys_to_look_up(),
+        );
+        let uncovered: Vec<_> = query
+            .snapshot
+            .uncovered(&query.tenant, signal, scan.filter.bounds())
+            .collect();
+        // The index says nothing of these, so they need not wait for it. If one fails, it will
+        // again when it counts.
+        let early = uncovered
+            .iter()
+            .take(if keys.is_empty() { 0 } else { OPENED_EARLY_MAX });
+        let open_early =
+            join_all(early.map(|file| query.resources.footers.data(file, &query.reads)));
+        // Until the index has answered, any row may be left to search.
+        let rows = query
+            .snapshot
+            .totals_of(&query.tenant, signal, Kind::Data)
+            .rows;
+        query.count_as_left(rows);
+        let (found, _) = join(look_up(&scan, &keys), open_early).await;
+        query.count_as_ruled_out(rows);
+        let condition = &scan.filter.condition;
+        let (postings, indexed_postings) = (
+            condition.postings(&Default::default()),
+            condition.postings(&found.postings),
+        );
+        let passes_named_services = matches!(&postings, Postings::Only(services)
+            if (scan.filter.judge_services(services.keys().map(String::as_str), &query.interrupt))
+                .is_ok_and(|verdicts| verdicts.is_none_or(|verdicts| verdicts.true_count() == services.len())));
+        Self {
+            scan,
+            uncovered,
+            postings,
+            indexed_postings,
+            blind: found.blind,
+            passes_named_services,
+        }
+    }
+
+    fn postings(&self, file: &Entry) -> &Postings {
+        let is_indexed = file.covered
+            && !self
+                .blind
+                .iter()
+                .any(|times| times.overlaps(file.times.hull()));
+        if is_indexed {
+            &self.indexed_postings
+        } else {
+            &self.postings
+        }
+    }
+
+    /// Those that cannot be ruled out unread. Files that are not covered come first, in the order
+    /// of their commits.
+    pub async fn files(&self) -> Vec<Arc<Entry>> {
+        let Scan {
+            query,
+            filter,
+            counters,
+            ..
+        } = &self.scan;
+        let mut covered = Vec::new();
+        let times = self.times_of_covered_files();
+        for (index, &range) in times.iter().enumerate() {
+            let was_found = |file: &Entry| {
+                index > 0 && !common(file.times.ranges(), &times[..index]).is_empty()
+            };
+            let found = query
+                .snapshot
+                .covered(&query.tenant, filter.signal, Kind::Data, range);
+            covered.extend(found.filter(|file| !was_found(file)));
+        }
+        let (mut files, in_range) = (Vec::new(), self.uncovered.len() + covered.len());
+        for some in self.uncovered.chunks(FILES_PER_PERMIT) {
+            let _permit = if some.len() == FILES_PER_PERMIT {
+                Some(query.cpu_permit().await)
+            } else {
+                None
+            };
+            files.extend(
+                some.iter()
+                    .filter(|file| self.may_match(file) && self.may_have_ids(file))
+                    .cloned(),
+            );
+        }
+        files.extend(covered.into_iter().filter(|file| self.may_match(file)));
+        counters.files_in_range.add(in_range);
+        counters.files_skipped.add(in_range - files.len());
+        query.count_as_left(files.iter().map(|file| file.rows).sum());
+        files
+    }
+
+    /// A covered file that overlaps none of these cannot match. In order, and apart.
+    fn times_of_covered_files(&self) -> Vec<TimeRange> {
+        let mut possible: Vec<_> = match &self.indexed_postings {
+            Postings::Anywhere => vec![TimeRange::ALL],
+            Postings::Only(services) => services.values().flatten().copied().collect(),
+        };
+        possible.extend(self.blind.iter().map(TimeRanges::hull));
+        join_overlaps(&mut possible);
+        let wanted = self
+            .scan
+            .windows(true)
+            .map(|window| window.intersection(self.scan.filter.bounds()));
+        let join = |a: TimeRange, b: TimeRange| {
+            if b.min.saturating_sub(a.max) < NEAR {
+                Ok(a.hull(b))
+            } else {
+                Err((a, b))
+            }
+        };
+        common(&wanted, &possible)
+            .into_iter()
+            .coalesce(join)
+            .collect()
+    }
+
+    fn may_match(&self, file: &Entry) -> bool {
+        let windows = self.scan.windows(file.covered);
+        let is_wanted_in = |ranges: &[TimeRange]| {
+            let mut times = windows.iter().cartesian_product(file.times.ranges());
+            times.any(|(window, &times)| {
+                window.overlaps(times) && overlaps(ranges, window.intersection(times))
+            })
+        };
+        is_wanted_in(&[TimeRange::ALL])
+            && self.scan.filter.may_match_times(&file.times)
+            && match self.postings(file) {
+                Postings::Anywhere => true,
+                Postings::Only(services) => services.iter().any(|(service, ranges)| {
+                    file.services.may_contain(service) && is_wanted_in(ranges)
+                }),
+            }
+    }
+
+    /// By its filter, if that is in memory.
+    fn may_have_ids(&self, file: &Entry) -> bool {
+        let Scan { query, filter, .. } = &self.scan;
+        let held = filter
+            .names_ids()
+            .then(|| query.resources.footers.held::<IdFilter>(file))
+            .flatten();
+        held.is_none_or(|ids| filter.may_match_keys(|key| ids.may_contain(key)))
+    }
+
+    /// In the order of the file. None if it cannot be read and the answer may be partial.
+    pub async fn readable_candidates(&self, file: &Arc<Entry>) -> Result<Vec<Candidate>> {
+        self.candidates(file)
+            .await
+            .or_else(|error| self.scan.query.tolerate(error).map(|()| Vec::new()))
+    }
+
+    async fn candidates(&self, file: &Arc<Entry>) -> Result<Vec<Candidate>> {
+        let Scan {
+            query, counters, ..
+        } = &self.scan;
+        let footer = query.resources.footers.data(file, &query.reads).await?;
+        let mut candidates = self.by_footer(file, &footer)?;
+        counters.files_opened.add(1);
+        counters
+            .row_groups_skipped_by_footer
+            .add(footer.groups().len() - candidates.len());
+
+        let is_worth_it = |class| {
+            footer.filters(class)
+                && self.scan.filter.needs_key_of(class)
+                && (class != KeyClass::Word
+                    || candidates.iter().map(Candidate::row_count).sum::<u32>()
+                        >= WORD_FILTER_ROWS_MIN)
+        };
+        if !candidates.is_empty()
+            && [KeyClass::Trace, KeyClass::Id, KeyClass::Word]
+                .into_iter()
+                .any(is_worth_it)
+        {
+            let before = candidates.len();
+            Box::pin(self.by_filters(file, &footer, &mut candidates)).await?;
+            counters
+                .row_groups_skipped_by_bloom
+                .add(before - candidates.len());
+        }
+        query.count_as_ruled_out(
+            file.rows
+                - candidates
+                    .iter()
+                    .map(|it| u64::from(it.row_count()))
+                    .sum::<u64>(),
+        );
+        Ok(candidates)
+    }
+
+    async fn by_filters(
+        &self,
+        file: &Entry,
+        footer: &Footer,
+        candidates: &mut Vec<Candidate>,
+    ) -> Result<()> {
+        let Scan { query, filter, .. } = &self.scan;
+        if let Some(ids) = query
+            .resources
+            .footers
+            .id_filter(file, footer, &query.reads)
+            .await?
+        {
+            candidates.retain(|_| filter.may_match_keys(|key| ids.may_contain(key)));
+            return Ok(());
+        }
+        let extents: Vec<_> = candidates
+            .iter()
+            .filter_map(|candidate| footer.filter(candidate.group))
+            .collect();
+        let mut filters = query
+            .resources
+            .store
+            .read(&file.object, &extents, &query.reads)
+            .await?
+            .into_iter();
+        candidates.retain(|candidate| {
+            let bloom = footer
+                .filter(candidate.group)
+                .and_then(|_| filters.next())
+                .map(|bytes| Bloom::decode(&bytes));
+            filter.may_match_keys(|key| {
+                !footer.filters(key.class())
+                    || bloom.as_ref().is_some_and(|bloom| bloom.may_contain(key))
+            })
+        });
+        Ok(())
+    }
+
+    fn by_footer(&self, file: &Arc<Entry>, footer: &Arc<Footer>) -> Result<Vec<Candidate>> {
+        let filter = &self.scan.filter;
+        let segments = match self.postings(file) {
+            Postings::Anywhere => Either::Left(
+                footer
+                    .segments(filter.severities)
+                    .map(|segment| (segment, &[TimeRange::ALL][..])),
+            ),
+            Postings::Only(services) => Either::Right(
+                (services
+                    .iter()
+                    .filter(|(service, _)| file.services.may_contain(service)))
+                .flat_map(|(service, ranges)| {
+                    footer
+                        .segments_of(service, filter.severities)
+                        .map(|segment| (segment, &ranges[..]))
+                }),
+            ),
+        };
+        let windows = self.scan.windows(file.covered);
+        let mut segments: Vec<(usize, Segment, &[TimeRange])> = segments
+            .filter(|((_, segment), _)| windows.iter().any(|window| window.overlaps(segment.times)))
+            .filter(|((_, segment), ranges)| overlaps(ranges, segment.times))
+            .map(|((group, segment), ranges)| (group, segment, ranges))
+            .collect();
+        if !self.passes_named_services
+            && let Some(verdicts) = filter.judge_services(
+                segments.iter().map(|(_, segment, _)| segment.service),
+                &self.scan.query.interrupt,
+            )?
+        {
+            let mut verdicts = verdicts.iter();
+            segments.retain(|_| verdicts.next() == Some(Some(true)));
+        }
+
+        let of_group = |segments: &[(usize, Segment, &[TimeRange])]| {
+            let group = segments[0].0;
+            let times = segments
+                .iter()
+                .fold(TimeRange::EMPTY, |times, (_, segment, _)| {
+                    times.hull(segment.times)
+                });
+            let mut wanted = common(&windows, &[times]);
+            // Only an id's postings are narrow enough to be worth reading the times for.
+            if filter.names_ids() {
+                let mut seen = segments
+                    .iter()
+                    .flat_map(|(_, _, ranges)| common(&[times], ranges))
+                    .collect();
+                join_overlaps(&mut seen);
+                wanted = common(&wanted, &seen);
+            }
+            let is_in_gap = !wanted
+                .iter()
+                .any(|&window| footer.groups()[group].times.overlaps(window));
+            let join = |a: Range<u32>, b: Range<u32>| {
+                if a.end == b.start {
+                    Ok(a.start..b.end)
+                } else {
+                    Err((a, b))
+                }
+            };
+            (!is_in_gap && filter.may_match_group(footer, group)).then(|| Candidate {
+                file: file.clone(),
+                footer: footer.clone(),
+                group,
+                rows: segments
+                    .iter()
+                    .map(|(_, segment, _)| segment.rows.clone())
+                    .coalesce(join)
+                    .collect(),
+                times,
+                windows: wanted,
+                has_other_severities: segments
+                    .iter()
+                    .any(|(_, segment, _)| !segment.severities.is_within(filter.severities)),
+            })
+        };
+        Ok(segments
+            .chunk_by(|a, b| a.0 == b.0)
+            .filter_map(of_group)
+            .collect())
+    }
+}

@@ -1,0 +1,106 @@
+//! What a scan makes of the rows that it selects.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use stratum_format::{Column, Footer};
+use stratum_model::{Signal, StoredSpan};
+use tokio::sync::mpsc;
+
+use crate::{Morsel, Result, Scan, Scatter, aggregate::Aggregation, projection::Projection};
+
+/// Turns each morsel into the items of a scan's stream.
+pub(crate) trait Reducer: Send + Sync + 'static {
+    type Item: Send;
+
+    /// Those that it reads.
+    fn columns(&self) -> &[Column];
+
+    /// Sends what becomes of a morsel's rows. A closed queue means that nobody wants them.
+    fn deliver(
+        &self,
+        morsel: Morsel,
+        results: &mpsc::Sender<Self::Item>,
+    ) -> impl Future<Output = Result<()>> + Send;
+
+    /// Whether it knows already what the morsel yields.
+    fn has_cached(&self, _: &Morsel) -> bool {
+        false
+    }
+
+    /// Who may take morsels off this node. Only Arrow batches can come back from another.
+    fn scatter(&self, _: &Scan, _: &mpsc::Sender<Self::Item>) -> Option<Box<dyn Scatter>> {
+        None
+    }
+}
+
+/// Makes the batches that a request asks for.
+pub(crate) enum Batcher {
+    Rows(Projection),
+    Groups(Arc<Aggregation>),
+}
+
+impl Reducer for Batcher {
+    type Item = RecordBatch;
+
+    fn columns(&self) -> &[Column] {
+        match self {
+            Self::Rows(projection) => &projection.columns,
+            Self::Groups(aggregation) => &aggregation.input.columns,
+        }
+    }
+
+    async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+        match self {
+            Self::Rows(projection) => {
+                let interrupt = morsel.scan.query.interrupt.clone();
+                let project = |rows: &mut _| projection.project(rows, &interrupt);
+                morsel
+                    .send_each(&projection.columns, results, project)
+                    .await
+            }
+            Self::Groups(aggregation) => aggregation.deliver(morsel, results).await,
+        }
+    }
+
+    fn has_cached(&self, morsel: &Morsel) -> bool {
+        matches!(self, Self::Groups(aggregation) if aggregation.has_cached(morsel))
+    }
+
+    fn scatter(
+        &self,
+        scan: &Scan,
+        results: &mpsc::Sender<RecordBatch>,
+    ) -> Option<Box<dyn Scatter>> {
+        // Finding an id is a matter of round trips, to which a peer would only add. A join may have
+        // thousands.
+        let is_look_up = scan.filter.names_ids() && scan.filter.trace_bloom.is_none();
+        // Rows that all pass cost as much to receive as to decode.
+        let is_reduced = matches!(self, Self::Groups(_)) || scan.filter.tests_more();
+        let cluster = (is_reduced && !is_look_up).then(|| scan.query.resources.cluster.clone())?;
+        Some(cluster.scatter(scan.clone(), results.clone()))
+    }
+}
+
+/// Rebuilds spans from all of their columns.
+pub(crate) struct WholeSpans(Vec<Column>);
+
+impl Default for WholeSpans {
+    fn default() -> Self {
+        Self(Footer::all_columns(Signal::Spans))
+    }
+}
+
+impl Reducer for WholeSpans {
+    type Item = Vec<StoredSpan>;
+
+    fn columns(&self) -> &[Column] {
+        &self.0
+    }
+
+    async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
+        morsel
+            .send_each(&self.0, results, |rows| Ok(rows.reader().spans()?))
+            .await
+    }
+}

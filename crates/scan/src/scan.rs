@@ -1,0 +1,123 @@
+//! A request, compiled for one query, and the ways to run it.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use stratum_model::{Entry, Kind, StoredSpan, TimeRange};
+use stratum_plan::{Output, ScanRequest, Share, Sources};
+
+use crate::{
+    Compiler, Counters, Execution, Result,
+    aggregate::{Aggregation, RollupScan, cells_in},
+    filter::Filter,
+    projection::Projection,
+    reducer::{Batcher, WholeSpans},
+    top_k::Top,
+};
+
+/// One request of one query. It is cheap to clone, and reads nothing until it is run.
+#[derive(Clone)]
+pub struct Scan {
+    pub query: Arc<Execution>,
+    /// Its times are cut to those that have not expired.
+    pub request: Arc<ScanRequest>,
+    pub counters: Arc<Counters>,
+    pub(crate) filter: Arc<Filter>,
+    pub(crate) batcher: Arc<Batcher>,
+    pub(crate) top: Option<Top>,
+    pub(crate) share: Share,
+}
+
+impl Scan {
+    /// Fails if the request's types do not fit, or its patterns are too large.
+    pub fn new(
+        query: Arc<Execution>,
+        mut request: ScanRequest,
+        counters: Arc<Counters>,
+    ) -> Result<Self> {
+        request.check()?;
+        let unexpired = TimeRange::since(query.snapshot.expired_before());
+        request.times = request.times.intersection(unexpired);
+        let compiler = &mut Compiler::default();
+        let filter = Arc::new(Filter::new(&request, compiler, &query.interrupt)?);
+        let batcher = Arc::new(match request.output {
+            Output::Rows(_) => {
+                let schema = request.schema().into();
+                Batcher::Rows(Projection::new(&request.output, schema, compiler)?)
+            }
+            Output::Groups { .. } => Batcher::Groups(Aggregation::new(&request, compiler)?.into()),
+        });
+        let top = request
+            .first_by_time()
+            .map(|(rows, newest)| Top { rows, newest });
+        let request = Arc::new(request);
+        Ok(Self {
+            query,
+            request,
+            counters,
+            filter,
+            batcher,
+            top,
+            share: Share::All,
+        })
+    }
+
+    /// Batches that together make the answer, in no particular order, each as soon as its task is
+    /// done. It starts when first polled, and stops when dropped.
+    ///
+    /// - For rows, they have the request's columns. Under an order and a limit they may hold more
+    ///   rows than those that come first.
+    /// - For groups, they have the keys and partial states of [`crate::state_schema`]. A group may
+    ///   come many times, and each time stands for other rows: at least one.
+    pub fn partial_results(&self) -> BoxStream<'static, Result<RecordBatch>> {
+        let cells_in = |times| cells_in(self, times);
+        let sources = Sources::choose(&self.request, self.filter.severities, cells_in);
+        let from_rows = self.read_share(sources.rows);
+        match (sources.rollups, &*self.batcher) {
+            (Some(plan), Batcher::Groups(aggregation)) => {
+                let from_rollups = RollupScan::new(self, aggregation, plan).run();
+                stream::select(from_rollups, from_rows).boxed()
+            }
+            _ => from_rows,
+        }
+    }
+
+    /// The matching spans as they were sent, in place of the request's output.
+    pub fn spans(&self) -> BoxStream<'static, Result<Vec<StoredSpan>>> {
+        self.run(Arc::new(WholeSpans::default()))
+    }
+
+    /// The same scan, at the cost of another query, and with counters of its own.
+    pub fn charged_to(&self, query: Arc<Execution>) -> Self {
+        Self {
+            query,
+            counters: Arc::default(),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn read_share(&self, share: Share) -> BoxStream<'static, Result<RecordBatch>> {
+        Self {
+            share,
+            ..self.clone()
+        }
+        .run(self.batcher.clone())
+    }
+
+    /// The entries of one kind that overlap the filter's times.
+    pub(crate) fn entries(&self, kind: Kind) -> impl Iterator<Item = Arc<Entry>> {
+        let Execution {
+            snapshot, tenant, ..
+        } = &*self.query;
+        snapshot.entries(tenant, self.filter.signal, kind, self.filter.bounds())
+    }
+
+    /// The times that are wanted of a file that is covered, or is not. Either may be empty.
+    pub(crate) fn windows(&self, is_covered: bool) -> [TimeRange; 2] {
+        self.share.windows(self.filter.window, is_covered)
+    }
+}

@@ -1,0 +1,312 @@
+//! Searches of text: tokens, `LIKE` and regular expressions, in bounded steps.
+//!
+//! One search takes at worst the text's length times the pattern's size. That is nothing for most
+//! rows, and minutes for a megabyte line under a large pattern. So:
+//!
+//! 1. Between texts, the worst case is added up, and the scan's [`Interrupt`] is asked whenever it
+//!    reaches a few milliseconds.
+//! 2. A text whose own worst case is longer is searched by stepping a lazy DFA a byte at a time,
+//!    which can be left at any byte.
+
+use std::sync::OnceLock;
+
+use arrow::{
+    array::{Array, BooleanArray, StringViewArray},
+    buffer::BooleanBuffer,
+    compute::kernels::comparison::like,
+};
+use regex_automata::{Input, MatchKind, hybrid::dfa::DFA, meta::Regex, nfa::thompson::NFA};
+use stratum_model::token::Needle;
+use stratum_plan::Pattern;
+
+use crate::{
+    Interrupt,
+    error::{QueryError, Result},
+};
+
+/// What the regex library allows one compiled pattern.
+const REGEX_BYTES_MAX: usize = 10 << 20;
+/// A step is one byte of text at one state of the pattern. So many take at most about 100 ms.
+const UNINTERRUPTED_STEPS_MAX: usize = 1 << 24;
+/// About three seconds, for the two kinds of search that cannot be left half way.
+const TEXT_STEPS_MAX: usize = 1 << 28;
+
+/// A compiled [`Pattern`].
+pub(crate) enum Search {
+    Tokens {
+        needle: Needle,
+        width: usize,
+    },
+    /// A `LIKE` with one piece of text, which Arrow finds in linear time.
+    Substring(arrow::array::Scalar<StringViewArray>),
+    Regex(Box<Automata>),
+}
+
+pub(crate) struct Automata {
+    pattern: String,
+    regex: Regex,
+    /// The most steps that a byte can take.
+    width: usize,
+    /// For long texts. `None` if the pattern is too large for one.
+    stepped: OnceLock<Option<DFA>>,
+}
+
+impl Search {
+    pub fn new(pattern: &Pattern) -> Result<Self> {
+        match pattern {
+            Pattern::Tokens(text) => {
+                let invalid = |error| QueryError::Invalid(format!("has_token: {error}"));
+                let needle = Needle::new(text).map_err(invalid)?;
+                // One match can begin inside another only where its first byte comes again.
+                let bytes = needle.as_bytes();
+                let width = bytes.iter().filter(|&&byte| byte == bytes[0]).count();
+                Ok(Self::Tokens { needle, width })
+            }
+            Pattern::Like(text) if is_one_piece(text) => {
+                Ok(Self::Substring(StringViewArray::new_scalar(text)))
+            }
+            Pattern::Like(text) => Self::regex(format!("(?s){}", like_as_regex(text))),
+            Pattern::LikeInAnyCase(text) => Self::regex(format!("(?si){}", like_as_regex(text))),
+            Pattern::Regex(text) => Self::regex(text.clone()),
+        }
+    }
+
+    fn regex(pattern: String) -> Result<Self> {
+        let invalid = |error: &dyn std::error::Error| {
+            let reason = error
+                .source()
+                .map_or_else(|| error.to_string(), ToString::to_string);
+            QueryError::Invalid(format!("this regular expression cannot be used: {reason}"))
+        };
+        let config = Regex::config()
+            .nfa_size_limit(Some(REGEX_BYTES_MAX))
+            .which_captures(regex_automata::nfa::thompson::WhichCaptures::Implicit);
+        let regex = Regex::builder().configure(config).build(&pattern);
+        let regex = regex.map_err(|error| invalid(&error))?;
+        // A state takes more than this many bytes, counting its twin for searching backwards.
+        let width = 1 + regex.memory_usage() / 32;
+        Ok(Self::Regex(Box::new(Automata {
+            pattern,
+            regex,
+            width,
+            stepped: OnceLock::new(),
+        })))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        if let Self::Regex(automata) = self {
+            automata.regex.memory_usage()
+        } else {
+            0
+        }
+    }
+
+    /// NULL where the text is.
+    pub fn in_each(&self, texts: &StringViewArray, interrupt: &Interrupt) -> Result<BooleanArray> {
+        match self {
+            Self::Substring(pattern) => Ok(like(texts, pattern)?),
+            Self::Tokens { needle, width } => {
+                let mut scratch = Vec::new();
+                each(texts, *width, interrupt, |text, steps| match steps {
+                    ..=TEXT_STEPS_MAX => Ok(needle.is_in(text, &mut scratch)),
+                    _ => Err(too_long()),
+                })
+            }
+            Self::Regex(automata) => {
+                let mut cache = automata.regex.create_cache();
+                each(texts, automata.width, interrupt, |text, steps| {
+                    if steps > UNINTERRUPTED_STEPS_MAX {
+                        match automata.step_through(text, interrupt)? {
+                            Some(is_found) => return Ok(is_found),
+                            None if steps > TEXT_STEPS_MAX => return Err(too_long()),
+                            None => {}
+                        }
+                    }
+                    let input = Input::new(text).earliest(true);
+                    Ok(automata
+                        .regex
+                        .search_half_with(&mut cache, &input)
+                        .is_some())
+                })
+            }
+        }
+    }
+}
+
+impl Automata {
+    /// `None` if a DFA cannot tell, as with a Unicode `\b` in a text that is not ASCII.
+    fn step_through(&self, text: &str, interrupt: &Interrupt) -> Result<Option<bool>> {
+        let build = || {
+            // Of all matches, so that it goes on past one that does not count.
+            let config = DFA::config()
+                .match_kind(MatchKind::All)
+                .unicode_word_boundary(true)
+                .skip_cache_capacity_check(true);
+            let limit = NFA::config().nfa_size_limit(Some(REGEX_BYTES_MAX));
+            DFA::builder()
+                .configure(config)
+                .thompson(limit)
+                .build(&self.pattern)
+                .ok()
+        };
+        let Some(dfa) = self.stepped.get_or_init(build) else {
+            return Ok(None);
+        };
+        let cache = &mut dfa.create_cache();
+        let Ok(mut state) = dfa.start_state_forward(cache, &Input::new(text)) else {
+            return Ok(None);
+        };
+        for bytes in text
+            .as_bytes()
+            .chunks((UNINTERRUPTED_STEPS_MAX / self.width).max(1))
+        {
+            interrupt.check()?;
+            for &byte in bytes {
+                let Ok(next) = dfa.next_state(cache, state, byte) else {
+                    return Ok(None);
+                };
+                // A match shows one byte late. An empty one inside a character does not count.
+                let is_match = next.is_match() && !(0x80..0xc0).contains(&byte);
+                if is_match || next.is_dead() || next.is_quit() {
+                    return Ok((!next.is_quit()).then_some(is_match));
+                }
+                state = next;
+            }
+        }
+        Ok(dfa
+            .next_eoi_state(cache, state)
+            .ok()
+            .map(|end| end.is_match()))
+    }
+}
+
+/// `search` is given each text, with the most steps that it can take.
+fn each(
+    texts: &StringViewArray,
+    width: usize,
+    interrupt: &Interrupt,
+    mut search: impl FnMut(&str, usize) -> Result<bool>,
+) -> Result<BooleanArray> {
+    let (mut unchecked_steps, mut failure) = (0, None);
+    let found = BooleanBuffer::collect_bool(texts.len(), |row| {
+        if failure.is_some() || texts.is_null(row) {
+            return false;
+        }
+        let text = texts.value(row);
+        let steps = text.len().saturating_mul(width);
+        unchecked_steps = steps.saturating_add(unchecked_steps);
+        if unchecked_steps > UNINTERRUPTED_STEPS_MAX {
+            (unchecked_steps, failure) = (0, interrupt.check().err());
+        }
+        search(text, steps).unwrap_or_else(|error| {
+            failure = Some(error);
+            false
+        })
+    });
+    failure.map_or_else(|| Ok(BooleanArray::new(found, texts.nulls().cloned())), Err)
+}
+
+fn too_long() -> QueryError {
+    let advice = r"make the pattern simpler, or write (?-u:\b) for \b";
+    QueryError::TooLarge(format!(
+        "a text is too long to search with this pattern: {advice}"
+    ))
+}
+
+fn is_one_piece(pattern: &str) -> bool {
+    let rest = pattern.strip_prefix('%').unwrap_or(pattern);
+    !rest
+        .strip_suffix('%')
+        .unwrap_or(rest)
+        .contains(['%', '_', '\\'])
+}
+
+/// A `%` at either end becomes the lack of an anchor, so that the text between is searched for.
+fn like_as_regex(pattern: &str) -> String {
+    let inner = pattern.trim_start_matches('%');
+    let mut regex = String::from(if inner.len() == pattern.len() {
+        "^"
+    } else {
+        ""
+    });
+    let (mut characters, mut is_open) = (inner.chars(), inner.is_empty() && !pattern.is_empty());
+    while let Some(character) = characters.next() {
+        if character != '%' && is_open {
+            regex += ".*";
+        }
+        is_open = character == '%';
+        let literal = match character {
+            '%' => continue,
+            '_' => {
+                regex.push('.');
+                continue;
+            }
+            '\\' => characters.next().unwrap_or('\\'),
+            other => other,
+        };
+        regex_syntax::escape_into(literal.encode_utf8(&mut [0; 4]), &mut regex);
+    }
+    if is_open { regex } else { regex + "$" }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use arrow::compute::kernels::comparison::ilike;
+    use proptest::prelude::*;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    fn patient() -> Interrupt {
+        Interrupt::at(Instant::now() + Duration::from_hours(1))
+    }
+
+    fn search(pattern: Pattern, text: &str, interrupt: &Interrupt) -> Result<bool> {
+        Ok(Search::new(&pattern)?
+            .in_each(&vec![text].into(), interrupt)?
+            .value(0))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(3000))]
+
+        #[test]
+        fn like_is_arrows(pattern in r"[aéÉ.%%_\\]{0,5}", text in "[aAéÉ.%_\n\\\\]{0,4}") {
+            let (texts, scalar) = (StringViewArray::from(vec![&*text]), StringViewArray::new_scalar(&pattern));
+            let found = |pattern| search(pattern, &text, &patient()).unwrap();
+            prop_assert_eq!(found(Pattern::Like(pattern.clone())), like(&texts, &scalar).unwrap().value(0));
+            prop_assert_eq!(found(Pattern::LikeInAnyCase(pattern)), ilike(&texts, &scalar).unwrap().value(0));
+        }
+
+        #[test]
+        fn stepping_finds_what_a_search_finds(
+            pattern in r"(a|é|\.|\.\*|\^|\$|\\b|\(\?-u:\\B\)|\||a\?|\[\^a\]){0,5}",
+            text in "[aé b]{0,6}",
+        ) {
+            let Ok(Search::Regex(automata)) = Search::regex(pattern) else { return Ok(()) };
+            let stepped = automata.step_through(&text, &patient()).unwrap();
+            prop_assert!(stepped.is_some() || !text.is_ascii());
+            prop_assert!(stepped.is_none_or(|is_found| is_found == automata.regex.is_match(&text)));
+        }
+    }
+
+    #[test]
+    fn a_long_text_is_searched_and_the_search_can_be_left() {
+        let pattern = || Pattern::Regex("error.{0,300}timeout".to_owned());
+        let line = "an error, and then ".repeat(55_000);
+        assert_eq!(search(pattern(), &line, &patient()), Ok(false));
+        assert_eq!(
+            search(pattern(), &format!("{line}a timeout"), &patient()),
+            Ok(true)
+        );
+
+        let abandoned = patient();
+        drop(abandoned.on_drop());
+        assert_eq!(
+            search(pattern(), &line, &abandoned),
+            Err(QueryError::Deadline)
+        );
+    }
+}

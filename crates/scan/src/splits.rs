@@ -1,0 +1,245 @@
+//! A morsel as it travels: what the asking node sends of it, and what a peer makes of that.
+//!
+//! A scan offers its morsels to a [`Scatter`], and knows nothing of who reads them or how.
+
+use std::{hash::Hash, ops::Range, sync::Arc};
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use futures::future::try_join_all;
+use stratum_model::{Entry, Nanos, TimeRange};
+use tokio::sync::mpsc;
+
+use crate::{
+    Morsel, Reducer, Scan,
+    morsel::{MORSEL_GROUPS_MAX, extents},
+    pruner::Candidate,
+    top_k::TopK,
+};
+use crate::{QueryError, Result, reducer::Batcher};
+
+/// The other query nodes, as a scan sees them.
+pub trait Cluster: Send + Sync {
+    /// For one run of one scan. Whatever the morsels that it takes yield goes to `results`.
+    fn scatter(self: Arc<Self>, scan: Scan, results: mpsc::Sender<RecordBatch>)
+    -> Box<dyn Scatter>;
+
+    /// Whether even the smallest scan is to be shared.
+    fn shares_everything(&self) -> bool;
+}
+
+/// Takes morsels off a scan's hands, and sees each delivered exactly once. Dropping it stops them.
+#[async_trait]
+pub trait Scatter: Send {
+    /// Gives the morsel back if it is better read here and now.
+    async fn offer(&mut self, morsel: Morsel) -> Result<Option<Morsel>>;
+
+    /// Ends when every morsel taken so far is delivered.
+    async fn finish(&mut self) -> Result<()>;
+}
+
+/// A morsel, with all that pruning found out about it.
+pub struct Split {
+    pub file: Arc<Entry>,
+    pub groups: Vec<GroupRows>,
+    pub filters_first: bool,
+    /// The most that it fetches.
+    pub bytes: usize,
+}
+stratum_wire::message!(Split { 1 file, 2 groups, 3 filters_first, 4 bytes });
+
+/// The rows of one row group that may match.
+pub struct GroupRows {
+    pub group: usize,
+    pub rows: Vec<Range<u32>>,
+    pub times: TimeRange,
+    pub windows: Vec<TimeRange>,
+    pub has_other_severities: bool,
+}
+stratum_wire::message!(GroupRows { 1 group, 2 rows, 3 times, 4 windows, 5 has_other_severities });
+
+/// What a peer made of some splits.
+pub struct SplitsRead {
+    /// For each split.
+    pub batches: Vec<Vec<RecordBatch>>,
+    /// If only the first rows by time are wanted, the times of the first among these.
+    pub first_times: Vec<Nanos>,
+}
+
+impl Morsel {
+    /// Reads it on this node after all.
+    pub async fn read_here(self, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+        let batcher = self.scan.batcher.clone();
+        self.deliver(&*batcher, results).await
+    }
+
+    /// Delivers what a peer read of it. Each of `first_times` may be passed only once to a scan.
+    pub async fn adopt(
+        self,
+        batches: Vec<RecordBatch>,
+        first_times: &[Nanos],
+        results: &mpsc::Sender<RecordBatch>,
+    ) -> Result<()> {
+        self.top_k.iter().for_each(|top_k| top_k.offer(first_times));
+        if let Batcher::Groups(aggregation) = &*self.scan.batcher {
+            // Here as well, so that a refresh asks nobody.
+            aggregation.cache(&self, &batches)?;
+        }
+        for batch in batches {
+            let _ = results.send(batch).await;
+        }
+        self.scan.query.count_as_searched(self.row_count());
+        Ok(())
+    }
+
+    /// The most that it fetches.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The same for any query's morsel of these row groups.
+    pub fn block(&self) -> impl Hash + use<> {
+        (
+            self.candidates[0].file.object.unique,
+            self.candidates[0].group / MORSEL_GROUPS_MAX,
+        )
+    }
+
+    /// Stands for its work: the bytes that it is sure to fetch, and one more for each row, since
+    /// some pack to nothing.
+    pub fn weight(&self) -> usize {
+        let to_filter = self
+            .candidates
+            .iter()
+            .flat_map(|candidate| extents(&self.scan, candidate, &[]));
+        let bytes = if self.filters_first {
+            to_filter.map(|extent| extent.length as usize).sum()
+        } else {
+            self.bytes
+        };
+        bytes + self.row_count() as usize
+    }
+
+    /// What a peer needs to read it.
+    pub fn to_split(&self) -> Split {
+        let can_lead = self
+            .top_k
+            .as_ref()
+            .map_or(TimeRange::ALL, |top_k| top_k.window());
+        // Every field is named, so that a new one cannot be left behind.
+        let Self {
+            scan: _,
+            top_k: _,
+            candidates,
+            filters_first,
+            bytes,
+        } = self;
+        let rows = |Candidate {
+                        file: _,
+                        footer: _,
+                        group,
+                        rows,
+                        times,
+                        windows,
+                        has_other_severities,
+                    }: &_| GroupRows {
+            group: *group,
+            rows: rows.clone(),
+            times: *times,
+            windows: windows
+                .iter()
+                .map(|window| window.intersection(can_lead))
+                .collect(),
+            has_other_severities: *has_other_severities,
+        };
+        let file = candidates[0].file.clone();
+        Split {
+            file,
+            groups: candidates.iter().map(rows).collect(),
+            filters_first: *filters_first,
+            bytes: *bytes,
+        }
+    }
+}
+
+impl Scan {
+    /// Reads these splits, and nothing else. `TooLarge` if they yield more than `bytes_max`.
+    pub async fn read_splits(&self, splits: Vec<Split>, bytes_max: usize) -> Result<SplitsRead> {
+        let output = &*self.batcher;
+        let top_k = self.top.and_then(TopK::new).map(Arc::new);
+        let memory = self.query.reserve("yield");
+        let read = async |split| {
+            let morsel = self.morsel_of(split, top_k.clone()).await?;
+            morsel.announce(output);
+            let (sender, mut receiver) = mpsc::channel(1);
+            let collect = async {
+                let mut batches = Vec::new();
+                while let Some(batch) = receiver.recv().await {
+                    memory.try_grow(RecordBatch::get_array_memory_size(&batch))?;
+                    if memory.size() > bytes_max {
+                        return Err(QueryError::TooLarge("the task yields too much".to_owned()));
+                    }
+                    batches.push(batch);
+                }
+                Ok(batches)
+            };
+            Ok::<_, QueryError>(
+                tokio::try_join!(
+                    async move { output.deliver(morsel, &sender).await },
+                    collect
+                )?
+                .1,
+            )
+        };
+        Ok(SplitsRead {
+            batches: try_join_all(splits.into_iter().map(read)).await?,
+            first_times: top_k.map(|top_k| top_k.times()).unwrap_or_default(),
+        })
+    }
+
+    async fn morsel_of(&self, split: Split, top_k: Option<Arc<TopK>>) -> Result<Morsel> {
+        let Split {
+            file,
+            groups,
+            filters_first,
+            bytes,
+        } = split;
+        if file.object.tenant != self.query.tenant {
+            return Err(QueryError::Internal(format!(
+                "{} is another tenant's",
+                file.object
+            )));
+        }
+        let footer = self
+            .query
+            .resources
+            .footers
+            .data(&file, &self.query.reads)
+            .await?;
+        let candidate = |GroupRows {
+                             group,
+                             rows,
+                             times,
+                             windows,
+                             has_other_severities,
+                         }| {
+            let (file, footer) = (file.clone(), footer.clone());
+            Candidate {
+                file,
+                footer,
+                group,
+                rows,
+                times,
+                windows,
+                has_other_severities,
+            }
+        };
+        Ok(Morsel {
+            scan: self.clone(),
+            top_k,
+            candidates: groups.into_iter().map(candidate).collect(),
+            filters_first,
+            bytes,
+        })
+    }
+}

@@ -1,0 +1,262 @@
+//! A `ScanRequest` and its remainder, dressed as DataFusion's table and operator.
+
+use std::{fmt, sync::Arc};
+
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use async_trait::async_trait;
+use datafusion::{
+    catalog::{Session, TableProvider},
+    common::{
+        Result, Statistics,
+        stats::Precision,
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
+    },
+    config::ConfigOptions,
+    execution::{SendableRecordBatchStream, TaskContext},
+    logical_expr::{Expr, TableType},
+    physical_expr::{EquivalenceProperties, PhysicalExpr},
+    physical_optimizer::PhysicalOptimizerRule,
+    physical_plan::{
+        DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
+        aggregates::{AggregateExec, AggregateMode},
+        execution_plan::{Boundedness, EmissionType},
+        metrics::MetricsSet,
+        stream::RecordBatchStreamAdapter,
+    },
+};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream::BoxStream};
+use stratum_plan::{Output, ScanRequest};
+use stratum_scan::{Counters, QueryError};
+
+use crate::{
+    Host,
+    split::{Remainder, Split},
+    windows,
+};
+
+/// The remainder of a smaller batch is done sooner than it could be handed to another thread.
+const INLINE_ROWS_MAX: usize = 256;
+/// With more rows than this to choose from, the first few by time are sought window by window.
+const UNWINDOWED_ROWS_MAX: u64 = 20_000;
+
+/// One partition, since the scan spreads its own work over the cores.
+#[derive(Clone)]
+pub(crate) struct Leaf {
+    host: Arc<dyn Host>,
+    cores: usize,
+    request: ScanRequest,
+    remainder: Arc<Remainder>,
+    /// What takes the place of both, if the first half of an aggregation turns out to be above.
+    aggregating: Option<Split>,
+    /// A guess at how many pass all its filters.
+    rows: u64,
+    counters: Arc<Counters>,
+    properties: Arc<PlanProperties>,
+}
+
+impl Leaf {
+    pub fn new(
+        host: Arc<dyn Host>,
+        cores: usize,
+        schema: SchemaRef,
+        Split { request, remainder }: Split,
+        aggregating: Option<Split>,
+        rows: u64,
+    ) -> Self {
+        let properties = Arc::new(PlanProperties::new(
+            EquivalenceProperties::new(schema),
+            Partitioning::UnknownPartitioning(1),
+            EmissionType::Incremental,
+            Boundedness::Bounded,
+        ));
+        Self {
+            host,
+            cores,
+            request,
+            remainder,
+            aggregating,
+            rows,
+            counters: Arc::default(),
+            properties,
+        }
+    }
+
+    fn batches(&self) -> BoxStream<'static, Result<RecordBatch, QueryError>> {
+        let request = self.request.clone();
+        if request.limit.is_none() || !self.remainder.has_filters() {
+            return self.scan(request);
+        }
+        if self.host.rows_expected(&request) <= UNWINDOWED_ROWS_MAX {
+            return self.scan(ScanRequest {
+                limit: None,
+                ..request
+            });
+        }
+        let leaf = self.clone();
+        let probe = windows::probe_of(&request);
+        let probe = self.host.scan(probe, self.counters.clone());
+        windows::first_rows(request, probe, Arc::new(move |request| leaf.scan(request)))
+    }
+
+    /// The scan's batches, after the remainder.
+    fn scan(&self, request: ScanRequest) -> BoxStream<'static, Result<RecordBatch, QueryError>> {
+        let batches = self.host.scan(request, self.counters.clone());
+        let (host, remainder, schema) = (
+            self.host.clone(),
+            self.remainder.clone(),
+            TableProvider::schema(self),
+        );
+        let is_trivial = remainder.is_trivial();
+        let apply = move |batch: RecordBatch| {
+            let is_slight = is_trivial || batch.num_rows() <= INLINE_ROWS_MAX;
+            let (remainder, schema) = (remainder.clone(), schema.clone());
+            let work = move || Ok(remainder.apply(&batch, &schema)?);
+            if is_slight {
+                future::ready(work()).boxed()
+            } else {
+                host.compute(Box::new(work))
+            }
+        };
+        let batches =
+            batches
+                .map_ok(apply)
+                .try_buffer_unordered(if is_trivial { 1 } else { self.cores });
+        batches
+            .try_filter(|batch| future::ready(batch.num_rows() > 0))
+            .boxed()
+    }
+}
+
+/// Moves the first half of an aggregation into the leaf below it. It must run before the rules that
+/// rearrange the halves.
+#[derive(Debug)]
+pub(super) struct AggregateInLeaf;
+
+impl PhysicalOptimizerRule for AggregateInLeaf {
+    fn name(&self) -> &str {
+        "aggregate_in_leaf"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+
+    fn optimize(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        _: &ConfigOptions,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let absorb = |step: &Arc<dyn ExecutionPlan>| {
+            let operator = step
+                .downcast_ref::<AggregateExec>()
+                .filter(|it| *it.mode() == AggregateMode::Partial)?;
+            let leaf: &Leaf = operator.input().downcast_ref()?;
+            let split = leaf
+                .aggregating
+                .clone()
+                .filter(|it| it.remainder.fits(&step.schema()))?;
+            Some(Arc::new(Leaf::new(
+                leaf.host.clone(),
+                leaf.cores,
+                step.schema(),
+                split,
+                None,
+                leaf.rows,
+            )))
+        };
+        let absorbed = plan.transform_up(|step| {
+            Ok(absorb(&step).map_or(Transformed::no(step), |leaf| Transformed::yes(leaf)))
+        });
+        Ok(absorbed?.data)
+    }
+}
+
+#[async_trait]
+impl TableProvider for Leaf {
+    fn schema(&self) -> SchemaRef {
+        self.properties.eq_properties.schema().clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Temporary
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn Session,
+        _: Option<&Vec<usize>>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(Arc::new(self.clone()))
+    }
+}
+
+impl ExecutionPlan for Leaf {
+    fn name(&self) -> &str {
+        "Scan"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        _: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn execute(&self, _: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let batches = self.batches().err_into();
+        Ok(Box::pin(RecordBatchStreamAdapter::new(
+            TableProvider::schema(self),
+            batches,
+        )))
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        Some(self.counters.metrics())
+    }
+
+    /// Enough for a join to build its table from the smaller side.
+    fn partition_statistics(&self, _: Option<usize>) -> Result<Arc<Statistics>> {
+        let unknown = Statistics::new_unknown(&TableProvider::schema(self));
+        Ok(Arc::new(
+            unknown.with_num_rows(Precision::Inexact(self.rows as usize)),
+        ))
+    }
+}
+
+impl DisplayAs for Leaf {
+    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{self:?}")
+    }
+}
+
+impl fmt::Debug for Leaf {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let is_grouped = matches!(self.request.output, Output::Groups { .. });
+        write!(
+            formatter,
+            "Scan: {}{}",
+            self.request,
+            if is_grouped { ", aggregating" } else { "" }
+        )?;
+        self.remainder
+            .filters()
+            .try_for_each(|filter| write!(formatter, ", then {filter}"))
+    }
+}

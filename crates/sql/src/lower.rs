@@ -1,0 +1,234 @@
+//! Replaces the tables of an optimised plan, with all that a scan can do above them, by leaves.
+
+use std::sync::Arc;
+
+use datafusion::{
+    common::{
+        NullEquality, Result,
+        tree_node::{Transformed, TreeNodeRecursion},
+    },
+    datasource::provider_as_source,
+    logical_expr::{
+        Aggregate, FetchType, Join, JoinType, Limit, LogicalPlan, SkipType, Sort, TableScan,
+        TableScanBuilder, execution_props::ExecutionProps,
+    },
+};
+use stratum_plan::{Fixed, SELECTIVITY_DEFAULT};
+
+use crate::{
+    Host,
+    leaf::Leaf,
+    pipeline::{Aggregation, Pipeline},
+    split::Filtered,
+};
+
+/// Guesses at what the scans will hand on.
+#[derive(Default)]
+pub(super) struct Expected {
+    pub rows: u64,
+    /// At most: rollups and cached morsels yield far fewer.
+    pub states: u64,
+}
+
+pub(super) fn lower(
+    plan: LogicalPlan,
+    host: &Arc<dyn Host>,
+    cores: usize,
+    props: &ExecutionProps,
+) -> Result<(LogicalPlan, Expected)> {
+    let mut lowering = Lowering {
+        host,
+        cores,
+        props,
+        expected: Expected::default(),
+    };
+    let lowered = plan.transform_down_with_subqueries(|node| {
+        Ok(match lowering.node(&node)? {
+            Some(lowered) => Transformed::new(lowered, true, TreeNodeRecursion::Continue),
+            None => Transformed::no(node),
+        })
+    })?;
+    Ok((lowered.data, lowering.expected))
+}
+
+struct Lowering<'a> {
+    host: &'a Arc<dyn Host>,
+    cores: usize,
+    props: &'a ExecutionProps,
+    expected: Expected,
+}
+
+/// A part of the plan that a leaf is to replace.
+struct Table<'a> {
+    plan: &'a LogicalPlan,
+    pipeline: Pipeline,
+    filtered: Filtered<'a>,
+    /// A guess at how many pass its filters.
+    rows: u64,
+}
+
+/// What the plan does with a table's rows.
+enum Use {
+    All,
+    /// It keeps so many by time: the newest, or else the oldest.
+    First(usize, bool),
+    Aggregates(Aggregation),
+}
+
+impl<'a> Lowering<'a> {
+    fn node(&mut self, node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+        if let Some(table) = self.table(node)? {
+            return self.leaf(table, Use::All).map(Some);
+        }
+        if let LogicalPlan::Join(join) = node {
+            return self.join_on_traces(join);
+        }
+        let (LogicalPlan::Sort(Sort { input, .. })
+        | LogicalPlan::Limit(Limit { input, .. })
+        | LogicalPlan::Aggregate(Aggregate { input, .. })) = node
+        else {
+            return Ok(None);
+        };
+        let Some(table) = self.table(input)? else {
+            return Ok(None);
+        };
+        let lowered = match node {
+            // The node stays: the scan only leaves out rows that cannot be among the first.
+            LogicalPlan::Sort(sort)
+                if let (Some(rows), Some(key)) = (sort.fetch, sort.expr.first())
+                    && table.pipeline.is(Fixed::Time, &key.expr, input.schema()) =>
+            {
+                let input = Arc::new(self.leaf(table, Use::First(rows, !key.asc))?);
+                LogicalPlan::Sort(Sort {
+                    input,
+                    ..sort.clone()
+                })
+            }
+            // Any rows would do, and the newest are the likeliest to be wanted and cached.
+            LogicalPlan::Limit(limit)
+                if let (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
+                    (limit.get_skip_type()?, limit.get_fetch_type()?) =>
+            {
+                let input =
+                    Arc::new(self.leaf(table, Use::First(skip.saturating_add(fetch), true))?);
+                LogicalPlan::Limit(Limit {
+                    input,
+                    ..limit.clone()
+                })
+            }
+            LogicalPlan::Aggregate(aggregate) => {
+                let above = table
+                    .pipeline
+                    .inline_aggregate(aggregate)
+                    .map_or(Use::All, Use::Aggregates);
+                let input = Arc::new(self.leaf(table, above)?);
+                let Aggregate {
+                    group_expr,
+                    aggr_expr,
+                    schema,
+                    ..
+                } = aggregate.clone();
+                LogicalPlan::Aggregate(Aggregate::try_new_with_schema(
+                    input, group_expr, aggr_expr, schema,
+                )?)
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(lowered))
+    }
+
+    /// If two tables are joined on `trace_id`, and one side is much the smaller, it filters the
+    /// other.
+    fn join_on_traces(&mut self, join: &Join) -> Result<Option<LogicalPlan>> {
+        let (Some(mut left), Some(mut right)) = (self.table(&join.left)?, self.table(&join.right)?)
+        else {
+            return Ok(None);
+        };
+        let is_trace =
+            |side: &Table, key| side.pipeline.is(Fixed::TraceId, key, side.plan.schema());
+        let is_on_traces = join.null_equality == NullEquality::NullEqualsNothing
+            && join
+                .on
+                .iter()
+                .any(|(a, b)| is_trace(&left, a) && is_trace(&right, b));
+        // Whether rows of each side that have no partner are of no use.
+        let (left_needs_partner, right_needs_partner) = match join.join_type {
+            JoinType::Inner | JoinType::LeftSemi | JoinType::RightSemi => {
+                (is_on_traces, is_on_traces)
+            }
+            JoinType::Left => (false, is_on_traces),
+            JoinType::Right => (is_on_traces, false),
+            _ => (false, false),
+        };
+        let filter_by = |side: &mut Table, other: &Table, needs_partner: bool| {
+            if needs_partner && other.rows.saturating_mul(4) < side.rows {
+                side.filtered.request.joined_to = Some(other.filtered.request.clone().into());
+            }
+        };
+        filter_by(&mut left, &right, left_needs_partner);
+        filter_by(&mut right, &left, right_needs_partner);
+        let (left, right) = (
+            self.leaf(left, Use::All)?.into(),
+            self.leaf(right, Use::All)?.into(),
+        );
+        Ok(Some(LogicalPlan::Join(Join {
+            left,
+            right,
+            ..join.clone()
+        })))
+    }
+
+    /// `None` unless all of `plan` can be done row by row.
+    fn table<'p>(&self, plan: &'p LogicalPlan) -> Result<Option<Table<'p>>>
+    where
+        'a: 'p,
+    {
+        let Some(pipeline) = Pipeline::of(plan) else {
+            return Ok(None);
+        };
+        let filtered = Filtered::new(&pipeline, self.props)?;
+        let share = SELECTIVITY_DEFAULT.powi(filtered.filters_left() as i32);
+        let rows = (self.host.rows_expected(&filtered.request) as f64 * share).ceil() as u64;
+        Ok(Some(Table {
+            plan,
+            pipeline,
+            filtered,
+            rows,
+        }))
+    }
+
+    /// Its fields are named exactly as those that it replaces, so that nothing above it changes.
+    fn leaf(&mut self, table: Table, above: Use) -> Result<LogicalPlan> {
+        let Table {
+            plan,
+            pipeline,
+            filtered,
+            rows,
+        } = table;
+        let (first, aggregating) = match above {
+            Use::All => (None, None),
+            Use::First(limit, newest) => (Some((limit, newest)), None),
+            Use::Aggregates(aggregation) => (None, filtered.groups(&aggregation)?),
+        };
+        let rows = first.map_or(rows, |(limit, _)| rows.min(limit as u64));
+        match aggregating {
+            Some(_) => self.expected.states += rows / 16,
+            None => self.expected.rows += rows,
+        }
+        let (split, schema) = (filtered.rows(&pipeline.outputs, first)?, plan.schema());
+        let leaf = Leaf::new(
+            self.host.clone(),
+            self.cores,
+            schema.inner().clone(),
+            split,
+            aggregating,
+            rows,
+        );
+        let source = provider_as_source(Arc::new(leaf));
+        let scan = TableScanBuilder::new(pipeline.signal.name(), source).build()?;
+        Ok(LogicalPlan::TableScan(TableScan {
+            projected_schema: schema.clone(),
+            ..scan
+        }))
+    }
+}

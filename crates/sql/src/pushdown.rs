@@ -1,0 +1,381 @@
+//! From DataFusion's expressions to the closed lists of a `ScanRequest`.
+//!
+//! What is on the lists is translated exactly. For anything else there are two fallbacks:
+//!
+//! - [`implied`] gives a weaker predicate that the scan can still prune by.
+//! - [`Inputs`] cuts the expression at its largest parts that are on the lists. The scan supplies
+//!   those, and the leaf works out the rest. Of `upper(service)` the scan supplies `service`.
+//!
+//! The guard has been over these expressions, so `LIKE` and `~` have become calls by those names.
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::{
+    common::{
+        self, DFSchema, Result, ScalarValue,
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
+    },
+    logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, cast},
+};
+use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, Signal};
+use stratum_plan::{AttributeMap, Column, Comparison, Fixed, Literal, Pattern, Predicate, Scalar};
+
+use crate::guard::AS_IT_IS;
+
+/// A longer pattern is left to the guard, which has its own bounds on them.
+const PATTERN_BYTES_MAX: usize = 4096;
+
+/// A scalar of the same value. Its type may be another kind of text, or in another time zone.
+pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
+    use DataType::{Float64, Int64, Timestamp, Utf8View};
+    let converted = |from: &Expr, to: &DataType, may_fail: bool| {
+        let from = scalar(signal, from)?;
+        match (from.data_type(), to) {
+            (Utf8View, to) if to.is_string() => Some(from),
+            (Timestamp(..), Timestamp(TimeUnit::Nanosecond, _)) => Some(from),
+            (Int64, Float64) => Some(Scalar::Float(from.into())),
+            (Utf8View, Float64) if may_fail => Some(Scalar::Float(from.into())),
+            (Utf8View, Int64) if may_fail => Some(Scalar::Integer(from.into())),
+            _ => None,
+        }
+    };
+    match unwrapped(expr) {
+        Expr::Column(column) => {
+            let fixed = Fixed::of(signal)
+                .iter()
+                .find(|fixed| fixed.name() == column.name);
+            let map = || {
+                AttributeMap::ALL
+                    .into_iter()
+                    .find(|map| map.name() == column.name)
+            };
+            fixed
+                .map(|&it| it.into())
+                .or_else(|| map().map(Column::Whole).map(Scalar::Column))
+        }
+        Expr::Cast(cast) => converted(&cast.expr, cast.field.data_type(), false),
+        Expr::TryCast(cast) => converted(&cast.expr, cast.field.data_type(), true),
+        Expr::Case(case) => coalesced(signal, case),
+        Expr::ScalarFunction(call) if call.name() == "get_field" => {
+            let [map, key] = &call.args[..] else {
+                return None;
+            };
+            let Scalar::Column(Column::Whole(map)) = scalar(signal, map)? else {
+                return None;
+            };
+            Some(Scalar::attribute(map, text_of(key)?))
+        }
+        Expr::ScalarFunction(call) if call.name() == "date_bin" => {
+            let (months, width, origin) = date_bin(signal, &call.args)?;
+            (months == 0 && width > 0).then(|| Scalar::TimeBucket {
+                width,
+                origin: origin.rem_euclid(width),
+            })
+        }
+        Expr::Literal(..) => None,
+        test => predicate(signal, test).map(|test| Scalar::Test(test.into())),
+    }
+}
+
+/// `None` unless all of `expr` is on the list.
+pub(crate) fn predicate(signal: Signal, expr: &Expr) -> Option<Predicate> {
+    let of = |part: &Expr| predicate(signal, part);
+    let not = |part: Predicate| Predicate::Not(part.into());
+    let not_true = |part: Predicate| Predicate::NotTrue(part.into());
+    let negated_if = |is_negated, part| if is_negated { not(part) } else { part };
+    Some(match unwrapped(expr) {
+        Expr::Literal(ScalarValue::Boolean(Some(true)), _) => Predicate::TRUE,
+        Expr::Literal(ScalarValue::Boolean(Some(false)), _) => Predicate::FALSE,
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+            Operator::And => Predicate::all([of(left)?, of(right)?]),
+            Operator::Or => Predicate::any([of(left)?, of(right)?]),
+            _ => compared(signal, left, *op, right)
+                .or_else(|| compared(signal, right, op.swap()?, left))?,
+        },
+        Expr::Not(part) => not(of(part)?),
+        Expr::IsNotTrue(part) => not_true(of(part)?),
+        Expr::IsTrue(part) => not(not_true(of(part)?)),
+        Expr::IsNotNull(value) => Predicate::Exists(scalar(signal, value)?),
+        Expr::IsNull(value) => not(Predicate::Exists(scalar(signal, value)?)),
+        Expr::InList(list) => {
+            let value = operand(signal, &list.expr)?;
+            let data_type =
+                Some(value.data_type()).filter(|it| it.is_string() || it.is_integer())?;
+            let items = list.list.iter().map(|item| literal(item, &data_type));
+            negated_if(
+                list.negated,
+                Predicate::In(value, items.collect::<Option<_>>()?),
+            )
+        }
+        Expr::ScalarFunction(call) => {
+            let [value, text] = &call.args[..] else {
+                return None;
+            };
+            let text = text_of(text)
+                .filter(|text| text.len() <= PATTERN_BYTES_MAX)?
+                .to_owned();
+            let pattern = match call.name() {
+                "has_token" => Pattern::Tokens(text),
+                "LIKE" | "NOT LIKE" => Pattern::Like(text),
+                "ILIKE" | "NOT ILIKE" => Pattern::LikeInAnyCase(text),
+                "regexp_like" | "~" | "!~" => Pattern::Regex(text),
+                "~*" | "!~*" => Pattern::Regex(format!("(?i){text}")),
+                _ => return None,
+            };
+            let value = operand(signal, value).filter(|value| value.data_type().is_string())?;
+            let is_negated = call.name().starts_with("NOT ") || call.name().starts_with('!');
+            negated_if(is_negated, Predicate::Matches(value, pattern))
+        }
+        _ => return None,
+    })
+}
+
+/// A predicate that passes every row that `expr` passes, and maybe others.
+pub(crate) fn implied(signal: Signal, expr: &Expr) -> Predicate {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr else {
+        return predicate(signal, expr).unwrap_or(Predicate::TRUE);
+    };
+    let sides = || [implied(signal, left), implied(signal, right)];
+    match op {
+        Operator::And => Some(Predicate::all(sides())),
+        Operator::Or => Some(sides())
+            .filter(|it| !it.contains(&Predicate::TRUE))
+            .map(Predicate::any),
+        _ => predicate(signal, expr)
+            .or_else(|| near_in_time(signal, left, *op, right))
+            .or_else(|| near_in_time(signal, right, op.swap()?, left)),
+    }
+    .unwrap_or(Predicate::TRUE)
+}
+
+/// The scalars that a leaf asks of its scan. The one at place `n` is the column `#n`.
+#[derive(Clone)]
+pub(crate) struct Inputs<'a> {
+    signal: Signal,
+    table: &'a DFSchema,
+    pub scalars: Vec<Scalar>,
+}
+
+impl<'a> Inputs<'a> {
+    pub fn new(signal: Signal, table: &'a DFSchema) -> Self {
+        Self {
+            signal,
+            table,
+            scalars: Vec::new(),
+        }
+    }
+
+    /// Adds it, unless it is there.
+    pub fn place_of(&mut self, scalar: Scalar) -> usize {
+        self.scalars
+            .iter()
+            .position(|other| *other == scalar)
+            .unwrap_or_else(|| {
+                self.scalars.push(scalar);
+                self.scalars.len() - 1
+            })
+    }
+
+    /// The scalar that is `expr`, in its type too.
+    pub fn exactly(&self, expr: &Expr) -> Option<Scalar> {
+        let is_of_its_type = |it: &Scalar| expr.get_type(self.table).ok() == Some(it.data_type());
+        scalar(self.signal, expr).filter(is_of_its_type)
+    }
+
+    /// An expression over the table, as one over the inputs that it needs.
+    pub fn restate(&mut self, expr: &Expr) -> Result<Expr> {
+        let restated = expr.clone().transform_down(|node| {
+            let restated = if let Some(scalar) = scalar(self.signal, &node) {
+                self.stand_in(scalar, &node)?
+            } else if let Some(width) = period_of(self.signal, &node) {
+                // All of a period gives the same value as its start, so rollups can supply it.
+                let start = Scalar::TimeBucket { width, origin: 0 };
+                let start = input(self.place_of(start));
+                node.transform_up(|part| match part {
+                    Expr::Column(_) => Ok(Transformed::yes(start.clone())),
+                    part => Ok(Transformed::no(part)),
+                })?
+                .data
+            } else {
+                return Ok(Transformed::no(node));
+            };
+            Ok(Transformed::new(restated, true, TreeNodeRecursion::Jump))
+        });
+        Ok(restated?.data)
+    }
+
+    fn stand_in(&mut self, scalar: Scalar, expr: &Expr) -> Result<Expr> {
+        let (given, wanted) = (scalar.data_type(), expr.get_type(self.table)?);
+        let column = input(self.place_of(scalar));
+        Ok(if given == wanted {
+            column
+        } else {
+            cast(column, wanted)
+        })
+    }
+}
+
+/// The column at this place in what a scan yields.
+pub(crate) fn input(place: usize) -> Expr {
+    Expr::Column(common::Column::new_unqualified(format!("#{place}")))
+}
+
+pub(crate) fn text_of(literal: &Expr) -> Option<&str> {
+    literal.as_literal()?.try_as_str()?
+}
+
+/// Without the call that only has it charged for its memory.
+fn unwrapped(expr: &Expr) -> &Expr {
+    match expr {
+        Expr::ScalarFunction(call) if call.name() == AS_IT_IS => &call.args[0],
+        other => other,
+    }
+}
+
+/// A test may also be of a text in lower case. As a value of its own, that is left to the guard.
+fn operand(signal: Signal, expr: &Expr) -> Option<Scalar> {
+    match unwrapped(expr) {
+        Expr::ScalarFunction(call) if call.name() == "lower" => {
+            let text = scalar(signal, &call.args[0]).filter(|it| it.data_type().is_string())?;
+            Some(Scalar::Lower(text.into()))
+        }
+        other => scalar(signal, other),
+    }
+}
+
+fn compared(
+    signal: Signal,
+    value: &Expr,
+    operator: Operator,
+    constant: &Expr,
+) -> Option<Predicate> {
+    constant.as_literal()?;
+    let value = operand(signal, value)?;
+    let constant = literal(constant, &value.data_type())?;
+    let is = |comparison| Predicate::Compare(value, comparison, constant);
+    Some(match operator {
+        Operator::Eq => is(Comparison::Equal),
+        Operator::NotEq => is(Comparison::NotEqual),
+        Operator::Lt => is(Comparison::Below),
+        Operator::LtEq => is(Comparison::AtMost),
+        Operator::Gt => is(Comparison::Above),
+        Operator::GtEq => is(Comparison::AtLeast),
+        Operator::IsDistinctFrom => Predicate::NotTrue(is(Comparison::Equal).into()),
+        _ => return None,
+    })
+}
+
+/// `None` for NULL too.
+fn literal(expr: &Expr, data_type: &DataType) -> Option<Literal> {
+    match (expr.as_literal()?, data_type) {
+        (ScalarValue::Int64(number), DataType::Int64) => number.map(Literal::Integer),
+        (ScalarValue::TimestampNanosecond(time, _), DataType::Timestamp(..)) => {
+            time.map(Literal::Integer)
+        }
+        (ScalarValue::Float64(number), DataType::Float64) => number.map(Literal::Float),
+        (_, DataType::Utf8View) => text_of(expr).map(Literal::from),
+        _ => None,
+    }
+}
+
+/// DataFusion plans `coalesce(a, b)` as `CASE WHEN a IS NOT NULL THEN a ELSE b END`.
+fn coalesced(signal: Signal, case: &Case) -> Option<Scalar> {
+    let mut choices = Vec::new();
+    for (when, then) in case.expr.is_none().then_some(&case.when_then_expr)? {
+        let Expr::IsNotNull(tested) = &**when else {
+            return None;
+        };
+        let choice = scalar(signal, then)?;
+        choices.push(scalar(signal, tested).filter(|tested| *tested == choice)?);
+    }
+    choices.push(scalar(signal, case.else_expr.as_ref()?)?);
+    let data_type = choices[0].data_type();
+    let is_alike = !data_type.is_nested() && choices.iter().all(|it| it.data_type() == data_type);
+    is_alike.then_some(Scalar::Coalesce(choices))
+}
+
+/// Bounds on `time`, from a comparison of a cast of it that may round.
+fn near_in_time(signal: Signal, value: &Expr, op: Operator, constant: &Expr) -> Option<Predicate> {
+    let Expr::Cast(cast) = value else { return None };
+    scalar(signal, &cast.expr).filter(|it| it.is(Fixed::Time))?;
+    let (bound, slack) = match *constant.as_literal()? {
+        ScalarValue::Int64(nanos) => (nanos?, 0),
+        ScalarValue::TimestampMicrosecond(micros, _) => (micros?.checked_mul(1_000)?, SECOND),
+        ScalarValue::TimestampMillisecond(millis, _) => (millis?.checked_mul(1_000_000)?, SECOND),
+        ScalarValue::TimestampSecond(seconds, _) => (seconds?.checked_mul(SECOND)?, SECOND),
+        _ => return None,
+    };
+    let is =
+        |comparison, bound: i64| Predicate::Compare(Fixed::Time.into(), comparison, bound.into());
+    let since = is(Comparison::AtLeast, bound.saturating_sub(slack));
+    let until = is(Comparison::AtMost, bound.saturating_add(slack));
+    match op {
+        Operator::Eq => Some(Predicate::all([since, until])),
+        Operator::Gt | Operator::GtEq => Some(since),
+        Operator::Lt | Operator::LtEq => Some(until),
+        _ => None,
+    }
+}
+
+/// If `expr` only tells which stretch of the calendar `time` is in: a length of which the start of
+/// every such stretch is a multiple.
+fn period_of(signal: Signal, expr: &Expr) -> Option<Nanos> {
+    let (name, arguments) = match expr {
+        Expr::Cast(cast) if *cast.field.data_type() == DataType::Date32 => {
+            return is_time_in_utc(signal, &cast.expr).then_some(DAY);
+        }
+        Expr::ScalarFunction(call) => (call.name(), &call.args[..]),
+        _ => return None,
+    };
+    match (name, arguments) {
+        ("date_bin", _) => {
+            let (_, width, origin) = date_bin(signal, arguments)?;
+            [HOUR, MINUTE, SECOND]
+                .into_iter()
+                .find(|it| width % it == 0 && origin % it == 0)
+        }
+        ("date_trunc" | "date_part", [unit, time]) if is_time_in_utc(signal, time) => {
+            match &*text_of(unit)?.to_ascii_lowercase() {
+                "second" if name == "date_trunc" => Some(SECOND),
+                "minute" => Some(MINUTE),
+                "hour" => Some(HOUR),
+                "day" | "dow" | "week" | "month" | "quarter" | "year" => Some(DAY),
+                _ => None,
+            }
+        }
+        _ => None,
+    }
+}
+
+/// The months of its stride, the rest of its stride, and its origin, if it bins `time`.
+fn date_bin(signal: Signal, arguments: &[Expr]) -> Option<(i32, Nanos, Nanos)> {
+    let [stride, time, origin @ ..] = arguments else {
+        return None;
+    };
+    let ScalarValue::IntervalMonthDayNano(Some(stride)) = stride.as_literal()? else {
+        return None;
+    };
+    let origin = match origin.first().map(Expr::as_literal) {
+        None => 0,
+        Some(Some(ScalarValue::TimestampNanosecond(Some(origin), _))) => *origin,
+        Some(_) => return None,
+    };
+    let width = Nanos::from(stride.days)
+        .checked_mul(DAY)?
+        .checked_add(stride.nanoseconds)?;
+    is_time_in_utc(signal, time).then_some((stride.months, width, origin))
+}
+
+/// Some time zones are half an hour off, so their days are not whole hours of ours.
+fn is_time_in_utc(signal: Signal, expr: &Expr) -> bool {
+    match expr {
+        Expr::Cast(cast) => {
+            let DataType::Timestamp(TimeUnit::Nanosecond, zone) = cast.field.data_type() else {
+                return false;
+            };
+            matches!(zone.as_deref(), None | Some("UTC" | "+00:00"))
+                && is_time_in_utc(signal, &cast.expr)
+        }
+        Expr::Column(_) => scalar(signal, expr).is_some_and(|it| it.is(Fixed::Time)),
+        _ => false,
+    }
+}
