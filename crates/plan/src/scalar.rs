@@ -19,6 +19,8 @@ pub enum Scalar {
     Integer(Box<Scalar>),
     /// A text or an integer as a float. NULL if it is not a number.
     Float(Box<Scalar>),
+    /// As [`Self::Float`], and NULL for NaN too, which SQL would put above every number.
+    Number(Box<Scalar>),
     /// An integer as text.
     Text(Box<Scalar>),
     /// A text in lower case.
@@ -56,7 +58,7 @@ impl Scalar {
             Self::Column(column) => table::field(column).data_type().clone(),
             Self::Coalesce(choices) => choices.first().map_or(DataType::Null, Self::data_type),
             Self::Integer(_) => DataType::Int64,
-            Self::Float(_) => DataType::Float64,
+            Self::Float(_) | Self::Number(_) => DataType::Float64,
             Self::Text(_) | Self::Lower(_) => DataType::Utf8View,
             Self::TimeBucket { .. } => Self::from(Fixed::Time).data_type(),
             Self::Test(_) => DataType::Boolean,
@@ -68,7 +70,11 @@ impl Scalar {
         match self {
             Self::Column(_) | Self::TimeBucket { .. } => vec![self],
             Self::Coalesce(choices) => choices.iter().flat_map(Self::leaves).collect(),
-            Self::Integer(of) | Self::Float(of) | Self::Text(of) | Self::Lower(of) => of.leaves(),
+            Self::Integer(of)
+            | Self::Float(of)
+            | Self::Number(of)
+            | Self::Text(of)
+            | Self::Lower(of) => of.leaves(),
             Self::Test(predicate) => predicate.leaves(),
         }
     }
@@ -103,7 +109,9 @@ impl Scalar {
                     },
                 )?
             }
-            Self::Integer(of) | Self::Float(of) => takes(of, &[Utf8View, Int64])?,
+            Self::Integer(of) | Self::Float(of) | Self::Number(of) => {
+                takes(of, &[Utf8View, Int64])?
+            }
             Self::Text(of) => takes(of, &[Int64])?,
             Self::Lower(of) => takes(of, &[Utf8View])?,
             Self::TimeBucket { width, origin } => (0..*width).contains(origin),

@@ -48,6 +48,7 @@ impl Display for Scalar {
             Self::Coalesce(choices) => write!(out, "coalesce({})", choices.iter().format(", ")),
             Self::Integer(of) => write!(out, "TRY_CAST({of} AS BIGINT)"),
             Self::Float(of) => write!(out, "TRY_CAST({of} AS DOUBLE)"),
+            Self::Number(of) => write!(out, "nanvl(TRY_CAST({of} AS DOUBLE), NULL)"),
             Self::Text(of) => write!(out, "CAST({of} AS VARCHAR)"),
             Self::Lower(of) => write!(out, "lower({of})"),
             Self::TimeBucket { width, origin } => {

@@ -34,6 +34,7 @@ oneof!(Scalar {
     6 Lower(of),
     7 TimeBucket { 1 width, 2 origin },
     8 Test(predicate),
+    9 Number(of),
 });
 oneof!(Predicate {
     1 And(parts),

@@ -99,6 +99,13 @@ impl Compiler {
                 self.value(of)?
                     .map(move |values, _| Ok(cast(values, &data_type)?))
             }
+            Scalar::Number(of) => self.value(of)?.map(|values, _| {
+                let floats = cast(values, &DataType::Float64)?;
+                let number = |float: f64| (!float.is_nan()).then_some(float);
+                Ok(floats
+                    .as_primitive::<Float64Type>()
+                    .unary_opt::<_, Float64Type>(number))
+            }),
             Scalar::Lower(of) => self.value(of)?.map(|texts, _| {
                 let lower = texts
                     .as_string_view()

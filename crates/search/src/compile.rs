@@ -233,7 +233,7 @@ fn ordered(field: Field, term: &Term) -> Option<Predicate> {
         let comparison = term.comparison.typed();
         in_any_place(field, |place| {
             Predicate::Compare(
-                Scalar::Float(place.into()),
+                Scalar::Number(place.into()),
                 comparison,
                 Literal::Float(bound),
             )

@@ -112,12 +112,12 @@ fn comparisons() {
     check(
         Logs,
         "attributes.code:>=500",
-        "TRY_CAST(attributes['code'] AS DOUBLE) >= 500.0",
+        "nanvl(TRY_CAST(attributes['code'] AS DOUBLE), NULL) >= 500.0",
     );
     check(
         Logs,
         "attributes.took_ms<1.5s",
-        "TRY_CAST(attributes['took_ms'] AS DOUBLE) < 1500.0",
+        "nanvl(TRY_CAST(attributes['took_ms'] AS DOUBLE), NULL) < 1500.0",
     );
     check(
         Spans,
@@ -129,7 +129,7 @@ fn comparisons() {
         on_logs
             .predicate()
             .to_string()
-            .starts_with("(TRY_CAST(attributes['duration_ms'] AS DOUBLE) > 200.0 OR ")
+            .starts_with("(nanvl(TRY_CAST(attributes['duration_ms'] AS DOUBLE), NULL) > 200.0 OR ")
     );
 }
 
@@ -223,7 +223,7 @@ proptest! {
     fn no_input_escapes_its_literal(query in hostile_text(), field in hostile_text(), is_logs: bool) {
         static LITERAL: std::sync::LazyLock<Regex> = std::sync::LazyLock::new(|| Regex::new("'[^']*'").unwrap());
         const OUR_WORDS: &str = "SELECT FROM WHERE GROUP ORDER BY DESC LIMIT AND OR IS NOT NULL TRUE IN LIKE ILIKE CAST \
-            TRY_CAST AS DOUBLE VARCHAR true false count coalesce has_token regexp_like logs spans attributes resource \
+            TRY_CAST AS DOUBLE VARCHAR true false count coalesce nanvl has_token regexp_like logs spans attributes resource \
             service host level body name kind status duration_ns trace_id span_id parent_span_id";
         match Search::compile(if is_logs { Logs } else { Spans }, &query) {
             Err(mistake) => prop_assert!(mistake.at.start <= mistake.at.end && mistake.at.end <= query.chars().count()),

@@ -71,6 +71,15 @@ pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
                 origin: origin.rem_euclid(width),
             })
         }
+        Expr::ScalarFunction(call) if call.name() == "nanvl" => {
+            let Scalar::Float(of) = scalar(signal, &call.args[0])? else {
+                return None;
+            };
+            call.args[1]
+                .as_literal()?
+                .is_null()
+                .then_some(Scalar::Number(of))
+        }
         Expr::Literal(..) => None,
         test => predicate(signal, test).map(|test| Scalar::Test(test.into())),
     }

@@ -1,7 +1,7 @@
 //! Requests that are built by hand, and SQL of which only a part can become one.
 
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
-use stratum_model::{HOUR, Kind, MINUTE, Nanos, SECOND, Signal, Tenant, TimeRange};
+use stratum_model::{HOUR, Kind, Log, MINUTE, Nanos, Origin, SECOND, Signal, Tenant, TimeRange};
 use stratum_plan::{
     AttributeMap, Column, Comparison::*, Fixed, Literal, Measure, Output, Pattern, Predicate,
     Scalar, ScanRequest, SortKey,
@@ -10,7 +10,7 @@ use stratum_plan::{
 use super::{
     fixture::{Fixture, lines},
     peers::Conduct::Sound,
-    records::{SERVICES, trace_id},
+    records::{Record, SERVICES, trace_id},
 };
 use crate::QueryError;
 
@@ -116,7 +116,7 @@ impl Writer<'_> {
             ),
             2 => Predicate::Compare(self.integer(), comparison, 404.into()),
             3 => Predicate::Compare(
-                Scalar::Float(self.integer().into()),
+                Scalar::Number(self.integer().into()),
                 comparison,
                 Literal::Float(404.0),
             ),
@@ -280,6 +280,56 @@ async fn a_request_whose_types_do_not_fit_is_refused() {
             .scan(&Tenant::default(), request.clone(), Default::default())
             .await;
         assert!(matches!(answer, Err(QueryError::Invalid(_))), "{request:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_text_that_reads_as_nan_is_no_number() {
+    let mut fixture = Fixture::new(1).await;
+    let log = |text: &'static str| {
+        let attributes = vec![("ms".into(), text.into())];
+        Record::Log(
+            Origin::default(),
+            Log {
+                time: fixture.start,
+                attributes,
+                ..Log::default()
+            },
+        )
+    };
+    let records = ["NaN", "-nan", "7", "9000", "slow"].map(log).into();
+    fixture.commit(Signal::Logs, records).await;
+    let ms = || Scalar::Number(Scalar::attribute(AttributeMap::Attributes, "ms").into());
+    let is = |comparison| Predicate::Compare(ms(), comparison, Literal::Float(5000.0));
+    for (predicate, count) in [
+        (is(Above), "1"),
+        (is(Below), "1"),
+        (Predicate::NotTrue(is(Above).into()), "4"),
+    ] {
+        let output = Output::Groups {
+            keys: Vec::new(),
+            measures: vec![Measure::CountRows],
+        };
+        let request = ScanRequest::new(Signal::Logs, TimeRange::ALL, predicate, output);
+        let sql = request.to_string();
+        let answer = fixture
+            .engine
+            .scan(&Tenant::default(), request, Default::default())
+            .await;
+        let plain = fixture
+            .plain()
+            .sql(&sql)
+            .await
+            .unwrap()
+            .collect()
+            .await
+            .unwrap();
+        let answers = [
+            lines(&answer.unwrap().value.batches),
+            fixture.lines(&sql).await,
+            lines(&plain),
+        ];
+        assert_eq!(answers, [[count]; 3], "{sql}");
     }
 }
 
