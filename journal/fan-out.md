@@ -8,8 +8,8 @@ But everyday queries take milliseconds of CPU and must not pay for a hop, and an
 Our leaf already filters, projects and does the first half of a `GROUP BY`, so nothing but the leaf has to travel.
 
 - **The asking node prunes; peers only read.** A task names files, row groups and rows. Files never change, so a peer needs no
-  snapshot and no word with the leader. It plans the same SQL with the same `now()`, and finds the scan by a hash of what it does.
-  That is one more planning for each peer, and no codec for expressions. A peer that planned otherwise refuses.
+  snapshot and no word with the leader. At first it planned the same SQL again, which needed no codec for expressions. It now
+  gets the request as it is: see [scan-request.md](scan-request.md).
 - **The first 16 MiB are read at home, and only the rest is shared.** Nothing is estimated, and nothing waits for a decision. What
   pruning, rollups and cached states spare is never counted. States that peers send are cached too, so a refresh asks nobody.
 - **Morsels of 16 row groups are hashed to nodes, and a node has 8 tasks a core at most.** One that runs out takes from the longest queue.
