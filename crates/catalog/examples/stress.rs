@@ -6,6 +6,8 @@
 //! stress STORE ids COUNT             stores request ids spread over the last day
 //! stress STORE commit RATE SECONDS [LATE_SECONDS]
 //!                                    commits ten ids at a time, a tenth up to a day late; prints waits and pauses
+//! stress STORE blocks RATE FROM TO   holds and commits the ids of blocks that state these Unix times: those of
+//!                                    the past at once, and the rest when due. A second run is a storm of retries
 //! stress STORE read                  loads the list of files, and times snapshots and look-ups
 //! ```
 //!
@@ -14,15 +16,19 @@
 
 use std::{
     error::Error,
+    ops::Range,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use stratum_catalog::{Catalog, CommitOutcome, Config, Result};
+use stratum_dedup::{Id, IdKind, Ids, Receipt};
 use stratum_format::Key;
 use stratum_model::{
-    DAY, Entry, Kind, MINUTE, Nanos, Part, RequestId, SECOND, ServiceRange, Signal, Tenant,
-    TimeRange, TraceId,
+    DAY, Entry, HOUR, Kind, MINUTE, Nanos, Part, SECOND, ServiceRange, Signal, Tenant, TimeRange,
+    TraceId,
 };
 use stratum_store::Store;
 use tokio_util::sync::CancellationToken;
@@ -65,6 +71,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
                 .transpose()?
                 .map_or(DAY, |late| late * SECOND);
             commit(&catalog, rate.parse()?, seconds.parse()?, late_max).await?;
+        }
+        ["blocks", rate, from, to] => {
+            blocks(&catalog, rate.parse()?, from.parse()?..to.parse()?).await?
         }
         ["read"] => read(&catalog).await?,
         _ => return Err("see the top of stress.rs".into()),
@@ -131,16 +140,7 @@ async fn fill(catalog: &Catalog, entries: i64, spared: Vec<u32>) -> Result<()> {
 async fn store_ids(catalog: &Catalog, count: i64) -> Result<()> {
     let (commits, first) = (count / 5000, catalog.clock()?.now - DAY);
     let store = async |number| {
-        let newest = Some(first + DAY / commits * number);
-        let requests = (0..5000)
-            .map(|_| {
-                RequestId {
-                    newest,
-                    hash: rand::random(),
-                }
-                .into()
-            })
-            .collect();
+        let requests = requests((0..5000).map(|_| first + DAY / commits * number));
         catalog.commit(entry(catalog, 0)?, requests).await.map(drop)
     };
     stream::iter(0..commits)
@@ -163,15 +163,7 @@ async fn commit(catalog: &Catalog, rate: u32, seconds: u32, late_max: Nanos) -> 
                 0
             }
         };
-        let requests = (0..10)
-            .map(|_| {
-                RequestId {
-                    newest: Some(now - age()),
-                    hash: rand::random(),
-                }
-                .into()
-            })
-            .collect();
+        let requests = requests((0..10).map(|_| now - age()));
         let sent = Instant::now();
         let outcome = catalog.commit(entry(catalog, 0)?, requests).await?;
         assert!(
@@ -186,6 +178,107 @@ async fn commit(catalog: &Catalog, rate: u32, seconds: u32, late_max: Nanos) -> 
         .buffer_unordered(1000)
         .try_collect()
         .await?;
+    report_commits(done, began);
+    Ok(())
+}
+
+fn requests(times: impl Iterator<Item = Nanos>) -> Arc<Ids> {
+    let mut ids = Ids::default();
+    ids[IdKind::Request] = times
+        .map(|time| {
+            (
+                Id {
+                    time,
+                    hash: rand::random(),
+                },
+                Some(receipt(time)),
+            )
+        })
+        .collect();
+    Arc::new(ids)
+}
+
+fn receipt(newest_row: Nanos) -> Receipt {
+    Receipt {
+        newest_row,
+        ..Receipt::default()
+    }
+}
+
+/// The ids of a batch that was flushed at `now`, always the same: 20 blocks to a request, 1% of
+/// them up to three hours late, and 1% up to ten minutes early.
+fn batch(now: Nanos, blocks: i64) -> Arc<Ids> {
+    let mut random = SmallRng::seed_from_u64(now as u64);
+    let mut item = |kind| {
+        let ages = match random.random_range(0..100) {
+            0 => 0..3 * HOUR,
+            1 => -10 * MINUTE..0,
+            _ => 0..2 * SECOND,
+        };
+        let (time, hash) = (now - random.random_range(ages), random.random());
+        match kind {
+            IdKind::Request => (Id { time, hash }, Some(receipt(time))),
+            _ => (
+                Id {
+                    time: time >> 26,
+                    hash,
+                },
+                None,
+            ),
+        }
+    };
+    let counts = [blocks / 20, blocks, 0];
+    Arc::new(Ids::from_fn(|kind| {
+        (0..counts[kind as usize]).map(|_| item(kind)).collect()
+    }))
+}
+
+async fn blocks(catalog: &Catalog, rate: i64, seconds: Range<i64>) -> Result<()> {
+    const BATCHES_PER_SECOND: i64 = 25;
+    let (began, start) = (Instant::now(), catalog.clock()?.now);
+    let flush = async |number: i64| {
+        let time = number * (SECOND / BATCHES_PER_SECOND);
+        tokio::time::sleep_until(
+            (began + Duration::from_nanos((time - start).max(0) as u64)).into(),
+        )
+        .await;
+        let (ids, holder, sent) = (
+            batch(time, rate / BATCHES_PER_SECOND),
+            catalog.new_holder(),
+            Instant::now(),
+        );
+        // As an ingester does, it goes on without an answer at first.
+        let mut known = catalog
+            .hold(holder, ids.clone(), Duration::from_secs(1))
+            .await;
+        let was_new = loop {
+            if known.is_ok_and(|known| known.stored == *ids) {
+                break false;
+            }
+            if let CommitOutcome::Committed(_) = catalog.commit_ids(ids.clone()).await? {
+                break true;
+            }
+            known = catalog
+                .hold(holder, ids.clone(), Duration::from_secs(4))
+                .await;
+        };
+        Ok(((began.elapsed(), sent.elapsed()), was_new))
+    };
+    let batches =
+        stream::iter(seconds.start * BATCHES_PER_SECOND..seconds.end * BATCHES_PER_SECOND);
+    let (done, were_new): (Vec<_>, Vec<bool>) = batches
+        .map(flush)
+        .buffer_unordered(64)
+        .try_collect()
+        .await?;
+    let new = were_new.iter().filter(|&&was_new| was_new).count();
+    println!("{new} batches were new, and {} known", done.len() - new);
+    report_commits(done, began);
+    Ok(())
+}
+
+/// Takes when each ended, and how long it took.
+fn report_commits(done: Vec<(Duration, Duration)>, began: Instant) {
     for pair in done
         .windows(2)
         .filter(|pair| pair[1].0 - pair[0].0 > Duration::from_secs(1))
@@ -201,7 +294,6 @@ async fn commit(catalog: &Catalog, rate: u32, seconds: u32, late_max: Nanos) -> 
         done.len() as f64 / began.elapsed().as_secs_f64()
     );
     report("commit", done.into_iter().map(|(_, wait)| wait).collect());
-    Ok(())
 }
 
 async fn read(catalog: &Catalog) -> Result<()> {

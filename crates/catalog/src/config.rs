@@ -25,9 +25,9 @@ pub struct Config {
     pub holds_files: bool,
     /// Used only if the store has no catalog yet.
     pub new_store: Settings,
-    /// What a leader may keep of the ledger's filters and indexes. A request id takes under two
-    /// bytes of them, and a late request whose table is not among them costs a megabyte's read.
-    pub id_filter_bytes: u64,
+    /// What a leader may spend on ids. An hour of blocks takes about 9 bytes each. With less it
+    /// forgets nothing, but late and retried blocks cost reads of the bucket.
+    pub id_memory_bytes: usize,
     /// Counts the files that await compaction, for the status. The leader runs it for nodes that
     /// hold no files.
     pub backlog: Backlog,
@@ -42,7 +42,7 @@ impl Default for Config {
             may_lead: true,
             holds_files: true,
             new_store: Settings::default(),
-            id_filter_bytes: 256 << 20,
+            id_memory_bytes: 256 << 20,
             backlog: Arc::new(|_, _, _| 0),
         }
     }

@@ -7,7 +7,7 @@
 //! Invariants:
 //! 1. An operation has one outcome, which is durable before anyone hears it and is the same however
 //!    often it is asked.
-//! 2. A request id is stored once, for as long as any row that came with it.
+//! 2. An id is stored once, for its lifetime: a request's for as long as any of its rows.
 //! 3. A snapshot that is not marked stale holds every commit that was answered before it was asked
 //!    for.
 //! 4. An object is deleted only when no readable snapshot lists it and no operation can still add
@@ -44,7 +44,7 @@ mod system;
 mod watched;
 mod world;
 
-pub use catalog::{Catalog, Claim, Clock, CommitOutcome, Committed, Status, SwapOutcome};
+pub use catalog::{Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Status, SwapOutcome};
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use protocol::Node;

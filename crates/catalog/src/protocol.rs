@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stratum_model::{Entry, Nanos, ObjectName, Receipt, Tenant, Version};
+use stratum_dedup::{Ids, Known};
+use stratum_model::{Entry, Nanos, ObjectName, Tenant, Version};
 use stratum_wire::{message, oneof};
 
 use crate::state::{Cursor, Page, Totals};
@@ -37,6 +38,11 @@ pub enum Request {
     },
     Claimed,
     Totals(Tenant),
+    /// Asks which of a batch's ids are stored or held, and holds the others for it.
+    Hold {
+        holder: u64,
+        ids: Arc<Ids>,
+    },
 }
 oneof!(Request {
     1 Apply(operation),
@@ -47,6 +53,7 @@ oneof!(Request {
     6 Release { 1 id },
     7 Claimed,
     8 Totals(tenant),
+    9 Hold { 1 holder, 2 ids },
 });
 
 #[derive(Clone, Debug)]
@@ -68,6 +75,7 @@ pub enum Reply {
     /// Ask whoever leads now. An operation may have been applied all the same.
     NotLeader,
     Totals(Totals),
+    Known(Box<Known>),
 }
 oneof!(Reply {
     1 Outcome(outcome),
@@ -78,6 +86,7 @@ oneof!(Reply {
     6 Overloaded,
     7 NotLeader,
     8 Totals(totals),
+    9 Known(known),
 });
 
 /// A member of the cluster.
@@ -107,6 +116,7 @@ pub struct Heartbeat {
     pub expired_before: Nanos,
     pub totals: Totals,
     pub is_backlogged: bool,
+    pub allows_record_ids: bool,
 }
 message!(Heartbeat {
     1 version,
@@ -116,6 +126,7 @@ message!(Heartbeat {
     5 expired_before,
     6 totals,
     7 is_backlogged,
+    8 allows_record_ids,
 });
 
 #[derive(Clone, Debug)]
@@ -125,7 +136,7 @@ pub struct Operation {
 }
 message!(Operation { 1 id, 2 change });
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OperationId {
     /// The outcome is kept until the commit floor passes this version.
     pub began: Version,
@@ -136,8 +147,9 @@ message!(OperationId { 1 began, 2 unique });
 #[derive(Clone, Debug)]
 pub enum Change {
     Commit {
-        entry: Arc<Entry>,
-        requests: Vec<Receipt>,
+        /// `None` if every row under the ids is in earlier files.
+        entry: Option<Arc<Entry>>,
+        ids: Arc<Ids>,
     },
     Swap {
         remove: Vec<Arc<Entry>>,
@@ -146,7 +158,7 @@ pub enum Change {
     SetRetention(Duration),
 }
 oneof!(Change {
-    1 Commit { 1 entry, 2 requests },
+    1 Commit { 1 entry, 3 ids },
     2 Swap { 1 remove, 2 add },
     3 SetRetention(retention),
 });
@@ -155,7 +167,7 @@ oneof!(Change {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Applied(Version),
-    AlreadyStored(Vec<Receipt>),
+    AlreadyStored,
     InputsGone,
     BelowFloor,
     Backlogged,
@@ -165,7 +177,7 @@ pub enum Outcome {
 }
 oneof!(Outcome {
     1 Applied(version),
-    2 AlreadyStored(requests),
+    2 AlreadyStored,
     3 InputsGone,
     4 BelowFloor,
     5 Backlogged,

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
+use stratum_dedup::SegmentStore;
 use stratum_model::{Nanos, ObjectName, Version};
 use tokio::time::Instant;
 
@@ -50,6 +51,7 @@ pub trait Bucket: Send + Sync {
     /// Fences every ledger that was opened before: what they wrote is visible in this one, or never
     /// will be anywhere.
     async fn open_ledger(&self, now: Nanos) -> Result<Arc<dyn Ledger>>;
+    fn id_segments(&self) -> Arc<dyn SegmentStore>;
     fn folder(&self) -> Option<&Path>;
 }
 
@@ -84,7 +86,7 @@ pub type Batch = BTreeMap<Bytes, Option<Bytes>>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Horizon {
-    pub expired_before: Nanos,
+    pub ids_archived_through: Version,
     pub commit_floor: Version,
 }
 

@@ -83,7 +83,7 @@ impl Cluster {
         self.store.put(&object, file.bytes.clone()).await.unwrap();
         let outcome = self
             .catalog
-            .commit(file.entry(object.clone()), Vec::new())
+            .commit(file.entry(object.clone()), Default::default())
             .await
             .unwrap();
         assert!(matches!(outcome, CommitOutcome::Committed(_)));

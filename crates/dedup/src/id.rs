@@ -1,6 +1,7 @@
 //! What an id is, whatever it names.
 
-use stratum_model::Nanos;
+use stratum_model::{Nanos, Rejections};
+use stratum_wire::{enumeration, message};
 
 /// Names a request, a block or a few records. It follows from what the client sent, never from a
 /// node or its clock.
@@ -17,6 +18,7 @@ pub struct Id {
     /// like a retry.
     pub hash: u64,
 }
+message!(Id { 1 time, 2 hash });
 
 impl Id {
     /// Times in the ids of blocks and records count units of 2^26 ns, or 67 ms. Many ids then share
@@ -50,6 +52,7 @@ pub enum IdKind {
     /// minutes.
     Record,
 }
+enumeration!(IdKind { 0 Request, 1 Block, 2 Record });
 
 impl IdKind {
     pub const ALL: [Self; 3] = [Self::Request, Self::Block, Self::Record];
@@ -61,4 +64,15 @@ impl IdKind {
             Self::Record => "record",
         }
     }
+}
+
+/// What is kept with the id of a stored request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Receipt {
+    /// The time of its newest row, stated or stamped on arrival. The id is kept until that is gone
+    /// for good.
+    pub newest_row: Nanos,
+    /// Which records are too old or too new changes with time, so a retry is told the verdict of
+    /// the attempt that was stored, and not its own.
+    pub rejections: Rejections,
 }

@@ -25,7 +25,7 @@ use std::ops::Range;
 use stratum_model::{Attributes, Log, Nanos, Origin, Signal, Span, Tenant, Value, attribute};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Id, IdKind};
+use crate::{Id, IdKind, Receipt};
 
 const UID_KEY: &str = "log.record.uid";
 const INSTANCE_KEY: &str = "service.instance.id";
@@ -56,6 +56,7 @@ impl Digest {
 #[derive(Clone, Debug, Default)]
 pub struct Identity {
     pub request: Option<Id>,
+    pub receipt: Receipt,
     pub rows: u32,
     /// Rows that would be stored twice if their block came again in another request. None if there
     /// is a key.
@@ -243,11 +244,12 @@ impl IdentityBuilder {
         self.identity.memory_bytes()
     }
 
-    pub fn finish(mut self) -> Identity {
+    pub fn finish(mut self, receipt: Receipt) -> Identity {
         self.end_block();
         let has_id = self.has_idempotency_key || self.has_block_with_identity;
         Identity {
             request: has_id.then(|| self.id(IdKind::Request, self.newest, self.request)),
+            receipt,
             ..self.identity
         }
     }
@@ -351,7 +353,7 @@ pub(crate) mod tests {
             }
             builder.end_block();
         }
-        builder.finish()
+        builder.finish(Receipt::default())
     }
 
     pub(crate) fn identity(request: &str) -> Identity {
@@ -464,7 +466,7 @@ pub(crate) mod tests {
                     is_accepted,
                 );
             }
-            builder.finish()
+            builder.finish(Receipt::default())
         });
         assert_eq!(first.request, second.request);
         assert_ne!(first.parts[0].id, second.parts[0].id);

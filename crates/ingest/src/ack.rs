@@ -1,6 +1,7 @@
 //! The promise that a request is stored. These constructors are the only ones.
 
-use stratum_catalog::CommitOutcome;
+use stratum_catalog::Committed;
+use stratum_dedup::Known;
 use stratum_model::Rejections;
 
 use crate::intake::Request;
@@ -12,24 +13,23 @@ pub struct Ack {
 }
 
 impl Ack {
-    /// `outcome` is that of committing a file that holds `request`.
-    pub(crate) fn after(outcome: &CommitOutcome, request: &Request) -> Option<Self> {
-        let rejections = match outcome {
-            CommitOutcome::Committed(_) => request.rejections,
-            CommitOutcome::AlreadyStored(stored) => {
-                stored
-                    .iter()
-                    .find(|it| Some(it.id) == request.id)?
-                    .rejections
-            }
-            CommitOutcome::BelowFloor | CommitOutcome::Backlogged => return None,
-        };
-        Some(Self { rejections })
+    /// The commit was of the batch that `request` is in.
+    pub(crate) fn after(_: Committed, request: &Request) -> Self {
+        Self {
+            rejections: request.identity.receipt.rejections,
+        }
+    }
+
+    /// If the leader has said that an earlier attempt is durable.
+    pub(crate) fn for_retry(known: &Known, request: &Request) -> Option<Self> {
+        known.receipt(&request.identity).map(|receipt| Self {
+            rejections: receipt.rejections,
+        })
     }
 
     pub(crate) fn for_nothing_to_store(request: &Request) -> Option<Self> {
         request.parts.is_empty().then_some(Self {
-            rejections: request.rejections,
+            rejections: request.identity.receipt.rejections,
         })
     }
 

@@ -3,8 +3,8 @@
 //!
 //! Invariant: no two requests with one id are on their way to a commit from this node at once.
 //!
-//! Remembering stored ones only saves work: the catalog would refuse the copy, at the price of
-//! rebuilding a file.
+//! Remembering stored ones only saves work: the copy would wait for a batch, and the leader would
+//! then say that it is stored.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -13,7 +13,7 @@ use std::{
 
 use futures::{FutureExt, channel::oneshot, future::Shared};
 use parking_lot::Mutex;
-use stratum_model::RequestId;
+use stratum_dedup::Id;
 
 use crate::{Ack, WriteError};
 
@@ -27,14 +27,14 @@ pub(crate) struct Copies(Mutex<Known>);
 
 #[derive(Default)]
 struct Known {
-    replies: HashMap<RequestId, PendingAnswer>,
+    replies: HashMap<Id, PendingAnswer>,
     /// Oldest first.
-    stored: VecDeque<RequestId>,
+    stored: VecDeque<Id>,
 }
 
 impl Copies {
     /// Only the first of its id gets a promise, and has to be stored.
-    pub fn enter(self: &Arc<Self>, id: Option<RequestId>) -> (PendingAnswer, Option<Promise>) {
+    pub fn enter(self: &Arc<Self>, id: Option<Id>) -> (PendingAnswer, Option<Promise>) {
         let (sender, receiver) = oneshot::channel();
         let reply = PendingAnswer(receiver.shared());
         if let Some(id) = id {
@@ -54,7 +54,7 @@ impl Copies {
         )
     }
 
-    fn settle(&self, id: RequestId, stored: bool) {
+    fn settle(&self, id: Id, stored: bool) {
         let mut known = self.0.lock();
         let forgotten = if stored {
             known.stored.push_back(id);
@@ -86,7 +86,7 @@ impl PendingAnswer {
 /// The duty to answer a request and its copies. Dropped, it refuses them retryably.
 pub(crate) struct Promise {
     copies: Arc<Copies>,
-    id: Option<RequestId>,
+    id: Option<Id>,
     sender: Option<oneshot::Sender<Answer>>,
 }
 

@@ -1,16 +1,23 @@
-//! Stores one batch: encode, upload, commit, answer.
+//! Stores one batch, in these steps:
 //!
-//! A commit that names a stored request is refused whole. Those requests are acknowledged and the
-//! file is built again from the rest, so every such round leaves fewer, and a storm of retries
-//! delays the others without starving them.
+//! 1. Ask the leader about the batch's ids. Requests that it has stored are acknowledged at once.
+//!    Those that meet another batch's hold are put aside until the rest are done, and by then are
+//!    mostly stored.
+//! 2. Encode the rows that are not stored yet, and upload the file.
+//! 3. Commit the file with the new ids, or the ids alone if no row is left. Then answer.
+//!
+//! Step 1 only saves work, and is skipped if the leader is slow. A commit that names a stored id is
+//! refused whole, and the batch begins again. Each such round leaves fewer new ids, so a storm of
+//! retries cannot starve a batch.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use stratum_catalog::{Catalog, CommitOutcome};
-use stratum_format::{EncodedFile, encode_degraded_file, encode_file};
-use stratum_model::{Kind, Receipt, Tenant};
+use stratum_catalog::{Catalog, CommitOutcome, Holder};
+use stratum_dedup::{HOLD_LIFETIME_MAX, Ids, Known, Selection};
+use stratum_format::{EncodedFile, Rows, encode_degraded_file, encode_file};
+use stratum_model::{Kind, Tenant};
 use stratum_store::Store;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Ack, WriteError, copies::Promise, cpu_pool::CpuPool, intake::Request, pressure::Pressure,
@@ -19,6 +26,11 @@ use crate::{
 /// No round begins later than this: by then clients have given up, and will send their requests
 /// again.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// Past this the leader is probably changing, and the file may as well be built meanwhile.
+const FIRST_ASK_TIMEOUT: Duration = Duration::from_secs(1);
+const ASK_TIMEOUT: Duration = Duration::from_secs(4);
+/// Before asking again, when nothing else could be done. A commit takes about as long.
+const ASK_PAUSE: Duration = Duration::from_millis(80);
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
 
 /// A request in a batch.
@@ -32,6 +44,17 @@ pub(crate) struct Flusher {
     pub store: Store,
     pub encoding: CpuPool,
     pub pressure: Pressure,
+}
+
+/// One batch on its way.
+struct Flush {
+    holder: Holder,
+    started: Instant,
+    /// The members that have no answer yet. The last group goes next.
+    groups: Vec<Vec<Member>>,
+    /// Whether some id is known to be stored or held, so that a file built without asking would be
+    /// wasted.
+    must_ask: bool,
 }
 
 impl Flusher {
@@ -48,36 +71,124 @@ impl Flusher {
 
     /// Answers every member.
     pub async fn flush(&self, tenant: &Tenant, batch: Vec<Member>) {
-        let started = Instant::now();
-        let mut groups = vec![batch];
-        while let Some(mut members) = groups.pop() {
-            if started.elapsed() > TIMEOUT {
+        let mut flush = Flush {
+            holder: self.catalog.new_holder(),
+            started: Instant::now(),
+            groups: vec![batch],
+            must_ask: false,
+        };
+        while let Some(mut members) = flush.groups.pop() {
+            if flush.started.elapsed() > TIMEOUT {
                 refuse(members, WriteError::unavailable("the commit took too long"));
-                continue;
-            }
-            let outcome = match self.encode(&members).await {
-                Ok(file) => self.commit(tenant, file, &members).await,
-                // Should one request break the encoder, halving finds it and spares the others.
-                Err(_) if members.len() > 1 => {
-                    groups.extend([members.split_off(members.len() / 2), members]);
-                    continue;
-                }
-                Err(error) => Err(error),
-            };
-            match outcome {
-                Ok(CommitOutcome::Backlogged) => refuse(members, BACKLOGGED),
-                Ok(outcome) => groups
-                    .extend(Some(acknowledge(members, &outcome)).filter(|rest| !rest.is_empty())),
-                Err(error) => refuse(members, error),
+            } else if let Some(selection) = self.select(&mut flush, &mut members).await {
+                self.store(tenant, &mut flush, members, selection).await;
+            } else if !flush.groups.is_empty() {
+                sleep(ASK_PAUSE).await;
             }
         }
-        metrics::histogram!("stratum_ingest_flush_seconds").record(started.elapsed());
+        metrics::histogram!("stratum_ingest_flush_seconds").record(flush.started.elapsed());
     }
 
-    async fn encode(&self, members: &[Member]) -> Result<EncodedFile, WriteError> {
-        let rows: Vec<_> = members
+    /// Leaves in `members` those that are to be stored now, and says what is new in them, unless
+    /// there are none.
+    async fn select(&self, flush: &mut Flush, members: &mut Vec<Member>) -> Option<Selection> {
+        let all = select(members, &Ids::default());
+        let timeout = if flush.must_ask {
+            ASK_TIMEOUT
+        } else {
+            FIRST_ASK_TIMEOUT
+        };
+        let known = match self
+            .catalog
+            .hold(flush.holder, all.ids.clone(), timeout)
+            .await
+        {
+            Ok(known) => known,
+            Err(_) if !flush.must_ask => Known::default(),
+            Err(_) => {
+                flush.groups.push(std::mem::take(members));
+                return None;
+            }
+        };
+        if known.is_empty() {
+            return Some(all);
+        }
+        flush.must_ask = true;
+        // Others could take the same ids again and again.
+        let respects_holds = flush.started.elapsed() < 2 * HOLD_LIFETIME_MAX;
+        let mut waiting = Vec::new();
+        for member in std::mem::take(members) {
+            if let Some(ack) = Ack::for_retry(&known, &member.request) {
+                count_duplicates(member.request.identity.rows as usize);
+                member.answer(Ok(ack));
+            } else if respects_holds && known.is_held(&member.request.identity) {
+                waiting.push(member);
+            } else {
+                members.push(member);
+            }
+        }
+        flush
+            .groups
+            .extend(Some(waiting).filter(|waiting| !waiting.is_empty()));
+        (!members.is_empty()).then(|| select(members, &known.stored))
+    }
+
+    async fn store(
+        &self,
+        tenant: &Tenant,
+        flush: &mut Flush,
+        mut members: Vec<Member>,
+        selection: Selection,
+    ) {
+        let left_out = selection
+            .kept_rows
             .iter()
-            .flat_map(|member| member.request.parts.iter().cloned())
+            .flatten()
+            .flatten()
+            .filter(|is_kept| !**is_kept)
+            .count();
+        let outcome = match self.encode(&members, selection.kept_rows).await {
+            Ok(Some(file)) => self.commit(tenant, file, selection.ids).await,
+            Ok(None) => self
+                .catalog
+                .commit_ids(selection.ids)
+                .await
+                .map_err(WriteError::unavailable),
+            // Should one request break the encoder, halving finds it and spares the others.
+            Err(_) if members.len() > 1 => {
+                return flush
+                    .groups
+                    .extend([members.split_off(members.len() / 2), members]);
+            }
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Ok(CommitOutcome::Committed(committed)) => {
+                count_duplicates(left_out);
+                for member in members {
+                    let ack = Ack::after(committed, &member.request);
+                    member.answer(Ok(ack));
+                }
+            }
+            Ok(outcome @ (CommitOutcome::AlreadyStored | CommitOutcome::BelowFloor)) => {
+                flush.must_ask |= outcome == CommitOutcome::AlreadyStored;
+                flush.groups.push(members);
+            }
+            Ok(CommitOutcome::Backlogged) => refuse(members, BACKLOGGED),
+            Err(error) => refuse(members, error),
+        }
+    }
+
+    /// `None` if no row is kept.
+    async fn encode(
+        &self,
+        members: &[Member],
+        kept_rows: Vec<Option<Vec<bool>>>,
+    ) -> Result<Option<EncodedFile>, WriteError> {
+        let requests: Vec<_> = members
+            .iter()
+            .map(|member| member.request.parts.clone())
+            .zip(kept_rows)
             .collect();
         let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
         metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
@@ -86,8 +197,15 @@ impl Flusher {
         } else {
             encode_file
         };
+        let job = move || {
+            let rows: Vec<_> = requests
+                .into_iter()
+                .flat_map(|(parts, kept)| keep(parts, kept))
+                .collect();
+            (!rows.is_empty()).then(|| encode(&rows)).transpose()
+        };
         self.encoding
-            .run(move || encode(&rows))
+            .run(job)
             .await?
             .map_err(WriteError::unavailable)
     }
@@ -96,7 +214,7 @@ impl Flusher {
         &self,
         tenant: &Tenant,
         file: EncodedFile,
-        members: &[Member],
+        ids: Arc<Ids>,
     ) -> Result<CommitOutcome, WriteError> {
         let object = self
             .catalog
@@ -108,10 +226,9 @@ impl Flusher {
             .await
             .map_err(WriteError::unavailable)?;
         let (signal, rows, bytes) = (entry.signal.name(), entry.rows, entry.bytes);
-        let receipts = members.iter().filter_map(Member::receipt).collect();
         let outcome = self
             .catalog
-            .commit(entry, receipts)
+            .commit(entry, ids)
             .await
             .map_err(WriteError::unavailable)?;
         if let CommitOutcome::Committed(_) = outcome {
@@ -126,16 +243,30 @@ impl Flusher {
     }
 }
 
-/// Returns the members that `outcome` leaves unstored.
-fn acknowledge(members: Vec<Member>, outcome: &CommitOutcome) -> Vec<Member> {
-    let mut rest = Vec::new();
-    for member in members {
-        match Ack::after(outcome, &member.request) {
-            Some(ack) => member.answer(Ok(ack)),
-            None => rest.push(member),
-        }
-    }
-    rest
+fn select(members: &[Member], stored: &Ids) -> Selection {
+    let identities: Vec<_> = members
+        .iter()
+        .map(|member| &member.request.identity)
+        .collect();
+    Selection::of(&identities, stored)
+}
+
+/// What is `kept` of one request's rows, which run on through its `parts`. None of those is left
+/// empty.
+fn keep(parts: Vec<Rows>, kept: Option<Vec<bool>>) -> Vec<Rows> {
+    let Some(kept) = kept else { return parts };
+    let mut rest = &kept[..];
+    let select = |part: Rows| {
+        let kept = rest
+            .split_off(..part.len())
+            .expect("every row is either kept or not");
+        kept.contains(&true).then(|| part.select(kept))
+    };
+    parts.into_iter().filter_map(select).collect()
+}
+
+pub(crate) fn count_duplicates(rows: usize) {
+    metrics::counter!("stratum_ingest_duplicate_records_total").increment(rows as u64);
 }
 
 fn refuse(members: Vec<Member>, error: WriteError) {
@@ -146,13 +277,6 @@ fn refuse(members: Vec<Member>, error: WriteError) {
 }
 
 impl Member {
-    fn receipt(&self) -> Option<Receipt> {
-        Some(Receipt {
-            id: self.request.id?,
-            rejections: self.request.rejections,
-        })
-    }
-
     fn answer(self, answer: Result<Ack, WriteError>) {
         // The client's next request may need this one's memory.
         drop(self.request);

@@ -14,7 +14,7 @@ use crate::{
     batch::Batcher,
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
-    flush::{Flusher, Member},
+    flush::{Flusher, Member, count_duplicates},
     intake::Request,
     memory::Budget,
     pressure::Pressure,
@@ -154,7 +154,7 @@ impl Ingester {
             &envelope.tenant,
             envelope.signal,
             envelope.idempotency_key.as_deref(),
-            false,
+            self.batcher.flusher.catalog.allows_record_ids(),
         );
         let signal = envelope.signal;
         let job = move || {
@@ -163,7 +163,7 @@ impl Ingester {
             intake.finish()
         };
         let request = self.decoding.run(job).await??;
-        for (reason, count) in request.rejections.counts() {
+        for (reason, count) in request.identity.receipt.rejections.counts() {
             metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason)
                 .increment(count.into());
         }
@@ -173,10 +173,13 @@ impl Ingester {
     }
 
     fn submit(&self, tenant: Tenant, request: Request) -> PendingAnswer {
-        let (reply, promise) = self.copies.enter(request.id);
+        let (reply, promise) = self.copies.enter(request.identity.request);
         match promise {
             Some(promise) => self.batcher.add(tenant, Member { request, promise }),
-            None => metrics::counter!("stratum_ingest_copies_total").increment(1),
+            None => {
+                metrics::counter!("stratum_ingest_copies_total").increment(1);
+                count_duplicates(request.identity.rows as usize);
+            }
         }
         reply
     }

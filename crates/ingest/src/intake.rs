@@ -2,9 +2,9 @@
 //! they come.
 
 use stratum_catalog::Clock;
-use stratum_dedup::{Digest, Identity, IdentityBuilder};
+use stratum_dedup::{Digest, Identity, IdentityBuilder, Receipt};
 use stratum_format::{Rows, RowsBuilder};
-use stratum_model::{DAY, Log, Nanos, Origin, Rejection, Rejections, RequestId, Signal, Span};
+use stratum_model::{DAY, Log, Nanos, Origin, Rejection, Rejections, Signal, Span};
 
 use crate::{Reservation, WriteError};
 
@@ -23,6 +23,7 @@ pub struct Intake {
     clock: Clock,
     identity: IdentityBuilder,
     rejections: Rejections,
+    newest_row: Nanos,
     unstamped_logs: Nanos,
     builder: RowsBuilder,
     builder_has_origin: bool,
@@ -36,11 +37,10 @@ pub struct Intake {
 /// A decoded request.
 pub(crate) struct Request {
     pub signal: Signal,
-    pub id: Option<RequestId>,
+
     pub identity: Identity,
     /// None of them is empty.
     pub parts: Vec<Rows>,
-    pub rejections: Rejections,
     _memory: Reservation,
 }
 
@@ -56,6 +56,7 @@ impl Intake {
             clock,
             identity,
             rejections: Rejections::default(),
+            newest_row: Nanos::MIN,
             unstamped_logs: 0,
             builder: RowsBuilder::new(signal),
             builder_has_origin: false,
@@ -99,7 +100,7 @@ impl Intake {
         let verdict = judge(time, &self.clock);
         self.identity.add_log(origin, log, digest, verdict.is_ok());
         log.time = time;
-        self.push(origin, verdict, |builder| builder.push_log(log))
+        self.push(origin, time, verdict, |builder| builder.push_log(log))
     }
 
     pub fn push_span(
@@ -110,7 +111,9 @@ impl Intake {
     ) -> Result<(), WriteError> {
         let verdict = judge(stated(span.start).unwrap_or(0), &self.clock);
         self.identity.add_span(span, digest, verdict.is_ok());
-        self.push(origin, verdict, |builder| builder.push_span(span))
+        self.push(origin, span.start, verdict, |builder| {
+            builder.push_span(span)
+        })
     }
 
     /// Counts a record that could not be stored at any time.
@@ -130,6 +133,7 @@ impl Intake {
             parts,
             part_bytes,
             rejections,
+            newest_row,
             mut memory,
             ..
         } = self;
@@ -137,17 +141,14 @@ impl Intake {
         let bytes = ((part_bytes + identity.memory_bytes()) * FLUSH_FACTOR).min(memory.bytes_max());
         memory.expect(0);
         resize_blocking(&mut memory, bytes)?;
-        let identity = identity.finish();
-        let id = identity.request.map(|id| RequestId {
-            newest: Some(id.time),
-            hash: u128::from(id.hash).to_le_bytes(),
+        let identity = identity.finish(Receipt {
+            newest_row,
+            rejections,
         });
         Ok(Request {
             signal,
-            id,
             identity,
             parts,
-            rejections,
             _memory: memory,
         })
     }
@@ -155,6 +156,7 @@ impl Intake {
     fn push(
         &mut self,
         origin: &Origin,
+        time: Nanos,
         verdict: Result<(), Rejection>,
         push_row: impl FnOnce(&mut RowsBuilder),
     ) -> Result<(), WriteError> {
@@ -166,6 +168,7 @@ impl Intake {
             self.builder.set_origin(origin);
         }
         push_row(&mut self.builder);
+        self.newest_row = self.newest_row.max(time);
 
         let builder_bytes = self.builder.memory_bytes();
         let row_bytes = self.part_bytes + builder_bytes + self.identity.memory_bytes();

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all};
 use stratum_catalog::{Catalog, Clock, Settings};
-use stratum_dedup::{Digest, IdentityBuilder};
+use stratum_dedup::{Digest, IdentityBuilder, Selection};
 use stratum_format::{Footer, KeyClass, RowsBuilder};
 use stratum_model::{
     DAY, Entry, Kind, Log, Nanos, Origin, Part, Signal, Span, SpanId, Tenant, TimeRange, TraceId,
@@ -168,6 +168,71 @@ async fn copies_are_stored_once_on_any_node() {
         write_all(&third, &["d", "b", "e"], cluster.now)
     );
     assert_eq!(cluster.stored().await.1, 5);
+}
+
+/// A request of blocks, each of one log at `time` with one of `bodies`.
+async fn write_blocks(ingester: &Ingester, bodies: &'static [&str], time: Nanos) {
+    let decode = move |intake: &mut Intake| {
+        bodies
+            .iter()
+            .try_for_each(|body| push(intake, body, time).map(|()| intake.end_block()))
+    };
+    ingester
+        .write(ingester.admit().unwrap(), envelope(), decode)
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_of_regrouped_retries_builds_no_file_in_vain() {
+    let cluster = Cluster::new().await;
+    let groupings: [&[_]; 5] = [
+        &["a", "b"],
+        &["b", "c"],
+        &["c", "a"],
+        &["d", "c", "b", "a"],
+        &["a", "b"],
+    ];
+    let write =
+        async |bodies| write_blocks(&cluster.ingester(Duration::ZERO), bodies, cluster.now).await;
+    join_all(groupings.map(write)).await;
+    let (files, rows) = cluster.stored().await;
+    assert_eq!(
+        (
+            cluster.flusher().store.list(Kind::Data).count().await as u64,
+            rows
+        ),
+        (files, 4)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_regrouped_request_is_known_as_a_whole_after_its_blocks_are_forgotten() {
+    let cluster = Cluster::new().await;
+    let write =
+        async |bodies| write_blocks(&cluster.ingester(Duration::ZERO), bodies, cluster.now).await;
+    write(&["a", "b"]).await;
+    tokio::time::sleep(Duration::from_mins(59)).await;
+    write(&["b", "a"]).await;
+    tokio::time::sleep(Duration::from_mins(10)).await;
+    write(&["b", "a"]).await;
+    assert_eq!(cluster.stored().await, (1, 2));
+    write(&["a"]).await;
+    assert_eq!(cluster.stored().await, (2, 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_held_ids_and_failed_loses_nothing() {
+    let cluster = Cluster::new().await;
+    let (member, _) = cluster.member_at(cluster.catalog.clock().unwrap(), &[cluster.now]);
+    let ids = Selection::of(&[&member.request.identity], &Default::default()).ids;
+    cluster
+        .catalog
+        .hold(cluster.catalog.new_holder(), ids, NEVER)
+        .await
+        .unwrap();
+    write_all(&cluster.ingester(Duration::ZERO), &["a"], cluster.now).await;
+    assert_eq!(cluster.stored().await, (1, 1));
 }
 
 #[tokio::test]

@@ -3,9 +3,7 @@
 use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use stratum_wire::{convert, message, newtype};
-
-use crate::Nanos;
+use stratum_wire::{convert, newtype};
 
 /// Whose data this is. Part of every catalog key and object path, hence the narrow alphabet.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,18 +78,6 @@ impl fmt::Display for Version {
         self.0.fmt(formatter)
     }
 }
-
-/// What makes a resent request the same request. It depends on the request alone, never on the node
-/// or its clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RequestId {
-    /// The newest time that any record states, however absurd; `None` if none states one. It keeps
-    /// the look-ups of fresh requests on recent keys, and tells when the id may be forgotten.
-    pub newest: Option<Nanos>,
-    /// A cryptographic hash of the tenant, signal, idempotency key and decompressed bytes.
-    pub hash: [u8; 16],
-}
-message!(RequestId { 1 newest, 2 hash });
 
 macro_rules! telemetry_id {
     ($(#[$doc:meta])* $name:ident, $bytes:literal) => {

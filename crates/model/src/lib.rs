@@ -12,12 +12,12 @@ pub mod token;
 mod value;
 
 pub use entry::{Entry, Part, ServiceRange};
-pub use ids::{InvalidTenant, RequestId, SpanId, Tenant, TraceId, Version};
+pub use ids::{InvalidTenant, SpanId, Tenant, TraceId, Version};
 pub use object::{Extent, Kind, ObjectName, checksum};
 pub use record::{
     EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, StoredSpan,
     UNKNOWN_SERVICE,
 };
-pub use rejection::{Receipt, Rejection, Rejections};
+pub use rejection::{Rejection, Rejections};
 pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges, nanos};
 pub use value::{Attributes, Value, attribute};

@@ -2,27 +2,7 @@
 
 use std::fmt;
 
-use stratum_wire::{convert, message};
-
-use crate::RequestId;
-
-/// What the catalog keeps of a stored request. Which records are too old or too new changes with
-/// time, so a retry must be told the verdict of the attempt that was stored, and not its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt {
-    pub id: RequestId,
-    pub rejections: Rejections,
-}
-message!(Receipt { 1 id, 2 rejections });
-
-impl From<RequestId> for Receipt {
-    fn from(id: RequestId) -> Self {
-        Self {
-            id,
-            rejections: Rejections::default(),
-        }
-    }
-}
+use stratum_wire::convert;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {

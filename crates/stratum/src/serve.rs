@@ -255,7 +255,7 @@ impl Server {
                 query_timeout_max: flags.query_timeout_max,
                 stale_limit: flags.stale_limit,
             },
-            id_filter_bytes: Shares::of(self.memory_bytes, &flags.roles).id_filters,
+            id_memory_bytes: Shares::of(self.memory_bytes, &flags.roles).ids as usize,
             merge_memory_bytes: flags
                 .has(Role::Compact)
                 .then(|| self.compact_config().memory_bytes),

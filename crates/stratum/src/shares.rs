@@ -38,9 +38,9 @@ pub struct Shares {
     pub replies: u64,
     pub cache: u64,
     pub compact: u64,
-    /// Only a leader uses it, and only as request ids pile up. Beside other roles it comes out of
-    /// what is not budgeted.
-    pub id_filters: u64,
+    /// Only a leader uses it, and only as ids pile up. Beside other roles it comes out of what is
+    /// not budgeted.
+    pub ids: u64,
 }
 
 impl Shares {
@@ -56,7 +56,7 @@ impl Shares {
         let budgeted = memory_bytes.saturating_sub(BASE_BYTES) / 100 * BUDGETED_PERCENT;
         let unit = budgeted / weights.iter().sum::<u64>().max(1);
         let [ingest, query, replies, cache, compact] = weights.map(|weight| weight * unit);
-        let id_filters = if weights == [0; 5] {
+        let ids = if weights == [0; 5] {
             budgeted
         } else {
             memory_bytes / 8
@@ -68,7 +68,7 @@ impl Shares {
             replies,
             cache,
             compact,
-            id_filters,
+            ids,
         }
     }
 }

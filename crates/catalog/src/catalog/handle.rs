@@ -39,10 +39,7 @@ impl Catalog {
     /// Joins the store's cluster, creating it if need be, and returns before a leader is found.
     /// `cancel` does what [`Catalog::shutdown`] does, so writers must have drained by then.
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
-        let bucket = Arc::new(StoreBucket {
-            store,
-            id_filter_bytes: config.id_filter_bytes,
-        });
+        let bucket = Arc::new(StoreBucket { store });
         let ClusterManifest {
             secret, settings, ..
         } = ClusterManifest::load(&*bucket, config.new_store).await?;

@@ -2,6 +2,7 @@
 
 mod claiming;
 mod handle;
+mod holding;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -10,5 +11,6 @@ mod writing;
 
 pub use claiming::Claim;
 pub use handle::{Catalog, Clock};
+pub use holding::Holder;
 pub use status::Status;
 pub use writing::{CommitOutcome, Committed, SwapOutcome};

@@ -8,9 +8,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
 use object_store::ObjectStoreExt;
-use stratum_model::{
-    DAY, Entry, HOUR, Kind, Nanos, Part, Receipt, RequestId, Signal, Tenant, TimeRange, Version,
-};
+use stratum_dedup::{Id, IdKind, Ids, Receipt};
+use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, Part, Signal, Tenant, TimeRange, Version};
 use stratum_store::Store;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -48,20 +47,22 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
     }
 }
 
-fn request(number: u8) -> Receipt {
-    RequestId {
-        newest: None,
-        hash: [number; 16],
-    }
-    .into()
+fn requests(numbers: &[u64], newest_row: Nanos) -> Arc<Ids> {
+    let receipt = Receipt {
+        newest_row,
+        ..Receipt::default()
+    };
+    let mut ids = Ids::default();
+    ids[IdKind::Request] = numbers
+        .iter()
+        .map(|&hash| (Id { time: 0, hash }, Some(receipt)))
+        .collect();
+    Arc::new(ids)
 }
 
-async fn commit(catalog: &Catalog, entry: &Entry, requests: &[u8]) -> CommitOutcome {
+async fn commit(catalog: &Catalog, entry: &Entry, numbers: &[u64]) -> CommitOutcome {
     catalog
-        .commit(
-            entry.clone(),
-            requests.iter().copied().map(request).collect(),
-        )
+        .commit(entry.clone(), requests(numbers, entry.times.hull().max))
         .await
         .unwrap()
 }
@@ -96,7 +97,7 @@ async fn a_request_is_stored_once_and_an_operation_has_one_outcome() {
     assert_eq!(commit(&catalog, &first, &[1, 2]).await, outcome);
     assert_eq!(
         commit(&catalog, &second, &[2, 3, 1]).await,
-        CommitOutcome::AlreadyStored(vec![request(2), request(1)])
+        CommitOutcome::AlreadyStored
     );
 
     let racers: Vec<_> = (0..20).map(|_| entry(&catalog, 0)).collect();
@@ -117,10 +118,18 @@ async fn a_request_is_stored_once_and_an_operation_has_one_outcome() {
         }
     );
 
-    let repeated = catalog
-        .commit(entry(&catalog, 0), vec![request(9); 2])
-        .await;
-    assert!(matches!(repeated, Err(CatalogError::Invalid(_))));
+    let stored = async |numbers| {
+        let known = catalog.hold(
+            catalog.new_holder(),
+            requests(numbers, 0),
+            Duration::from_mins(1),
+        );
+        Vec::from_iter(known.await.unwrap().stored.iter().map(|(_, id)| id.hash))
+    };
+    assert_eq!(stored(&[1, 3, 4]).await, [1, 3]);
+    let outcome = catalog.commit_ids(requests(&[4], Nanos::MAX)).await;
+    assert!(matches!(outcome, Ok(CommitOutcome::Committed(_))));
+    assert_eq!(stored(&[4, 5]).await, [4]);
 }
 
 #[tokio::test]
@@ -272,7 +281,7 @@ async fn check_handover(store: Store) {
     first.shutdown().await;
     assert_eq!(
         commit(&ingester, &entry(&ingester, 0), &[7]).await,
-        CommitOutcome::AlreadyStored(vec![request(7)])
+        CommitOutcome::AlreadyStored
     );
     assert_ne!(ingester.status().await.leader, status.leader);
     second.shutdown().await;
@@ -318,7 +327,7 @@ async fn a_shorter_retention_expires_files_and_their_requests() {
     ));
     assert!(matches!(
         commit(&catalog, &entry(&catalog, 0), &[2]).await,
-        CommitOutcome::AlreadyStored(_)
+        CommitOutcome::AlreadyStored
     ));
 }
 
@@ -413,7 +422,7 @@ async fn peers_need_the_secret() {
         .unwrap();
     assert!(
         stratum_net::Peers::new("guess")
-            .post(&leader, "/peer/catalog/v1")
+            .post(&leader, "/peer/catalog/v2")
             .send()
             .await
             .is_err()

@@ -6,7 +6,8 @@
 
 use std::{collections::HashSet, hash::Hash, sync::Arc, time::Duration};
 
-use stratum_model::{Entry, Kind, ObjectName, Receipt, Tenant, Version};
+use stratum_dedup::Ids;
+use stratum_model::{Entry, Kind, ObjectName, Tenant, Version};
 
 use super::handle::Catalog;
 use crate::{
@@ -21,7 +22,7 @@ const DEADLINE: Duration = Duration::from_secs(20);
 /// sooner.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Proof that a file is durably in the catalog. Only [`Catalog::commit`] makes one.
+/// Proof that a commit is durable. Only this module makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Committed(Version);
 
@@ -34,9 +35,8 @@ impl Committed {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CommitOutcome {
     Committed(Committed),
-    /// These requests are durably stored in other files. This one was refused: rebuild it without
-    /// them.
-    AlreadyStored(Vec<Receipt>),
+    /// Some of the ids are stored already, so nothing was added. [`Catalog::hold`] tells which.
+    AlreadyStored,
     /// The object was named so long ago that it may have been collected.
     BelowFloor,
     /// Too many files await compaction.
@@ -71,29 +71,30 @@ impl Catalog {
             .is_ok_and(|heard| heard.heartbeat.is_backlogged)
     }
 
-    /// Adds an uploaded file, unless any of the requests in it is stored already.
-    pub async fn commit(&self, entry: Entry, requests: Vec<Receipt>) -> Result<CommitOutcome> {
+    /// Adds an uploaded file and the ids of its rows, unless any of those is stored already.
+    pub async fn commit(&self, entry: Entry, ids: Arc<Ids>) -> Result<CommitOutcome> {
         require(!entry.times.ranges().is_empty(), "an entry has no times")?;
-        require(
-            are_distinct(requests.iter().map(|request| request.id)),
-            "a request is in one commit twice",
-        )?;
         let id = OperationId {
             began: entry.object.began,
             unique: entry.object.unique,
         };
-        match self
-            .apply(
-                id,
-                Change::Commit {
-                    entry: Arc::new(entry),
-                    requests,
-                },
-            )
-            .await?
-        {
+        self.apply_commit(id, Some(Arc::new(entry)), ids).await
+    }
+
+    /// Adds new ids for rows that are all stored under others, as when a retry has been regrouped.
+    pub async fn commit_ids(&self, ids: Arc<Ids>) -> Result<CommitOutcome> {
+        self.apply_commit(self.new_id()?, None, ids).await
+    }
+
+    async fn apply_commit(
+        &self,
+        id: OperationId,
+        entry: Option<Arc<Entry>>,
+        ids: Arc<Ids>,
+    ) -> Result<CommitOutcome> {
+        match self.apply(id, Change::Commit { entry, ids }).await? {
             Outcome::Applied(version) => Ok(CommitOutcome::Committed(Committed(version))),
-            Outcome::AlreadyStored(requests) => Ok(CommitOutcome::AlreadyStored(requests)),
+            Outcome::AlreadyStored => Ok(CommitOutcome::AlreadyStored),
             Outcome::BelowFloor => Ok(CommitOutcome::BelowFloor),
             Outcome::Backlogged => Ok(CommitOutcome::Backlogged),
             Outcome::InputsGone | Outcome::Forgotten => Err(Link::misunderstood()),
@@ -123,7 +124,7 @@ impl Catalog {
             Outcome::Applied(_) => Ok(SwapOutcome::Swapped),
             Outcome::InputsGone => Ok(SwapOutcome::InputsGone),
             Outcome::BelowFloor => Ok(SwapOutcome::BelowFloor),
-            Outcome::AlreadyStored(_) | Outcome::Backlogged | Outcome::Forgotten => {
+            Outcome::AlreadyStored | Outcome::Backlogged | Outcome::Forgotten => {
                 Err(Link::misunderstood())
             }
         }

@@ -3,13 +3,13 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use stratum_dedup::Ids;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{
-    key_locks::{KeyLocks, LockedKeys},
-    rows::{self, StoredRequest},
+    ids::StoredIds,
+    key_locks::{Key, KeyLocks, LockedKeys},
+    rows,
 };
 use crate::{
     error::Result,
@@ -19,31 +19,32 @@ use crate::{
 
 /// Four seconds of the busiest cluster that we design for. More are told to come back.
 const OPERATIONS_IN_FLIGHT_MAX: usize = 4096;
-const LOOKUPS_IN_FLIGHT_PER_OPERATION: usize = 64;
 
 /// An operation with all that is needed to decide it. It carries its locks, so they outlast a
 /// caller that gives up.
 pub struct Prepared {
     pub operation: Arc<Operation>,
-    pub stored: Vec<StoredRequest>,
+    pub has_stored_id: bool,
     pub outcome: oneshot::Sender<Outcome>,
     _held: (LockedKeys, OwnedSemaphorePermit),
 }
 
 pub struct Intake {
     ledger: Arc<dyn Ledger>,
+    ids: Arc<StoredIds>,
     locks: KeyLocks,
     room: Arc<Semaphore>,
     queue: mpsc::Sender<Prepared>,
 }
 
 impl Intake {
-    pub fn new(ledger: Arc<dyn Ledger>) -> (Self, mpsc::Receiver<Prepared>) {
+    pub fn new(ledger: Arc<dyn Ledger>, ids: Arc<StoredIds>) -> (Self, mpsc::Receiver<Prepared>) {
         let (queue, prepared) = mpsc::channel(OPERATIONS_IN_FLIGHT_MAX);
         let room = Arc::new(Semaphore::new(OPERATIONS_IN_FLIGHT_MAX));
         (
             Self {
                 ledger,
+                ids,
                 locks: KeyLocks::default(),
                 room,
                 queue,
@@ -57,40 +58,34 @@ impl Intake {
         let Ok(permit) = self.room.clone().try_acquire_owned() else {
             return Ok(Reply::Overloaded);
         };
-        let (requests, mut keys): (&[_], Vec<_>) = match &operation.change {
-            Change::Commit { entry, requests } => (
-                requests,
-                requests
-                    .iter()
-                    .map(|request| rows::request_key(&entry.object.tenant, &request.id))
-                    .collect(),
-            ),
-            Change::Swap { .. } | Change::SetRetention(_) => Default::default(),
+        let ids = match &operation.change {
+            Change::Commit { .. } if self.ids.is_backlogged() => return Ok(Reply::Overloaded),
+            Change::Commit { ids, .. } => &**ids,
+            _ => &Ids::default(),
         };
-        keys.push(rows::outcome_key(operation.id));
-        let locked = self.locks.lock(keys.clone()).await;
+        let keys = ids.iter().map(|(kind, id)| Key::Id(kind, id));
+        let locked = self
+            .locks
+            .lock(
+                std::iter::once(Key::Operation(operation.id))
+                    .chain(keys)
+                    .collect(),
+            )
+            .await;
 
-        let get = |key: Bytes| async move { self.ledger.get(&key).await };
-        let mut found: Vec<_> = stream::iter(keys)
-            .map(get)
-            .buffered(LOOKUPS_IN_FLIGHT_PER_OPERATION)
-            .try_collect()
-            .await?;
-        if let Some(earlier) = found.pop().flatten() {
+        if let Some(earlier) = self.ledger.get(&rows::outcome_key(operation.id)).await? {
             return Ok(Reply::Outcome(rows::decode(&earlier)?));
         }
-        let stored = requests
-            .iter()
-            .zip(found)
-            .filter_map(|(request, value)| Some(StoredRequest::decode(request.id, &value?)));
-        let stored = stored.collect::<Result<_>>()?;
+        let Some(stored) = self.ids.find(ids).await else {
+            return Ok(Reply::Overloaded);
+        };
 
         let (outcome, decided) = oneshot::channel();
         // If the sequencer has stopped, the sender is dropped unused, which says so.
         self.queue
             .send(Prepared {
                 operation,
-                stored,
+                has_stored_id: !stored.is_empty(),
                 outcome,
                 _held: (locked, permit),
             })

@@ -1,30 +1,37 @@
-//! Keeps two operations from deciding on the same ledger key at once.
+//! Keeps two operations from deciding on the same key at once.
 //!
-//! An operation locks its own id and its request ids from before it looks them up until its write
-//! is durable. So what it found is still true when it is decided, though slow look-ups hold up
-//! nobody else.
+//! An operation locks its own id and the ids of its records from before it looks them up until its
+//! write is durable. So what it found is still true when it is decided, though slow look-ups hold
+//! up nobody else.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
-use bytes::Bytes;
+use ahash::AHashSet;
+use stratum_dedup::{Id, IdKind};
 
-use crate::watched::Watched;
+use crate::{protocol::OperationId, watched::Watched};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Key {
+    Operation(OperationId),
+    Id(IdKind, Id),
+}
 
 #[derive(Clone, Default)]
-pub struct KeyLocks(Arc<Watched<HashSet<Bytes>>>);
+pub struct KeyLocks(Arc<Watched<AHashSet<Key>>>);
 
 pub struct LockedKeys {
     locks: KeyLocks,
-    keys: Vec<Bytes>,
+    keys: Vec<Key>,
 }
 
 impl KeyLocks {
     /// Takes all at once, so that nobody waits while holding any.
-    pub async fn lock(&self, keys: Vec<Bytes>) -> LockedKeys {
-        let take_all = |locked: &mut HashSet<Bytes>| {
+    pub async fn lock(&self, keys: Vec<Key>) -> LockedKeys {
+        let take_all = |locked: &mut AHashSet<Key>| {
             keys.iter()
                 .all(|key| !locked.contains(key))
-                .then(|| locked.extend(keys.iter().cloned()))
+                .then(|| locked.extend(&keys))
         };
         self.0.wait(take_all).await;
         LockedKeys {

@@ -4,6 +4,7 @@
 mod claims;
 mod clocks;
 mod collector;
+mod ids;
 mod intake;
 mod key_locks;
 mod leadership;

@@ -3,17 +3,17 @@
 //!
 //! | key | value |
 //! |---|---|
+//! | `a` | the manifest of the ids that have been archived under `ids/` |
+//! | `d`, version | the ids that this version added, packed |
 //! | `e`, position | a record |
 //! | `h` | the head |
-//! | `i`, tenant, newest stated time, hash | the time of the newest row that was committed with this request, and its rejections |
 //! | `o`, began, unique | an operation's outcome |
 //!
-//! Ids and outcomes are never deleted one by one, which would double the writes: the ledger drops
-//! the obsolete ones as it compacts. So an id's lifetime need not follow from its key, and requests
-//! with no time, an absurd one, or rows stamped on arrival need no case of their own.
+//! Packs and outcomes are never deleted one by one, which would double the writes: the ledger drops
+//! the obsolete ones as it compacts.
 
 use bytes::Bytes;
-use stratum_model::{Nanos, Receipt, RequestId, Tenant};
+use stratum_model::Version;
 use stratum_wire::Message;
 
 use crate::{
@@ -23,9 +23,10 @@ use crate::{
     world::Horizon,
 };
 
+pub const ID_MANIFEST_KEY: Bytes = Bytes::from_static(b"a");
 pub const HEAD_KEY: Bytes = Bytes::from_static(b"h");
-/// Rows before it are only scanned, when a term begins.
-pub const FIRST_LOOKED_UP_KEY: Bytes = Bytes::from_static(b"i");
+/// Rows before it are only read when a term begins.
+pub const FIRST_LOOKED_UP_KEY: Bytes = Bytes::from_static(b"o");
 
 pub fn record_key(position: Position) -> Bytes {
     [
@@ -37,40 +38,8 @@ pub fn record_key(position: Position) -> Bytes {
     .into()
 }
 
-/// Fresh requests lie together, at the end, so looking them up touches few and recent tables.
-pub fn request_key(tenant: &Tenant, request: &RequestId) -> Bytes {
-    let in_order = request
-        .newest
-        .map_or(0, |newest| newest.abs_diff(Nanos::MIN));
-    [
-        b"i",
-        tenant.as_str().as_bytes(),
-        b"/",
-        &in_order.to_be_bytes(),
-        &request.hash,
-    ]
-    .concat()
-    .into()
-}
-
-/// A request that the ledger holds.
-pub struct StoredRequest {
-    pub receipt: Receipt,
-    pub newest_row: Nanos,
-}
-
-impl StoredRequest {
-    /// The time comes first, so that [`is_obsolete`] need read no more.
-    pub fn encode(&self) -> Bytes {
-        encode(&(self.newest_row, self.receipt.rejections))
-    }
-
-    pub fn decode(id: RequestId, value: &[u8]) -> Result<Self> {
-        decode(value).map(|(newest_row, rejections)| Self {
-            receipt: Receipt { id, rejections },
-            newest_row,
-        })
-    }
+pub fn id_pack_key(version: Version) -> Bytes {
+    [&b"d"[..], &version.0.to_be_bytes()].concat().into()
 }
 
 pub fn outcome_key(operation: OperationId) -> Bytes {
@@ -83,14 +52,14 @@ pub fn outcome_key(operation: OperationId) -> Bytes {
     .into()
 }
 
-pub fn is_obsolete(key: &[u8], value: &[u8], horizon: Horizon) -> bool {
-    match key.split_first() {
-        Some((b'i', _)) => {
-            decode(value).is_ok_and(|(newest_row,): (Nanos,)| newest_row < horizon.expired_before)
-        }
-        Some((b'o', id)) => id
-            .first_chunk()
-            .is_some_and(|began| u64::from_be_bytes(*began) < horizon.commit_floor.0),
+pub fn is_obsolete(key: &[u8], horizon: Horizon) -> bool {
+    let version = key
+        .get(1..)
+        .and_then(<[u8]>::first_chunk)
+        .map(|bytes| Version(u64::from_be_bytes(*bytes)));
+    match (key.first(), version) {
+        (Some(b'd'), Some(version)) => version <= horizon.ids_archived_through,
+        (Some(b'o'), Some(began)) => began < horizon.commit_floor,
         _ => false,
     }
 }

@@ -6,17 +6,22 @@
 
 use std::{sync::Arc, time::Duration};
 
+use stratum_model::Version;
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
 
-use super::{clocks::Clocks, intake::Prepared, leadership::Leadership, transaction::Transaction};
+use super::{
+    clocks::Clocks, ids::StoredIds, intake::Prepared, leadership::Leadership,
+    transaction::Transaction,
+};
 use crate::{
     error::Result,
+    protocol::Outcome,
     settings::Settings,
     state::{Replica, State},
-    world::{Horizon, Ledger, within},
+    world::{Ledger, within},
 };
 
 const GROUP_OPERATIONS_MAX: usize = 1024;
@@ -27,6 +32,7 @@ const LAPSE_PAUSE: Duration = Duration::from_millis(50);
 pub struct Sequencer {
     pub state: State,
     pub ledger: Arc<dyn Ledger>,
+    pub ids: Arc<StoredIds>,
     pub replica: Arc<Replica>,
     pub clocks: Arc<Clocks>,
     pub leadership: Arc<Leadership>,
@@ -74,8 +80,18 @@ impl Sequencer {
         let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
         let outcomes: Vec<_> = group
             .iter()
-            .map(|it| transaction.decide(&it.operation, &it.stored))
+            .map(|it| transaction.decide(&it.operation, it.has_stored_id))
             .collect();
+        let applied = group
+            .iter()
+            .zip(&outcomes)
+            .filter(|(_, outcome)| matches!(outcome, Outcome::Applied(_)));
+        let (id_update, id_rows) = self.ids.prepare(
+            Version(self.state.version().0 + 1),
+            applied.map(|(it, _)| &it.operation.change),
+            self.clocks.uptime(),
+        );
+        transaction.include(id_rows);
         transaction.tick_if_due(self.clocks.time_for_expiry(), &self.settings);
         self.has_more_to_expire = transaction.expire(self.has_more_to_expire);
 
@@ -92,12 +108,12 @@ impl Sequencer {
             metrics::gauge!("stratum_catalog_uncompacted_files")
                 .set(self.state.file_index().uncompacted as f64);
         }
-        let head = self.state.head();
-        self.ledger.forget(Horizon {
-            expired_before: head.expired_before(),
-            commit_floor: head.timeline.commit_floor,
-        });
         self.replica.advance(self.state.clone());
+        // After the state, since whoever hears that an id is stored acknowledges its rows.
+        let horizon = self
+            .ids
+            .publish(id_update, self.state.head(), self.clocks.uptime());
+        self.ledger.forget(horizon);
         for (prepared, outcome) in group.into_iter().zip(outcomes) {
             prepared.outcome.send(outcome).ok();
         }

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::{
-    claims::Claims, clocks::Clocks, intake::Intake, leadership::Leadership, membership::Membership,
-    transaction,
+    claims::Claims, clocks::Clocks, ids::StoredIds, intake::Intake, leadership::Leadership,
+    membership::Membership, transaction,
 };
 use crate::{
     config::Config,
@@ -40,6 +40,7 @@ pub struct Leader {
     around: Surroundings,
     leadership: Arc<Leadership>,
     clocks: Arc<Clocks>,
+    ids: Arc<StoredIds>,
     intake: Intake,
     claims: Mutex<Claims>,
     membership: Mutex<Membership>,
@@ -50,6 +51,7 @@ impl Leader {
         around: Surroundings,
         leadership: Arc<Leadership>,
         clocks: Arc<Clocks>,
+        ids: Arc<StoredIds>,
         intake: Intake,
     ) -> Self {
         let membership = Mutex::new(Membership::new(
@@ -60,6 +62,7 @@ impl Leader {
             around,
             leadership,
             clocks,
+            ids,
             intake,
             claims: Mutex::default(),
             membership,
@@ -94,6 +97,9 @@ impl Leader {
                     self.leadership.ended.cancel();
                     Reply::NotLeader
                 })
+            }
+            Request::Hold { holder, ids } => {
+                self.ids.hold(holder, &ids, self.clocks.uptime()).await
             }
             Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),
             Request::Follow {
@@ -167,6 +173,7 @@ impl Leader {
             expired_before: state.head().expired_before(),
             totals: state.file_index().totals,
             is_backlogged: transaction::is_backlogged(state),
+            allows_record_ids: self.ids.allows_record_ids(self.clocks.uptime()),
         }
     }
 }

@@ -8,6 +8,7 @@ use tokio::time::sleep;
 use super::{
     clocks::{Clocks, READING_PERIOD, Reading},
     collector,
+    ids::StoredIds,
     intake::Intake,
     leadership::Leadership,
     recovery::recover,
@@ -51,7 +52,9 @@ pub async fn lead(
             around.replica.get(),
             &around.settings,
         );
-        let state = within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
+        let recovery = futures::future::try_join(recovery, StoredIds::recover(&around, &*ledger));
+        let (state, ids) = within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
+        let ids = Arc::new(ids);
         let clocks = Arc::new(Clocks::new(
             around.host.clone(),
             state.head().uptime,
@@ -60,6 +63,7 @@ pub async fn lead(
         let mut sequencer = Sequencer {
             state,
             ledger: ledger.clone(),
+            ids: ids.clone(),
             replica: around.replica.clone(),
             clocks: clocks.clone(),
             leadership: leadership.clone(),
@@ -69,14 +73,18 @@ pub async fn lead(
         // Publishes the state, with whatever expired while nobody led already gone.
         sequencer.step(Vec::new()).await?;
 
-        let (intake, queue) = Intake::new(ledger.clone());
+        let (intake, queue) = Intake::new(ledger.clone(), ids.clone());
         announce(Arc::new(Leader::new(
             around.clone(),
             leadership.clone(),
             clocks.clone(),
+            ids.clone(),
             intake,
         )));
-        let (ended, chores) = (leadership.ended.clone(), do_chores(around.clone(), clocks));
+        let (ended, chores) = (
+            leadership.ended.clone(),
+            do_chores(around.clone(), ids, clocks),
+        );
         around.host.spawn(Box::pin(async move {
             ended.run_until_cancelled(chores).await.unwrap_or_default()
         }));
@@ -92,7 +100,7 @@ pub async fn lead(
     result
 }
 
-async fn do_chores(around: Surroundings, clocks: Arc<Clocks>) {
+async fn do_chores(around: Surroundings, ids: Arc<StoredIds>, clocks: Arc<Clocks>) {
     let keep_time = async {
         loop {
             sleep(READING_PERIOD).await;
@@ -113,5 +121,10 @@ async fn do_chores(around: Surroundings, clocks: Arc<Clocks>) {
             sleep(around.settings.sweep_period()).await;
         }
     };
-    futures::future::join(keep_time, collect).await;
+    futures::future::join3(
+        ids.archive(around.host.random(), &clocks),
+        keep_time,
+        collect,
+    )
+    .await;
 }

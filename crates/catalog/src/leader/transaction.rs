@@ -3,9 +3,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use stratum_model::{Entry, Nanos, Receipt, TimeRange, Version, nanos};
+use stratum_model::{Entry, Nanos, TimeRange, Version, nanos};
 
-use super::rows::{self, StoredRequest};
+use super::rows;
 use crate::{
     protocol::{Change, Operation, Outcome},
     settings::Settings,
@@ -46,17 +46,18 @@ impl Transaction {
         }
     }
 
-    /// The caller has found no earlier outcome, has found `stored` among the operation's request
-    /// ids, and has kept all others from writing either since.
+    /// The caller has found no earlier outcome, has looked up the operation's ids, and has kept all
+    /// others from writing either since.
     ///
     /// Refusals are kept like successes. Otherwise a delayed copy of a refused operation could
     /// succeed after its sender had moved on.
-    pub fn decide(&mut self, operation: &Operation, stored: &[StoredRequest]) -> Outcome {
+    pub fn decide(&mut self, operation: &Operation, has_stored_id: bool) -> Outcome {
         if operation.id.began < self.head.timeline.commit_floor {
             return Outcome::Forgotten;
         }
         let applied = match &operation.change {
-            Change::Commit { entry, requests } => self.commit(entry, requests, stored),
+            Change::Commit { .. } if has_stored_id => Err(Outcome::AlreadyStored),
+            Change::Commit { entry, .. } => entry.iter().try_for_each(|entry| self.commit(entry)),
             Change::Swap { remove, add } => self.swap(remove, add),
             Change::SetRetention(retention) => {
                 self.head.retention = *retention;
@@ -71,36 +72,14 @@ impl Transaction {
         outcome
     }
 
-    fn commit(
-        &mut self,
-        entry: &Arc<Entry>,
-        requests: &[Receipt],
-        stored: &[StoredRequest],
-    ) -> Result<(), Outcome> {
-        // The ledger drops obsolete ids at a time of its choosing, which must make no difference.
-        let expired_before = self.head.expired_before();
-        let stored: Vec<_> = stored
-            .iter()
-            .filter(|it| it.newest_row >= expired_before)
-            .map(|it| it.receipt)
-            .collect();
-        if !stored.is_empty() {
-            return Err(Outcome::AlreadyStored(stored));
-        }
+    /// Writes rows of another family with this version.
+    pub fn include(&mut self, rows: Batch) {
+        self.batch.extend(rows);
+    }
+
+    fn commit(&mut self, entry: &Arc<Entry>) -> Result<(), Outcome> {
         if is_backlogged(&self.state) {
             return Err(Outcome::Backlogged);
-        }
-        let newest_row = entry.times.hull().max;
-        for &receipt in requests {
-            let value = StoredRequest {
-                receipt,
-                newest_row,
-            }
-            .encode();
-            self.batch.insert(
-                rows::request_key(&entry.object.tenant, &receipt.id),
-                Some(value),
-            );
         }
         self.add(entry);
         Ok(())

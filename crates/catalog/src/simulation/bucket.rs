@@ -1,6 +1,6 @@
 //! The bucket, as one simulated node reaches it.
 
-use std::{path::Path, sync::Arc};
+use std::{ops::Range, path::Path, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -8,6 +8,7 @@ use futures::{
     StreamExt, TryFutureExt,
     stream::{self, BoxStream},
 };
+use stratum_dedup::{Manifest, SegmentName, SegmentStore, Unavailable};
 use stratum_model::{Nanos, ObjectName, SECOND};
 
 use super::{
@@ -17,9 +18,11 @@ use super::{
 };
 use crate::{
     error::Result,
+    leader::rows,
     world::{Bucket, Condition, Ledger, Tag},
 };
 
+#[derive(Clone)]
 pub struct SimulatedBucket {
     universe: Arc<Universe>,
     route: (Place, Place),
@@ -129,7 +132,67 @@ impl Bucket for SimulatedBucket {
         ))
     }
 
+    fn id_segments(&self) -> Arc<dyn SegmentStore> {
+        Arc::new(self.clone())
+    }
+
     fn folder(&self) -> Option<&Path> {
         None
+    }
+}
+
+fn unavailable(error: impl ToString) -> Unavailable {
+    Unavailable(error.to_string())
+}
+
+#[async_trait]
+impl SegmentStore for SimulatedBucket {
+    async fn put(&self, name: SegmentName, bytes: Bytes) -> Result<(), Unavailable> {
+        let put = move |universe: &Universe| {
+            let earlier = universe.stored.lock().id_segments.insert(name, bytes);
+            assert!(earlier.is_none(), "{name} was used twice");
+        };
+        self.request(put).await.map_err(unavailable)
+    }
+
+    async fn get(
+        &self,
+        name: SegmentName,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, Unavailable> {
+        let get = move |universe: &Universe| {
+            universe.note("read of archived ids");
+            let bytes = universe.stored.lock().id_segments.get(&name)?.clone();
+            let within = |offset: u64| offset.min(bytes.len() as u64) as usize;
+            Some(universe.garble(bytes.slice(within(range.start)..within(range.end))))
+        };
+        self.request(get).await.map_err(unavailable)
+    }
+
+    async fn list(&self) -> Result<Vec<SegmentName>, Unavailable> {
+        let list =
+            |universe: &Universe| universe.stored.lock().id_segments.keys().copied().collect();
+        self.request(list).await.map_err(unavailable)
+    }
+
+    async fn delete(&self, names: &[SegmentName]) -> Result<(), Unavailable> {
+        let names = names.to_vec();
+        let delete = move |universe: &Universe| {
+            universe.note("deletion of ids");
+            let stored = &mut *universe.stored.lock();
+            stored.id_segments.retain(|name, _| !names.contains(name));
+            if let Some(manifest) = stored
+                .ledger
+                .get(&rows::ID_MANIFEST_KEY)
+                .filter(|_| universe.is_judged())
+            {
+                let manifest: Manifest = rows::decode(manifest).unwrap();
+                assert!(
+                    manifest.names().all(|name| !names.contains(&name)),
+                    "deleted ids that are listed"
+                );
+            }
+        };
+        self.request(delete).await.map_err(unavailable)
     }
 }

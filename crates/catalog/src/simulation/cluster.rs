@@ -40,6 +40,7 @@ pub struct Member {
 pub struct Cluster {
     pub universe: Arc<Universe>,
     pub settings: Settings,
+    pub id_memory_bytes: usize,
     members: Arc<Mutex<BTreeMap<usize, Member>>>,
     listeners: Listeners,
     clients: Arc<Mutex<Clients>>,
@@ -50,6 +51,7 @@ impl Cluster {
         Self {
             universe,
             settings,
+            id_memory_bytes: Config::default().id_memory_bytes,
             members: Arc::default(),
             listeners: Arc::default(),
             clients: Arc::default(),
@@ -76,6 +78,7 @@ impl Cluster {
                 advertise: node.to_string(),
                 may_lead,
                 holds_files,
+                id_memory_bytes: self.id_memory_bytes,
                 ..Config::default()
             }),
             settings: self.settings,

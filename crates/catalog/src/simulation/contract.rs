@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use stratum_model::{DAY, Nanos, RequestId, Tenant, Version};
+use stratum_model::{DAY, Nanos, Version};
 use stratum_store::Store;
 
 use super::{bucket::SimulatedBucket, universe::Universe};
@@ -111,10 +111,7 @@ async fn check_conditions(bucket: &dyn Bucket) {
 }
 
 fn bucket_in(store: Store) -> StoreBucket {
-    StoreBucket {
-        store,
-        id_filter_bytes: 1 << 20,
-    }
+    StoreBucket { store }
 }
 
 #[tokio::test(start_paused = true)]
@@ -139,18 +136,10 @@ async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
         .await
         .unwrap();
     ledger.forget(Horizon {
-        expired_before: 100,
+        ids_archived_through: Version(0),
         commit_floor: Version(5),
     });
-    let id = |hash| {
-        rows::request_key(
-            &Tenant::default(),
-            &RequestId {
-                newest: None,
-                hash: [hash; 16],
-            },
-        )
-    };
+    let id = |version| rows::id_pack_key(Version(version));
     let outcome = |began| {
         rows::outcome_key(OperationId {
             began: Version(began),

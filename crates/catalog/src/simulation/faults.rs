@@ -36,10 +36,14 @@ pub async fn story(universe: Arc<Universe>) {
     universe.network.lock().flakiness =
         universe.pick(&[0.0, 0.002, 0.01, 0.03]).unwrap_or_default();
     universe.oracle.lock().clocks_may_stop = universe.chance(0.2);
-    let (cluster, quiet) = (
+    let (mut cluster, quiet) = (
         Cluster::new(universe.clone(), settings),
         CancellationToken::new(),
     );
+    // With little, ids are archived and merged every few seconds, and seldom cached.
+    cluster.id_memory_bytes = universe
+        .pick(&[16 << 10, 64 << 10, 1 << 30])
+        .unwrap_or_default();
     let mut roles = vec![Role::All; universe.roll(1..4) as usize];
     roles.extend(
         [Role::Query, Role::Ingest]

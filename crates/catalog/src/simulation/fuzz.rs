@@ -4,8 +4,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use stratum_dedup::{Id, IdKind, IdSet, Ids, Receipt};
 use stratum_fuzz::{IndexedRandom, Rng};
-use stratum_model::{Kind, RequestId, Signal, Tenant, TimeRange, Version};
+use stratum_model::{Kind, Signal, Tenant, TimeRange, Version};
 use tokio::time::sleep;
 
 use super::{
@@ -28,12 +29,18 @@ async fn work(worker: &Worker) -> Result<()> {
         request: 0,
         time: catalog.clock()?.now,
     };
-    let id = RequestId {
-        newest: None,
-        hash: [universe.roll(0..20) as u8; 16],
+    let id = Id {
+        time: 0,
+        hash: universe.roll(0..20),
     };
+    let ids = Arc::new(Ids::from_fn(|kind| {
+        IdSet::from_iter([(id, (kind == IdKind::Request).then(Receipt::default))])
+    }));
     catalog
-        .commit(worker.upload(vec![row], 0).await?, vec![id.into()])
+        .hold(catalog.new_holder(), ids.clone(), Duration::from_secs(1))
+        .await?;
+    catalog
+        .commit(worker.upload(vec![row], 0).await?, ids)
         .await?;
     catalog.status().await;
     let snapshot = catalog.snapshot(None).await?;

@@ -106,7 +106,7 @@ impl Ledger for SimulatedLedger {
         for (key, _) in view
             .clone()
             .iter()
-            .filter(|(key, value)| rows::is_obsolete(key, value, horizon))
+            .filter(|(key, _)| rows::is_obsolete(key, horizon))
         {
             view.remove(key);
             if stored.ledger_epoch == self.epoch {

@@ -21,5 +21,6 @@ mod oracle;
 mod process;
 mod scenarios;
 mod seeds;
+mod senders;
 mod universe;
 mod workload;

@@ -7,18 +7,25 @@ use rayon::prelude::*;
 use super::{cluster::simulate, faults::story};
 
 /// Each must happen in some run, or the runs prove less than they seem to.
-const EVENTS: [&str; 14] = [
+const EVENTS: [&str; 21] = [
     "commit",
     "commit below the floor",
+    "cut block",
     "deletion",
+    "deletion of ids",
     "duplicate",
     "expired snapshot",
     "fenced write",
     "fresh read",
+    "hold",
+    "ids without a file",
     "lost race",
     "lost reply",
+    "read of archived ids",
+    "rows left out",
     "second read",
     "stale read",
+    "stored request",
     "swap",
     "swap below the floor",
     "two leaders",

@@ -15,6 +15,7 @@ use futures::FutureExt;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use stratum_dedup::SegmentName;
 use stratum_model::{DAY, Nanos, nanos};
 use tokio::{
     sync::oneshot,
@@ -47,6 +48,7 @@ pub struct Stored {
     pub control: BTreeMap<String, Bytes>,
     pub ledger: OrdMap<Bytes, Bytes>,
     pub ledger_epoch: u64,
+    pub id_segments: BTreeMap<SegmentName, Bytes>,
 }
 
 pub struct Universe {

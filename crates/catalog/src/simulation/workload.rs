@@ -4,27 +4,20 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use stratum_model::{
-    Entry, Kind, Nanos, Part, RequestId, SECOND, Signal, Tenant, TimeRange, TimeRanges, Version,
-};
+use stratum_dedup::{Identity, Ids, Known, Selection};
+use stratum_model::{Entry, Kind, Part, Signal, Tenant, TimeRange, TimeRanges, Version};
 use tokio::time::{Instant, sleep};
 
-use super::{bucket::SimulatedBucket, oracle::Row, universe::Universe};
+use super::{bucket::SimulatedBucket, oracle::Row, senders::Senders, universe::Universe};
 use crate::{Catalog, CatalogError, CommitOutcome, Result, Snapshot, SwapOutcome};
 
-#[derive(Clone, Copy)]
-struct Request {
-    number: u64,
-    id: Option<RequestId>,
-    /// Without one, its row is stamped on arrival.
-    time: Option<Nanos>,
-}
+/// A decoded request.
+type Request = (Identity, Vec<Row>);
 
 /// The clients outlive the nodes.
 #[derive(Default)]
 pub struct Clients {
-    /// Any of them may be sent again, at any time and to any node, acknowledged or not.
-    sent: Vec<Request>,
+    senders: Senders,
     answers: Vec<(Version, Instant)>,
 }
 
@@ -37,86 +30,103 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// Flushes a few requests until they are acknowledged. Returns whether that added a file.
+    /// Flushes a few requests until they are acknowledged, or meet a hold. Returns whether that
+    /// added a file.
     pub async fn ingest(&self) -> Result<bool> {
-        let mut has_added = false;
-        let clock = self.catalog.clock()?;
-        let mut requests: Vec<_> = (0..self.universe.roll(1..4))
-            .map(|_| self.next_request())
-            .collect();
-        requests.sort_by_key(|request| request.number);
-        requests.dedup_by_key(|request| request.number);
-        requests.retain(|request| {
-            request
-                .time
-                .is_none_or(|time| time >= clock.oldest_accepted)
-        });
-        while !requests.is_empty() {
-            let rows = requests.iter().map(|it| Row {
-                request: it.number,
-                time: it.time.unwrap_or(clock.now),
-            });
-            let entry = self.upload(rows.collect(), 0).await?;
-            let receipts = requests
-                .iter()
-                .filter_map(|it| it.id)
-                .map(Into::into)
-                .collect();
-            let outcome = self.catalog.commit(entry.clone(), receipts).await?;
-            let mut oracle = self.universe.oracle.lock();
-            has_added = matches!(outcome, CommitOutcome::Committed(_));
-            oracle.told(&entry.object, has_added);
-            let is_stored = |request: &mut Request| match &outcome {
-                CommitOutcome::Committed(_) => true,
-                CommitOutcome::AlreadyStored(stored) => {
-                    stored.iter().any(|it| Some(it.id) == request.id)
+        let (universe, holder) = (&self.universe, self.catalog.new_holder());
+        let (mut requests, mut was_refused) = (self.next_batch()?, false);
+        loop {
+            // The commit must be right without asking first, and whoever holds its ids.
+            let mut known = Known::default();
+            if was_refused || universe.chance(0.5) {
+                let ids = select(&requests, &known.stored).ids;
+                known = self
+                    .catalog
+                    .hold(holder, ids, Duration::from_secs(4))
+                    .await?;
+            }
+            for request in requests.extract_if(.., |it| known.receipt(&it.0).is_some()) {
+                universe.note("stored request");
+                self.acknowledge(&request);
+            }
+            if requests.iter().any(|it| known.is_held(&it.0)) && universe.chance(0.5) {
+                universe.note("hold");
+                requests.retain(|it| !known.is_held(&it.0));
+            }
+            if requests.is_empty() {
+                return Ok(false);
+            }
+            let (outcome, had_rows) = self.commit(&requests, &known.stored).await?;
+            match outcome {
+                CommitOutcome::Committed(_) => {
+                    universe.note(if had_rows {
+                        "commit"
+                    } else {
+                        "ids without a file"
+                    });
+                    requests
+                        .iter()
+                        .for_each(|request| self.acknowledge(request));
+                    return Ok(had_rows);
                 }
-                CommitOutcome::BelowFloor | CommitOutcome::Backlogged => false,
-            };
-            requests
-                .extract_if(.., is_stored)
-                .for_each(|request| oracle.acknowledged(request.number));
-            self.universe.note(match outcome {
-                CommitOutcome::Committed(_) => "commit",
-                CommitOutcome::AlreadyStored(_) => "duplicate",
-                CommitOutcome::BelowFloor | CommitOutcome::Backlogged => "commit below the floor",
-            });
+                CommitOutcome::AlreadyStored => universe.note("duplicate"),
+                CommitOutcome::BelowFloor | CommitOutcome::Backlogged => {
+                    universe.note("commit below the floor")
+                }
+            }
+            was_refused = true;
         }
-        Ok(has_added)
     }
 
-    fn next_request(&self) -> Request {
-        let (universe, sent) = (&self.universe, &mut self.clients.lock().sent);
-        let recent = if universe.chance(0.7) {
-            sent.len().saturating_sub(4)
-        } else {
-            0
-        };
-        if let Some(again) = universe
-            .pick(&sent[recent..])
-            .filter(|it| it.id.is_some() && universe.chance(0.4))
-        {
-            return again;
+    fn next_batch(&self) -> Result<Vec<Request>> {
+        let (universe, clock) = (&self.universe, self.catalog.clock()?);
+
+        let mut batch = Vec::<Request>::new();
+        for _ in 0..universe.roll(1..4) {
+            let request = self
+                .clients
+                .lock()
+                .senders
+                .next_request(universe, universe.bucket_time());
+            let (identity, rows) = request.decode(clock.now);
+            let is_copy = identity.request.is_some()
+                && batch.iter().any(|it| it.0.request == identity.request);
+            if !is_copy
+                && request
+                    .oldest()
+                    .is_none_or(|time| time >= clock.oldest_accepted)
+            {
+                batch.push((identity, rows));
+            }
         }
-        let number = sent.len() as u64;
-        let id = |newest| {
-            Some(RequestId {
-                newest,
-                hash: u128::from(number).to_be_bytes(),
-            })
-        };
-        let late = universe.bucket_time() - universe.roll(0..30) as Nanos * SECOND;
-        let (id, time) = match universe.roll(0..8) {
-            // No time and no key; a key alone; an ancient record, then an absurd one, beside an
-            // unstamped one.
-            0 | 1 => (None, None),
-            2 => (id(None), None),
-            3 => (id(Some(0)), None),
-            4 => (id(Some(Nanos::MAX)), None),
-            _ => (id(Some(late)), Some(late)),
-        };
-        sent.push(Request { number, id, time });
-        Request { number, id, time }
+        Ok(batch)
+    }
+
+    /// Also tells whether any rows were left to make a file of.
+    async fn commit(&self, requests: &[Request], stored: &Ids) -> Result<(CommitOutcome, bool)> {
+        let Selection { ids, kept_rows } = select(requests, stored);
+        let mut rows = Vec::new();
+        for ((_, all), kept) in requests.iter().zip(kept_rows) {
+            let kept = kept
+                .inspect(|_| self.universe.note("rows left out"))
+                .unwrap_or(vec![true; all.len()]);
+            rows.extend(all.iter().zip(kept).filter(|it| it.1).map(|it| *it.0));
+        }
+        if rows.is_empty() {
+            return Ok((self.catalog.commit_ids(ids).await?, false));
+        }
+        let entry = self.upload(rows, 0).await?;
+        let outcome = self.catalog.commit(entry.clone(), ids).await?;
+        self.universe.oracle.lock().told(
+            &entry.object,
+            matches!(outcome, CommitOutcome::Committed(_)),
+        );
+        Ok((outcome, true))
+    }
+
+    fn acknowledge(&self, (_, rows): &Request) {
+        let mut oracle = self.universe.oracle.lock();
+        rows.iter().for_each(|row| oracle.acknowledged(row.request));
     }
 
     /// Claims nothing, so that compactors race.
@@ -269,4 +279,8 @@ impl Worker {
         })
         .await;
     }
+}
+
+fn select(requests: &[Request], stored: &Ids) -> Selection {
+    Selection::of(&requests.iter().map(|it| &it.0).collect::<Vec<_>>(), stored)
 }

@@ -9,10 +9,11 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
+use stratum_dedup::SegmentStore;
 use stratum_model::{Kind, Nanos, ObjectName};
 use stratum_store::Store;
 
-use super::slate::Slate;
+use super::{id_segments::IdSegments, slate::Slate};
 use crate::{
     error::{CatalogError, Result},
     world::{Bucket, Condition, Ledger, Tag},
@@ -20,7 +21,6 @@ use crate::{
 
 pub struct StoreBucket {
     pub store: Store,
-    pub id_filter_bytes: u64,
 }
 
 #[async_trait]
@@ -78,8 +78,12 @@ impl Bucket for StoreBucket {
     async fn open_ledger(&self, now: Nanos) -> Result<Arc<dyn Ledger>> {
         // A half-built database would leak its tasks, so the opening runs to its end even if the
         // caller gives up.
-        let opening = tokio::spawn(Slate::open(self.store.clone(), now, self.id_filter_bytes));
+        let opening = tokio::spawn(Slate::open(self.store.clone(), now));
         Ok(Arc::new(opening.await.map_err(CatalogError::unavailable)??))
+    }
+
+    fn id_segments(&self) -> Arc<dyn SegmentStore> {
+        Arc::new(IdSegments(self.store.raw()))
     }
 
     fn folder(&self) -> Option<&Path> {

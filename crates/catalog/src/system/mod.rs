@@ -6,6 +6,7 @@
 
 mod bucket;
 mod host;
+mod id_segments;
 mod manifest;
 mod peers;
 mod slate;

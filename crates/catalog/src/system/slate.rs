@@ -56,7 +56,7 @@ struct Unflushed {
 }
 
 impl Slate {
-    pub async fn open(store: Store, now: Nanos, filter_bytes: u64) -> Result<Self> {
+    pub async fn open(store: Store, now: Nanos) -> Result<Self> {
         let clock = Arc::new(BucketClock {
             at_start: now.into(),
             start: Instant::now(),
@@ -71,7 +71,7 @@ impl Slate {
             .with_segment_extractor(Arc::new(FirstByte))
             .with_compactor_builder(compactor)
             .with_block_cache_policy(table_cache::policy())
-            .with_db_cache(table_cache::new(filter_bytes), 0);
+            .with_db_cache(table_cache::new(), 0);
         let db = db.build().await.map_err(CatalogError::unavailable)?;
         // What was replayed is unflushed too, and must not pile up over many short terms.
         let unflushed = Mutex::new(Unflushed {
@@ -222,8 +222,8 @@ fn compactor_options() -> CompactorOptions {
     }
 }
 
-/// Gives each family of rows a tree of its own. Otherwise the tombstones of entries, which come and
-/// go in minutes, would wait for a merge with weeks of request ids.
+/// Gives each family of rows a tree of its own. Otherwise every merge of the packs of ids, which
+/// are large and soon obsolete, would rewrite entries too.
 struct FirstByte;
 
 impl PrefixExtractor for FirstByte {
@@ -258,9 +258,7 @@ impl CompactionFilter for ObsoleteRows {
     ) -> Result<CompactionFilterDecision, CompactionFilterError> {
         // No tombstone is needed: any older row with this key is obsolete too.
         Ok(match (&row.value, *self.0.lock()) {
-            (ValueDeletable::Value(value), Some(horizon))
-                if rows::is_obsolete(&row.key, value, horizon) =>
-            {
+            (ValueDeletable::Value(_), Some(horizon)) if rows::is_obsolete(&row.key, horizon) => {
                 CompactionFilterDecision::Drop
             }
             _ => CompactionFilterDecision::Keep,

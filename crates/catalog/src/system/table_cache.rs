@@ -14,11 +14,12 @@ use slatedb::{
 use crate::leader::rows;
 
 const BLOCKS_BYTES: usize = 32 << 20;
+const FILTERS_BYTES: usize = 32 << 20;
 /// About what foyer and SlateDB spend on an entry, which is many times the filter or index of a
 /// small table.
 const ENTRY_OVERHEAD_BYTES: usize = 512;
 
-pub fn new(filter_bytes: u64) -> Arc<dyn DbCache> {
+pub fn new() -> Arc<dyn DbCache> {
     let of_size = |bytes| {
         let weigh = |_: &_, entry: &CachedEntry| entry.size() + ENTRY_OVERHEAD_BYTES;
         let cache = foyer::CacheBuilder::new(bytes)
@@ -27,7 +28,7 @@ pub fn new(filter_bytes: u64) -> Arc<dyn DbCache> {
             .build();
         Some(Arc::new(FoyerCache::new_with_cache(cache)) as Arc<dyn DbCache>)
     };
-    let (blocks, filters) = (of_size(BLOCKS_BYTES), of_size(filter_bytes as usize));
+    let (blocks, filters) = (of_size(BLOCKS_BYTES), of_size(FILTERS_BYTES));
     Arc::new(
         SplitCache::new()
             .with_block_cache(blocks)
@@ -36,7 +37,7 @@ pub fn new(filter_bytes: u64) -> Arc<dyn DbCache> {
     )
 }
 
-/// Entries are most of what is flushed, and only the next leader reads them.
+/// Entries and ids are most of what is flushed, and only the next leader reads them.
 pub fn policy() -> BlockCachePolicy {
     let targets = [
         CacheTarget::data(rows::FIRST_LOOKED_UP_KEY..),

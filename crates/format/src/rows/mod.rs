@@ -5,6 +5,7 @@ mod builder;
 mod details;
 mod order;
 mod restore;
+mod select;
 mod source;
 mod table;
 

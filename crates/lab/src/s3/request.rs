@@ -42,6 +42,7 @@ pub enum Family {
     Data,
     Index,
     Rollup,
+    Ids,
     Catalog,
     Cluster,
     /// Also every listing and bulk delete, whose paths name no key.
@@ -62,6 +63,7 @@ pub(super) fn locate(path: &str) -> (Family, &str) {
             "data/" => Family::Data,
             "index/" => Family::Index,
             "rollup/" => Family::Rollup,
+            "ids/" => Family::Ids,
             "catalog/" => Family::Catalog,
             "cluster/" => Family::Cluster,
             _ => Family::Other,

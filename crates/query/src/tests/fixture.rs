@@ -125,7 +125,7 @@ impl Fixture {
         self.store.put(&entry.object, file.bytes).await.unwrap();
         let outcome = self
             .catalog
-            .commit(entry.clone(), Vec::new())
+            .commit(entry.clone(), Default::default())
             .await
             .unwrap();
         assert!(matches!(outcome, CommitOutcome::Committed(_)));

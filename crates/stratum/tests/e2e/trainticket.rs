@@ -1,4 +1,7 @@
-//! Real logs and traces come back exactly, repeated rows included.
+//! Real logs and traces come back exactly.
+//!
+//! The data set has collected some of them twice, to the nanosecond. Each is sent in a block of its
+//! own, so the second is a retry.
 //!
 //! They are a day of TrainTicket, from the data set of the Nezha paper; CONTRIBUTING.md says where
 //! the tests look for it.
@@ -206,7 +209,7 @@ async fn assert_rows(bed: &Bed, select: &str, expected: impl Iterator<Item = Val
 #[tokio::test]
 async fn trainticket_comes_back_exactly() {
     let logs = read("logs.csv.zst", |log: &LogRow| &log.trace_id);
-    let Some((logs, spans)) = logs.zip(read_spans()) else {
+    let Some((mut logs, mut spans)) = logs.zip(read_spans()) else {
         return;
     };
     // The records keep their times, which are from 2023.
@@ -224,15 +227,18 @@ async fn trainticket_comes_back_exactly() {
         .buffer_unordered(4)
         .fold(0, async |sum, ack| sum + ack.rejected)
         .await;
-    let storable = || logs.iter().filter(|log| log.time_unix_nano > 0);
-    assert_eq!(rejected as usize, logs.len() - storable().count());
+    let unstorable = logs.extract_if(.., |log| log.time_unix_nano <= 0).count();
+    assert_eq!(rejected as usize, unstorable);
+    let mut seen = BTreeSet::new();
+    logs.retain(|log| seen.insert(log.expected().to_string()));
+    spans.retain(|span| seen.insert(span.expected().to_string()));
 
     let mut span_counts = BTreeMap::<&str, usize>::new();
     spans
         .iter()
         .for_each(|span| *span_counts.entry(&span.trace_id).or_default() += 1);
     let assert_all = async || {
-        assert_rows(&bed, LogRow::SELECT, storable().map(LogRow::expected)).await;
+        assert_rows(&bed, LogRow::SELECT, logs.iter().map(LogRow::expected)).await;
         assert_rows(&bed, SpanRow::SELECT, spans.iter().map(SpanRow::expected)).await;
         for (id, count) in &span_counts {
             let body = bed.client(1).trace(id).await.unwrap().body;

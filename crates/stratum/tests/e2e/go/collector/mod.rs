@@ -196,16 +196,14 @@ async fn a_killed_collector_sends_its_queue_again_and_nothing_is_doubled() {
     }
 }
 
-/// The reason for the warning in the configuration, and the proof that these tests can see a
-/// double.
+/// The queue holds the pieces of batches, and so regroups them when it starts again.
 #[tokio::test]
-async fn batching_in_the_queue_doubles_lines_after_a_restart() {
+async fn batching_in_the_queue_doubles_nothing_after_a_restart() {
     let mut rig = Rig::start(
         "otlp_http",
         json!({ "batch": { "flush_timeout": "1s", "min_size": 100_000, "sizer": "items" } }),
     )
     .await;
     restart_with_a_full_queue(&mut rig).await;
-    rig.drain().await;
-    assert!(rig.bed.count(&format!("logs {NUMBERED}")).await > rig.lines);
+    rig.assert_each_line_once().await;
 }

@@ -1,0 +1,56 @@
+//! What an ingester asks about ids before it builds a file.
+
+use std::{sync::Arc, time::Duration};
+
+use stratum_dedup::{Ids, Known};
+
+use super::handle::Catalog;
+use crate::{
+    error::Result,
+    node::Link,
+    protocol::{Reply, Request},
+    world::within,
+};
+
+/// Stands for one batch, so that it does not meet its own holds when it asks again.
+#[derive(Clone, Copy, Debug)]
+pub struct Holder(u64);
+
+impl Catalog {
+    pub fn new_holder(&self) -> Holder {
+        Holder(self.link.around.host.random())
+    }
+
+    /// Tells which of `ids` are stored or held by others, and holds the rest for a few seconds. It
+    /// makes one attempt. A commit is checked whether or not this was called.
+    pub async fn hold(
+        &self,
+        Holder(holder): Holder,
+        ids: Arc<Ids>,
+        timeout: Duration,
+    ) -> Result<Known> {
+        if ids.is_empty() {
+            return Ok(Known::default());
+        }
+        // The timeout is not the link's, which would take a slow look-up for a sign that the leader
+        // is gone.
+        let request = Request::Hold { holder, ids };
+        match within(
+            timeout,
+            "looking up ids",
+            self.link.call(&request, 2 * timeout),
+        )
+        .await?
+        {
+            Reply::Known(known) => Ok(*known),
+            _ => Err(Link::misunderstood()),
+        }
+    }
+
+    /// Whether the cluster takes so few records that each span, and each pair of logs, can have an
+    /// id.
+    pub fn allows_record_ids(&self) -> bool {
+        self.latest()
+            .is_ok_and(|heard| heard.heartbeat.allows_record_ids)
+    }
+}

@@ -1,0 +1,216 @@
+//! What clients send: new events, retries of them in every grouping that the guarantees cover, and
+//! new events that only look like retries. Each event has a number that no node sees, by which the
+//! oracle knows a double or a loss.
+
+use std::time::Duration;
+
+use stratum_dedup::{Digest, Identity, IdentityBuilder, Receipt};
+use stratum_model::{Log, Nanos, Origin, SECOND, Signal, Tenant};
+use tokio::time::Instant;
+
+use super::{oracle::Row, universe::Universe};
+
+/// Pieces of blocks are known for five minutes, and a writer may stall.
+const RETRY_WITHOUT_KEY_WITHIN: Duration = Duration::from_mins(3);
+
+#[derive(Clone, Copy)]
+struct Event {
+    number: u64,
+    /// Events with equal text and time have equal bytes.
+    text: u64,
+    /// Without one, its row is stamped on arrival.
+    time: Option<Nanos>,
+    has_uid: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Request {
+    key: Option<u64>,
+    blocks: Vec<Vec<Event>>,
+}
+
+impl Request {
+    /// As an ingester decodes it at the time `now`.
+    pub fn decode(&self, now: Nanos) -> (Identity, Vec<Row>) {
+        let key = self.key.map(u64::to_le_bytes);
+        let mut builder = IdentityBuilder::new(
+            &Tenant::default(),
+            Signal::Logs,
+            key.as_ref().map(|key| &key[..]),
+            true,
+        );
+        let mut rows = Vec::new();
+        for block in &self.blocks {
+            for event in block {
+                let time = event.time.unwrap_or(0);
+                let attributes =
+                    Vec::from_iter(event.has_uid.then(|| ("log.record.uid".into(), "x".into())));
+                let digest = Digest::default()
+                    .then(&event.text.to_le_bytes())
+                    .then(&time.to_le_bytes());
+                builder.add_log(
+                    &Origin::default(),
+                    &Log {
+                        time,
+                        attributes,
+                        ..Log::default()
+                    },
+                    digest,
+                    true,
+                );
+                rows.push(Row {
+                    request: event.number,
+                    time: event.time.unwrap_or(now),
+                });
+            }
+            builder.end_block();
+        }
+        let newest_row = rows.iter().map(|row| row.time).max().unwrap_or(now);
+        (
+            builder.finish(Receipt {
+                newest_row,
+                ..Receipt::default()
+            }),
+            rows,
+        )
+    }
+
+    pub fn oldest(&self) -> Option<Nanos> {
+        self.blocks
+            .iter()
+            .flatten()
+            .filter_map(|event| event.time)
+            .min()
+    }
+}
+
+/// They outlive the nodes.
+#[derive(Default)]
+pub struct Senders {
+    events: u64,
+    /// These may be sent again, to any node, acknowledged or not.
+    keyed: Vec<Request>,
+    unkeyed: Vec<(Instant, Request)>,
+}
+
+impl Senders {
+    /// `now` is the true time.
+    pub fn next_request(&mut self, universe: &Universe, now: Nanos) -> Request {
+        self.unkeyed
+            .retain(|(sent, _)| sent.elapsed() < RETRY_WITHOUT_KEY_WITHIN);
+        let retry = match universe.roll(0..10) {
+            0 => pick_mostly_recent(universe, &self.keyed),
+            1 => self.earlier(universe),
+            2 | 3 => self.regrouped(universe, now),
+            _ => None,
+        };
+        retry.unwrap_or_else(|| match universe.roll(0..8) {
+            0 | 1 => self.without_identity(universe, now),
+            2 | 3 => {
+                let request = Request {
+                    key: Some(self.events),
+                    blocks: vec![vec![self.event(0, None)]],
+                };
+                self.keyed.push(request.clone());
+                request
+            }
+            _ => {
+                let blocks = (0..universe.roll(1..3))
+                    .map(|_| self.block(universe, now))
+                    .collect();
+                let request = Request { key: None, blocks };
+                self.unkeyed.push((Instant::now(), request.clone()));
+                request
+            }
+        })
+    }
+
+    fn earlier(&self, universe: &Universe) -> Option<Request> {
+        pick_mostly_recent(universe, &self.unkeyed).map(|(_, request)| request)
+    }
+
+    /// Earlier blocks, some of them cut, beside a new one perhaps. No cut falls inside the twos
+    /// that a block is made of, since a piece that shares just one log with what is stored doubles
+    /// it.
+    fn regrouped(&mut self, universe: &Universe, now: Nanos) -> Option<Request> {
+        let mut blocks = Vec::new();
+        for _ in 0..universe.roll(1..4) {
+            let mut block = universe.pick(&self.earlier(universe)?.blocks)?;
+            if block.len() > 2 && universe.chance(0.5) {
+                let tail = block.split_off(2 * universe.roll(1..block.len() as u64 / 2) as usize);
+                block = if universe.chance(0.5) { block } else { tail };
+                universe.note("cut block");
+            }
+            blocks.push(block);
+        }
+        if universe.chance(0.5) {
+            blocks.push(self.block(universe, now));
+        }
+        Some(Request { key: None, blocks })
+    }
+
+    /// The same bytes as many others, and never retried: lines without times, lines with a coarse
+    /// time, or one line twice in a nanosecond.
+    fn without_identity(&mut self, universe: &Universe, now: Nanos) -> Request {
+        let coarse = now / (4 * SECOND) * (4 * SECOND);
+        let lines: &[_] = match universe.roll(0..3) {
+            0 => &[(0, None)],
+            1 => &[(0, Some(coarse)), (1, Some(coarse + 1000))],
+            _ => &[(0, Some(coarse + 1)); 2],
+        };
+        Request {
+            key: None,
+            blocks: vec![
+                lines
+                    .iter()
+                    .map(|&(text, time)| self.event(text, time))
+                    .collect(),
+            ],
+        }
+    }
+
+    /// One log, or up to three twos of them. The first of a two may be the very bytes of an earlier
+    /// log.
+    fn block(&mut self, universe: &Universe, now: Nanos) -> Vec<Event> {
+        let late = now / 1000 * 1000 - universe.roll(0..30) as Nanos * SECOND;
+        if universe.chance(0.2) {
+            let has_uid = universe.chance(0.5);
+            let time = Some(late + 1).filter(|_| !has_uid || universe.chance(0.5));
+            return vec![Event {
+                has_uid,
+                ..self.event(self.events + 2, time)
+            }];
+        }
+        let mut block = Vec::new();
+        for two in 0..universe.roll(1..4) as Nanos {
+            let earlier = self.earlier(universe).map(|request| request.blocks[0][0]);
+            let (text, time) = match earlier.filter(|event| !event.has_uid && universe.chance(0.2))
+            {
+                Some(twin) => (twin.text, twin.time),
+                None => (self.events + 2, Some(late + 2 * two + 1)),
+            };
+            block.push(self.event(text, time));
+            block.push(self.event(self.events + 2, Some(late + 2 * two + 2)));
+        }
+        block
+    }
+
+    fn event(&mut self, text: u64, time: Option<Nanos>) -> Event {
+        self.events += 1;
+        Event {
+            number: self.events,
+            text,
+            time,
+            has_uid: false,
+        }
+    }
+}
+
+fn pick_mostly_recent<T: Clone>(universe: &Universe, sent: &[T]) -> Option<T> {
+    let first = if universe.chance(0.7) {
+        sent.len().saturating_sub(4)
+    } else {
+        0
+    };
+    universe.pick(&sent[first..])
+}

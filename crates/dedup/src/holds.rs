@@ -1,0 +1,82 @@
+//! Keeps several ingesters from building files for the same records at once, as they would in a
+//! storm of retries.
+//!
+//! An ingester asks for a batch's ids before it encodes, and the first to ask for an id holds it.
+//! Holds are only hints: a commit is checked whoever holds its ids. So they live in the leader's
+//! memory alone, and are never released. One whose batch was committed is outranked by the stored
+//! id, and every one lapses.
+
+use std::time::Duration;
+
+use ahash::AHashMap;
+
+use crate::{Id, IdKind, IdSet, Ids};
+
+/// A hold lasts for between one and two of these: longer than a slow flush, and no long wait after
+/// a crash.
+const PERIOD: Duration = Duration::from_millis(1500);
+/// The longest that a hold lasts.
+pub const HOLD_LIFETIME_MAX: Duration = PERIOD.saturating_mul(2);
+
+/// The holder of each id that was asked for lately.
+#[derive(Default)]
+pub struct Holds {
+    period: u128,
+    /// Those taken in this period, by kind.
+    current: [AHashMap<Id, u64>; 3],
+    previous: [AHashMap<Id, u64>; 3],
+}
+
+impl Holds {
+    /// Gives `holder` those of `ids` that are free, and returns those that others hold. Asking
+    /// again renews nothing, so two batches cannot wait for each other for long.
+    pub fn take(&mut self, holder: u64, ids: &Ids, uptime: Duration) -> Ids {
+        let period = uptime.as_millis() / PERIOD.as_millis();
+        for _ in (self.period..period).take(2) {
+            self.previous = std::mem::take(&mut self.current);
+        }
+        self.period = self.period.max(period);
+        Ids::from_fn(|kind: IdKind| {
+            let (current, previous) = (
+                &mut self.current[kind as usize],
+                &self.previous[kind as usize],
+            );
+            let mut holder_of = |id| {
+                previous
+                    .get(&id)
+                    .copied()
+                    .unwrap_or_else(|| *current.entry(id).or_insert(holder))
+            };
+            IdSet::from_sorted(ids[kind].iter().filter(|&(id, _)| holder_of(id) != holder))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_to_ask_holds_an_id_until_it_lapses() {
+        let ids = |hashes: &[u64]| {
+            Ids::from_fn(|_| {
+                hashes
+                    .iter()
+                    .map(|&hash| (Id { time: 0, hash }, None))
+                    .collect()
+            })
+        };
+        let mut holds = Holds::default();
+        let mut check = |millis, holder, asked: &[u64], held_by_others: &[u64]| {
+            assert_eq!(
+                holds.take(holder, &ids(asked), Duration::from_millis(millis)),
+                ids(held_by_others)
+            );
+        };
+        check(1400, 1, &[1, 2], &[]);
+        check(1600, 2, &[2, 3], &[2]);
+        check(2900, 1, &[1, 2, 3], &[3]);
+        check(3000, 3, &[1, 2, 3], &[3]);
+        check(9000, 4, &[1, 2, 3], &[]);
+    }
+}

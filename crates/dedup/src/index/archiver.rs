@@ -1,0 +1,336 @@
+//! The index's background work: it writes the memtable to segments, merges them, and deletes what
+//! is no longer listed.
+//!
+//! Invariant: a segment is deleted only when a durable manifest does not list it and no later one
+//! can. A leader lists only segments that were listed before, or that it has just written itself,
+//! and it names those by a version that it knows to be durable. So one that is missing from the
+//! manifest of version V, and is named for an earlier version, was left by a write that failed or
+//! by a leader that has been fenced.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use itertools::Itertools;
+use stratum_model::Version;
+use tokio::{sync::oneshot, task::yield_now};
+
+use super::{
+    IdIndex, Manifest, Now, Proposal, SegmentName, Unavailable,
+    manifest::Merge,
+    memtable::Memtable,
+    objects::{Result, within},
+    reader::timeout_for,
+    segment::{Segment, SegmentWriter},
+};
+use crate::{
+    IdKind, IdSet,
+    set::{self, Item},
+};
+
+/// A new leader replays the memtable before it answers, so it is bounded in bytes and in rows of
+/// the ledger. This many bytes are ten seconds of the busiest cluster that we design for.
+const MEMTABLE_BYTES_MAX: usize = 16 << 20;
+const MEMTABLE_VERSIONS_MAX: usize = 2000;
+/// Ids expire only from segments.
+const MEMTABLE_AGE_MAX: Duration = Duration::from_mins(5);
+/// About 25 MB of requests. A merge holds three or four segments in memory.
+const SEGMENT_IDS_MAX: usize = 1 << 20;
+const MEMORY_BYTES_PER_SEGMENT_ID: usize = 512;
+/// In a full segment. A page is then 64 KiB of blocks' ids, which take no longer to fetch than one
+/// byte.
+const PAGES: usize = 128;
+/// How often `ids/` is listed, for what failed writes have left.
+const SWEEP_PERIOD: Duration = Duration::from_hours(1);
+const LIST_OR_DELETE_TIMEOUT: Duration = Duration::from_mins(1);
+
+/// Keeps an [`IdIndex`] in shape. There must be only one for each.
+pub struct Archiver {
+    index: Arc<IdIndex>,
+    next_unique: u64,
+    swept_at: Option<Duration>,
+}
+
+impl Archiver {
+    /// `random` keeps its names apart from those of other leaders.
+    pub fn new(index: Arc<IdIndex>, random: u64) -> Self {
+        Self {
+            index,
+            next_unique: random,
+            swept_at: None,
+        }
+    }
+
+    /// Does what is due, and returns whether anything was. Each change waits for the ledger's next
+    /// write, and causes none itself.
+    pub async fn step(&mut self, now: Now) -> Result<bool> {
+        let frozen = self.freeze_if_due(now);
+        let expired = self.manifest().expired(now);
+        let has_archived = frozen.is_some() || !expired.is_empty();
+        if has_archived {
+            let mut added = Vec::new();
+            for kind in IdKind::ALL {
+                let mut output = Output::new(self, kind, 0, now);
+                let items: Items = Box::new(IdSet::union(
+                    frozen.iter().flat_map(|frozen| frozen.sets(kind)),
+                ));
+                output.extend(items).await?;
+                added.extend(output.finish().await?);
+            }
+            self.replace(
+                expired,
+                added,
+                frozen.map(|frozen| frozen.last_version),
+                now,
+            )
+            .await?;
+        }
+        let merge = self.manifest().next_merge(self.segment_ids());
+        if let Some(merge) = &merge {
+            let inputs = merge
+                .newer
+                .iter()
+                .chain(&merge.older)
+                .map(|segment| segment.name)
+                .collect();
+            let added = self.merge(merge, now).await?;
+            self.replace(inputs, added, None, now).await?;
+        }
+        self.report();
+        Ok(has_archived || merge.is_some())
+    }
+
+    /// Returns the frozen memtable, which an earlier step that failed may have left.
+    fn freeze_if_due(&self, now: Now) -> Option<Memtable> {
+        let mut tables = self.index.tables.lock();
+        let active = &tables.active;
+        let is_due = active.memory_bytes() >= MEMTABLE_BYTES_MAX.min(self.index.memory_bytes / 8)
+            || active.versions >= MEMTABLE_VERSIONS_MAX
+            || active
+                .since
+                .is_some_and(|since| now.uptime >= since + MEMTABLE_AGE_MAX);
+        if is_due && tables.frozen.versions == 0 {
+            tables.frozen = std::mem::take(&mut tables.active);
+        }
+        (tables.frozen.versions > 0).then(|| tables.frozen.clone())
+    }
+
+    async fn merge(&mut self, merge: &Merge, now: Now) -> Result<Vec<Segment>> {
+        if let ([only], []) = (&merge.newer[..], &merge.older[..]) {
+            return Ok(vec![Segment {
+                level: merge.into,
+                ..only.clone()
+            }]);
+        }
+        let index = self.index.clone();
+        let mut inputs = Vec::new();
+        for segment in &merge.newer {
+            inputs.push(index.reader.all_pages(segment).await?);
+        }
+        let newer: Items = Box::new(set::merge(inputs.iter().map(|pages| items(pages))));
+        let mut newer = newer.peekable();
+        let mut output = Output::new(self, IdKind::Request, merge.into, now);
+        for segment in &merge.older {
+            let pages = index.reader.all_pages(segment).await?;
+            let union: Items = {
+                let overlapping = newer.peeking_take_while(|item| item.0 <= segment.last);
+                Box::new(set::without_repeats(
+                    items(&pages).merge_by(overlapping, |a, b| a.0 <= b.0),
+                ))
+            };
+            output.extend(union).await?;
+        }
+        output.extend(Box::new(newer)).await?;
+        output.finish().await
+    }
+
+    /// Makes the next manifest durable, and then deletes what it no longer lists.
+    async fn replace(
+        &mut self,
+        removed: Vec<SegmentName>,
+        added: Vec<Segment>,
+        archived_through: Option<Version>,
+        now: Now,
+    ) -> Result<()> {
+        let (mut manifest, mut unlisted) = (
+            Manifest::clone(&self.manifest()),
+            HashSet::from_iter(removed),
+        );
+        manifest
+            .segments
+            .retain(|segment| !unlisted.contains(&segment.name));
+        unlisted.retain(|name| added.iter().all(|segment| segment.name != *name));
+        manifest.segments.extend(added);
+        manifest.archived_through = archived_through.unwrap_or(manifest.archived_through);
+
+        let (durable, is_durable) = oneshot::channel();
+        *self.index.proposal.lock() = Some(Proposal { manifest, durable });
+        is_durable
+            .await
+            .map_err(|_| Unavailable("the catalog could not be written".into()))?;
+        self.index.reader.forget(&unlisted);
+
+        let (store, version) = (&self.index.reader.store, self.index.tables.lock().version);
+        if self
+            .swept_at
+            .is_none_or(|swept_at| now.uptime >= swept_at + SWEEP_PERIOD)
+        {
+            self.swept_at = Some(now.uptime);
+            let listed: HashSet<_> = self.manifest().names().collect();
+            let found = within(LIST_OR_DELETE_TIMEOUT, store.list())
+                .await
+                .unwrap_or_default();
+            unlisted.extend(
+                found
+                    .into_iter()
+                    .filter(|name| name.began < version && !listed.contains(name)),
+            );
+        }
+        if !unlisted.is_empty() {
+            let names = unlisted.into_iter().sorted().collect_vec();
+            within(LIST_OR_DELETE_TIMEOUT, store.delete(&names)).await?;
+            tracing::info!(objects = names.len(), first = %names[0], "deleted ids that had expired or were merged");
+        }
+        Ok(())
+    }
+
+    fn manifest(&self) -> Arc<Manifest> {
+        self.index.tables.lock().manifest.clone()
+    }
+
+    fn segment_ids(&self) -> usize {
+        (self.index.memory_bytes / MEMORY_BYTES_PER_SEGMENT_ID).clamp(1, SEGMENT_IDS_MAX)
+    }
+
+    fn new_name(&mut self) -> SegmentName {
+        self.next_unique = self.next_unique.wrapping_add(1);
+        SegmentName {
+            began: self.index.tables.lock().version,
+            unique: self.next_unique,
+        }
+    }
+
+    fn report(&self) {
+        let (tables, reader) = (self.index.tables.lock().clone(), &self.index.reader);
+        for kind in IdKind::ALL {
+            let archived = tables
+                .manifest
+                .segments
+                .iter()
+                .filter(|it| it.kind == kind)
+                .map(|it| it.ids as f64);
+            let recent = tables
+                .active
+                .sets(kind)
+                .chain(tables.frozen.sets(kind))
+                .map(|set| set.len() as f64);
+            metrics::gauge!("stratum_catalog_ids", "kind" => kind.name())
+                .set(archived.chain(recent).sum::<f64>());
+        }
+        let memtables = tables.active.memory_bytes() + tables.frozen.memory_bytes();
+        let bytes = memtables + reader.footers.bytes() + reader.pages.bytes();
+        metrics::gauge!("stratum_catalog_id_memory_bytes").set(bytes as f64);
+    }
+}
+
+/// Boxed, since the compiler cannot prove a future `Send` that holds their closures.
+type Items<'a> = Box<dyn Iterator<Item = Item> + Send + 'a>;
+
+fn items(pages: &[IdSet]) -> impl Iterator<Item = Item> {
+    pages.iter().flat_map(IdSet::iter)
+}
+
+/// Cuts sorted items into pages and segments, and uploads each segment when it is full.
+struct Output<'a> {
+    archiver: &'a mut Archiver,
+    kind: IdKind,
+    level: u8,
+    now: Now,
+    page: Vec<Item>,
+    writer: Option<SegmentWriter>,
+    segments: Vec<Segment>,
+}
+
+impl<'a> Output<'a> {
+    fn new(archiver: &'a mut Archiver, kind: IdKind, level: u8, now: Now) -> Self {
+        Self {
+            archiver,
+            kind,
+            level,
+            now,
+            page: Vec::new(),
+            writer: None,
+            segments: Vec::new(),
+        }
+    }
+
+    async fn extend(&mut self, items: Items<'_>) -> Result<()> {
+        let segment_ids = self.archiver.segment_ids();
+        for item in items {
+            if item
+                .1
+                .is_some_and(|receipt| receipt.newest_row < self.now.dropped_before)
+            {
+                continue;
+            }
+            self.page.push(item);
+            if self.page.len() >= (segment_ids / PAGES).max(segment_ids.isqrt()) {
+                // A memtable makes one segment of each kind, whatever its size.
+                if self.end_page() >= segment_ids as u64 && self.level > 0 {
+                    self.end_segment().await?;
+                }
+                // The lease is renewed on these threads.
+                yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn finish(mut self) -> Result<Vec<Segment>> {
+        if !self.page.is_empty() {
+            self.end_page();
+        }
+        self.end_segment().await?;
+        Ok(self.segments)
+    }
+
+    /// Returns how many ids the segment now has.
+    fn end_page(&mut self) -> u64 {
+        let Self {
+            archiver,
+            kind,
+            level,
+            now,
+            ..
+        } = self;
+        let writer = self.writer.get_or_insert_with(|| {
+            SegmentWriter::new(archiver.new_name(), *kind, *level, now.uptime)
+        });
+        let (extent, page) = writer.add(IdSet::from_sorted(self.page.drain(..)));
+        // What a merge writes is mostly old, and would push out what is recent.
+        if *level == 0 {
+            archiver
+                .index
+                .reader
+                .pages
+                .insert((writer.segment.name, extent.offset), page);
+        }
+        writer.segment.ids
+    }
+
+    async fn end_segment(&mut self) -> Result<()> {
+        let Some((segment, footer, bytes)) = self.writer.take().map(SegmentWriter::finish) else {
+            return Ok(());
+        };
+        let reader = &self.archiver.index.reader;
+        let uploaded = within(
+            4 * timeout_for(bytes.len() as u64),
+            reader.store.put(segment.name, bytes),
+        )
+        .await;
+        uploaded.inspect_err(|_| reader.forget(&HashSet::from([segment.name])))?;
+        reader
+            .footers
+            .insert((segment.name, segment.footer.offset), footer);
+        self.segments.push(segment);
+        Ok(())
+    }
+}

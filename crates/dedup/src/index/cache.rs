@@ -1,0 +1,143 @@
+//! Decoded pages and footers, within a budget of memory.
+//!
+//! The oldest goes first, unless it was used since its last turn (the CLOCK policy). Pages are
+//! added as they are written, so a budget that holds less than the hour holds its latest part. It
+//! has no tasks and draws no random numbers, so that a simulation replays.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::Arc,
+};
+
+use ahash::AHashMap;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::{
+    objects::{Result, SegmentName},
+    segment::Section,
+};
+
+/// A segment, and an offset in it.
+type Key = (SegmentName, u64);
+
+/// What the cache itself spends on an entry.
+const SLOT_BYTES: usize = 256;
+
+pub struct Cache<T> {
+    bytes_max: usize,
+    state: Mutex<State<T>>,
+}
+
+struct State<T> {
+    slots: AHashMap<Key, Slot<T>>,
+    /// The keys of `slots`, in the order of their turns.
+    queue: VecDeque<Key>,
+    bytes: usize,
+}
+
+struct Slot<T> {
+    /// Empty while it is being read, so that all who want it share that read.
+    section: Arc<OnceCell<Arc<T>>>,
+    bytes: usize,
+    was_used: bool,
+}
+
+impl<T: Section> Cache<T> {
+    pub fn new(bytes_max: usize) -> Self {
+        Self {
+            bytes_max,
+            state: Mutex::new(State {
+                slots: AHashMap::new(),
+                queue: VecDeque::new(),
+                bytes: 0,
+            }),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.state.lock().bytes
+    }
+
+    pub fn get(&self, key: Key) -> Option<Arc<T>> {
+        let mut state = self.state.lock();
+        let slot = state.slots.get_mut(&key)?;
+        slot.was_used = true;
+        slot.section.get().cloned()
+    }
+
+    pub async fn get_or_read(
+        &self,
+        key: Key,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<Arc<T>> {
+        let cell = self.state.lock().cell(key);
+        let section = cell
+            .get_or_try_init(async || read.await.map(Arc::new))
+            .await
+            .cloned();
+        self.state.lock().weigh(key, self.bytes_max);
+        section
+    }
+
+    pub fn insert(&self, key: Key, section: T) {
+        let mut state = self.state.lock();
+        state.cell(key).set(Arc::new(section)).ok();
+        state.weigh(key, self.bytes_max);
+    }
+
+    pub fn remove(&self, segments: &HashSet<SegmentName>) {
+        let State {
+            slots,
+            queue,
+            bytes,
+        } = &mut *self.state.lock();
+        queue.retain(|key| {
+            let is_kept = !segments.contains(&key.0);
+            if !is_kept {
+                *bytes -= slots.remove(key).map_or(0, |slot| slot.bytes);
+            }
+            is_kept
+        });
+    }
+}
+
+impl<T: Section> State<T> {
+    fn cell(&mut self, key: Key) -> Arc<OnceCell<Arc<T>>> {
+        let slot = self.slots.entry(key).or_insert_with(|| {
+            self.queue.push_back(key);
+            self.bytes += SLOT_BYTES;
+            Slot {
+                section: Arc::default(),
+                bytes: SLOT_BYTES,
+                was_used: false,
+            }
+        });
+        slot.section.clone()
+    }
+
+    /// Charges what the slot now holds, and evicts others to make room.
+    fn weigh(&mut self, key: Key, bytes_max: usize) {
+        if let Some(slot) = self.slots.get_mut(&key) {
+            let bytes = SLOT_BYTES
+                + slot
+                    .section
+                    .get()
+                    .map_or(0, |section| section.memory_bytes());
+            self.bytes = self.bytes + bytes - std::mem::replace(&mut slot.bytes, bytes);
+        }
+        while self.bytes > bytes_max
+            && let Some(oldest) = self.queue.pop_front()
+        {
+            if self
+                .slots
+                .get_mut(&oldest)
+                .is_some_and(|slot| std::mem::take(&mut slot.was_used))
+            {
+                self.queue.push_back(oldest);
+            } else {
+                self.bytes -= self.slots.remove(&oldest).map_or(0, |slot| slot.bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! The list of segments, and the decisions on it: which have expired, and which to merge.
+//!
+//! Ids of blocks and records are never merged. Their segments expire whole, within about an hour.
+//!
+//! Ids of requests last for weeks, and a late or timeless request must not cost a read in each of
+//! thousands of segments. So they are merged in levels, as in LevelDB. Above level 0 a level's
+//! segments do not overlap, and each level holds eight times the one before. A look-up then meets
+//! one segment a level, and a month at 10,000 requests a second has six levels. Since ids mostly
+//! come in the order of their times, a segment often moves on without being rewritten.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use stratum_model::{Nanos, Version};
+use stratum_wire::message;
+
+use super::{objects::SegmentName, segment::Segment};
+use crate::IdKind;
+
+/// Longer than the default retries of any OpenTelemetry client, and than most restarts of a
+/// Collector.
+const BLOCK_LIFETIME: Duration = Duration::from_hours(1);
+/// As long as a Collector retries by default.
+const RECORD_LIFETIME: Duration = Duration::from_mins(5);
+/// Level 0 is merged when it has this many, and level 1 holds as many full ones.
+const FIRST_LEVELS_SEGMENTS: usize = 4;
+const LEVEL_GROWTH: u64 = 8;
+
+/// The ids that have left the ledger. It is itself a row of the ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Manifest {
+    /// The ids of every commit up to this version are in the segments, or have expired.
+    pub archived_through: Version,
+    pub(super) segments: Vec<Segment>,
+}
+message!(Manifest { 1 archived_through, 2 segments });
+
+/// The times by which ids expire.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// For how long leaders have run. It stands still while none does, so an outage uses up no id's
+    /// lifetime.
+    pub uptime: Duration,
+    /// Rows before this time are gone for good.
+    pub dropped_before: Nanos,
+}
+
+/// Segments of requests that are to be replaced by their union, in the level `into`.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Merge {
+    /// From the level before. They are few or small enough to be read at once.
+    pub newer: Vec<Segment>,
+    /// Those of the level `into` that they overlap, in order.
+    pub older: Vec<Segment>,
+    pub into: u8,
+}
+
+impl Manifest {
+    /// The objects that it lists.
+    pub fn names(&self) -> impl Iterator<Item = SegmentName> {
+        self.segments.iter().map(|segment| segment.name)
+    }
+
+    pub(super) fn expired(&self, now: Now) -> Vec<SegmentName> {
+        let has_expired = |segment: &&Segment| match segment.kind {
+            IdKind::Request => segment
+                .newest_row
+                .is_some_and(|newest| newest < now.dropped_before),
+            IdKind::Block => now.uptime.saturating_sub(segment.written_at) > BLOCK_LIFETIME,
+            IdKind::Record => now.uptime.saturating_sub(segment.written_at) > RECORD_LIFETIME,
+        };
+        self.segments
+            .iter()
+            .filter(has_expired)
+            .map(|segment| segment.name)
+            .collect()
+    }
+
+    /// The merge for the level that is furthest over its size, if any is. A full segment has
+    /// `segment_ids`.
+    pub(super) fn next_merge(&self, segment_ids: usize) -> Option<Merge> {
+        let requests = self
+            .segments
+            .iter()
+            .filter(|segment| segment.kind == IdKind::Request);
+        let mut levels =
+            vec![Vec::new(); usize::from(requests.clone().map(|it| it.level).max()?) + 2];
+        for segment in requests.sorted_by_key(|segment| segment.first) {
+            levels[usize::from(segment.level)].push(segment);
+        }
+        let ids = |segments: &[&Segment]| {
+            segments
+                .iter()
+                .map(|segment| segment.ids as f64)
+                .sum::<f64>()
+        };
+        let fullness = |level: usize| match level.checked_sub(1) {
+            None => levels[0].len() as f64 / FIRST_LEVELS_SEGMENTS as f64,
+            Some(above_first) => {
+                let growth = (LEVEL_GROWTH as f64).powi(above_first as i32);
+                ids(&levels[level]) / ((FIRST_LEVELS_SEGMENTS * segment_ids) as f64 * growth)
+            }
+        };
+        let level = (0..levels.len() - 1).max_by(|&a, &b| fullness(a).total_cmp(&fullness(b)));
+        let level = level.filter(|&level| fullness(level) >= 1.0)?;
+
+        let next = &levels[level + 1];
+        let overlapped_by = |newer: &[&Segment]| {
+            let (first, last) = (
+                newer.iter().map(|it| it.first).min(),
+                newer.iter().map(|it| it.last).max(),
+            );
+            let start = next.partition_point(|older| Some(older.last) < first);
+            &next[start..start + next[start..].partition_point(|older| Some(older.first) <= last)]
+        };
+        let rewritten_per_id = |newer: &[&Segment]| ids(overlapped_by(newer)) / ids(newer);
+        let choices = levels[level].chunks(if level == 0 {
+            2 * FIRST_LEVELS_SEGMENTS
+        } else {
+            1
+        });
+        let newer = choices.take(if level == 0 { 1 } else { usize::MAX });
+        let newer = newer.min_by(|a, b| rewritten_per_id(a).total_cmp(&rewritten_per_id(b)))?;
+        let owned = |segments: &[&Segment]| segments.iter().copied().cloned().collect();
+        Some(Merge {
+            newer: owned(newer),
+            older: owned(overlapped_by(newer)),
+            into: u8::try_from(level + 1).ok()?,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Id;
+
+    /// Each segment is its level, its first and last time, and its ids. A full one has 10.
+    fn check(segments: &[(u8, i64, i64, u64)], expected: Option<(&[u64], &[u64])>) {
+        let segment = |(&(level, first, last, ids), unique)| Segment {
+            name: SegmentName {
+                began: Version(0),
+                unique,
+            },
+            first: Id {
+                time: first,
+                hash: 0,
+            },
+            last: Id {
+                time: last,
+                hash: 0,
+            },
+            level,
+            ids,
+            ..Segment::default()
+        };
+        let manifest = Manifest {
+            segments: segments.iter().zip(0..).map(segment).collect(),
+            ..Manifest::default()
+        };
+        let numbers = |segments: Vec<Segment>| {
+            segments
+                .iter()
+                .map(|segment| segment.name.unique)
+                .collect_vec()
+        };
+        let merge = manifest
+            .next_merge(10)
+            .map(|merge| (numbers(merge.newer), numbers(merge.older)));
+        assert_eq!(
+            merge,
+            expected.map(|(newer, older)| (newer.to_vec(), older.to_vec()))
+        );
+    }
+
+    #[test]
+    fn level_zero_is_merged_with_all_that_lies_between_its_ends() {
+        let (young, old) = (
+            [(0, 15, 16, 1), (0, 16, 17, 1), (0, 17, 18, 1)],
+            [(1, 0, 9, 9), (1, 10, 15, 9)],
+        );
+        check(&[&young[..], &old].concat(), None);
+        check(
+            &[&young[..], &old, &[(0, 40, 41, 1), (1, 20, 29, 9)]].concat(),
+            Some((&[0, 1, 2, 5], &[4, 6])),
+        );
+    }
+
+    #[test]
+    fn a_full_level_gives_up_the_segment_that_rewrites_least() {
+        let full = [
+            (1, 0, 99, 10),
+            (1, 100, 109, 10),
+            (1, 110, 119, 10),
+            (1, 120, 999, 10),
+        ];
+        check(
+            &[
+                &full[..],
+                &[(2, 0, 49, 10), (2, 50, 105, 10), (2, 500, 600, 5)],
+            ]
+            .concat(),
+            Some((&[2], &[])),
+        );
+        check(
+            &[&full[..], &[(2, 0, 115, 10), (2, 500, 600, 5)]].concat(),
+            Some((&[3], &[5])),
+        );
+    }
+}

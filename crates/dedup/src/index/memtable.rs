@@ -1,0 +1,54 @@
+//! The ids that are in the ledger and not yet in a segment.
+
+use std::{sync::Arc, time::Duration};
+
+use stratum_model::Version;
+
+use crate::{IdKind, IdSet, Ids};
+
+/// Merging two sets holds up a commit, and for this many ids it takes about a millisecond.
+const MERGED_IDS_MAX: usize = 64 << 10;
+
+/// Clones share their sets, so a look-up takes one and needs no lock.
+#[derive(Clone, Default)]
+pub struct Memtable {
+    /// By kind. Small sets are merged as they come, like the digits of a binary counter, so they
+    /// stay few.
+    sets: [Vec<Arc<IdSet>>; 3],
+    /// How many versions added to it.
+    pub versions: usize,
+    pub last_version: Version,
+    /// The uptime at which this leader first had any of them.
+    pub since: Option<Duration>,
+}
+
+impl Memtable {
+    pub fn add(&mut self, version: Version, mut ids: Ids) {
+        for kind in IdKind::ALL {
+            let (sets, mut set) = (
+                &mut self.sets[kind as usize],
+                std::mem::take(&mut ids[kind]),
+            );
+            while let Some(last) = sets.pop_if(|last| {
+                last.len() <= 2 * set.len() && last.len() + set.len() <= MERGED_IDS_MAX
+            }) {
+                set = IdSet::from_sorted(IdSet::union([&*last, &set]));
+            }
+            sets.extend((!set.is_empty()).then(|| Arc::new(set)));
+        }
+        self.versions += 1;
+        self.last_version = version;
+    }
+
+    pub fn sets(&self, kind: IdKind) -> impl Iterator<Item = &IdSet> {
+        self.sets[kind as usize].iter().map(|set| &**set)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.sets
+            .iter()
+            .flatten()
+            .map(|set| set.memory_bytes())
+            .sum()
+    }
+}

@@ -1,0 +1,206 @@
+//! Every stored id, as the catalog's leader keeps them: a small log-structured merge tree, whose
+//! log is the ledger.
+//!
+//! 1. The ids of all the commits of one version are packed into one row of the ledger, and written
+//!    with that version.
+//! 2. Once it is durable they join the memtable, and look-ups find them.
+//! 3. When the memtable is large or old, the [`Archiver`] writes it to segments: sorted objects
+//!    under `ids/`. A new [`Manifest`] lists those, and goes into the ledger with the next version.
+//!    The packs are then obsolete.
+//! 4. A look-up searches the memtable, and the pages of segments whose ranges hold any of its ids.
+//!    Pages are cached as they are written, so with enough memory a look-up of the last hour reads
+//!    nothing from the bucket.
+//!
+//! So a new leader reads the manifest and a few seconds of packs, however many ids there are, and
+//! fetches pages as they are wanted. A leader that is short of memory forgets nothing, and reads
+//! more.
+//!
+//! Invariant: every id that is durable and has not expired is in the memtables or in a segment of
+//! the manifest, and nothing else is.
+
+mod archiver;
+mod cache;
+mod manifest;
+mod memtable;
+mod objects;
+mod reader;
+mod segment;
+#[cfg(test)]
+mod tests;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use stratum_model::{Nanos, Version};
+use stratum_wire::message;
+use tokio::sync::oneshot;
+
+pub use self::{
+    archiver::Archiver,
+    manifest::{Manifest, Now},
+    objects::{SegmentName, SegmentStore, Unavailable},
+};
+use self::{memtable::Memtable, objects::Result, reader::Reader};
+use crate::{IdKind, IdSet, Ids};
+
+/// Two minutes of the busiest cluster that we design for, in which segments could not be written.
+const UNARCHIVED_BYTES_MAX: usize = 256 << 20;
+
+/// The ids that one version added: a row of the ledger.
+#[derive(Clone, Debug)]
+pub struct Pack {
+    pub version: Version,
+    pub ids: Ids,
+}
+message!(Pack { 1 version, 2 ids });
+
+/// What the index needs written with a version. Hand it to [`IdIndex::publish`] once that is
+/// durable.
+pub struct Update {
+    pub pack: Option<Pack>,
+    proposal: Option<Proposal>,
+}
+
+impl Update {
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.proposal.as_ref().map(|proposal| &proposal.manifest)
+    }
+}
+
+/// A manifest that waits for the next write of the ledger.
+struct Proposal {
+    manifest: Manifest,
+    durable: oneshot::Sender<()>,
+}
+
+/// The stored ids. It lasts for one leader's term.
+pub struct IdIndex {
+    memory_bytes: usize,
+    tables: Mutex<Tables>,
+    proposal: Mutex<Option<Proposal>>,
+    reader: Reader,
+}
+
+#[derive(Clone, Default)]
+struct Tables {
+    /// The newest that is durable.
+    version: Version,
+    active: Memtable,
+    /// On its way into segments.
+    frozen: Memtable,
+    manifest: Arc<Manifest>,
+}
+
+impl IdIndex {
+    /// The packs after the manifest's must then be replayed, and the current version published.
+    pub fn new(store: Arc<dyn SegmentStore>, manifest: Manifest, memory_bytes: usize) -> Self {
+        let tables = Mutex::new(Tables {
+            manifest: Arc::new(manifest),
+            ..Tables::default()
+        });
+        // The rest is for the memtables, and for segments as they are written and merged.
+        let cache_bytes = memory_bytes - (memory_bytes / 2).min(256 << 20);
+        Self {
+            memory_bytes,
+            tables,
+            proposal: Mutex::default(),
+            reader: Reader::new(store, cache_bytes),
+        }
+    }
+
+    /// Adds a pack that was read from the ledger. They must come in order.
+    pub fn replay(&self, pack: Pack) {
+        self.tables.lock().active.add(pack.version, pack.ids);
+    }
+
+    /// What to write with `version`, whose applied commits bring `added`.
+    pub fn prepare(&self, version: Version, added: &[&Ids]) -> Update {
+        let ids = Ids::from_fn(|kind| {
+            IdSet::from_sorted(IdSet::union(added.iter().map(|ids| &ids[kind])))
+        });
+        let pack = (!ids.is_empty()).then_some(Pack { version, ids });
+        Update {
+            pack,
+            proposal: self.proposal.lock().take(),
+        }
+    }
+
+    /// `version` is the newest, and is durable with the update's pack and manifest, if it has any.
+    pub fn publish(&self, update: Update, version: Version, uptime: Duration) {
+        let mut tables = self.tables.lock();
+        tables.version = version;
+        if let Some(pack) = update.pack {
+            tables.active.add(pack.version, pack.ids);
+        }
+        if tables.active.versions > 0 {
+            tables.active.since.get_or_insert(uptime);
+        }
+        if let Some(Proposal { manifest, durable }) = update.proposal {
+            if manifest.archived_through >= tables.frozen.last_version {
+                tables.frozen = Memtable::default();
+            }
+            tables.manifest = Arc::new(manifest);
+            durable.send(()).ok();
+        }
+    }
+
+    /// The packs up to this version are obsolete.
+    pub fn archived_through(&self) -> Version {
+        self.tables.lock().manifest.archived_through
+    }
+
+    /// Whether so many ids wait to be archived that no more should be added.
+    pub fn is_backlogged(&self) -> bool {
+        self.tables.lock().active.memory_bytes() > UNARCHIVED_BYTES_MAX
+    }
+
+    /// Those of `wanted` that were published before this call, with their receipts. A request whose
+    /// rows are all before `dropped_before` counts as absent, whether or not a merge has dropped it
+    /// yet.
+    pub async fn find(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Ids> {
+        match self.find_once(wanted, dropped_before).await {
+            // A segment may have been replaced while it was read.
+            Err(_) => self.find_once(wanted, dropped_before).await,
+            found => found,
+        }
+    }
+
+    async fn find_once(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Ids> {
+        let tables = self.tables.lock().clone();
+        let segments = tables
+            .manifest
+            .segments
+            .iter()
+            .filter(|it| wanted[it.kind].has_any_in(it.range()));
+        let searches = segments.map(async |segment| {
+            let is_listed = || {
+                self.tables
+                    .lock()
+                    .manifest
+                    .names()
+                    .any(|name| name == segment.name)
+            };
+            Ok((
+                segment.kind,
+                self.reader
+                    .find(segment, &wanted[segment.kind], &is_listed)
+                    .await?,
+            ))
+        });
+        let archived: Vec<_> = try_join_all(searches).await?;
+        Ok(Ids::from_fn(|kind: IdKind| {
+            let sets = tables.active.sets(kind).chain(tables.frozen.sets(kind));
+            let archived = archived
+                .iter()
+                .filter(|found| found.0 == kind)
+                .flat_map(|found| found.1.iter().copied());
+            let items = sets
+                .flat_map(|set| set.matching(&wanted[kind]))
+                .chain(archived);
+            items
+                .filter(|(_, receipt)| receipt.is_none_or(|it| it.newest_row >= dropped_before))
+                .collect()
+        }))
+    }
+}

@@ -1,0 +1,82 @@
+//! The objects under `ids/`: their names, and what the index needs of a bucket.
+
+use std::{fmt, ops::Range, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use stratum_model::Version;
+use stratum_wire::message;
+
+/// The bucket failed, or did not answer in time. Trying again may help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
+pub(crate) type Result<T> = std::result::Result<T, Unavailable>;
+
+/// Names are never reused. `Display` gives the path in the bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SegmentName {
+    /// The catalog's version when it was written.
+    pub(crate) began: Version,
+    pub(crate) unique: u64,
+}
+message!(SegmentName { 1 began, 2 unique });
+
+impl SegmentName {
+    pub const FOLDER: &str = "ids";
+
+    /// The inverse of `Display`. `None` for a path that Stratum would not have written.
+    pub fn parse(path: &str) -> Option<Self> {
+        let (began, unique) = path
+            .rsplit_once('/')?
+            .1
+            .strip_suffix(".ids")?
+            .split_once('-')?;
+        let name = Self {
+            began: Version(began.parse().ok()?),
+            unique: u64::from_str_radix(unique, 16).ok()?,
+        };
+        (name.to_string() == path).then_some(name)
+    }
+}
+
+impl fmt::Display for SegmentName {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        // S3 limits requests by prefix, so names are spread over 16 of them.
+        write!(
+            formatter,
+            "{}/{:x}/{}-{:016x}.ids",
+            Self::FOLDER,
+            self.unique % 16,
+            self.began,
+            self.unique
+        )
+    }
+}
+
+/// Where segments are kept. A call may never return.
+#[async_trait]
+pub trait SegmentStore: Send + Sync {
+    async fn put(&self, name: SegmentName, bytes: Bytes) -> Result<()>;
+    /// `None` if there is no such object, and fewer bytes if it ends early.
+    async fn get(&self, name: SegmentName, range: Range<u64>) -> Result<Option<Bytes>>;
+    async fn list(&self) -> Result<Vec<SegmentName>>;
+    /// Those that are already gone count as deleted.
+    async fn delete(&self, names: &[SegmentName]) -> Result<()>;
+}
+
+pub(crate) async fn within<T>(
+    limit: Duration,
+    request: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let timed_out = |_| {
+        Unavailable(format!(
+            "a request for {}/ took over {limit:?}",
+            SegmentName::FOLDER
+        ))
+    };
+    tokio::time::timeout(limit, request)
+        .await
+        .map_err(timed_out)?
+}

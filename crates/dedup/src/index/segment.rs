@@ -1,0 +1,166 @@
+//! An immutable object of sorted ids of one kind.
+//!
+//! ```text
+//! page | page | ... | footer | its length | its checksum
+//! ```
+//!
+//! A page is an [`IdSet`]. The footer gives each page's place, checksum, and first and last id.
+//! The manifest gives the place of the footer, so the last two fields, of 4 bytes each, serve
+//! only to read a segment without it.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use bytes::Bytes;
+use stratum_model::{Extent, Nanos};
+use stratum_wire::{Error, decode, encode, message};
+
+use super::objects::SegmentName;
+use crate::{Id, IdKind, IdSet};
+
+/// Of this kind of object.
+const VERSION: u32 = 1;
+
+/// What the manifest says of a segment.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Segment {
+    pub name: SegmentName,
+    pub kind: IdKind,
+    /// 0 if it was written from memory. Segments of any one higher level do not overlap.
+    pub level: u8,
+    pub ids: u64,
+    pub first: Id,
+    pub last: Id,
+    pub footer: Extent,
+    /// The newest of its receipts.
+    pub newest_row: Option<Nanos>,
+    /// In the leaders' uptime. All of its ids were committed by then.
+    pub written_at: Duration,
+}
+message!(Segment { 1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row, 9 written_at });
+
+impl Segment {
+    pub fn range(&self) -> RangeInclusive<Id> {
+        self.first..=self.last
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Footer {
+    version: u32,
+    kind: IdKind,
+    pub pages: Vec<PageEntry>,
+}
+message!(Footer { 1 version, 2 kind, 3 pages });
+
+#[derive(Clone, Copy, Debug)]
+pub struct PageEntry {
+    pub first: Id,
+    pub last: Id,
+    pub extent: Extent,
+}
+message!(PageEntry { 1 first, 2 last, 3 extent });
+
+/// A footer or a page: what is read, verified and cached by itself.
+pub trait Section: Default + Sized {
+    fn decode(bytes: &[u8]) -> Result<Self, Error>;
+    fn memory_bytes(&self) -> usize;
+}
+
+impl Section for Footer {
+    fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        let footer: Self = decode(bytes)?;
+        if footer.version > VERSION {
+            Err(Error::TooNew("segment of ids"))
+        } else {
+            Ok(footer)
+        }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.pages.capacity() * size_of::<PageEntry>()
+    }
+}
+
+impl Section for IdSet {
+    fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        decode(bytes).map(|(page,)| page)
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.memory_bytes()
+    }
+}
+
+/// Builds a segment from pages that come in order.
+pub struct SegmentWriter {
+    pub segment: Segment,
+    pub footer: Footer,
+    bytes: Vec<u8>,
+}
+
+impl SegmentWriter {
+    pub fn new(name: SegmentName, kind: IdKind, level: u8, written_at: Duration) -> Self {
+        Self {
+            segment: Segment {
+                name,
+                kind,
+                level,
+                written_at,
+                ..Segment::default()
+            },
+            footer: Footer {
+                version: VERSION,
+                kind,
+                pages: Vec::new(),
+            },
+            bytes: Vec::new(),
+        }
+    }
+
+    /// Returns the page, with its place.
+    pub fn add(&mut self, page: IdSet) -> (Extent, IdSet) {
+        let (first, last) = page.range().expect("no page is empty").into_inner();
+        assert!(
+            self.footer.pages.is_empty() || self.segment.last < first,
+            "pages come in order"
+        );
+        let newest_row = page
+            .iter()
+            .map_while(|(_, receipt)| Some(receipt?.newest_row))
+            .max();
+        self.segment.newest_row = self.segment.newest_row.max(newest_row);
+        self.segment.ids += page.len() as u64;
+        let message = (page,);
+        let extent = self.append(&encode(&message));
+        self.footer.pages.push(PageEntry {
+            first,
+            last,
+            extent,
+        });
+        (self.segment.first, self.segment.last) = (self.footer.pages[0].first, last);
+        (extent, message.0)
+    }
+
+    pub fn finish(mut self) -> (Segment, Footer, Bytes) {
+        let footer = self.append(&encode(&self.footer));
+        self.bytes.extend(
+            [footer.length, footer.checksum]
+                .map(u32::to_le_bytes)
+                .as_flattened(),
+        );
+        (
+            Segment {
+                footer,
+                ..self.segment
+            },
+            self.footer,
+            self.bytes.into(),
+        )
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> Extent {
+        let extent = Extent::of(self.bytes.len() as u64, bytes);
+        self.bytes.extend_from_slice(bytes);
+        extent
+    }
+}

@@ -1,0 +1,301 @@
+//! The index over a bucket in memory, with the test standing in for the ledger.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use stratum_wire::{decode, encode};
+
+use super::*;
+use crate::{Id, Receipt};
+
+#[derive(Default)]
+struct Bucket {
+    objects: Mutex<BTreeMap<SegmentName, Bytes>>,
+    gets: Mutex<usize>,
+    is_down: Mutex<bool>,
+}
+
+#[async_trait]
+impl SegmentStore for Bucket {
+    async fn put(&self, name: SegmentName, bytes: Bytes) -> Result<()> {
+        assert_eq!(SegmentName::parse(&name.to_string()), Some(name));
+        assert!(self.objects.lock().insert(name, bytes).is_none());
+        Ok(())
+    }
+
+    async fn get(&self, name: SegmentName, range: Range<u64>) -> Result<Option<Bytes>> {
+        *self.gets.lock() += 1;
+        tokio::task::yield_now().await;
+        let bytes = self
+            .objects
+            .lock()
+            .get(&name)
+            .map(|bytes| bytes.slice(range.start as usize..range.end as usize));
+        if *self.is_down.lock() {
+            Err(Unavailable("down".into()))
+        } else {
+            Ok(bytes)
+        }
+    }
+
+    async fn list(&self) -> Result<Vec<SegmentName>> {
+        Ok(self.objects.lock().keys().copied().collect())
+    }
+
+    async fn delete(&self, names: &[SegmentName]) -> Result<()> {
+        self.objects.lock().retain(|name, _| !names.contains(name));
+        Ok(())
+    }
+}
+
+struct Leader {
+    bucket: Arc<Bucket>,
+    index: Arc<IdIndex>,
+    archiver: Archiver,
+    now: Now,
+    ledger: Ledger,
+}
+
+#[derive(Default)]
+struct Ledger {
+    version: Version,
+    manifest: Vec<u8>,
+    packs: BTreeMap<Version, Vec<u8>>,
+}
+
+impl Ledger {
+    fn write(&mut self, index: &IdIndex, added: &[&Ids], now: Now) {
+        self.version.0 += 1;
+        let update = index.prepare(self.version, added);
+        self.packs
+            .extend(update.pack.iter().map(|pack| (pack.version, encode(pack))));
+        update
+            .manifest()
+            .inspect(|&manifest| self.manifest = encode(manifest));
+        index.publish(update, self.version, now.uptime);
+        self.packs
+            .retain(|&version, _| version > index.archived_through());
+    }
+}
+
+impl Leader {
+    fn new(memory_bytes: usize) -> Self {
+        Self::open(
+            Arc::default(),
+            Ledger::default(),
+            Now {
+                uptime: Duration::ZERO,
+                dropped_before: 0,
+            },
+            memory_bytes,
+        )
+    }
+
+    fn open(bucket: Arc<Bucket>, mut ledger: Ledger, now: Now, memory_bytes: usize) -> Self {
+        let manifest = decode(&ledger.manifest).unwrap();
+        let index = Arc::new(IdIndex::new(bucket.clone(), manifest, memory_bytes));
+        ledger
+            .packs
+            .values()
+            .for_each(|pack| index.replay(decode(pack).unwrap()));
+        ledger.write(&index, &[], now);
+        Self {
+            bucket,
+            archiver: Archiver::new(index.clone(), ledger.version.0 << 32),
+            index,
+            now,
+            ledger,
+        }
+    }
+
+    fn restart(self) -> Self {
+        Self::open(self.bucket, self.ledger, self.now, self.index.memory_bytes)
+    }
+
+    /// Commits `ids`, lets `seconds` pass, and archives all that is then due.
+    async fn commit(&mut self, ids: &Ids, seconds: u64) {
+        self.ledger.write(&self.index, &[ids], self.now);
+        self.now.uptime += Duration::from_secs(seconds);
+        let archive = async { while self.archiver.step(self.now).await.unwrap() {} };
+        let write = async {
+            loop {
+                tokio::task::yield_now().await;
+                self.ledger.write(&self.index, &[], self.now);
+            }
+        };
+        tokio::select! { biased; () = archive => {}, () = write => {} }
+    }
+
+    /// How many of each kind are found, and with how many GETs.
+    async fn find(&self, ids: &Ids) -> ([usize; 3], usize) {
+        *self.bucket.gets.lock() = 0;
+        let found = self.index.find(ids, self.now.dropped_before).await.unwrap();
+        assert!(IdKind::ALL.iter().all(|&kind| {
+            found[kind]
+                .iter()
+                .all(|item| ids[kind].get(item.0) == Some(item))
+        }));
+        (
+            IdKind::ALL.map(|kind| found[kind].len()),
+            *self.bucket.gets.lock(),
+        )
+    }
+}
+
+/// An id of each kind for each number. Most are in the order of their times, but some are late,
+/// early or timeless.
+fn ids(numbers: Range<i64>) -> Ids {
+    let item = |kind, number: i64| {
+        let hash = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let time = match number % 100 {
+            1 => (hash >> 8) as i64 % number,
+            2 => number + 1_000_000,
+            3 => hash as i64 | i64::MIN,
+            _ => number,
+        };
+        let receipt = (kind == IdKind::Request).then_some(Receipt {
+            newest_row: number,
+            ..Receipt::default()
+        });
+        (
+            Id {
+                time: time / 10,
+                hash,
+            },
+            receipt,
+        )
+    };
+    Ids::from_fn(|kind| numbers.clone().map(|number| item(kind, number)).collect())
+}
+
+#[tokio::test]
+async fn every_id_is_found_through_merges_and_restarts_with_a_read_for_each_level() {
+    let mut leader = Leader::new(64 << 10);
+    for round in 0..400 {
+        leader.commit(&ids(round * 100..(round + 1) * 100), 0).await;
+        if round % 37 == 0 {
+            leader = leader.restart();
+        }
+    }
+    assert_eq!(leader.find(&ids(0..41_000)).await.0, [40_000; 3]);
+
+    let manifest = leader.index.tables.lock().manifest.clone();
+    let levels = usize::from(
+        manifest
+            .segments
+            .iter()
+            .map(|segment| segment.level)
+            .max()
+            .unwrap(),
+    );
+    assert!(levels >= 3 && leader.ledger.packs.len() <= 2);
+    assert!(itertools::equal(
+        itertools::sorted(manifest.names()),
+        leader.bucket.list().await.unwrap()
+    ));
+    for number in [500, 20_001, 20_003, 50_003] {
+        leader = leader.restart();
+        let request = Ids::from_fn(|kind| {
+            if kind == IdKind::Request {
+                ids(number..number + 1)[kind].clone()
+            } else {
+                IdSet::default()
+            }
+        });
+        assert!(leader.find(&request).await.1 <= 2 * (3 + levels));
+    }
+}
+
+#[tokio::test]
+async fn each_kind_of_id_lasts_its_lifetime_and_then_leaves_the_bucket() {
+    let mut leader = Leader::new(1 << 30);
+    leader.commit(&ids(0..100), 300).await;
+    for (seconds, dropped_before, expected) in [
+        (300, 0, [100; 3]),
+        (1, 0, [100, 100, 0]),
+        (3299, 60, [40, 100, 0]),
+        (1, 99, [1, 0, 0]),
+        (1, 100, [0; 3]),
+    ] {
+        leader.now.dropped_before = dropped_before;
+        leader.commit(&Ids::default(), seconds).await;
+        assert_eq!(leader.find(&ids(0..100)).await.0, expected);
+        leader = leader.restart();
+    }
+    assert_eq!(leader.bucket.list().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_leader_reads_only_what_it_did_not_write_itself_and_that_once() {
+    let mut leader = Leader::new(1 << 30);
+    leader.commit(&ids(0..1000), 300).await;
+    assert_eq!(leader.find(&ids(0..2000)).await, ([1000; 3], 0));
+    let leader = leader.restart();
+    assert_eq!(leader.find(&ids(0..2000)).await, ([1000; 3], 6));
+    assert_eq!(leader.find(&ids(0..2000)).await, ([1000; 3], 0));
+}
+
+#[tokio::test]
+async fn a_failed_read_is_an_error_and_a_lost_segment_is_empty() {
+    let mut leader = Leader::new(1 << 30);
+    leader.commit(&ids(0..100), 300).await;
+    let leader = leader.restart();
+    *leader.bucket.is_down.lock() = true;
+    assert!(leader.index.find(&ids(0..100), 0).await.is_err());
+    *leader.bucket.is_down.lock() = false;
+    leader.bucket.objects.lock().pop_first();
+    leader
+        .bucket
+        .objects
+        .lock()
+        .last_entry()
+        .map(|mut last| last.insert(vec![0; last.get().len()].into()));
+    assert_eq!(leader.find(&ids(0..100)).await.0, [0, 100, 0]);
+}
+
+#[tokio::test]
+async fn a_look_up_misses_nothing_when_its_segments_are_merged_under_it() {
+    let mut leader = Leader::new(1 << 30);
+    for round in 0..3 {
+        leader
+            .commit(&ids(round * 100..(round + 1) * 100), 300)
+            .await;
+    }
+    let mut leader = leader.restart();
+    let (index, wanted) = (
+        leader.index.clone(),
+        Ids::from_fn(|kind| {
+            if kind == IdKind::Request {
+                ids(0..300)[kind].clone()
+            } else {
+                IdSet::default()
+            }
+        }),
+    );
+    let mut look_up = Box::pin(index.find(&wanted, 0));
+    for _ in 0..2 {
+        assert!(futures::poll!(&mut look_up).is_pending());
+    }
+    leader.commit(&ids(300..400), 300).await;
+    assert_eq!(look_up.await, Ok(wanted.clone()));
+}
+
+#[tokio::test]
+async fn a_sweep_spares_what_a_later_leader_has_written() {
+    let mut leader = Leader::new(1 << 30);
+    let [orphan, successors] = [0, 1_000_000].map(|began| SegmentName {
+        began: Version(began),
+        unique: 7777,
+    });
+    leader
+        .bucket
+        .objects
+        .lock()
+        .extend([(orphan, Bytes::new()), (successors, Bytes::new())]);
+    leader.commit(&ids(0..100), 300).await;
+    assert_eq!(
+        [orphan, successors].map(|name| leader.bucket.objects.lock().contains_key(&name)),
+        [false, true]
+    );
+}

@@ -1,0 +1,388 @@
+//! Sorted sets of ids: what a commit carries, what the leader holds in memory, and a page of a
+//! segment.
+//!
+//! A set is stored by column. Ids that share a time form a run, whose time is stored once, so the
+//! id of a block takes little more than the 8 bytes of its hash.
+
+use std::ops::{Index, IndexMut, Range, RangeInclusive};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use stratum_model::Rejections;
+use stratum_wire::{Error, convert, message};
+
+use crate::{Id, IdKind, Receipt};
+
+/// An id, with its receipt if it is a request's.
+pub type Item = (Id, Option<Receipt>);
+
+/// Ids of one kind, in order and without repeats.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct IdSet {
+    /// Of each run.
+    times: Vec<i64>,
+    /// Where in `hashes` each run ends.
+    ends: Vec<u32>,
+    hashes: Vec<u64>,
+    /// One for each hash, or none at all.
+    receipts: Vec<Receipt>,
+}
+
+impl IdSet {
+    pub fn len(&self) -> usize {
+        self.hashes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.hashes.is_empty()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let Self {
+            times,
+            ends,
+            hashes,
+            receipts,
+        } = self;
+        size_of::<Self>()
+            + size_of_val(&times[..])
+            + size_of_val(&ends[..])
+            + size_of_val(&hashes[..])
+            + size_of_val(&receipts[..])
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Item> {
+        (0..self.times.len()).flat_map(move |run| self.span(run).map(move |at| self.item(run, at)))
+    }
+
+    pub fn get(&self, id: Id) -> Option<Item> {
+        self.get_in(self.times.binary_search(&id.time).ok()?, id.hash)
+    }
+
+    pub fn contains(&self, id: Id) -> bool {
+        self.get(id).is_some()
+    }
+
+    /// From the first id to the last, unless there is none.
+    pub(crate) fn range(&self) -> Option<RangeInclusive<Id>> {
+        let last_run = self.times.len().checked_sub(1)?;
+        Some(self.item(0, 0).0..=self.item(last_run, self.len() - 1).0)
+    }
+
+    pub(crate) fn has_any_in(&self, range: RangeInclusive<Id>) -> bool {
+        let first_run = self
+            .times
+            .partition_point(|&time| time < range.start().time);
+        // The first run may lie wholly before the start, by its hashes.
+        let first = (first_run..self.times.len()).find_map(|run| {
+            let span = self.span(run);
+            let is_before = |&hash: &u64| {
+                Id {
+                    time: self.times[run],
+                    hash,
+                } < *range.start()
+            };
+            let at = span.start + self.hashes[span.clone()].partition_point(is_before);
+            (at < span.end).then(|| self.item(run, at).0)
+        });
+        first.is_some_and(|first| first <= *range.end())
+    }
+
+    /// This set's items whose ids are also in `wanted`. It costs a search for each of the times
+    /// that are wanted, and one for each id only where the times meet.
+    pub(crate) fn matching<'a>(&'a self, wanted: &'a Self) -> impl Iterator<Item = Item> + 'a {
+        let first = wanted
+            .times
+            .partition_point(|time| Some(time) < self.times.first());
+        let end = wanted
+            .times
+            .partition_point(|time| Some(time) <= self.times.last());
+        let runs = (first..end)
+            .filter_map(|run| Some((self.times.binary_search(&wanted.times[run]).ok()?, run)));
+        runs.flat_map(move |(own, run)| {
+            wanted.hashes[wanted.span(run)]
+                .iter()
+                .filter_map(move |&hash| self.get_in(own, hash))
+        })
+    }
+
+    /// The items of all of `sets`, in order. An id that is in several comes once.
+    pub(crate) fn union<'a>(
+        sets: impl IntoIterator<Item = &'a Self>,
+    ) -> impl Iterator<Item = Item> {
+        merge(sets.into_iter().map(Self::iter))
+    }
+
+    /// `items` must be in order, without repeats, and either all have receipts or none.
+    pub(crate) fn from_sorted(items: impl IntoIterator<Item = Item>) -> Self {
+        let mut set = Self::default();
+        for (Id { time, hash }, receipt) in items {
+            if set.times.last() != Some(&time) {
+                set.times.push(time);
+                set.ends.push(0);
+            }
+            set.hashes.push(hash);
+            set.receipts.extend(receipt);
+            set.ends[set.times.len() - 1] = set.hashes.len() as u32;
+        }
+        // Most sets are kept for an hour, so their spare room would be too.
+        set.times.shrink_to_fit();
+        set.ends.shrink_to_fit();
+        set.hashes.shrink_to_fit();
+        set.receipts.shrink_to_fit();
+        set
+    }
+
+    fn span(&self, run: usize) -> Range<usize> {
+        run.checked_sub(1)
+            .map_or(0, |before| self.ends[before] as usize)..self.ends[run] as usize
+    }
+
+    fn item(&self, run: usize, at: usize) -> Item {
+        (
+            Id {
+                time: self.times[run],
+                hash: self.hashes[at],
+            },
+            self.receipts.get(at).copied(),
+        )
+    }
+
+    fn get_in(&self, run: usize, hash: u64) -> Option<Item> {
+        let span = self.span(run);
+        Some(self.item(
+            run,
+            span.start + self.hashes[span].binary_search(&hash).ok()?,
+        ))
+    }
+}
+
+impl FromIterator<Item> for IdSet {
+    fn from_iter<I: IntoIterator<Item = Item>>(items: I) -> Self {
+        Self::from_sorted(without_repeats(
+            items.into_iter().sorted_unstable_by_key(|item| item.0),
+        ))
+    }
+}
+
+/// Merges sorted lists into one, in which each id comes once.
+pub(crate) fn merge(
+    lists: impl IntoIterator<Item = impl Iterator<Item = Item>>,
+) -> impl Iterator<Item = Item> {
+    without_repeats(lists.into_iter().kmerge_by(|a, b| a.0 < b.0))
+}
+
+/// A request without times can be stored again once its rows are gone. Its later receipt is the one
+/// that counts.
+pub(crate) fn without_repeats(sorted: impl Iterator<Item = Item>) -> impl Iterator<Item = Item> {
+    let newest_row = |item: &Item| item.1.map(|receipt| receipt.newest_row);
+    sorted.coalesce(move |a, b| {
+        if a.0 == b.0 {
+            Ok(std::cmp::max_by_key(a, b, newest_row))
+        } else {
+            Err((a, b))
+        }
+    })
+}
+
+/// An [`IdSet`] as it is stored and sent. Steps are differences from the value before, which are
+/// short as varints.
+struct Columns {
+    time_steps: Vec<i64>,
+    run_lengths: Vec<u32>,
+    /// Little-endian.
+    hashes: Bytes,
+    newest_row_steps: Vec<i64>,
+    /// Only those that count something, each with its position.
+    rejections: Vec<(usize, Rejections)>,
+}
+message!(Columns { 1 time_steps, 2 run_lengths, 3 hashes, 4 newest_row_steps, 5 rejections });
+convert!(IdSet as Columns, |set| set.into(), |columns| columns
+    .try_into());
+
+impl From<&IdSet> for Columns {
+    fn from(set: &IdSet) -> Self {
+        let rejections = set
+            .receipts
+            .iter()
+            .map(|receipt| receipt.rejections)
+            .enumerate();
+        Self {
+            time_steps: steps(set.times.iter().copied()),
+            run_lengths: (0..set.times.len())
+                .map(|run| set.span(run).len() as u32)
+                .collect(),
+            hashes: set
+                .hashes
+                .iter()
+                .map(|hash| hash.to_le_bytes())
+                .collect_vec()
+                .into_flattened()
+                .into(),
+            newest_row_steps: steps(set.receipts.iter().map(|receipt| receipt.newest_row)),
+            rejections: rejections
+                .filter(|(_, rejections)| *rejections != Rejections::default())
+                .collect(),
+        }
+    }
+}
+
+impl TryFrom<Columns> for IdSet {
+    type Error = Error;
+
+    fn try_from(columns: Columns) -> Result<Self, Error> {
+        const MALFORMED: Error =
+            Error::Malformed("a set of ids is out of order, or its columns differ in length");
+        let mut end = 0u32;
+        let ends = columns.run_lengths.iter().map(|&length| {
+            end = end.checked_add(length).filter(|_| length > 0)?;
+            Some(end)
+        });
+        let receipt = |newest_row| Receipt {
+            newest_row,
+            ..Receipt::default()
+        };
+        let mut set = Self {
+            times: sums(&columns.time_steps).collect(),
+            ends: ends.collect::<Option<_>>().ok_or(MALFORMED)?,
+            hashes: columns
+                .hashes
+                .as_chunks()
+                .0
+                .iter()
+                .map(|&hash| u64::from_le_bytes(hash))
+                .collect(),
+            receipts: sums(&columns.newest_row_steps).map(receipt).collect(),
+        };
+        for (at, rejections) in columns.rejections {
+            set.receipts.get_mut(at).ok_or(MALFORMED)?.rejections = rejections;
+        }
+        let is_sound = set.times.len() == set.ends.len()
+            && end as usize == set.len()
+            && [0, set.len()].contains(&set.receipts.len())
+            && set.times.is_sorted_by(|a, b| a < b)
+            && (0..set.times.len()).all(|run| set.hashes[set.span(run)].is_sorted_by(|a, b| a < b));
+        if is_sound { Ok(set) } else { Err(MALFORMED) }
+    }
+}
+
+fn steps(values: impl Iterator<Item = i64>) -> Vec<i64> {
+    let mut last = 0;
+    values
+        .map(|value| value.wrapping_sub(std::mem::replace(&mut last, value)))
+        .collect()
+}
+
+fn sums(steps: &[i64]) -> impl Iterator<Item = i64> {
+    let mut sum = 0i64;
+    steps.iter().map(move |&step| {
+        sum = sum.wrapping_add(step);
+        sum
+    })
+}
+
+/// A set of ids of each kind. Index it by [`IdKind`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ids {
+    requests: IdSet,
+    blocks: IdSet,
+    records: IdSet,
+}
+message!(Ids { 1 requests, 2 blocks, 3 records });
+
+impl Ids {
+    pub fn from_fn(set_of: impl FnMut(IdKind) -> IdSet) -> Self {
+        let [requests, blocks, records] = IdKind::ALL.map(set_of);
+        Self {
+            requests,
+            blocks,
+            records,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        IdKind::ALL.into_iter().all(|kind| self[kind].is_empty())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (IdKind, Id)> {
+        IdKind::ALL
+            .into_iter()
+            .flat_map(|kind| self[kind].iter().map(move |(id, _)| (kind, id)))
+    }
+}
+
+impl Index<IdKind> for Ids {
+    type Output = IdSet;
+
+    fn index(&self, kind: IdKind) -> &IdSet {
+        [&self.requests, &self.blocks, &self.records][kind as usize]
+    }
+}
+
+impl IndexMut<IdKind> for Ids {
+    fn index_mut(&mut self, kind: IdKind) -> &mut IdSet {
+        match kind {
+            IdKind::Request => &mut self.requests,
+            IdKind::Block => &mut self.blocks,
+            IdKind::Record => &mut self.records,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::{collection::btree_set, prelude::*};
+    use stratum_model::Rejection;
+    use stratum_wire::{decode, encode};
+
+    use super::*;
+
+    fn any_id() -> impl Strategy<Value = Id> {
+        (
+            prop_oneof![-3..3i64, Just(i64::MIN), Just(i64::MAX)],
+            0..6u64,
+        )
+            .prop_map(|(time, hash)| Id { time, hash })
+    }
+
+    fn set_of(ids: &BTreeSet<Id>) -> IdSet {
+        let receipt = |id: &Id| {
+            let mut rejections = Rejections::default();
+            (0..id.hash / 4).for_each(|_| rejections.add(Rejection::TooOld));
+            Receipt {
+                newest_row: id.time,
+                rejections,
+            }
+        };
+        ids.iter()
+            .rev()
+            .map(|id| (*id, Some(receipt(id))))
+            .collect()
+    }
+
+    proptest! {
+        #[test]
+        fn answers_as_a_plain_set_does(
+            a in btree_set(any_id(), 0..20), b in btree_set(any_id(), 0..20), from in any_id(), to in any_id(),
+        ) {
+            let (set_a, set_b) = (set_of(&a), set_of(&b));
+            prop_assert!(set_a.matching(&set_b).eq(set_of(&(&a & &b)).iter()));
+            prop_assert_eq!(IdSet::from_sorted(IdSet::union([&set_a, &set_b])), set_of(&(&a | &b)));
+            prop_assert_eq!(set_a.contains(from), a.contains(&from));
+            prop_assert_eq!(set_a.has_any_in(from..=to), a.iter().any(|id| (from..=to).contains(id)));
+        }
+
+        #[test]
+        fn decodes_what_it_encodes_and_survives_damage(ids in btree_set(any_id(), 0..20), at: usize, byte: u8) {
+            let ids = Ids::from_fn(|_| set_of(&ids));
+            let mut bytes = encode(&ids);
+            prop_assert_eq!(decode(&bytes), Ok(ids));
+            bytes.insert(at % (bytes.len() + 1), byte);
+            if let Ok(damaged) = decode::<Ids>(&bytes) {
+                prop_assert!(damaged.iter().all(|(kind, id)| damaged[kind].contains(id)));
+            }
+        }
+    }
+}
