@@ -69,8 +69,10 @@ pub struct Identity {
 pub struct Part {
     pub kind: IdKind,
     pub id: Id,
-    /// Tells the request's blocks apart.
-    pub block: u32,
+    /// Equal parts of one request cancel each other only if this differs. It tells blocks apart,
+    /// since a forwarder can join a block to its own retry. But whoever gives a key has made up the
+    /// request itself, and means all of it.
+    pub group: u32,
     pub rows: Range<u32>,
 }
 
@@ -232,7 +234,7 @@ impl IdentityBuilder {
             self.identity.parts.push(Part {
                 kind: IdKind::Block,
                 id,
-                block: rows.start,
+                group: self.group(rows.start),
                 rows,
             });
         } else if !self.has_idempotency_key {
@@ -281,9 +283,17 @@ impl IdentityBuilder {
         Some(Part {
             kind: IdKind::Record,
             id,
-            block: self.block.first_row,
+            group: self.group(self.block.first_row),
             rows: first_row..row + 1,
         })
+    }
+
+    fn group(&self, first_row_of_block: u32) -> u32 {
+        if self.has_idempotency_key {
+            0
+        } else {
+            first_row_of_block
+        }
     }
 
     fn id(&self, kind: IdKind, newest: Option<Nanos>, digest: Digest) -> Id {

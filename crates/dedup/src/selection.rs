@@ -4,7 +4,8 @@
 //! an earlier one.
 //!
 //! A row is left out if any id over it is already stored, or came in an earlier block of the same
-//! batch. Equal records of one block never cancel each other.
+//! batch. Equal records of one block never cancel each other, nor do those of one request
+//! that has a key.
 
 use std::sync::Arc;
 
@@ -82,18 +83,18 @@ fn new_ids(
 ) -> IdSet {
     let parts = requests.iter().enumerate().flat_map(|(request, identity)| {
         let parts = identity.parts.iter().filter(|part| part.kind == kind);
-        parts.map(move |part| (part.id, (request as u32, part.block), &part.rows))
+        parts.map(move |part| (part.id, (request as u32, part.group), &part.rows))
     });
     let parts = parts
-        .sorted_unstable_by_key(|&(id, block, _)| (id, block))
+        .sorted_unstable_by_key(|&(id, group, _)| (id, group))
         .collect_vec();
     let mut new = Vec::new();
     for copies in parts.chunk_by(|a, b| a.0 == b.0) {
-        let (id, first_block, _) = copies[0];
+        let (id, first_group, _) = copies[0];
         let is_new = !stored.contains(id);
         for &(_, (request, _), rows) in copies
             .iter()
-            .filter(|copy| !is_new || copy.1 != first_block)
+            .filter(|copy| !is_new || copy.1 != first_group)
         {
             let all = || vec![true; requests[request as usize].rows as usize];
             kept_rows[request as usize].get_or_insert_with(all)
@@ -107,8 +108,13 @@ fn new_ids(
 
 #[cfg(test)]
 mod tests {
+    use stratum_model::{Signal, Tenant};
+
     use super::*;
-    use crate::identity::tests::identity;
+    use crate::{
+        IdentityBuilder,
+        identity::tests::{identity, identity_in},
+    };
 
     /// With `earlier` stored, `batch` must keep the rows that are marked `+` in `expected`.
     fn check(earlier: &str, batch: &[&str], expected: &[&str]) {
@@ -153,6 +159,13 @@ mod tests {
             &["+++", "--+", "--+"],
         );
         check("span@1 span@2", &["span@2 span@3"], &["-+"]);
+    }
+
+    #[test]
+    fn a_request_with_a_key_keeps_its_equal_blocks() {
+        let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"), true);
+        let keyed = identity_in(builder, "a@1 | a@1 | span@1 | span@1");
+        assert_eq!(Selection::of(&[&keyed], &Ids::default()).kept_rows, [None]);
     }
 
     #[test]
