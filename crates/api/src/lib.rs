@@ -14,6 +14,7 @@ mod lazy;
 mod node;
 mod openapi;
 mod otlp;
+mod progressive;
 mod reply_budget;
 mod routes;
 mod search;

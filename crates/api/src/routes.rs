@@ -21,7 +21,7 @@ use crate::{
     failure::Failure,
     flight, jaeger,
     openapi::DescribedRouter,
-    otlp, search, sql,
+    otlp, progressive, search, sql,
 };
 
 pub fn http_routes(node: Node) -> Router {
@@ -116,6 +116,7 @@ pub fn http_routes(node: Node) -> Router {
         .get("/ready", admin::ready, admin::about_ready)
         .get("/metrics", admin::metrics, admin::about_metrics)
         .finish()
+        .route_layer(middleware::from_fn(progressive::answer_in_lines))
         .route_layer(middleware::from_fn_with_state(guard, guard::check))
         .route_layer(middleware::from_fn(measure))
         .fallback(async || Failure::new(StatusCode::NOT_FOUND, "no such path"))

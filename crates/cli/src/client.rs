@@ -4,11 +4,14 @@ use std::{error::Error, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use console::{measure_text_width, style};
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 
-use crate::failure::{Failure, Result};
+use crate::{
+    failure::{Failure, Result},
+    preview::Preview,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond the time that the node was told it may take.
@@ -42,6 +45,14 @@ pub struct Stats {
     pub elapsed_ms: u64,
     pub bytes_read: u64,
     pub bytes_total: u64,
+}
+
+/// What tells the lines of a progressive answer apart.
+#[derive(Deserialize)]
+struct Line {
+    progress: Option<f64>,
+    /// Of a failure.
+    status: Option<u16>,
 }
 
 impl Connection {
@@ -88,6 +99,62 @@ impl Client {
         )
     }
 
+    /// As [`Self::post`], for a query. On a terminal, its answers so far are shown as `draw` writes
+    /// them, until the exact one comes.
+    pub async fn query<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &Value,
+        timeout: Duration,
+        draw: impl Fn(&T, &mut Vec<u8>) -> std::io::Result<()>,
+    ) -> Result<T> {
+        let Some(mut preview) = Preview::on_terminal() else {
+            return self.post(path, body, timeout).await;
+        };
+        let query = body["query"].as_str().unwrap_or_default();
+        let request = self
+            .request(Method::POST, path, timeout)
+            .header("accept", "application/x-ndjson");
+        let mut response = self.start(request.json(body), query).await?;
+        let mut unread = Vec::new();
+        while let Some(chunk) = response
+            .chunk()
+            .await
+            .map_err(|error| self.unreachable(error))?
+        {
+            for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
+                unread.extend(piece);
+                if !piece.ends_with(b"\n") {
+                    continue;
+                }
+                let line = std::mem::take(&mut unread);
+                match self.decode(&line)? {
+                    Line {
+                        status: Some(status),
+                        ..
+                    } => {
+                        let status =
+                            StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY);
+                        return Err(self.refusal(status, &line, query));
+                    }
+                    Line {
+                        progress: Some(progress @ ..1.0),
+                        ..
+                    } => {
+                        let mut text = Vec::new();
+                        draw(&self.decode(&line)?, &mut text)?;
+                        preview.show(&String::from_utf8_lossy(&text), progress)?;
+                    }
+                    _ => return self.decode(&line),
+                }
+            }
+        }
+        Err(Failure::Unavailable(format!(
+            "{} stopped before its answer was whole",
+            self.url
+        )))
+    }
+
     /// `compressed` is OTLP protobuf in zstd.
     pub async fn export_logs(&self, compressed: Bytes, idempotency_key: &str) -> Result<Bytes> {
         let request = self
@@ -106,9 +173,30 @@ impl Client {
         self.key.iter().fold(request, RequestBuilder::bearer_auth)
     }
 
-    /// A mistake that the node finds in `query` is shown in its place.
     async fn send(&self, request: RequestBuilder, query: &str) -> Result<Bytes> {
-        let unreachable = |error: reqwest::Error| match root_cause(&error) {
+        let body = self.start(request, query).await?.bytes().await;
+        body.map_err(|error| self.unreachable(error))
+    }
+
+    /// A success, whose body is still to be read.
+    async fn start(&self, request: RequestBuilder, query: &str) -> Result<Response> {
+        let response = request
+            .send()
+            .await
+            .map_err(|error| self.unreachable(error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = response
+            .bytes()
+            .await
+            .map_err(|error| self.unreachable(error))?;
+        Err(self.refusal(status, &body, query))
+    }
+
+    fn unreachable(&self, error: reqwest::Error) -> Failure {
+        match root_cause(&error) {
             cause if error.is_builder() => {
                 Failure::Mistake(format!("--url or --key is not valid: {cause}"))
             }
@@ -120,21 +208,17 @@ impl Client {
                 "no answer from {} ({cause}); is that the right --url?",
                 self.url
             )),
-        };
-        let response = request.send().await.map_err(unreachable)?;
-        let (status, body) = (
-            response.status(),
-            response.bytes().await.map_err(unreachable)?,
-        );
-        if status.is_success() {
-            return Ok(body);
         }
-        let json: Value = serde_json::from_slice(&body).unwrap_or_default();
+    }
+
+    /// A mistake that the node finds in `query` is shown in its place.
+    fn refusal(&self, status: StatusCode, body: &[u8], query: &str) -> Failure {
+        let json: Value = serde_json::from_slice(body).unwrap_or_default();
         let in_json = ["/error", "/errors/0/msg"]
             .into_iter()
             .find_map(|pointer| json.pointer(pointer)?.as_str());
         let in_protobuf = || {
-            prost::Message::decode(&*body)
+            prost::Message::decode(body)
                 .ok()
                 .map(|status: tonic_types::Status| status.message)
         };
@@ -143,7 +227,7 @@ impl Client {
             .or_else(in_protobuf)
             .filter(|message| !message.is_empty());
         let message = message.unwrap_or_else(|| format!("{} answered {status}", self.url));
-        Err(match status.as_u16() {
+        match status.as_u16() {
             400 if let Ok(at) = Range::deserialize(&json["at"]) => {
                 Failure::Mistake(message + &underline(query, at))
             }
@@ -155,7 +239,7 @@ impl Client {
             ),
             429 | 502..=504 if json["retryable"] != false => Failure::Unavailable(message),
             _ => Failure::Other(message),
-        })
+        }
     }
 
     fn decode<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {

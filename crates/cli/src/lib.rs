@@ -6,6 +6,7 @@ mod client;
 mod failure;
 mod ingest;
 mod output;
+mod preview;
 mod search;
 mod sql;
 mod status;

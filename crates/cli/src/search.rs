@@ -135,8 +135,11 @@ pub async fn run(args: Args) -> Result<()> {
             PAGE_ROWS.min(limit - count)
         };
         request["limit"] = wanted.into();
+        let draw = |so_far: &Page, out: &mut Vec<u8>| {
+            args.write(out, so_far.rows.iter().take(SCREEN_ROWS))
+        };
         let mut page: Page = client
-            .post("/api/v1/search", &request, *args.timeout)
+            .query("/api/v1/search", &request, *args.timeout, draw)
             .await?;
         if args.show_sql {
             return Ok(writeln!(io::stdout(), "{}", page.sql)?);
@@ -233,7 +236,15 @@ async fn follow(client: &Client, args: &Args, mut request: Value) -> Result<()> 
 
 impl Args {
     fn print<'r>(&self, rows: impl Iterator<Item = &'r Box<RawValue>>) -> io::Result<()> {
-        let (mut out, is_terminal) = (output::stdout(), output::is_terminal());
+        self.write(&mut output::stdout(), rows)
+    }
+
+    fn write<'r>(
+        &self,
+        out: &mut impl Write,
+        rows: impl Iterator<Item = &'r Box<RawValue>>,
+    ) -> io::Result<()> {
+        let is_terminal = output::is_terminal();
         for row in rows {
             if self.json {
                 writeln!(out, "{row}")?;

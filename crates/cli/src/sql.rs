@@ -53,7 +53,9 @@ pub async fn run(args: Args) -> Result<()> {
     let answer: Answer = args
         .connection
         .open()?
-        .post("/api/v1/sql", &request, *args.timeout)
+        .query("/api/v1/sql", &request, *args.timeout, |so_far, out| {
+            write_table(out, so_far)
+        })
         .await?;
     let mut out = output::stdout();
     if !args.json && output::is_terminal() {

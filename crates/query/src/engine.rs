@@ -28,7 +28,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     interest::Interest,
     prefetch,
-    session::{Session, Table},
+    progress::{Progress, Watch},
+    session::{Scans, Session, Table},
     slow_log::Stopwatch,
     traces::{self, Trace, TraceSearch},
 };
@@ -78,6 +79,8 @@ pub struct QueryOptions {
     pub snapshot: Option<Version>,
     /// Leaves out the rows that were stored by this version.
     pub arrived_after: Option<Version>,
+    /// Its part in a progressive answer.
+    pub watch: Option<Watch>,
 }
 
 impl Default for QueryOptions {
@@ -87,6 +90,7 @@ impl Default for QueryOptions {
             allow_partial: false,
             snapshot: None,
             arrived_after: None,
+            watch: None,
         }
     }
 }
@@ -97,6 +101,8 @@ pub struct Answer<T> {
     pub value: T,
     pub snapshot: Version,
     pub partial: bool,
+    /// Only under a [`Watch`]: how far the scans have got, from 0 to 1. It is 1 unless this is a preview.
+    pub progress: Option<f64>,
     pub stale: bool,
     pub stats: Stats,
 }
@@ -243,8 +249,11 @@ impl Engine {
         sql: &str,
         options: QueryOptions,
     ) -> Result<Answer<Table>> {
+        let watch = options.watch.clone();
         let work = |session: Arc<Session>| async move {
-            session.collect(self.start_sql(&session, sql).await?).await
+            session
+                .collect(self.start_sql(&session, sql, watch).await?)
+                .await
         };
         self.answer(
             tenant,
@@ -257,8 +266,14 @@ impl Engine {
         .await
     }
 
-    async fn start_sql(&self, session: &Arc<Session>, sql: &str) -> Result<Batches> {
+    async fn start_sql(
+        &self,
+        session: &Arc<Session>,
+        sql: &str,
+        watch: Option<Watch>,
+    ) -> Result<Batches> {
         let (now, deadline) = (self.now().await?, session.query.deadline);
+        let now = watch.map_or(now, |watch| watch.now(now));
         self.0
             .planner
             .start(session.clone(), sql, now, deadline)
@@ -274,7 +289,8 @@ impl Engine {
         sql: &str,
         consume: impl FnOnce(Batches) -> F,
     ) -> Result<Answer<T>> {
-        let work = |session| async move { consume(self.start_sql(&session, sql).await?).await };
+        let work =
+            |session| async move { consume(self.start_sql(&session, sql, None).await?).await };
         let terms = Terms {
             options: QueryOptions {
                 timeout: Duration::MAX,
@@ -349,6 +365,9 @@ impl Engine {
         terms: Terms,
         work: impl FnOnce(Arc<Session>) -> F,
     ) -> Result<Answer<T>> {
+        if let Some(Watch::Preview(progress)) = &terms.options.watch {
+            return preview(progress, &terms.text, work).await;
+        }
         let Inner {
             catalog,
             resources,
@@ -400,8 +419,15 @@ impl Engine {
                 partial_at,
             ));
             let _interrupt = query.interrupt.on_drop();
+            let scans = match &options.watch {
+                Some(Watch::Record(progress)) => {
+                    Scans::Record(progress.record(&terms.text, query.clone(), started))
+                }
+                _ => Scans::Run,
+            };
             let session = Arc::new(Session {
                 query: query.clone(),
+                scans,
             });
             let value = AssertUnwindSafe(work(session)).catch_unwind().await;
             Ok(Answer {
@@ -410,6 +436,7 @@ impl Engine {
                 })?,
                 snapshot: query.snapshot.version(),
                 partial: query.is_partial(),
+                progress: options.watch.is_some().then_some(1.0),
                 stale: query.snapshot.is_stale(),
                 stats: query.stats(started.elapsed()),
             })
@@ -438,4 +465,30 @@ impl Engine {
             .held::<stratum_format::Footer>(file)
             .is_some()
     }
+}
+
+/// Does `work` again, over what the query that asked `text` has found so far. That query was
+/// admitted and is charged for it, and its snapshot is the one.
+async fn preview<T, F: Future<Output = Result<T>>>(
+    progress: &Progress,
+    text: &str,
+    work: impl FnOnce(Arc<Session>) -> F,
+) -> Result<Answer<T>> {
+    let too_soon = || QueryError::Unavailable("the query has not started".to_owned());
+    // First, so that it claims no more than the answer has.
+    let share = progress.share();
+    let (recorded, elapsed) = progress.find(text).ok_or_else(too_soon)?;
+    let query = recorded.query.clone();
+    let session = Session {
+        query: query.clone(),
+        scans: Scans::Replay(recorded),
+    };
+    Ok(Answer {
+        value: work(session.into()).await?,
+        snapshot: query.snapshot.version(),
+        partial: true,
+        progress: Some(share),
+        stale: query.snapshot.is_stale(),
+        stats: query.stats(elapsed),
+    })
 }

@@ -1,11 +1,13 @@
 //! The way in for every query: admits it, fixes its snapshot and deadline, and accounts for it.
 //!
 //! A query is a [`stratum_plan::ScanRequest`], a call of Jaeger's API (`traces`), or SQL. The last
-//! two become requests in their turn, and a `session` runs each of those as a scan.
+//! two become requests in their turn, and a `session` runs each of those as a scan. While
+//! they run, `progress` can tell the answer so far.
 
 mod engine;
 mod interest;
 mod prefetch;
+mod progress;
 mod session;
 mod slow_log;
 #[cfg(test)]
@@ -13,6 +15,7 @@ mod tests;
 mod traces;
 
 pub use engine::{Answer, Config, Engine, QueryOptions, SqlRequest, TIMEOUT_DEFAULT};
+pub use progress::{Progress, Watch};
 pub use session::Table;
 pub use stratum_plan::table::schema as table_schema;
 pub use stratum_scan::{Batches, Coverage, QueryError, Stats};

@@ -19,6 +19,8 @@ use stratum_sql::{Host, Work};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::progress::RecordedQuery;
+
 /// An answer is held whole, so that a failure can still be reported as one.
 const RESULT_BYTES_MAX: usize = 256 << 20;
 
@@ -31,6 +33,16 @@ pub struct Table {
 
 pub(crate) struct Session {
     pub query: Arc<Execution>,
+    pub scans: Scans,
+}
+
+/// What becomes of a request.
+pub(crate) enum Scans {
+    Run,
+    /// It is run, and its partial results are kept here too.
+    Record(Arc<RecordedQuery>),
+    /// It gets those that were kept.
+    Replay(Arc<RecordedQuery>),
 }
 
 impl Session {
@@ -80,9 +92,14 @@ impl Host for Session {
         request: ScanRequest,
         counters: Arc<Counters>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        match Scan::new(self.query.clone(), request, counters) {
+        let run = |request| match Scan::new(self.query.clone(), request, counters) {
             Ok(scan) => scan.partial_results(),
             Err(error) => stream::iter([Err(error)]).boxed(),
+        };
+        match &self.scans {
+            Scans::Run => run(request),
+            Scans::Record(recorded) => recorded.keep(request.clone(), run(request)),
+            Scans::Replay(recorded) => recorded.replay(&request),
         }
     }
 

@@ -168,6 +168,14 @@ impl Execution {
         self.rows_searched.fetch_add(rows, Relaxed);
     }
 
+    /// How far its scans have got.
+    pub fn coverage(&self) -> Coverage {
+        Coverage {
+            rows_searched: self.rows_searched.load(Relaxed),
+            rows_left: self.rows_left.load(Relaxed),
+        }
+    }
+
     pub fn stats(&self, elapsed: Duration) -> Stats {
         let totals = self.snapshot.totals(&self.tenant);
         Stats {
@@ -177,10 +185,7 @@ impl Execution {
             bytes_total: totals.bytes,
             bytes_read: self.reads.bytes(),
             requests: self.reads.requests(),
-            coverage: self.is_partial().then(|| Coverage {
-                rows_searched: self.rows_searched.load(Relaxed),
-                rows_left: self.rows_left.load(Relaxed),
-            }),
+            coverage: self.is_partial().then(|| self.coverage()),
         }
     }
 }

@@ -21,11 +21,14 @@ use datafusion::{
         streaming::{PartitionStream, StreamingTableExec},
     },
 };
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use parking_lot::Mutex;
 use stratum_plan::{Output, ScanRequest, SortKey};
 
-use crate::{aggregate::Operators, error::Result, execution::Execution};
+use crate::{aggregate::Operators, compacted, error::Result, execution::Execution};
 
 /// An answer that is made as it is read. It is whole only if the stream ends without an error.
 pub struct Batches {
@@ -83,6 +86,32 @@ pub fn finish(
         schema,
         stream: stream.boxed(),
     })
+}
+
+/// Partial results that give the same answer as these, in less room if they can: with each group
+/// once, or with only the rows that are within the limit.
+pub async fn condense(
+    query: &Execution,
+    request: &ScanRequest,
+    partial_results: Vec<RecordBatch>,
+) -> Result<Vec<RecordBatch>> {
+    let batches = stream::iter(partial_results).map(Ok).boxed();
+    let condensed = match request.output {
+        Output::Rows(_) => finish(query, request, batches)?.stream,
+        Output::Groups { .. } => {
+            let operators = Operators::new(&request.output)?;
+            let states = Source::of(operators.states.clone(), batches)?;
+            let merged = operators.over(states, AggregateMode::PartialReduce)?;
+            merged
+                .execute(0, query.resources.operators.clone())?
+                .err_into()
+                .boxed()
+        }
+    };
+    condensed
+        .map(|batch| Ok(compacted(&batch?)?))
+        .try_collect()
+        .await
 }
 
 /// A stream as the first step of a plan, which can therefore be run only once.

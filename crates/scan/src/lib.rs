@@ -50,7 +50,7 @@ pub use self::{
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},
     execution::{Coverage, Execution, Resources, Stats},
-    finish::{Batches, finish},
+    finish::{Batches, condense, finish},
     footer_cache::FooterCache,
     interrupt::{Interrupt, InterruptOnDrop},
     morsel::Morsel,

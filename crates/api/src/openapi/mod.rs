@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 pub use self::operation::Operation;
 use self::operation::Schemas;
-use crate::{Node, access::policy};
+use crate::{Node, access::policy, progressive};
 
 const PATH: &str = "/api/v1/openapi.json";
 
@@ -91,6 +91,9 @@ impl DescribedRouter {
         let id = words.fold(name.clone(), |id, word| id + "_" + word);
         let mut operation = Operation::new(id, &mut self.schemas);
         about(&mut operation);
+        if progressive::is_offered(path) {
+            operation.or_gives_lines();
+        }
         self.paths[path][name] = operation.finish(policy::need(method, path).scopes());
     }
 }

@@ -103,6 +103,14 @@ impl<'s> Operation<'s> {
         self
     }
 
+    /// Says that the reply may also be lines, each of what it [`Self::gives`].
+    pub(super) fn or_gives_lines(&mut self) {
+        let reply = &mut self.json["responses"]["200"];
+        reply["content"][crate::progressive::MEDIA_TYPE] = json!({});
+        reply["description"] =
+            "Done. In lines, each is the answer so far, and the last is exact or a failure.".into();
+    }
+
     /// Follows [`Self::gives`].
     pub fn gives_header<T: JsonSchema>(&mut self, name: &str, text: &str) -> &mut Self {
         let header =

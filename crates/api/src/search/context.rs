@@ -11,7 +11,7 @@ use arrow::{
     datatypes::DataType,
     error::ArrowError,
 };
-use axum::{Json, body::Body, response::Response};
+use axum::{Json, response::Response};
 use futures::future::try_join_all;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -19,11 +19,14 @@ use serde_json::Value;
 use stratum_catalog::Catalog;
 use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
 use stratum_plan::ScanRequest;
-use stratum_query::{Answer, QueryError, QueryOptions, Stats, Table};
+use stratum_query::{Answer, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{Mistake, Search, format_time, parse_time};
 use tokio::time::Instant;
 
-use crate::{Node, Queries, body::read_json, failure::Failure, openapi::Operation, sql};
+use crate::{
+    Node, Queries, body::read_json, failure::Failure, openapi::Operation, progressive::QueryBody,
+    sql,
+};
 
 #[derive(Deserialize, JsonSchema)]
 struct Request<T> {
@@ -53,6 +56,9 @@ struct SearchReply<T> {
     #[schemars(with = "Option<u64>")]
     snapshot: Option<Version>,
     partial: bool,
+    /// Only of an answer in lines: the share of the rows that has been searched. It is 1 in the last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    progress: Option<f64>,
     stale: bool,
     stats: sql::Costs,
     from: Option<String>,
@@ -87,6 +93,8 @@ pub struct SearchContext {
     tenant: Tenant,
     now: Nanos,
     started: Instant,
+    watch: Option<Watch>,
+    progress: Option<f64>,
     partial: bool,
     stale: bool,
     stats: Stats,
@@ -108,7 +116,7 @@ pub fn about<Asked: JsonSchema, Given: JsonSchema>(
 pub async fn handle<T, F>(
     node: Node,
     tenant: Tenant,
-    body: Body,
+    QueryBody { body, watch }: QueryBody,
     answer: impl FnOnce(SearchContext, T) -> F + Send + 'static,
 ) -> Result<Response, Failure>
 where
@@ -127,15 +135,9 @@ where
             Ok(search) => search,
             Err(mistake) => return Ok(point_at(mistake)),
         };
-        let (started, now) = (
-            Instant::now(),
-            queries
-                .engine
-                .now()
-                .await?
-                .timestamp_nanos_opt()
-                .unwrap_or_default(),
-        );
+        let (started, now) = (Instant::now(), queries.engine.now().await?);
+        let now = watch.as_ref().map_or(now, |watch| watch.now(now));
+        let now = now.timestamp_nanos_opt().unwrap_or_default();
         let end = request
             .to
             .as_ref()
@@ -164,6 +166,8 @@ where
             tenant,
             now,
             started,
+            progress: watch.is_some().then_some(1.0),
+            watch,
             partial: false,
             stale: false,
             stats: Stats::default(),
@@ -217,6 +221,11 @@ impl SearchContext {
         }
     }
 
+    /// Whether its scans give only what has been found so far.
+    pub fn is_preview(&self) -> bool {
+        matches!(self.watch, Some(Watch::Preview(_)))
+    }
+
     pub fn other_range(
         &self,
         from: &Option<String>,
@@ -259,12 +268,14 @@ impl SearchContext {
             allow_partial: self.allow_partial,
             snapshot: self.snapshot,
             arrived_after: self.arrived_after,
+            watch: self.watch.clone(),
         }
     }
 
     fn account_for(&mut self, answer: Answer<Table>) -> Result<RecordBatch, Failure> {
         self.snapshot = Some(answer.snapshot);
         self.partial |= answer.partial;
+        self.progress = answer.progress;
         self.stale |= answer.stale;
         self.stats = Stats {
             files_read: self.stats.files_read.max(answer.stats.files_read),
@@ -282,6 +293,7 @@ impl SearchContext {
             particulars,
             snapshot: self.snapshot,
             partial: self.partial,
+            progress: self.progress,
             stale: self.stale,
             stats: (&self.stats).into(),
             from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),

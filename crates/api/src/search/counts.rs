@@ -6,7 +6,7 @@ use arrow::{
     array::AsArray,
     datatypes::{DataType, Int64Type, UInt64Type},
 };
-use axum::{body::Body, extract::State, response::Response};
+use axum::{extract::State, response::Response};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -14,7 +14,7 @@ use stratum_model::{Nanos, TimeRange};
 use stratum_search::{Steps, ValueCount, format_time};
 
 use super::context::{Particulars, SearchContext, about, cast_to, handle};
-use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
+use crate::{Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody};
 
 const BUCKETS_MAX: usize = 1000;
 const VALUES_MAX: usize = 1000;
@@ -78,7 +78,7 @@ pub fn about_values(it: &mut Operation) {
 pub async fn histogram(
     State(node): State<Node>,
     Caller(tenant): Caller,
-    body: Body,
+    body: QueryBody,
 ) -> Result<Response, Failure> {
     handle(
         node,
@@ -144,7 +144,7 @@ pub(super) async fn count_by_step(
 pub async fn values(
     State(node): State<Node>,
     Caller(tenant): Caller,
-    body: Body,
+    body: QueryBody,
 ) -> Result<Response, Failure> {
     handle(
         node,

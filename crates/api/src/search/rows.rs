@@ -6,7 +6,7 @@ use arrow::{
     array::{AsArray, RecordBatch, StructArray},
     datatypes::TimestampNanosecondType,
 };
-use axum::{body::Body, extract::State, response::Response};
+use axum::{extract::State, response::Response};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
@@ -16,7 +16,9 @@ use stratum_search::{Cursor, Order, TailCursor};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::context::{Particulars, SearchContext, about, handle};
-use crate::{Node, access::Caller, failure::Failure, openapi::Operation, sql::Cells};
+use crate::{
+    Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody, sql::Cells,
+};
 
 const ROWS_MAX: usize = 10_000;
 /// Proxies commonly give up on a quiet request after a minute.
@@ -82,7 +84,7 @@ pub fn about_tail(it: &mut Operation) {
 pub async fn page(
     State(node): State<Node>,
     Caller(tenant): Caller,
-    body: Body,
+    body: QueryBody,
 ) -> Result<Response, Failure> {
     handle(
         node,
@@ -115,7 +117,7 @@ pub async fn page(
 pub async fn tail(
     State(node): State<Node>,
     Caller(tenant): Caller,
-    body: Body,
+    body: QueryBody,
 ) -> Result<Response, Failure> {
     handle(
         node,
@@ -199,7 +201,7 @@ async fn read_page(
     let rows = found.slice(0, found.num_rows().min(limit));
     let next = context
         .snapshot
-        .filter(|_| found.num_rows() > limit)
+        .filter(|_| found.num_rows() > limit && !context.is_preview())
         .map(|snapshot| {
             Cursor {
                 snapshot,

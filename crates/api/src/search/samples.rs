@@ -5,7 +5,7 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, RecordBatch},
     datatypes::DataType,
 };
-use axum::{body::Body, extract::State, response::Response};
+use axum::{extract::State, response::Response};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -16,7 +16,7 @@ use super::{
     context::{Particulars, SearchContext, about, cast_to, handle},
     counts::count_by_step,
 };
-use crate::{Node, access::Caller, failure::Failure, openapi::Operation};
+use crate::{Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody};
 
 /// A key that one row in 200 has is then missed less than once in 100 times, if such rows come at
 /// random.
@@ -84,7 +84,7 @@ pub fn about_difference(it: &mut Operation) {
 pub async fn fields(
     State(node): State<Node>,
     Caller(tenant): Caller,
-    body: Body,
+    body: QueryBody,
 ) -> Result<Response, Failure> {
     handle(
         node,
@@ -112,7 +112,7 @@ pub async fn fields(
 pub async fn difference(
     State(node): State<Node>,
     Caller(tenant): Caller,
-    body: Body,
+    body: QueryBody,
 ) -> Result<Response, Failure> {
     handle(
         node,

@@ -2,15 +2,18 @@
 
 mod cells;
 
-use axum::{body::Body, extract::State, response::Response};
+use axum::{extract::State, response::Response};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_model::Version;
-use stratum_query::{Answer, SqlRequest, Stats, Table};
+use stratum_query::{Answer, QueryOptions, Stats, Table};
 
 pub use self::cells::Cells;
-use crate::{Node, access::Caller, body::read_json, failure::Failure, openapi::Operation};
+use crate::{
+    Node, access::Caller, body::read_json, failure::Failure, openapi::Operation,
+    progressive::QueryBody,
+};
 
 #[derive(Deserialize, JsonSchema)]
 struct Request {
@@ -36,8 +39,11 @@ struct SqlReply<'t> {
     /// The version of the store that was read.
     #[schemars(with = "u64")]
     snapshot: Version,
-    /// Rows may be missing. Only with `allow_partial`.
+    /// Rows may be missing. Only with `allow_partial`, or before the last of an answer's lines.
     partial: bool,
+    /// Only of an answer in lines: the share of the rows that has been searched. It is 1 in the last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    progress: Option<f64>,
     /// The node could not confirm that its snapshot is the newest.
     stale: bool,
     stats: Costs,
@@ -76,17 +82,21 @@ pub fn about(it: &mut Operation) {
 pub async fn run(
     State(node): State<Node>,
     Caller(tenant): Caller,
-    body: Body,
+    QueryBody { body, watch }: QueryBody,
 ) -> Result<Response, Failure> {
     let request: Request = read_json(body).await?;
-    let request = SqlRequest {
-        sql: request.sql,
+    let options = QueryOptions {
         timeout: node.timeout(request.timeout_ms)?,
         allow_partial: request.allow_partial.unwrap_or(false),
         snapshot: request.snapshot,
+        arrived_after: None,
+        watch,
     };
-    node.query_within(request.timeout, async move |queries| {
-        let answer = queries.engine.sql(&tenant, request).await?;
+    node.query_within(options.timeout, async move |queries| {
+        let answer = queries
+            .engine
+            .sql_with(&tenant, &request.sql, options)
+            .await?;
         queries.replies.respond(&reply(&answer))
     })
     .await
@@ -103,6 +113,7 @@ fn reply(answer: &Answer<Table>) -> SqlReply<'_> {
         rows: cells::Rows(&answer.value.batches),
         snapshot: answer.snapshot,
         partial: answer.partial,
+        progress: answer.progress,
         stale: answer.stale,
         stats: Costs::from(&answer.stats),
     }

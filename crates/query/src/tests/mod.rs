@@ -9,6 +9,7 @@ mod fuzz;
 mod hostile;
 mod large;
 mod peers;
+mod progress;
 mod random;
 mod records;
 mod requests;

@@ -559,3 +559,31 @@ async fn ingest_keeps_equal_lines_and_needs_no_notes_for_a_file_that_has_not_cha
         assert_eq!(shell.bed.count("logs").await, 45_000);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_query_shows_how_far_it_has_got_on_a_terminal_alone() {
+    let (bed, folder) = (crate::progress::bed().await, TempDir::new().unwrap());
+    let (shell, mut batches) = (Shell { bed, folder }, 0);
+    for arguments in [
+        ["sql", "SELECT max(CAST(body AS INT)) FROM logs"],
+        ["search", "/99$/"],
+    ] {
+        let attempt = async || {
+            crate::progress::store_then_slow(&shell.bed, batches, 1500.0).await;
+            batches += 1;
+            (shell.on_terminal(&arguments).await, batches * 100 - 1)
+        };
+        let (shown, newest) = eventually("it shows", attempt, |it| it.0.contains("% so far")).await;
+        let (_, exact) = shown.rsplit_once("% so far").unwrap();
+        assert!(
+            exact.contains("\x1b[2K") && exact.contains(&newest.to_string()),
+            "{shown}"
+        );
+    }
+    crate::progress::store_then_slow(&shell.bed, batches, 1500.0).await;
+    let piped = shell.run(&["sql", "SELECT count(body) FROM logs"]).await;
+    assert_eq!(
+        (piped.out, &*piped.err),
+        (format!("{}\n", (batches + 1) * 100), "")
+    );
+}

@@ -18,6 +18,7 @@ mod go;
 mod jaeger;
 mod operation;
 mod overload;
+mod progress;
 mod python;
 mod real_data;
 mod records;

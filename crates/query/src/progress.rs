@@ -1,0 +1,234 @@
+//! Answers so far, for a query that is still scanning.
+//!
+//! 1. The query runs as ever, under [`Watch::Record`]. Each of its scans leaves a copy of its
+//!    partial results in a [`Progress`].
+//! 2. To see how it stands, the same query is asked again under [`Watch::Preview`]. Each scan then
+//!    reads nothing, and yields what its twin has yielded so far.
+//!
+//! So whatever is made of scans has previews, any SQL included, and nothing that is made of them
+//! needs to be incremental.
+//!
+//! Invariant: the exact answer never depends on a recording. One that is too large, or that finds no
+//! memory, only stops growing.
+
+use std::{
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
+
+use arrow::array::RecordBatch;
+use chrono::{DateTime, Utc};
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use stratum_plan::ScanRequest;
+use stratum_scan::{Execution, Result, condense};
+use tokio::time::Instant;
+
+/// Of one scan. At this size it is condensed, and if that does not halve it, it stops growing. 200
+/// people's recordings must leave most of a node's memory to their queries.
+const RECORDED_BYTES_MAX: usize = 4 << 20;
+/// Only the exact answer has got all the way.
+const SHARE_MAX: f64 = 0.99;
+
+/// What the queries of one answer have found so far.
+#[derive(Default)]
+pub struct Progress {
+    now: OnceLock<DateTime<Utc>>,
+    queries: Mutex<Vec<Arc<RecordedQuery>>>,
+    /// The most that a preview has reported. The rows that are left can grow, when another scan
+    /// starts.
+    share: Mutex<f64>,
+}
+
+/// A query's part in a progressive answer.
+#[derive(Clone)]
+pub enum Watch {
+    /// It is the real one, and keeps its partial results.
+    Record(Arc<Progress>),
+    /// It answers from those, at once, and is marked partial.
+    Preview(Arc<Progress>),
+}
+
+pub(crate) struct RecordedQuery {
+    /// What was asked, by which its preview finds it.
+    text: String,
+    pub query: Arc<Execution>,
+    started: Instant,
+    scans: Mutex<Vec<Arc<RecordedScan>>>,
+}
+
+struct RecordedScan {
+    request: ScanRequest,
+    memory: MemoryReservation,
+    batches: Mutex<Vec<RecordBatch>>,
+    /// Alive for as long as the scan's stream is.
+    is_running: Weak<()>,
+}
+
+impl Progress {
+    /// Whether a preview could differ from the last. If not, the query has yet to start, or is
+    /// working out its answer, which a preview would only do again.
+    pub fn is_scanning(&self) -> bool {
+        let is_running = |scan: &Arc<RecordedScan>| scan.is_running.strong_count() > 0;
+        self.queries
+            .lock()
+            .iter()
+            .any(|query| query.scans.lock().iter().any(is_running))
+    }
+
+    pub(crate) fn record(
+        &self,
+        text: &str,
+        query: Arc<Execution>,
+        started: Instant,
+    ) -> Arc<RecordedQuery> {
+        let recorded = Arc::new(RecordedQuery {
+            text: text.to_owned(),
+            query,
+            started,
+            scans: Mutex::default(),
+        });
+        self.queries.lock().push(recorded.clone());
+        recorded
+    }
+
+    /// The query that asked this, and how long ago. If none has yet, one that has found nothing.
+    pub(crate) fn find(&self, text: &str) -> Option<(Arc<RecordedQuery>, Duration)> {
+        let queries = self.queries.lock();
+        if let Some(found) = queries.iter().find(|query| query.text == text) {
+            return Some((found.clone(), found.started.elapsed()));
+        }
+        let Execution {
+            resources,
+            tenant,
+            snapshot,
+            deadline,
+            ..
+        } = &*queries.last()?.query;
+        let query = Execution::new(
+            resources.clone(),
+            tenant.clone(),
+            snapshot.clone(),
+            *deadline,
+            None,
+        );
+        Some((
+            Self::default().record(text, query.into(), Instant::now()),
+            Duration::ZERO,
+        ))
+    }
+
+    /// Of the rows that nothing cheaper could rule out, the share that has been searched.
+    pub(crate) fn share(&self) -> f64 {
+        let (mut searched, mut all) = (0.0, 0.0);
+        for coverage in self.queries.lock().iter().map(|it| it.query.coverage()) {
+            searched += coverage.rows_searched as f64;
+            all += coverage.rows_searched as f64 + coverage.rows_left as f64;
+        }
+        let mut share = self.share.lock();
+        *share = share.max(searched / all.max(1.0)).min(SHARE_MAX);
+        *share
+    }
+}
+
+impl Watch {
+    /// The first `now` that any of the answer's queries saw, so that all ask the same.
+    pub fn now(&self, now: DateTime<Utc>) -> DateTime<Utc> {
+        let (Self::Record(progress) | Self::Preview(progress)) = self;
+        *progress.now.get_or_init(|| now)
+    }
+}
+
+impl RecordedQuery {
+    /// Passes on a scan's partial results, and keeps them.
+    pub fn keep(
+        &self,
+        request: ScanRequest,
+        partial_results: BoxStream<'static, Result<RecordBatch>>,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        let mut scans = self.scans.lock();
+        // A recursive query scans the same again and again.
+        if scans.iter().any(|scan| scan.request == request) {
+            return partial_results;
+        }
+        let (query, running) = (self.query.clone(), Arc::new(()));
+        let scan = Arc::new(RecordedScan {
+            request,
+            memory: query.reserve("progress"),
+            batches: Mutex::default(),
+            is_running: Arc::downgrade(&running),
+        });
+        scans.push(scan.clone());
+        let state = (partial_results, scan, query, running, true);
+        let next = |(mut batches, scan, query, running, is_growing): (
+            BoxStream<'static, _>,
+            Arc<RecordedScan>,
+            Arc<Execution>,
+            _,
+            bool,
+        )| async move {
+            let Some(batch) = batches.try_next().await? else {
+                return Ok(None);
+            };
+            let is_growing = is_growing && scan.add(&batch, &query).await;
+            Ok(Some((batch, (batches, scan, query, running, is_growing))))
+        };
+        stream::try_unfold(state, next).boxed()
+    }
+
+    /// What the scan of this request has yielded so far.
+    pub fn replay(&self, request: &ScanRequest) -> BoxStream<'static, Result<RecordBatch>> {
+        let scan = self
+            .scans
+            .lock()
+            .iter()
+            .find(|scan| scan.request == *request)
+            .cloned();
+        stream::iter(
+            scan.map(|scan| scan.batches.lock().clone())
+                .unwrap_or_default(),
+        )
+        .map(Ok)
+        .boxed()
+    }
+}
+
+impl RecordedScan {
+    /// Returns whether there is room for more.
+    async fn add(&self, batch: &RecordBatch, query: &Execution) -> bool {
+        if self.memory.try_grow(batch.get_array_memory_size()).is_err() {
+            return false;
+        }
+        self.batches.lock().push(batch.clone());
+        if self.memory.size() <= RECORDED_BYTES_MAX {
+            return true;
+        }
+        let batches = self.batches.lock().clone();
+        let Ok(condensed) = condense(query, &self.request, batches).await else {
+            return false;
+        };
+        let bytes = condensed
+            .iter()
+            .map(RecordBatch::get_array_memory_size)
+            .sum();
+        if bytes < self.memory.size() {
+            self.memory.resize(bytes);
+            *self.batches.lock() = condensed;
+        }
+        bytes <= RECORDED_BYTES_MAX / 2
+    }
+}
+
+impl std::fmt::Debug for Watch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(if matches!(self, Self::Record(_)) {
+            "Record"
+        } else {
+            "Preview"
+        })
+    }
+}
