@@ -98,6 +98,7 @@ pub async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Statu
 }
 
 #[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Retention {
     /// Such as `30d`.
     retention: String,
@@ -112,11 +113,12 @@ pub async fn retention(State(node): State<Node>, _: Caller) -> Result<Json<Reten
 
 pub async fn set_retention(
     State(node): State<Node>,
-    _: Caller,
+    caller: Caller,
     body: Body,
 ) -> Result<Json<Retention>, Failure> {
     let request: Retention = read_json(body).await?;
     let retention = humantime::parse_duration(&request.retention).map_err(Failure::invalid)?;
+    tracing::warn!(retention = request.retention, tenant = %caller.0, "asked to change the retention");
     node.catalog()?.set_retention(retention).await?;
     Ok(Json(request))
 }
@@ -142,7 +144,7 @@ pub fn about_retention(it: &mut Operation) {
 
 pub fn about_set_retention(it: &mut Operation) {
     it.summary(
-        "Changes how long records are kept, for all tenants. What has expired does not come back",
+        "Changes how long records are kept, for all tenants. What expired within the grace period comes back",
     )
     .takes::<Retention>(json!({ "retention": "30d" }))
     .gives::<Retention>();

@@ -37,6 +37,13 @@ impl CatalogError {
         }
     }
 
+    pub(crate) fn no_catalog(holding: impl std::fmt::Display) -> Self {
+        Self::Unusable(format!(
+            "it holds {holding} but no catalog. If it is being copied, wait until that is done. \
+             Otherwise put back the newest copy of catalog/, or use an empty folder or prefix"
+        ))
+    }
+
     pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {
         Self::Unusable(format!(
             "{what} is damaged ({cause}): restore it from a backup"

@@ -12,8 +12,11 @@
 //!    for.
 //! 4. An object is deleted only when no readable snapshot lists it and no operation can still add
 //!    it.
-//! 5. No node's wall clock decides anything. Freshness, and how long a snapshot stays readable,
-//!    assume that monotonic clocks run at about the same rate. The rest holds even if they stop.
+//! 5. No wall clock can lose a row, and the bucket's only if it is wrong for the grace period.
+//!    Freshness, and how long a snapshot stays readable, assume that monotonic clocks run at about
+//!    the same rate. The rest holds even if they stop.
+//! 6. Rows that expire, and objects that no entry accounts for, are kept for the grace period.
+//! 7. A catalog that is known not to be the newest is neither served nor collected from.
 //!
 //! The modules, each using only those above it:
 //!
@@ -22,6 +25,7 @@
 //! | `state` | the catalog at one version, as plain data |
 //! | `protocol` | what nodes say to the leader |
 //! | `world` | all that the catalog needs from outside, as traits |
+//! | `identity` | tells one store from two in the same place |
 //! | `leader` | decides, writes, feeds and collects |
 //! | `election` | who may lead |
 //! | `node` | finds the leader, follows it, and stands in when it is gone |
@@ -33,6 +37,7 @@ mod catalog;
 mod config;
 mod election;
 mod error;
+mod identity;
 mod leader;
 mod node;
 mod protocol;

@@ -110,8 +110,10 @@ pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
 pub struct Heartbeat {
     pub version: Version,
     pub uptime: Duration,
-    /// By the bucket's clock.
+    /// These three are explained in `state::cluster_clock`.
     pub now: Nanos,
+    pub earliest: Nanos,
+    pub clock_went_back: bool,
     pub retention: Duration,
     pub expired_before: Nanos,
     pub totals: Totals,
@@ -127,6 +129,8 @@ message!(Heartbeat {
     6 totals,
     7 is_backlogged,
     8 allows_record_ids,
+    9 earliest,
+    10 clock_went_back,
 });
 
 #[derive(Clone, Debug)]

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     pub retention: Duration,
+    /// How long an accident can still be undone: expired rows and unknown objects are kept for this
+    /// long, and a new time on the bucket's clock must hold for this long before rows expire by it.
+    pub grace: Duration,
     /// How long a snapshot can be read again after a query was given it.
     pub snapshot_lifetime: Duration,
     pub query_timeout_max: Duration,
@@ -19,6 +22,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             retention: Duration::from_hours(30 * 24),
+            grace: Duration::from_hours(24),
             snapshot_lifetime: Duration::from_mins(10),
             query_timeout_max: Duration::from_mins(5),
             stale_limit: Duration::from_secs(45),
@@ -46,10 +50,15 @@ impl Settings {
     /// How often the floors and the expiry advance. Each tick is a write, even in an idle cluster,
     /// and leaves a mark that is kept for the commit window: 256 at most.
     pub(crate) fn tick_period(&self) -> Duration {
-        let fine_enough = self.collection_delay().min(self.retention) / 16;
+        let fine_enough = self.collection_delay().min(self.retention).min(self.grace) / 16;
         fine_enough
             .clamp(Duration::from_millis(200), Duration::from_mins(1))
             .max(self.commit_window() / 256)
+    }
+
+    /// The pause between two readings of the bucket's clock. A new time takes several to hold.
+    pub(crate) fn reading_period(&self) -> Duration {
+        (self.grace / 4).clamp(Duration::from_millis(500), Duration::from_mins(1))
     }
 
     /// The pause between two listings of the bucket by the collector.

@@ -22,6 +22,8 @@ use crate::{
 pub trait Host: Send + Sync {
     /// A monotonic clock.
     fn now(&self) -> Instant;
+    /// Only as a second opinion on the bucket's clock, when a store is created.
+    fn wall_clock(&self) -> Nanos;
     fn random(&self) -> u64;
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// May never return.
@@ -47,12 +49,24 @@ pub trait Bucket: Send + Sync {
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>>;
     /// Every data file, index and rollup.
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>>;
+    /// The data file whose name holds the highest version.
+    async fn newest_data_file(&self) -> Result<Option<ObjectName>>;
+    /// The paths in a folder of a few control objects, in order.
+    async fn list(&self, folder: &str) -> Result<Vec<String>>;
     async fn delete(&self, objects: &[ObjectName]) -> Result<()>;
+    async fn has_ledger(&self) -> Result<bool>;
     /// Fences every ledger that was opened before: what they wrote is visible in this one, or never
     /// will be anywhere.
-    async fn open_ledger(&self, now: Nanos) -> Result<Arc<dyn Ledger>>;
+    async fn open_ledger(&self, now: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>>;
     fn id_segments(&self) -> Arc<dyn SegmentStore>;
     fn folder(&self) -> Option<&Path>;
+}
+
+/// What a ledger waits for before each write that only a condition would otherwise fence.
+#[async_trait]
+pub trait Permit: Send + Sync {
+    /// Returns once nobody else can have led, and fails once that will never be sure again.
+    async fn wait(&self) -> Result<()>;
 }
 
 /// Changes whenever an object's content does.

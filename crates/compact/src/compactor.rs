@@ -120,7 +120,7 @@ impl Compactor {
         let snapshot = catalog.snapshot(None).await?;
         let (now, keep_since, limits) = (
             catalog.clock()?.now,
-            snapshot.expired_before(),
+            snapshot.dropped_before(),
             self.merger.limits,
         );
         claimed.extend(

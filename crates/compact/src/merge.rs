@@ -122,6 +122,18 @@ impl Merger {
             outputs.len(),
             outputs.iter().map(|output| output.bytes).sum(),
         );
+        let kept = outputs
+            .iter()
+            .filter(|output| output.object.kind == Kind::Data);
+        let dropped = job
+            .rows()
+            .saturating_sub(kept.map(|output| output.rows).sum());
+        if job.step != Step::Derived && dropped > 0 {
+            tracing::info!(
+                rows = dropped,
+                "a merge leaves out rows that expired a grace ago"
+            );
+        }
         let outcome = match self.catalog.swap(job.inputs.clone(), outputs).await? {
             SwapOutcome::Swapped => "swapped",
             SwapOutcome::InputsGone | SwapOutcome::BelowFloor => "overtaken",

@@ -47,7 +47,12 @@ struct Cluster {
 impl Cluster {
     async fn start() -> Self {
         let store = Store::in_memory();
-        let catalog = Catalog::for_tests(store.clone()).await;
+        let mut config = stratum_catalog::Config::default();
+        config.new_store.grace = Duration::from_secs(1);
+        let catalog = Catalog::start(store.clone(), config, CancellationToken::new())
+            .await
+            .unwrap();
+        catalog.ready().await;
         let noon = TimeRange::window(catalog.clock().unwrap().now - 3 * DAY, DAY).min + 12 * HOUR;
         Self {
             backlog: Backlog::new(CONFIG),
@@ -163,7 +168,7 @@ async fn a_lone_file_is_rewritten_without_its_expired_rows() {
         .await
         .unwrap();
     let before = cluster
-        .until(|snapshot| snapshot.expired_before() > cluster.noon - 10 * DAY)
+        .until(|snapshot| snapshot.dropped_before() > cluster.noon - 10 * DAY)
         .await;
     assert_eq!(cluster.backlog(&before), 1);
     let _compactor = cluster.start_compactor();

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use stratum_catalog::Catalog;
 use stratum_dedup::IdentityBuilder;
-use stratum_model::{Signal, Tenant};
+use stratum_model::{DAY, Signal, Tenant, nanos};
 use stratum_store::Store;
 use tokio::time::Instant;
 
@@ -144,12 +144,15 @@ impl Ingester {
         envelope: &Envelope,
         decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
     ) -> Result<Request, WriteError> {
-        let clock = self
+        let mut clock = self
             .batcher
             .flusher
             .catalog
             .clock()
             .map_err(WriteError::unavailable)?;
+        // The leader may not have noticed yet that time has moved on, as after a suspension.
+        let own = std::time::UNIX_EPOCH.elapsed().map_or(0, nanos);
+        clock.newest_accepted = clock.newest_accepted.max(own.saturating_add(DAY));
         let identity = IdentityBuilder::new(
             &envelope.tenant,
             envelope.signal,

@@ -4,7 +4,7 @@
 use stratum_catalog::Clock;
 use stratum_dedup::{Digest, Identity, IdentityBuilder, Receipt};
 use stratum_format::{Rows, RowsBuilder};
-use stratum_model::{DAY, Log, Nanos, Origin, Rejection, Rejections, Signal, Span};
+use stratum_model::{Log, Nanos, Origin, Rejection, Rejections, Signal, Span};
 
 use crate::{Reservation, WriteError};
 
@@ -16,6 +16,8 @@ const PART_BYTES: usize = 4 << 20;
 /// Rows stay in memory while their file is sorted, built and uploaded. This covers that, and the
 /// allocator's slack.
 const FLUSH_FACTOR: usize = 2;
+const CLOCK_WENT_BACK: &str = "the bucket's clock has gone back, and a record is within the \
+    retention by that clock but has expired by the earlier one: set the clock right";
 
 /// Where a decoder puts what it finds. It is used on a thread that may block.
 pub struct Intake {
@@ -97,7 +99,7 @@ impl Intake {
         let stated = stated(log.time);
         let time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
         self.unstamped_logs += Nanos::from(stated.is_none());
-        let verdict = judge(time, &self.clock);
+        let verdict = self.judge(time)?;
         self.identity.add_log(origin, log, digest, verdict.is_ok());
         log.time = time;
         self.push(origin, time, verdict, |builder| builder.push_log(log))
@@ -109,7 +111,7 @@ impl Intake {
         span: &Span,
         digest: Digest,
     ) -> Result<(), WriteError> {
-        let verdict = judge(stated(span.start).unwrap_or(0), &self.clock);
+        let verdict = self.judge(stated(span.start).unwrap_or(0))?;
         self.identity.add_span(span, digest, verdict.is_ok());
         self.push(origin, span.start, verdict, |builder| {
             builder.push_span(span)
@@ -151,6 +153,14 @@ impl Intake {
             parts,
             _memory: memory,
         })
+    }
+
+    /// Fails the whole request, for a retry, if the clock is too doubtful for a verdict.
+    fn judge(&self, time: Nanos) -> Result<Result<(), Rejection>, WriteError> {
+        if (self.clock.oldest_retryable..self.clock.oldest_accepted).contains(&time) {
+            return Err(WriteError::unavailable(CLOCK_WENT_BACK));
+        }
+        Ok(judge(time, &self.clock))
     }
 
     fn push(
@@ -210,7 +220,7 @@ fn stated(time: Nanos) -> Option<Nanos> {
 fn judge(time: Nanos, clock: &Clock) -> Result<(), Rejection> {
     if time < clock.oldest_accepted {
         Err(Rejection::TooOld)
-    } else if time > clock.now + DAY {
+    } else if time > clock.newest_accepted {
         Err(Rejection::TooNew)
     } else {
         Ok(())
@@ -219,13 +229,19 @@ fn judge(time: Nanos, clock: &Clock) -> Result<(), Rejection> {
 
 #[cfg(test)]
 mod tests {
+    use stratum_model::DAY;
+
     use super::*;
 
     #[test]
     fn times_are_accepted_from_the_retention_to_a_day_ahead() {
         let clock = Clock {
             now: 100 * DAY,
+            earliest: 100 * DAY,
+            is_in_doubt: false,
             oldest_accepted: 70 * DAY,
+            oldest_retryable: 70 * DAY,
+            newest_accepted: 101 * DAY,
         };
         let check = |time, expected| assert_eq!(judge(stated(time).unwrap(), &clock), expected);
         check(70 * DAY - 1, Err(Rejection::TooOld));

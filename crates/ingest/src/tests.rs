@@ -260,8 +260,13 @@ async fn a_retry_hears_the_verdict_of_the_attempt_that_was_stored() {
     // The second attempt finds nothing to reject, since a record has meanwhile come within a day.
     let clock = cluster.catalog.clock().unwrap();
     for now in [cluster.now - DAY, cluster.now] {
-        let (member, answer) =
-            cluster.member_at(Clock { now, ..clock }, &[cluster.now - 2, cluster.now + 2]);
+        let (member, answer) = cluster.member_at(
+            Clock {
+                newest_accepted: now + DAY,
+                ..clock
+            },
+            &[cluster.now - 2, cluster.now + 2],
+        );
         cluster
             .flusher()
             .flush(&Tenant::default(), vec![member])

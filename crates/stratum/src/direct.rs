@@ -35,7 +35,7 @@ pub async fn with_catalog<T>(
     let catalog =
         Catalog::start(store.clone(), Config::default(), CancellationToken::new()).await?;
     let run = async {
-        catalog.ready().await;
+        catalog.ready_or_unusable().await?;
         errand(&catalog).await
     };
     let outcome = timeout(TIMEOUT, run).await;

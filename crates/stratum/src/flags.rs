@@ -96,6 +96,9 @@ pub struct Flags {
     /// For a new store: older records are refused and expire. Later, use `stratum retention`
     #[arg(long, env = "STRATUM_RETENTION", value_parser = parse_duration, default_value = "30d")]
     pub retention: Duration,
+    /// For a new store: how long expired data can still be brought back
+    #[arg(long, env = "STRATUM_GRACE", value_parser = parse_duration, default_value = "24h")]
+    pub grace: Duration,
     /// For a new store: how long an answer's snapshot can be read again
     #[arg(long, env = "STRATUM_SNAPSHOT_LIFETIME", value_parser = parse_duration, default_value = "10m")]
     pub snapshot_lifetime: Duration,

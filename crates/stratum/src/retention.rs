@@ -45,7 +45,7 @@ enum Way {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    // The change cannot be undone, so a STRATUM_URL left in the shell must not turn it away from
+    // The change soon cannot be undone, so a STRATUM_URL left in the shell must not turn it away from
     // the store that was typed.
     let url = args.url.or_else(|| {
         env::var("STRATUM_URL")
@@ -67,7 +67,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .context("no answer; the retention may or may not have changed")??;
     tokio::time::sleep(SPREAD_TIME).await;
     println!(
-        "The retention is now {}. Records that were too old before are still refused.",
+        "The retention is now {}. Records that have been expired for longer than the grace period stay so.",
         args.duration
     );
     Ok(())
@@ -106,7 +106,7 @@ fn question(
     (wanted < current).then(|| {
         format!(
             "This shortens the retention of {place} from {} to {}.\n\
-             Every tenant's logs and spans from before {oldest_kept} would expire at once, and cannot be brought back.\n\
+             Every tenant's logs and spans from before {oldest_kept} would expire at once, and be gone for good after the grace period.\n\
              Go on? [y/N] ",
             in_words(current),
             in_words(wanted),

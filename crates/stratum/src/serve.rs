@@ -122,11 +122,10 @@ impl Server {
         else {
             return Ok(());
         };
-        if leaving
-            .run_until_cancelled(running.catalog.ready())
-            .await
-            .is_some()
-        {
+        let ready = leaving
+            .run_until_cancelled(running.catalog.ready_or_unusable())
+            .await;
+        if ready.transpose()?.is_some() {
             tracing::info!("ready");
         }
         leaving.cancelled().await;
@@ -251,6 +250,7 @@ impl Server {
             holds_files: flags.roles.iter().any(|role| *role != Role::Ingest),
             new_store: Settings {
                 retention: flags.retention,
+                grace: flags.grace,
                 snapshot_lifetime: flags.snapshot_lifetime,
                 query_timeout_max: flags.query_timeout_max,
                 stale_limit: flags.stale_limit,

@@ -1,13 +1,14 @@
 //! Starting and stopping a node's catalog, and what it can tell without writing.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
-use stratum_model::{Nanos, Version, nanos};
+use stratum_model::Version;
 use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use super::clock::Clock;
 use crate::{
     config::Config,
     error::{CatalogError, Result},
@@ -27,34 +28,35 @@ pub struct Catalog {
     stopped: CancellationToken,
 }
 
-/// The bucket's time, carried on by the monotonic clock. On S3 it may be a second behind.
-#[derive(Clone, Copy, Debug)]
-pub struct Clock {
-    pub now: Nanos,
-    /// Older records are beyond the retention.
-    pub oldest_accepted: Nanos,
-}
-
 impl Catalog {
     /// Joins the store's cluster, creating it if need be, and returns before a leader is found.
     /// `cancel` does what [`Catalog::shutdown`] does, so writers must have drained by then.
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
         let bucket = Arc::new(StoreBucket { store });
+        let (manifest, is_new_store) = ClusterManifest::load(&*bucket, config.new_store).await?;
         let ClusterManifest {
             secret, settings, ..
-        } = ClusterManifest::load(&*bucket, config.new_store).await?;
+        } = &manifest;
         // The catalog keeps its connections to itself, so that no commit waits on one that a query
         // opened.
-        let (peers, own_peers) = (Peers::new(&secret), Peers::new(&secret));
+        let (peers, own_peers) = (Peers::new(secret), Peers::new(secret));
         let host = Arc::new(Process::new(own_peers));
         let around = Surroundings {
             host,
             bucket,
             replica: Arc::default(),
             config: Arc::new(config),
-            settings,
+            settings: *settings,
+            is_new_store,
         };
-        Ok(Self::start_in(around, peers, &cancel))
+        let catalog = Self::start_in(around, peers, &cancel);
+        let (keep, stop) = (
+            keep_manifest(catalog.link.clone(), manifest),
+            catalog.stop.clone(),
+        );
+        let keep = async move { stop.run_until_cancelled(keep).await.unwrap_or_default() };
+        catalog.link.around.host.spawn(Box::pin(keep));
+        Ok(catalog)
     }
 
     /// A lone leader with the default settings, ready for use. It runs until its runtime ends.
@@ -122,6 +124,15 @@ impl Catalog {
             .await;
     }
 
+    /// Waits until this node is ready, or has found that nobody can lead until an operator acts.
+    pub async fn ready_or_unusable(&self) -> Result<()> {
+        tokio::select! {
+            biased;
+            () = self.ready() => Ok(()),
+            error = self.link.obstacle.wait(|obstacle| obstacle.clone()) => Err(error),
+        }
+    }
+
     fn suffices(&self, contact: &Contact) -> bool {
         if self.link.holds_files() {
             contact.confirmed.is_some()
@@ -142,20 +153,11 @@ impl Catalog {
     }
 
     pub fn clock(&self) -> Result<Clock> {
-        let Heard {
-            heartbeat,
-            answered,
-            ..
-        } = self.latest()?;
-        let now = heartbeat
-            .now
-            .saturating_add(nanos(self.link.around.host.since(answered)));
-        Ok(Clock {
-            now,
-            oldest_accepted: now
-                .saturating_sub(nanos(heartbeat.retention))
-                .max(heartbeat.expired_before),
-        })
+        let heard = self.latest()?;
+        Ok(Clock::after(
+            &heard.heartbeat,
+            self.link.around.host.since(heard.answered),
+        ))
     }
 
     /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current
@@ -211,6 +213,24 @@ impl Catalog {
             .contact
             .read(|contact| contact.latest)
             .ok_or_else(|| CatalogError::unavailable("no leader found yet"))
+    }
+}
+
+/// While this node leads, writes the manifest again if something deletes it.
+async fn keep_manifest(link: Arc<Link>, manifest: ClusterManifest) {
+    let period = link
+        .around
+        .settings
+        .sweep_period()
+        .min(Duration::from_mins(1));
+    loop {
+        tokio::time::sleep(period).await;
+        if link.leads()
+            && let Err(error) = manifest.restore(&*link.around.bucket).await
+            && !error.is_retryable()
+        {
+            tracing::error!(%error, "no further node will be able to start");
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The public handle: starting and stopping, reading, writing and claiming.
 
 mod claiming;
+mod clock;
 mod handle;
 mod holding;
 mod status;
@@ -10,7 +11,8 @@ mod uncovering;
 mod writing;
 
 pub use claiming::Claim;
-pub use handle::{Catalog, Clock};
+pub use clock::Clock;
+pub use handle::Catalog;
 pub use holding::Holder;
 pub use status::Status;
 pub use writing::{CommitOutcome, Committed, SwapOutcome};

@@ -309,9 +309,20 @@ async fn hands_over_in_a_folder() {
     check_handover(Store::open(folder.path().to_str().unwrap()).unwrap()).await;
 }
 
-#[tokio::test]
-async fn a_shorter_retention_expires_files_and_their_requests() {
-    let catalog = Catalog::for_tests(Store::in_memory()).await;
+#[tokio::test(start_paused = true)]
+async fn a_shorter_retention_expires_files_and_their_requests_after_the_grace() {
+    let new_store = Settings {
+        grace: Duration::from_mins(1),
+        ..Settings::default()
+    };
+    let catalog = join(
+        &Store::in_memory(),
+        Config {
+            new_store,
+            ..Config::default()
+        },
+    )
+    .await;
     let (old, recent) = (entry(&catalog, 2 * DAY), entry(&catalog, HOUR));
     commit(&catalog, &old, &[1]).await;
     commit(&catalog, &recent, &[2]).await;
@@ -320,15 +331,16 @@ async fn a_shorter_retention_expires_files_and_their_requests() {
         .await
         .unwrap();
     assert_eq!(catalog.settings().retention, Duration::from_hours(24));
-    assert_eq!(live(&catalog).await, [Arc::new(recent)]);
-    assert!(matches!(
-        commit(&catalog, &entry(&catalog, 0), &[1]).await,
-        CommitOutcome::Committed(_)
-    ));
-    assert!(matches!(
-        commit(&catalog, &entry(&catalog, 0), &[2]).await,
-        CommitOutcome::AlreadyStored
-    ));
+    assert!(catalog.snapshot(None).await.unwrap().expired_before() > old.times.hull().max);
+    let is_stored = async |request| {
+        let outcome = commit(&catalog, &entry(&catalog, 0), &[request]).await;
+        matches!(outcome, CommitOutcome::AlreadyStored)
+    };
+    assert!(is_stored(1).await);
+    assert_eq!(live(&catalog).await.len(), 2);
+
+    eventually(async || live(&catalog).await == [Arc::new(recent.clone())]).await;
+    assert_eq!([is_stored(1).await, is_stored(2).await], [false, true]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -339,6 +351,7 @@ async fn collects_replaced_and_orphaned_objects_but_no_others() {
         snapshot_lifetime: second,
         query_timeout_max: second,
         stale_limit: second,
+        grace: second,
         ..Settings::default()
     };
     let catalog = join(
@@ -391,11 +404,8 @@ async fn does_not_take_the_data_of_a_lost_catalog_for_orphans() {
         .put(&entry(&elsewhere, 0).object, "rows".into())
         .await
         .unwrap();
-    let catalog = Catalog::start(store, Config::default(), CancellationToken::new())
-        .await
-        .unwrap();
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    assert!(!catalog.is_ready());
+    let refusal = Catalog::start(store, Config::default(), CancellationToken::new()).await;
+    assert!(refusal.unwrap_err().to_string().contains("but no catalog"));
 }
 
 #[tokio::test]

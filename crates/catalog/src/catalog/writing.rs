@@ -130,7 +130,8 @@ impl Catalog {
         }
     }
 
-    /// A shorter retention expires rows at once. A longer one brings none back.
+    /// A shorter retention expires rows at once. A longer one brings back those that expired within
+    /// the grace period.
     pub async fn set_retention(&self, retention: Duration) -> Result<()> {
         require(
             !retention.is_zero(),
@@ -150,6 +151,7 @@ impl Catalog {
     }
 
     fn new_id(&self) -> Result<OperationId> {
+        self.link.check_unobstructed()?;
         Ok(OperationId {
             began: self.latest()?.heartbeat.version,
             unique: self.link.around.host.random(),

@@ -8,8 +8,9 @@ use crate::{error::Result, leader::Leadership};
 pub trait Elector: Send {
     /// Sees who has the lead, and takes it if it is free and `wanted`.
     async fn look(&mut self, wanted: bool) -> Result<Found>;
-    /// Keeps the leadership valid as far as it can. Returns once another node has the lead.
-    async fn keep(&mut self, leadership: &Leadership);
+    /// Keeps the leadership valid as far as it can. Returns once another node has the lead, and
+    /// fails if the bucket can no longer be trusted with it.
+    async fn keep(&mut self, leadership: &Leadership) -> Result<()>;
     /// Spares the next leader its wait. The leadership must have ended.
     async fn leave(&mut self) -> Result<()>;
 }

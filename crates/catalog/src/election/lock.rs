@@ -1,76 +1,123 @@
 //! A file lock, for a store that is a folder. The kernel frees it the moment its holder dies, so
 //! nobody waits out a lease and an idle leader writes nothing. The price: a leader that is paused
 //! keeps the lead.
+//!
+//! The leader locks the folder as well as the file. The file can be deleted and made again, and the
+//! new one would be free; but on NFS only the file's lock reaches other machines.
+//!
+//! Its calls block, but only on a few bytes that need no sync.
 
 use std::{
     fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    time::Duration,
 };
 
 use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use stratum_model::Version;
+use tokio::time::sleep;
 
 use super::elector::{Elector, Found};
 use crate::{
     error::{CatalogError, Result},
-    leader::Leadership,
-    world::Host,
+    leader::{Leadership, Surroundings},
 };
 
-pub struct Lock {
-    host: Arc<dyn Host>,
-    /// Holds the address of whoever locked it last.
-    path: PathBuf,
+const UPDATE_PERIOD: Duration = Duration::from_millis(500);
+
+/// Written by whoever locked the file last.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Content {
     address: String,
-    held: Option<File>,
+    /// The catalog has durably reached it.
+    version: u64,
+}
+
+pub struct Lock {
+    around: Surroundings,
+    folder: PathBuf,
+    path: PathBuf,
+    held: Option<[File; 2]>,
 }
 
 impl Lock {
-    pub fn new(host: Arc<dyn Host>, folder: &Path, address: String) -> Self {
+    pub fn new(around: Surroundings, folder: &Path) -> Self {
         Self {
-            host,
+            around,
+            folder: folder.into(),
             path: folder.join("cluster/leader.lock"),
-            address,
             held: None,
         }
     }
 
-    /// Blocks, but only on a few bytes that need no sync.
-    fn try_take(&mut self, wanted: bool) -> io::Result<Found> {
-        let file = File::options().append(true).create(true).open(&self.path)?;
-        match wanted.then(|| file.try_lock()) {
-            Some(Ok(())) => {
-                fs::write(&self.path, &self.address)?;
-                self.held = Some(file);
-                Ok(Found::Won(Leadership::new(self.host.clone(), None)))
-            }
-            Some(Err(TryLockError::Error(error))) => Err(error),
-            Some(Err(TryLockError::WouldBlock)) | None => {
-                let address = fs::read_to_string(&self.path)?;
-                Ok(if address.is_empty() {
-                    Found::Nobody
-                } else {
-                    Found::Holder(address)
-                })
-            }
+    /// `None` too while it is being written.
+    fn read(&self) -> Option<Content> {
+        serde_json::from_slice(&fs::read(&self.path).ok()?).ok()
+    }
+
+    fn open(&self) -> io::Result<File> {
+        fs::create_dir_all(self.folder.join("cluster"))?;
+        File::options().append(true).create(true).open(&self.path)
+    }
+
+    /// Brings the file up to date, if it is not, and returns its version.
+    fn update(&self) -> io::Result<Version> {
+        let (old, own) = (
+            self.read(),
+            self.around.replica.version().unwrap_or_default(),
+        );
+        let version = old.as_ref().map_or(0, |old| old.version).max(own.0);
+        let new = Content {
+            address: self.around.config.advertise.clone(),
+            version,
+        };
+        if old.as_ref() != Some(&new) {
+            self.open()?;
+            fs::write(&self.path, serde_json::to_vec(&new)?)?;
         }
+        Ok(Version(version))
+    }
+
+    fn try_take(&mut self) -> io::Result<Option<Leadership>> {
+        let files = [File::open(&self.folder)?, self.open()?];
+        match files.iter().try_for_each(File::try_lock) {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Ok(None),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+        let leadership = Leadership::new(self.around.host.clone(), None, self.update()?);
+        self.held = Some(files);
+        Ok(Some(leadership))
+    }
+
+    fn failed(&self, error: io::Error) -> CatalogError {
+        CatalogError::Unavailable(format!("{}: {error}", self.path.display()))
     }
 }
 
 #[async_trait]
 impl Elector for Lock {
     async fn look(&mut self, wanted: bool) -> Result<Found> {
-        self.try_take(wanted)
-            .map_err(|error| CatalogError::Unavailable(format!("{}: {error}", self.path.display())))
+        if wanted && let Some(leadership) = self.try_take().map_err(|error| self.failed(error))? {
+            return Ok(Found::Won(leadership));
+        }
+        Ok(self
+            .read()
+            .map_or(Found::Nobody, |content| Found::Holder(content.address)))
     }
 
-    async fn keep(&mut self, _: &Leadership) {
-        std::future::pending().await
+    async fn keep(&mut self, _: &Leadership) -> Result<()> {
+        loop {
+            sleep(UPDATE_PERIOD).await;
+            self.update().ok();
+        }
     }
 
     async fn leave(&mut self) -> Result<()> {
+        let updated = self.update();
         self.held = None;
-        Ok(())
+        updated.map(drop).map_err(|error| self.failed(error))
     }
 }

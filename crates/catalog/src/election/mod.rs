@@ -1,20 +1,23 @@
 //! Who may lead: the holder of a lease in a bucket, or of a lock in a folder.
+//!
+//! Both also record the newest version of the catalog that any holder has seen. They lie outside
+//! `catalog/`, so the next leader can tell if that was replaced with an older copy.
 
 mod complaint;
+mod conditions;
 mod elector;
 mod lease;
 mod lock;
 
-use std::sync::Arc;
-
 pub use complaint::{complain, hear_complaint};
+pub use conditions::until_ignored as until_conditions_are_ignored;
 pub use elector::{Elector, Found};
 
-use crate::world::{Bucket, Host};
+use crate::leader::Surroundings;
 
-pub fn elector(host: Arc<dyn Host>, bucket: Arc<dyn Bucket>, address: String) -> Box<dyn Elector> {
-    match bucket.folder() {
-        Some(folder) => Box::new(lock::Lock::new(host, folder, address)),
-        None => Box::new(lease::Lease::new(host, bucket, address)),
+pub fn elector(around: &Surroundings) -> Box<dyn Elector> {
+    match around.bucket.folder() {
+        Some(folder) => Box::new(lock::Lock::new(around.clone(), folder)),
+        None => Box::new(lease::Lease::new(around.clone())),
     }
 }

@@ -1,18 +1,19 @@
-//! The two clocks that a leader keeps for the cluster: the bucket's time for expiry, and uptime for
-//! the floors.
+//! The two clocks that a leader keeps for the cluster: the bucket's time, and the uptime. The
+//! [`ClusterClock`](crate::state::ClusterClock) holds one against the other.
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use stratum_model::{Nanos, SECOND, nanos};
+use stratum_model::{Nanos, nanos};
 use tokio::time::Instant;
 
-use crate::world::Host;
+use crate::{
+    state::{Observation, READING_LAG_MAX},
+    world::Host,
+};
 
 /// Monotonic clocks drift by well under a second in this time.
-pub const READING_PERIOD: Duration = Duration::from_mins(1);
-/// A reading of the bucket's clock is rounded down to a second, and has travelled.
-const READING_LAG_MAX: Nanos = 2 * SECOND;
+const READING_AGE_MAX: Duration = Duration::from_mins(1);
 
 /// What the bucket's clock said, and when that arrived.
 #[derive(Clone, Copy)]
@@ -57,7 +58,19 @@ impl Clocks {
         let latest = *self.latest.lock();
         latest
             .time
-            .saturating_add(nanos(self.host.since(latest.arrived).min(READING_PERIOD)))
+            .saturating_add(nanos(self.host.since(latest.arrived).min(READING_AGE_MAX)))
+    }
+
+    pub fn observation(&self) -> Observation {
+        let (latest, uptime) = (*self.latest.lock(), self.uptime());
+        let age = self.host.since(latest.arrived);
+        Observation {
+            offset: latest
+                .time
+                .saturating_add(nanos(age))
+                .saturating_sub(nanos(uptime)),
+            uptime: uptime.saturating_sub(age),
+        }
     }
 
     pub fn adjust(&self, time: Nanos) {

@@ -1,47 +1,251 @@
-//! Deletes the objects that nobody can reach: replaced, expired and never committed ones alike.
+//! Deletes the objects that nobody can reach, and logs each deletion before it is made.
 //!
 //! Invariant: an object goes only when no readable snapshot lists it and no operation can still add
 //! it. Age alone proves neither: an ingester may pause for hours before its upload, or between
-//! upload and commit.
+//! upload and commit. Both facts stay true once they are, so any durable state will do as proof,
+//! and a deposed leader does no harm.
 //!
-//! Both facts stay true once they are, so any durable state will do as proof, and a deposed leader
-//! does no harm. It lists the bucket and keeps no notes, so there is nothing that a crash or a late
-//! upload could slip past.
+//! That is enough only while the catalog is right. So an object is deleted at once only if the
+//! catalog can account for it:
+//! - a merge replaced it, or its rows expired a grace period ago. Its entry is kept, marked as
+//!   removed, until the object is gone;
+//! - this leader refused to add it.
+//!
+//! Any other that a listing finds is *unknown*, and waits out the grace period from when it was
+//! found. Most are uploads whose writer died. But it may hold records that the catalog has lost.
 
-use std::collections::HashSet;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use futures::{TryStreamExt, future::ready};
-use stratum_model::ObjectName;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use stratum_model::{Kind, ObjectName, Version};
 
+use super::{clocks::Clocks, service::Surroundings};
 use crate::{
     error::Result,
-    state::{Position, State},
-    world::Bucket,
+    identity,
+    state::{Position, Record, State},
+    world::Condition,
 };
 
 /// As many as S3 deletes in one request.
 const DELETE_OBJECTS_MAX: usize = 1000;
+/// The unknown objects, each with the uptime at which it was found. Losing it restarts their wait.
+const UNKNOWN_PATH: &str = "cluster/unknown.json";
+/// Ten megabytes of that list. Any others begin their wait when these have gone.
+const UNKNOWN_OBJECTS_MAX: usize = 100_000;
+/// Any others count as unknown.
+const REFUSED_OBJECTS_MAX: usize = 100_000;
 
-pub async fn sweep(bucket: &dyn Bucket, state: State) -> Result<()> {
-    let commit_floor = state.head().timeline.commit_floor;
-    let key = |object: &ObjectName| (object.began, object.unique);
-    let mut retained = HashSet::new();
-    for record in state.records_from(Position::FIRST) {
-        retained.insert(key(&record.entry.object));
-        tokio::task::consume_budget().await;
-    }
-    drop(state);
+/// What the sequencer and the collector tell each other.
+#[derive(Default)]
+pub struct Garbage {
+    refused: Mutex<BTreeSet<ObjectName>>,
+    collected: Mutex<Version>,
+}
 
-    let is_garbage = |object: &ObjectName| {
-        ready(object.began < commit_floor && !retained.contains(&key(object)))
-    };
-    let mut garbage = bucket
-        .objects()
-        .try_filter(is_garbage)
-        .try_chunks(DELETE_OBJECTS_MAX);
-    while let Some(objects) = garbage.try_next().await.map_err(|failed| failed.1)? {
-        bucket.delete(&objects).await?;
-        metrics::counter!("stratum_catalog_objects_deleted_total").increment(objects.len() as u64);
+impl Garbage {
+    /// The refusal must be durable.
+    pub fn add_refused(&self, objects: Vec<ObjectName>) {
+        let mut refused = self.refused.lock();
+        let room = REFUSED_OBJECTS_MAX.saturating_sub(refused.len());
+        refused.extend(objects.into_iter().take(room));
     }
-    Ok(())
+
+    /// The entries that were removed up to this version are needed no longer.
+    pub fn collected(&self) -> Version {
+        *self.collected.lock()
+    }
+}
+
+type Unknown = BTreeMap<String, Duration>;
+
+pub struct Collector {
+    around: Surroundings,
+    clocks: Arc<Clocks>,
+    garbage: Arc<Garbage>,
+    /// As it is in the bucket. `None` until it has been read.
+    unknown: Option<Unknown>,
+    has_failed_to_delete: bool,
+}
+
+/// Small, since there is one for each entry.
+type Key = (Version, u64);
+
+fn key(object: &ObjectName) -> Key {
+    (object.began, object.unique)
+}
+
+impl Collector {
+    pub fn new(around: Surroundings, clocks: Arc<Clocks>, garbage: Arc<Garbage>) -> Self {
+        Self {
+            around,
+            clocks,
+            garbage,
+            unknown: None,
+            has_failed_to_delete: false,
+        }
+    }
+
+    pub async fn sweep(&mut self, state: State) -> Result<()> {
+        // It is never above the read floor, and an object is named before its entry is removed.
+        let floor = state.head().timeline.commit_floor;
+        let (mut retained, mut removed) = (HashSet::new(), Vec::new());
+        for record in state.records_from(Position::FIRST) {
+            if record.removed.is_some_and(|version| version <= floor) {
+                removed.push(record.clone());
+            } else {
+                retained.insert(key(&record.entry.object));
+            }
+            tokio::task::consume_budget().await;
+        }
+        // An object that was described anew is in two entries.
+        let collected = self.garbage.collected();
+        removed.retain(|record| {
+            record.removed > Some(collected) && !retained.contains(&key(&record.entry.object))
+        });
+
+        let deleted = self.delete_removed(&state, removed).await;
+        // Entries must not pile up while the bucket refuses to delete. Their objects become unknown.
+        if deleted.is_ok() || self.has_failed_to_delete {
+            *self.garbage.collected.lock() = floor;
+        }
+        self.has_failed_to_delete = deleted.is_err();
+        deleted?;
+
+        let mut unlisted = Vec::new();
+        let mut listing = self.around.bucket.objects();
+        while let Some(object) = listing.try_next().await? {
+            let is_retained = retained.remove(&key(&object));
+            if !is_retained && object.began < floor && unlisted.len() < UNKNOWN_OBJECTS_MAX {
+                unlisted.push(object);
+            }
+        }
+        drop(listing);
+        let missing = live_data_file_among(&state, &retained);
+        let uptime = state.head().uptime;
+        drop((state, retained));
+
+        let (refused, unknown): (Vec<_>, _) = {
+            let refused = self.garbage.refused.lock();
+            unlisted
+                .into_iter()
+                .partition(|object| refused.contains(object))
+        };
+        if !refused.is_empty() {
+            tracing::info!(
+                objects = refused.len(),
+                "deleting uploads that the catalog refused"
+            );
+            self.delete(&refused).await?;
+        }
+        self.garbage
+            .refused
+            .lock()
+            .retain(|object| object.began >= floor);
+        self.collect_unknown(unknown, missing, uptime).await
+    }
+
+    async fn delete_removed(&self, state: &State, removed: Vec<Record>) -> Result<()> {
+        let (mut replaced, mut bytes) = (0_u64, 0_u64);
+        for Record { entry, .. } in &removed {
+            let object = &entry.object;
+            if entry.times.hull().max < state.head().timeline.dropped_before() {
+                tracing::info!(%object, rows = entry.rows, "deleting an expired object");
+            } else {
+                tracing::debug!(%object, "deleting a replaced object");
+                (replaced, bytes) = (replaced + 1, bytes.saturating_add(entry.bytes));
+            }
+        }
+        if replaced > 0 {
+            tracing::info!(
+                objects = replaced,
+                bytes,
+                "deleting objects that merges have replaced"
+            );
+        }
+        let objects: Vec<_> = removed.iter().map(|it| it.entry.object.clone()).collect();
+        self.delete(&objects).await
+    }
+
+    /// `missing` is a live data file that the listing lacked. `uptime` is the last that is durable.
+    async fn collect_unknown(
+        &mut self,
+        objects: Vec<ObjectName>,
+        missing: Option<ObjectName>,
+        uptime: Duration,
+    ) -> Result<()> {
+        metrics::gauge!("stratum_catalog_unknown_objects").set(objects.len() as f64);
+        let (bucket, grace) = (&*self.around.bucket, self.around.settings.grace);
+        let before = match &mut self.unknown {
+            Some(unknown) => unknown,
+            unread => {
+                let stored = bucket.read(UNKNOWN_PATH).await?;
+                let stored = stored.and_then(|(bytes, _)| serde_json::from_slice(&bytes).ok());
+                unread.insert(stored.unwrap_or_default())
+            }
+        };
+        let (mut unknown, mut due) = (Unknown::new(), Vec::new());
+        for object in objects {
+            let path = object.to_string();
+            let found = before.get(&path).copied().unwrap_or_else(|| {
+                tracing::warn!(%object, ?grace, "keeping for the grace an object that the catalog does not know");
+                self.clocks.uptime()
+            });
+            unknown.insert(path, found);
+            if found.saturating_add(grace) <= uptime {
+                due.push(object);
+            }
+        }
+        if unknown != *before {
+            let bytes = serde_json::to_vec(&unknown).expect("plain data always encodes");
+            *before = unknown;
+            bucket
+                .write(UNKNOWN_PATH, bytes.into(), Condition::Always)
+                .await?;
+        }
+
+        if due.is_empty() {
+            return Ok(());
+        }
+        if let Some(missing) = missing {
+            tracing::error!(
+                %missing,
+                objects = due.len(),
+                "keeping unknown objects beyond the grace, since they may hold the rows of a missing file"
+            );
+            return Ok(());
+        }
+        identity::check_unmixed(bucket).await?;
+        for object in &due {
+            tracing::warn!(%object, "deleting an unknown object");
+        }
+        self.delete(&due).await
+    }
+
+    async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
+        for objects in objects.chunks(DELETE_OBJECTS_MAX) {
+            self.around.bucket.delete(objects).await?;
+            metrics::counter!("stratum_catalog_objects_deleted_total")
+                .increment(objects.len() as u64);
+        }
+        Ok(())
+    }
+}
+
+fn live_data_file_among(state: &State, keys: &HashSet<Key>) -> Option<ObjectName> {
+    if keys.is_empty() {
+        return None;
+    }
+    let live = state
+        .records_from(Position::FIRST)
+        .filter(|record| record.removed.is_none());
+    let mut objects = live.map(|record| &record.entry.object);
+    objects
+        .find(|object| object.kind == Kind::Data && keys.contains(&key(object)))
+        .cloned()
 }

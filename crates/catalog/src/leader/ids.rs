@@ -148,6 +148,6 @@ impl StoredIds {
     fn dropped_before(&self) -> Nanos {
         self.replica
             .get()
-            .map_or(Nanos::MIN, |state| state.head().expired_before())
+            .map_or(Nanos::MIN, |state| state.head().timeline.dropped_before())
     }
 }

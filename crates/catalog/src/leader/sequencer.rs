@@ -7,27 +7,27 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_model::Version;
-use tokio::{
-    sync::mpsc,
-    time::{sleep, timeout},
-};
+use tokio::{sync::mpsc, time::timeout};
 
 use super::{
-    clocks::Clocks, ids::StoredIds, intake::Prepared, leadership::Leadership,
-    transaction::Transaction,
+    clocks::Clocks,
+    collector::Garbage,
+    ids::StoredIds,
+    intake::Prepared,
+    leadership::Leadership,
+    transaction::{Tick, Transaction},
 };
 use crate::{
     error::Result,
     protocol::Outcome,
     settings::Settings,
-    state::{Replica, State},
-    world::{Ledger, within},
+    state::{Head, Replica, State},
+    world::{Ledger, Permit, within},
 };
 
 const GROUP_OPERATIONS_MAX: usize = 1024;
 /// The ledger retries for a long time. Past this, another node may have better luck.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-const LAPSE_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Sequencer {
     pub state: State,
@@ -36,8 +36,11 @@ pub struct Sequencer {
     pub replica: Arc<Replica>,
     pub clocks: Arc<Clocks>,
     pub leadership: Arc<Leadership>,
+    pub garbage: Arc<Garbage>,
     pub settings: Settings,
     pub has_more_to_expire: bool,
+    /// Whether the next step must write a version, though nothing has changed.
+    pub must_write: bool,
 }
 
 impl Sequencer {
@@ -74,9 +77,7 @@ impl Sequencer {
     pub async fn step(&mut self, group: Vec<Prepared>) -> Result<()> {
         // A node that was paused on its way to leading may have opened the ledger after its
         // successor did. Fencing does not stop that node's writes; this does.
-        while !self.leadership.is_valid() {
-            sleep(LAPSE_PAUSE).await;
-        }
+        self.leadership.wait().await?;
         let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
         let outcomes: Vec<_> = group
             .iter()
@@ -92,9 +93,17 @@ impl Sequencer {
             self.clocks.uptime(),
         );
         transaction.include(id_rows);
-        transaction.tick_if_due(self.clocks.time_for_expiry(), &self.settings);
+
+        let tick = Tick {
+            bucket_time: self.clocks.time_for_expiry(),
+            observation: self.clocks.observation(),
+            collected: self.garbage.collected(),
+            is_forced: std::mem::take(&mut self.must_write),
+        };
+        transaction.tick_if_due(tick, &self.settings);
         self.has_more_to_expire = transaction.expire(self.has_more_to_expire);
 
+        let refused = std::mem::take(&mut transaction.refused);
         if let Some((state, batch)) = transaction.finish() {
             within(
                 WRITE_TIMEOUT,
@@ -102,6 +111,10 @@ impl Sequencer {
                 self.ledger.write(batch),
             )
             .await?;
+            log_retention(self.state.head(), state.head(), self.settings.grace);
+            // If the bucket ignores conditions, a deposed leader's write is not fenced.
+            self.leadership.wait().await?;
+            self.garbage.add_refused(refused);
             self.state = state;
             metrics::counter!("stratum_catalog_writes_total").increment(1);
             metrics::counter!("stratum_catalog_operations_total").increment(group.len() as u64);
@@ -118,5 +131,13 @@ impl Sequencer {
             prepared.outcome.send(outcome).ok();
         }
         Ok(())
+    }
+}
+
+fn log_retention(before: &Head, after: &Head, grace: Duration) {
+    if before.retention != after.retention {
+        let [from, to, grace] =
+            [before.retention, after.retention, grace].map(humantime::format_duration);
+        tracing::warn!(%from, %to, %grace, "changed the retention");
     }
 }

@@ -34,6 +34,8 @@ pub struct Surroundings {
     pub config: Arc<Config>,
     /// As the store was created. The current retention is in the head.
     pub settings: Settings,
+    /// Whether this process created the store.
+    pub is_new_store: bool,
 }
 
 pub struct Leader {
@@ -165,10 +167,14 @@ impl Leader {
     }
 
     fn heartbeat(&self, state: &State) -> Heartbeat {
+        let uptime = self.clocks.uptime();
+        let times = state.head().clock.times(self.clocks.bucket_now(), uptime);
         Heartbeat {
             version: state.version(),
-            uptime: self.clocks.uptime(),
-            now: self.clocks.bucket_now(),
+            uptime,
+            now: times.now,
+            earliest: times.earliest.min(self.clocks.time_for_expiry()),
+            clock_went_back: times.went_back,
             retention: state.head().retention,
             expired_before: state.head().expired_before(),
             totals: state.file_index().totals,

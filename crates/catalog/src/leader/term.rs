@@ -3,19 +3,24 @@
 
 use std::{sync::Arc, time::Duration};
 
+use stratum_model::{Nanos, SECOND};
 use tokio::time::sleep;
 
 use super::{
-    clocks::{Clocks, READING_PERIOD, Reading},
-    collector,
+    clocks::{Clocks, Reading},
+    collector::{Collector, Garbage},
     ids::StoredIds,
     intake::Intake,
     leadership::Leadership,
-    recovery::recover,
+    recovery::{check_not_lost, recover},
     sequencer::Sequencer,
     service::{Leader, Surroundings},
 };
-use crate::{error::Result, world::within};
+use crate::{
+    error::{CatalogError, Result},
+    state::DISAGREEMENT_MIN,
+    world::within,
+};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Enough to read ten million entries from scratch.
@@ -29,12 +34,18 @@ pub async fn lead(
     announce: impl FnOnce(Arc<Leader>),
 ) -> Result<()> {
     let _end_on_exit = leadership.ended.clone().drop_guard();
+    let (known, version_min) = (around.replica.get(), leadership.version_min);
+    let is_cold = known.is_none();
     let open = within(OPEN_TIMEOUT, "opening the catalog", async {
+        if is_cold {
+            check_not_lost(&*around.bucket, version_min).await?;
+        }
         let reading = Reading {
             time: around.bucket.now().await?,
             arrived: around.host.now(),
         };
-        Ok((around.bucket.open_ledger(reading.time).await?, reading))
+        let ledger = around.bucket.open_ledger(reading.time, leadership.clone());
+        Ok((ledger.await?, reading))
     });
     let Some((ledger, reading)) = leadership
         .ended
@@ -46,15 +57,11 @@ pub async fn lead(
     };
 
     let serve = async {
-        let recovery = recover(
-            &*around.bucket,
-            &*ledger,
-            around.replica.get(),
-            &around.settings,
-        );
+        let recovery = recover(&around, &*ledger, known, version_min, reading.time);
         let recovery = futures::future::try_join(recovery, StoredIds::recover(&around, &*ledger));
         let (state, ids) = within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
         let ids = Arc::new(ids);
+        let garbage = Arc::new(Garbage::default());
         let clocks = Arc::new(Clocks::new(
             around.host.clone(),
             state.head().uptime,
@@ -67,10 +74,13 @@ pub async fn lead(
             replica: around.replica.clone(),
             clocks: clocks.clone(),
             leadership: leadership.clone(),
+            garbage: garbage.clone(),
             settings: around.settings,
             has_more_to_expire: false,
+            // So that every file from now on is newer than a copy made while no node ran.
+            must_write: is_cold,
         };
-        // Publishes the state, with whatever expired while nobody led already gone.
+        // Publishes the state.
         sequencer.step(Vec::new()).await?;
 
         let (intake, queue) = Intake::new(ledger.clone(), ids.clone());
@@ -83,7 +93,7 @@ pub async fn lead(
         )));
         let (ended, chores) = (
             leadership.ended.clone(),
-            do_chores(around.clone(), ids, clocks),
+            do_chores(around.clone(), ids, clocks, garbage),
         );
         around.host.spawn(Box::pin(async move {
             ended.run_until_cancelled(chores).await.unwrap_or_default()
@@ -95,36 +105,74 @@ pub async fn lead(
         .run_until_cancelled(serve)
         .await
         .unwrap_or(Ok(()));
+    // What a successor has written since makes this node's ledger look old.
+    let result = result.map_err(|error| {
+        if leadership.is_valid() {
+            error
+        } else {
+            CatalogError::unavailable(error)
+        }
+    });
     leadership.ended.cancel();
     ledger.close().await;
     result
 }
 
-async fn do_chores(around: Surroundings, ids: Arc<StoredIds>, clocks: Arc<Clocks>) {
-    let keep_time = async {
-        loop {
-            sleep(READING_PERIOD).await;
-            match around.bucket.now().await {
-                Ok(reading) => clocks.adjust(reading),
-                Err(error) => tracing::warn!(%error, "could not read the bucket's clock"),
+/// Reads the bucket's clock. After a jump it does so more often, to notice soon if that is undone.
+async fn keep_time(around: &Surroundings, clocks: &Clocks) {
+    let (period, mut pause) = (around.settings.reading_period(), Duration::MAX);
+    let mut last_lead: Nanos = 0;
+    while let Some(own) = around
+        .replica
+        .get()
+        .map(|it| it.head().clock.time(clocks.uptime()))
+    {
+        let lead = clocks.bucket_now().saturating_sub(own);
+        metrics::gauge!("stratum_catalog_bucket_clock_lead_seconds").set((lead / SECOND) as f64);
+        if lead.saturating_sub(last_lead).saturating_abs() > DISAGREEMENT_MIN {
+            (last_lead, pause) = (lead, Duration::from_secs(1));
+            if lead.saturating_abs() > DISAGREEMENT_MIN {
+                tracing::warn!(
+                    seconds_ahead = lead / SECOND,
+                    "the bucket's clock disagrees with the cluster's: it is wrong, or no node has \
+                     led for that long. Records expire by the earlier of the two until the new \
+                     time has held for --grace"
+                );
+            } else {
+                tracing::info!("the bucket's clock and the cluster's agree again");
             }
         }
-    };
-    let collect = async {
-        // The first sweep comes soon, or leaders that each last less than a period would never
-        // collect.
-        sleep(around.settings.sweep_period() / 8).await;
-        while let Some(state) = around.replica.get() {
-            if let Err(error) = collector::sweep(&*around.bucket, state).await {
-                tracing::warn!(%error, "could not delete unused objects; the next sweep will");
-            }
-            sleep(around.settings.sweep_period()).await;
+        sleep(pause.min(period)).await;
+        pause = pause.saturating_add(pause / 4);
+        match around.bucket.now().await {
+            Ok(reading) => clocks.adjust(reading),
+            Err(error) => tracing::warn!(%error, "could not read the bucket's clock"),
         }
-    };
+    }
+}
+
+async fn collect(around: &Surroundings, mut collector: Collector) {
+    // The first sweep comes soon, or leaders that each last less than a period would never collect.
+    sleep(around.settings.sweep_period() / 8).await;
+    while let Some(state) = around.replica.get() {
+        if let Err(error) = collector.sweep(state).await {
+            tracing::warn!(%error, "could not delete unused objects; the next sweep will try");
+        }
+        sleep(around.settings.sweep_period()).await;
+    }
+}
+
+async fn do_chores(
+    around: Surroundings,
+    ids: Arc<StoredIds>,
+    clocks: Arc<Clocks>,
+    garbage: Arc<Garbage>,
+) {
+    let collector = Collector::new(around.clone(), clocks.clone(), garbage);
     futures::future::join3(
         ids.archive(around.host.random(), &clocks),
-        keep_time,
-        collect,
+        keep_time(&around, &clocks),
+        collect(&around, collector),
     )
     .await;
 }

@@ -3,13 +3,13 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use stratum_model::{Entry, Nanos, TimeRange, Version, nanos};
+use stratum_model::{Entry, Nanos, ObjectName, TimeRange, Version, nanos};
 
 use super::rows;
 use crate::{
     protocol::{Change, Operation, Outcome},
     settings::Settings,
-    state::{Head, Position, Record, State},
+    state::{Head, Observation, Position, Record, State},
     world::Batch,
 };
 
@@ -23,12 +23,23 @@ pub fn is_backlogged(state: &State) -> bool {
     state.file_index().uncompacted >= UNCOMPACTED_FILES_MAX
 }
 
+/// What a tick needs from outside the state.
+pub struct Tick {
+    pub bucket_time: Nanos,
+    pub observation: Observation,
+    /// See [`Garbage::collected`](super::collector::Garbage::collected).
+    pub collected: Version,
+    pub is_forced: bool,
+}
+
 pub struct Transaction {
     state: State,
     head: Head,
     batch: Batch,
     /// Whether there is anything to write that is not in the batch.
     ticked: bool,
+    /// The new objects of the operations that were refused, which nothing can add any more.
+    pub refused: Vec<ObjectName>,
 }
 
 impl Transaction {
@@ -43,6 +54,7 @@ impl Transaction {
             head,
             batch: Batch::new(),
             ticked: false,
+            refused: Vec::new(),
         }
     }
 
@@ -64,6 +76,19 @@ impl Transaction {
                 Ok(())
             }
         };
+        match &operation.change {
+            _ if applied.is_ok() => {}
+            Change::Commit { entry, .. } => self
+                .refused
+                .extend(entry.iter().map(|it| it.object.clone())),
+            Change::Swap { remove, add } => {
+                let removed: BTreeSet<_> = remove.iter().map(|entry| &entry.object).collect();
+                let objects = add.iter().map(|entry| &entry.object);
+                self.refused
+                    .extend(objects.filter(|it| !removed.contains(it)).cloned());
+            }
+            Change::SetRetention(_) => {}
+        }
         let outcome = applied.err().unwrap_or(Outcome::Applied(self.head.version));
         self.batch.insert(
             rows::outcome_key(operation.id),
@@ -109,9 +134,9 @@ impl Transaction {
         Ok(())
     }
 
-    /// Advances the floors and the expiry, if a period has passed or the expiry lags: the retention
-    /// was shortened, or nobody led for a while. `now` is the bucket's time.
-    pub fn tick_if_due(&mut self, now: Nanos, settings: &Settings) {
+    /// Advances the floors and the expiry, if a period has passed, the retention has changed or the
+    /// expiry is far from where it should be.
+    pub fn tick_if_due(&mut self, tick: Tick, settings: &Settings) {
         let Head {
             version,
             uptime,
@@ -122,31 +147,37 @@ impl Transaction {
             retention,
             ..*settings
         };
-        let period = settings.tick_period();
-        let expire_before = now.saturating_sub(nanos(retention));
-        let lags = expire_before.saturating_sub(self.head.expired_before())
-            > nanos(period).saturating_mul(2);
-        if lags
-            || self
-                .head
-                .timeline
+        let (
+            period,
+            Head {
+                clock, timeline, ..
+            },
+        ) = (settings.tick_period(), &mut self.head);
+        clock.observe(tick.observation, settings.grace);
+        let now = clock.time_for_expiry(tick.bucket_time, uptime);
+        let expire_before = timeline.next_expired_before(now.saturating_sub(nanos(retention)));
+        let distance =
+            Duration::from_nanos(expire_before.abs_diff(timeline.expired_before(version)));
+        if tick.is_forced
+            || retention != self.state.head().retention
+            || distance > period.saturating_mul(2)
+            || timeline
                 .last_tick()
                 .is_none_or(|last| uptime >= last + period)
         {
-            self.head
-                .timeline
-                .tick(version, uptime, expire_before, &settings);
+            timeline.tick(version, uptime, expire_before, &settings);
+            timeline.collected = timeline.collected.max(tick.collected);
             self.ticked = true;
         }
     }
 
-    /// Removes entries whose rows have all expired, after a tick or if some were `left_over`.
+    /// Removes entries whose rows are all past the grace, after a tick or if some were `left_over`.
     /// Returns whether some are.
     pub fn expire(&mut self, left_over: bool) -> bool {
         if !self.ticked && !left_over {
             return false;
         }
-        let expired = TimeRange::until(self.head.expired_before().saturating_sub(1));
+        let expired = TimeRange::until(self.head.timeline.dropped_before().saturating_sub(1));
         let touched = self
             .state
             .file_index()
@@ -168,6 +199,7 @@ impl Transaction {
         if self.batch.is_empty() && !self.ticked {
             return None;
         }
+        self.head.totals = self.state.file_index().totals;
         self.batch
             .insert(rows::HEAD_KEY, Some(rows::encode(&self.head)));
         let forgotten = self.state.seal(Arc::new(self.head));

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::link::{Link, Target};
 use crate::{
     election::{self, Elector, Found},
+    error::Result,
     leader::{self, Leadership},
 };
 
@@ -25,17 +26,15 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a node that failed as leader leaves the lead to others.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(700);
 const REST_AFTER_COMPLAINT: Duration = Duration::from_secs(3);
+/// Opening a catalog writes to it, which would get in the way of whoever is restoring it.
+const REST_AFTER_UNUSABLE_CATALOG: Duration = Duration::from_mins(1);
 /// For leaving the lead and closing the ledger, neither of which is needed for safety.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1200);
 
 /// Runs until `cancel`, and hands over first if it leads then.
 pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
     let around = &link.around;
-    let mut elector = election::elector(
-        around.host.clone(),
-        around.bucket.clone(),
-        around.config.advertise.clone(),
-    );
+    let mut elector = election::elector(around);
     let mut rest = Duration::ZERO;
     while let Some(leadership) = cancel
         .run_until_cancelled(win(&link, &mut *elector, rest))
@@ -67,7 +66,7 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
             Err(error) if error.is_retryable() => {
                 tracing::debug!(%error, "could not look for the catalog's leader")
             }
-            Err(error) => tracing::error!(%error, "could not look for the catalog's leader"),
+            Err(error) => link.obstruct(error),
         }
         sleep(host.about(if may_lead && !has_lasted {
             CANDIDATE_LOOK_PERIOD
@@ -87,11 +86,10 @@ async fn hold(
 ) -> Duration {
     link.point_at(Target::Opening);
     // In a task of its own, so that a long recovery cannot delay the renewals.
-    let (closing, closed) = oneshot::channel::<()>();
+    let (closing, closed) = oneshot::channel();
     let term = run_term(link.clone(), leadership.clone());
     link.around.host.spawn(Box::pin(async move {
-        term.await;
-        drop(closing);
+        closing.send(term.await).ok();
     }));
     let unreachable = async {
         match link
@@ -103,27 +101,45 @@ async fn hold(
             None => std::future::pending().await,
         }
     };
-    let (reason, rest) = tokio::select! {
+    let mut obstacle = None;
+    let kept = async {
+        tokio::select! {
+            biased;
+            kept = elector.keep(&leadership) => kept,
+            error = election::until_conditions_are_ignored(&link.around) => Err(error),
+        }
+    };
+    let (reason, mut rest) = tokio::select! {
         biased;
         () = cancel.cancelled() => ("this node is stopping", Duration::ZERO),
         () = leadership.ended.cancelled() => ("the catalog could not be read or written", REST_AFTER_FAILURE),
-        () = elector.keep(&leadership) => ("another node has the lease", Duration::ZERO),
+        kept = kept => {
+            obstacle = kept.err();
+            ("this node no longer has the lease", Duration::ZERO)
+        }
         () = unreachable => ("other nodes cannot reach this one: check --advertise", REST_AFTER_COMPLAINT),
     };
     leadership.ended.cancel();
     tracing::info!(reason, "no longer leading the catalog");
     metrics::gauge!("stratum_catalog_leader").set(0);
+    let close = async {
+        if let Ok(Err(error)) = closed.await {
+            (obstacle, rest) = (Some(error), REST_AFTER_UNUSABLE_CATALOG);
+        }
+    };
     timeout(
         HANDOVER_TIMEOUT,
-        futures::future::join(elector.leave(), closed),
+        futures::future::join(elector.leave(), close),
     )
     .await
     .ok();
     link.point_at(Target::Unknown);
+    obstacle.into_iter().for_each(|error| link.obstruct(error));
     rest
 }
 
-async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) {
+/// Fails only if the catalog cannot be used.
+async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) -> Result<()> {
     let began = link.around.host.now();
     let announce = |leader| {
         link.point_at(Target::Local(leader));
@@ -132,8 +148,10 @@ async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) {
         metrics::counter!("stratum_catalog_terms_total").increment(1);
     };
     match leader::lead(link.around.clone(), leadership, announce).await {
-        Ok(()) => {}
-        Err(error) if error.is_retryable() => tracing::warn!(%error, "cannot go on leading"),
-        Err(error) => tracing::error!(%error, "cannot lead"),
+        Err(error) if error.is_retryable() => {
+            tracing::warn!(%error, "cannot go on leading");
+            Ok(())
+        }
+        result => result,
     }
 }

@@ -49,6 +49,8 @@ pub struct Link {
     /// With the number of times that it has changed.
     target: Watched<(Target, u64)>,
     pub contact: Watched<Contact>,
+    /// Why this node found that it must not lead, until it next hears from a leader.
+    pub obstacle: Watched<Option<CatalogError>>,
 }
 
 impl Link {
@@ -57,6 +59,7 @@ impl Link {
             around,
             target: Watched::default(),
             contact: Watched::default(),
+            obstacle: Watched::default(),
         }
     }
 
@@ -93,6 +96,22 @@ impl Link {
             Target::Unknown | Target::Peer(_) => Some(None),
         };
         self.target.wait(settled).await
+    }
+
+    pub(super) fn obstruct(&self, error: CatalogError) {
+        if self
+            .obstacle
+            .update(|obstacle| obstacle.replace(error.clone()))
+            != Some(error.clone())
+        {
+            tracing::error!(%error, "cannot lead");
+        }
+    }
+
+    /// The error is retryable: another node, or a later attempt, may find the store mended.
+    pub fn check_unobstructed(&self) -> Result<()> {
+        let obstacle = self.obstacle.read(Clone::clone);
+        obstacle.map_or(Ok(()), |error| Err(CatalogError::unavailable(error)))
     }
 
     /// Answers a request from a peer.
@@ -132,7 +151,7 @@ impl Link {
         };
         self.contact
             .update(|contact| *contact.failing_since.get_or_insert(self.around.host.now()));
-        Err(error)
+        self.check_unobstructed().and(Err(error))
     }
 
     /// Waits before another attempt, but not once the leader has changed.
@@ -167,6 +186,7 @@ impl Link {
                 contact.latest = Some(heard);
             }
         });
+        self.obstacle.update(Option::take);
         self.confirm(heard);
         heard
     }

@@ -12,6 +12,7 @@ use stratum_dedup::{Manifest, SegmentName, SegmentStore, Unavailable};
 use stratum_model::{Nanos, ObjectName, SECOND};
 
 use super::{
+    accidents,
     ledger::SimulatedLedger,
     oracle::Row,
     universe::{Place, Universe},
@@ -19,7 +20,7 @@ use super::{
 use crate::{
     error::Result,
     leader::rows,
-    world::{Bucket, Condition, Ledger, Tag},
+    world::{Bucket, Condition, Ledger, Permit, Tag},
 };
 
 #[derive(Clone)]
@@ -65,8 +66,10 @@ fn tag(bytes: &Bytes) -> Tag {
 #[async_trait]
 impl Bucket for SimulatedBucket {
     async fn now(&self) -> Result<Nanos> {
-        self.request(|universe| universe.bucket_time() / SECOND * SECOND)
-            .await
+        self.request(|universe| {
+            (universe.true_time() + universe.stored.lock().clock_shift) / SECOND * SECOND
+        })
+        .await
     }
 
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
@@ -85,13 +88,17 @@ impl Bucket for SimulatedBucket {
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {
         let path = path.to_owned();
         let put = move |universe: &Universe| {
-            let control = &mut universe.stored.lock().control;
+            let stored = &mut *universe.stored.lock();
+            let (control, ignored_since) = (&mut stored.control, stored.ignores_conditions_since);
             let holds = match condition {
                 Condition::Always => true,
                 Condition::Absent => !control.contains_key(&path),
                 Condition::Unchanged(expected) => control.get(&path).map(tag) == Some(expected),
             };
-            let written = holds.then(|| tag(&bytes))?;
+            if let Some(since) = ignored_since.filter(|_| path == accidents::LEASE) {
+                accidents::judge_unchecked_lease(universe, since, control.get(&path), &bytes);
+            }
+            let written = (holds || ignored_since.is_some()).then(|| tag(&bytes))?;
             control.insert(path, bytes);
             // The client's hidden retry after a lost reply is refused because of the first attempt.
             let flakiness = universe.network.lock().flakiness;
@@ -114,6 +121,30 @@ impl Bucket for SimulatedBucket {
         list.map_ok(stream::iter).try_flatten_stream().boxed()
     }
 
+    async fn newest_data_file(&self) -> Result<Option<ObjectName>> {
+        self.request(|universe| universe.oracle.lock().newest_object())
+            .await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let folder = format!("{folder}/");
+        self.request(move |universe| {
+            let stored = universe.stored.lock();
+            stored
+                .control
+                .keys()
+                .filter(|path| path.starts_with(&folder))
+                .cloned()
+                .collect()
+        })
+        .await
+    }
+
+    async fn has_ledger(&self) -> Result<bool> {
+        self.request(|universe| universe.stored.lock().ledger_epoch > 0)
+            .await
+    }
+
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         let objects = objects.to_vec();
         self.request(move |universe| {
@@ -126,7 +157,8 @@ impl Bucket for SimulatedBucket {
         .await
     }
 
-    async fn open_ledger(&self, _: Nanos) -> Result<Arc<dyn Ledger>> {
+    async fn open_ledger(&self, _: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>> {
+        permit.wait().await?;
         Ok(Arc::new(
             SimulatedLedger::open(self.universe.clone(), self.route).await?,
         ))

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -48,6 +48,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(universe: Arc<Universe>, settings: Settings) -> Self {
+        universe.oracle.lock().grace = settings.grace;
         Self {
             universe,
             settings,
@@ -60,6 +61,7 @@ impl Cluster {
 
     /// Kills the node's earlier process, if it has one.
     pub fn start(&self, node: usize, role: Role) -> Member {
+        let is_new_store = self.members.lock().is_empty();
         if let Some(earlier) = self.members.lock().remove(&node) {
             earlier.process.kill();
         }
@@ -82,6 +84,7 @@ impl Cluster {
                 ..Config::default()
             }),
             settings: self.settings,
+            is_new_store,
         };
         let catalog = Catalog::start_in(around, UNUSED_PEERS.clone(), &CancellationToken::new());
         self.listeners
@@ -152,9 +155,12 @@ impl Cluster {
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        timeout(limit, serve)
-            .await
-            .unwrap_or_else(|_| panic!("node {node} gave no service in {limit:?}"));
+        timeout(limit, serve).await.unwrap_or_else(|_| {
+            panic!(
+                "node {node} gave no service in {limit:?}: {:?}",
+                worker.catalog.link.check_unobstructed()
+            )
+        });
     }
 }
 
@@ -208,7 +214,10 @@ pub fn simulate<F: Future<Output = ()> + Send + 'static>(
         .block_on(async {
             let universe = Universe::new(seed);
             let story = universe.spawn(story(universe.clone()));
-            while !story.is_finished() && universe.panic.lock().is_none() {
+            while !story.is_finished()
+                && universe.panic.lock().is_none()
+                && !universe.is_over.load(Relaxed)
+            {
                 sleep(Duration::from_secs(1)).await;
             }
             let (seen, failure) = (

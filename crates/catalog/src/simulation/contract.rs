@@ -1,7 +1,7 @@
 //! What the catalog assumes of a bucket and its ledger, checked against the simulated ones and the
 //! real ones alike.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -10,12 +10,21 @@ use stratum_store::Store;
 
 use super::{bucket::SimulatedBucket, universe::Universe};
 use crate::{
+    CatalogError, Result,
     leader::rows,
     protocol::OperationId,
     state::Head,
     system::StoreBucket,
-    world::{Batch, Bucket, Condition, Horizon, Ledger},
+    world::{Batch, Bucket, Condition, Horizon, Ledger, Permit},
 };
+
+#[async_trait::async_trait]
+impl Permit for bool {
+    async fn wait(&self) -> Result<()> {
+        self.then_some(())
+            .ok_or(CatalogError::unavailable("not permitted"))
+    }
+}
 
 fn batch(rows: &[(&'static str, Option<&'static str>)]) -> Batch {
     rows.iter()
@@ -35,7 +44,10 @@ async fn scan(ledger: &dyn Ledger, first: &'static str) -> Vec<Bytes> {
 
 async fn check_ledger(bucket: &dyn Bucket) {
     let now = bucket.now().await.unwrap();
-    let first = bucket.open_ledger(now + 7 * DAY).await.unwrap();
+    let first = bucket
+        .open_ledger(now + 7 * DAY, Arc::new(true))
+        .await
+        .unwrap();
     first
         .write(batch(&[
             ("a2", Some("two")),
@@ -64,8 +76,12 @@ async fn check_ledger(bucket: &dyn Bucket) {
     assert_eq!(scan(&*first, "a1").await, ["two", "three"]);
 
     // Nothing was closed, and the clock has gone back a week.
-    let second = bucket.open_ledger(now).await.unwrap();
+    let second = bucket.open_ledger(now, Arc::new(true)).await.unwrap();
     assert_eq!(scan(&*second, "a").await, ["zero", "two", "three"]);
+    assert!(
+        bucket.open_ledger(now, Arc::new(false)).await.is_err(),
+        "opened without a permit"
+    );
     second
         .write(batch(&[("a2", Some("second"))]))
         .await
@@ -84,7 +100,7 @@ async fn check_ledger(bucket: &dyn Bucket) {
     first.close().await;
     second.close().await;
 
-    let third = bucket.open_ledger(now).await.unwrap();
+    let third = bucket.open_ledger(now, Arc::new(true)).await.unwrap();
     assert_eq!(scan(&*third, "a").await, ["zero", "second", "three"]);
     third.write(batch(&[("a0", None)])).await.unwrap();
     third.close().await;
@@ -132,7 +148,7 @@ async fn a_real_bucket_keeps_it() {
 async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
     let bucket = bucket_in(Store::in_memory());
     let ledger = bucket
-        .open_ledger(bucket.now().await.unwrap())
+        .open_ledger(bucket.now().await.unwrap(), Arc::new(true))
         .await
         .unwrap();
     ledger.forget(Horizon {

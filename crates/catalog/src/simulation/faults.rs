@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{
+    accidents::LEASE,
     cluster::{Cluster, Member, Role},
     universe::{Place, Universe},
 };
@@ -27,8 +28,16 @@ const STRAGGLERS: Duration = Duration::from_secs(45);
 const RECOVERY: Duration = Duration::from_secs(25);
 
 pub async fn story(universe: Arc<Universe>) {
+    let (cluster, quiet) = begin(universe, Duration::from_secs(2));
+    strike_all(&cluster, &quiet).await;
+    end(&cluster, &quiet, Duration::ZERO).await;
+}
+
+/// Starts a cluster, which works until the token is cancelled.
+pub fn begin(universe: Arc<Universe>, grace: Duration) -> (Cluster, CancellationToken) {
     let settings = Settings {
         retention: random_retention(&universe),
+        grace,
         snapshot_lifetime: universe.millis(500..6000),
         query_timeout_max: universe.millis(500..4000),
         stale_limit: universe.millis(500..5000),
@@ -53,10 +62,20 @@ pub async fn story(universe: Arc<Universe>) {
     for (node, role) in roles.into_iter().enumerate() {
         put_to_work(cluster.start(node, role), &quiet);
     }
+    (cluster, quiet)
+}
 
-    let faults = join_all((0..universe.roll(3..12)).map(|_| strike(&cluster, &quiet)));
-    select(faults, Box::pin(watch_the_lease(&cluster))).await;
-    universe.network.lock().flakiness = 0.0;
+pub async fn strike_all(cluster: &Cluster, quiet: &CancellationToken) {
+    let faults = join_all((0..cluster.universe.roll(3..12)).map(|_| strike(cluster, quiet)));
+    select(faults, Box::pin(watch_the_lease(cluster))).await;
+    cluster.universe.network.lock().flakiness = 0.0;
+}
+
+/// Expects service, and then a clean bucket. Garbage may have to wait so much `longer`.
+pub async fn end(cluster: &Cluster, quiet: &CancellationToken, longer: Duration) {
+    let Cluster {
+        universe, settings, ..
+    } = cluster;
     join_all(
         cluster
             .nodes()
@@ -67,7 +86,7 @@ pub async fn story(universe: Arc<Universe>) {
 
     quiet.cancel();
     let collection = settings.commit_window().mul_f64(1.5) + settings.sweep_period();
-    sleep(STRAGGLERS + collection).await;
+    sleep(STRAGGLERS + collection + longer).await;
     universe.oracle.lock().check_collected(collection);
 }
 
@@ -79,7 +98,7 @@ fn random_retention(universe: &Universe) -> Duration {
     }
 }
 
-fn put_to_work(member: Member, quiet: &CancellationToken) {
+pub fn put_to_work(member: Member, quiet: &CancellationToken) {
     for _ in 0..2 {
         member.keep_doing(1500, quiet, |worker| async move {
             worker.ingest().await.map(drop)
@@ -108,13 +127,7 @@ fn put_to_work(member: Member, quiet: &CancellationToken) {
 async fn watch_the_lease(cluster: &Cluster) {
     loop {
         sleep(Duration::from_millis(100)).await;
-        let lease = cluster
-            .universe
-            .stored
-            .lock()
-            .control
-            .get("cluster/lease.json")
-            .cloned();
+        let lease = cluster.universe.stored.lock().control.get(LEASE).cloned();
         let Some(lease) = lease.filter(|_| !cluster.universe.oracle.lock().clocks_may_stop) else {
             continue;
         };

@@ -70,7 +70,7 @@ async fn story(universe: Arc<Universe>) {
         ..Settings::default()
     };
     ClusterManifest::load(&bucket, settings).await.ok();
-    let Ok(manifest) = ClusterManifest::load(&bucket, settings).await else {
+    let Ok((manifest, _)) = ClusterManifest::load(&bucket, settings).await else {
         return;
     };
     let cluster = Cluster::new(universe.clone(), manifest.settings);

@@ -76,6 +76,8 @@ impl Ledger for SimulatedLedger {
         let apply = async move {
             let stored = &mut *universe.stored.lock();
             if stored.ledger_epoch != epoch {
+                let is_fenced = stored.ignores_conditions_since.is_none();
+                assert!(is_fenced, "a deposed leader overwrote the ledger");
                 universe.note("fenced write");
                 return Err(CatalogError::unavailable("fenced"));
             }
@@ -83,7 +85,7 @@ impl Ledger for SimulatedLedger {
                 universe
                     .oracle
                     .lock()
-                    .became_durable(&batch, universe.bucket_time());
+                    .became_durable(&batch, universe.true_time());
             }
             for (key, value) in batch {
                 match value {

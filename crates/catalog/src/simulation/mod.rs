@@ -11,6 +11,7 @@
     reason = "Tokio's paused clock is this world's true time"
 )]
 
+mod accidents;
 mod bucket;
 mod cluster;
 mod contract;

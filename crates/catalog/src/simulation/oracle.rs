@@ -9,11 +9,12 @@ use std::{
 
 use imbl::OrdMap;
 use stratum_model::{
-    Entry, Kind, Nanos, ObjectName, SECOND, Signal, Tenant, TimeRange, Version, nanos,
+    Entry, HOUR, Kind, Nanos, ObjectName, SECOND, Signal, Tenant, TimeRange, Version, nanos,
 };
 use tokio::time::Instant;
 
 use crate::{
+    Clock,
     leader::rows,
     settings::Settings,
     state::{Head, Record, Snapshot},
@@ -33,6 +34,8 @@ pub struct Row {
 struct Truth {
     live: OrdMap<ObjectName, Arc<Entry>>,
     expired_before: Nanos,
+    dropped_before: Nanos,
+    uptime: Duration,
     durable_at: Instant,
 }
 
@@ -41,6 +44,16 @@ pub struct Oracle {
     /// Whether some monotonic clock may stand still. Then reads are promised nothing that depends
     /// on time.
     pub clocks_may_stop: bool,
+    /// How far the cluster's own time may have drifted ahead, which shows only while the bucket's
+    /// clock is wrong.
+    pub drift_unchecked: Duration,
+    pub grace: Duration,
+    /// Whether the store may have been created under a wrong clock, and so has no other to stamp by.
+    pub may_misdate: bool,
+    /// The shortest that any version has had.
+    retention_min: Option<Duration>,
+    /// Objects that no node uploaded, and when they appeared.
+    strangers: HashMap<ObjectName, Instant>,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
     versions: BTreeMap<Version, Truth>,
     /// The time of each request's latest row, and the version that stored it.
@@ -60,7 +73,27 @@ impl Oracle {
         );
     }
 
+    pub fn appeared(&mut self, object: ObjectName) {
+        self.strangers.insert(object.clone(), Instant::now());
+        self.uploaded(object, Vec::new());
+    }
+
+    pub fn newest_object(&self) -> Option<ObjectName> {
+        self.objects
+            .keys()
+            .max_by_key(|object| object.began)
+            .cloned()
+    }
+
     pub fn deleted(&mut self, object: &ObjectName) {
+        let age = self
+            .strangers
+            .get(object)
+            .map(|since| since.elapsed().mul_f64(DRIFT));
+        assert!(
+            age.is_none_or(|age| age >= self.grace),
+            "deleted the unknown {object} too soon"
+        );
         assert!(
             !self.live().contains_key(object),
             "deleted the live {object}"
@@ -89,26 +122,20 @@ impl Oracle {
             self.versions.len() as u64 + 1,
             "versions must follow each other"
         );
-        let expired_earlier = self
-            .versions
-            .values()
-            .next_back()
-            .map_or(Nanos::MIN, |last| last.expired_before);
-        assert!(expired_before >= expired_earlier, "expired rows came back");
-        let allowed = (now - nanos(head.retention) + 3 * SECOND).max(expired_earlier);
-        assert!(expired_before <= allowed, "rows expired early");
+        self.check_horizons(&head, now);
+        let dropped_before = head.timeline.dropped_before();
 
         let records = batch
             .iter()
             .filter(|(key, _)| key[0] == b'e')
             .filter_map(|(_, value)| value.as_ref());
         let records: Vec<Record> = records.map(|value| rows::decode(value).unwrap()).collect();
-        let unexpired = |objects: &BTreeMap<_, Vec<Row>>, object| -> Vec<Row> {
+        let kept = |objects: &BTreeMap<_, Vec<Row>>, object| -> Vec<Row> {
             let rows = objects
                 .get(object)
                 .unwrap_or_else(|| panic!("{version} lists the missing {object}"));
             rows.iter()
-                .filter(|row| row.time >= expired_before)
+                .filter(|row| row.time >= dropped_before)
                 .copied()
                 .collect()
         };
@@ -121,7 +148,7 @@ impl Oracle {
                     Some(entry),
                     "removed what was not live"
                 );
-                moved.extend(unexpired(&self.objects, &entry.object));
+                moved.extend(kept(&self.objects, &entry.object));
             }
         }
         for Record { entry, removed, .. } in records.iter().filter(|record| record.added == version)
@@ -133,8 +160,8 @@ impl Oracle {
             );
             self.ever_listed.insert(entry.object.clone());
             for row in &self.objects.get(&entry.object).cloned().unwrap_or_default() {
-                // A row that has expired on arrival counts as stored, and does not count twice.
-                if row.time < expired_before {
+                // A row that is past the grace on arrival counts as stored, and does not count twice.
+                if row.time < dropped_before {
                     self.stored
                         .entry(row.request)
                         .or_insert((row.time, version));
@@ -148,13 +175,13 @@ impl Oracle {
                 "{} is listed twice",
                 entry.object
             );
-            for row in unexpired(&self.objects, &entry.object)
+            for row in kept(&self.objects, &entry.object)
                 .into_iter()
                 .filter(|row| !moved.remove(row))
             {
                 let earlier = self.stored.insert(row.request, (row.time, version));
                 assert!(
-                    earlier.is_none_or(|(time, _)| time < expired_before),
+                    earlier.is_none_or(|(time, _)| time < dropped_before),
                     "{version} holds {row:?} twice"
                 );
             }
@@ -165,8 +192,55 @@ impl Oracle {
             Truth {
                 live,
                 expired_before,
+                dropped_before,
+                uptime: head.uptime,
                 durable_at: Instant::now(),
             },
+        );
+    }
+
+    /// No row may expire early by the true time, nor be dropped before it has been expired for the
+    /// grace period.
+    fn check_horizons(&mut self, head: &Head, now: Nanos) {
+        let (expired_before, dropped_before) =
+            (head.expired_before(), head.timeline.dropped_before());
+        let last = self.versions.values().next_back();
+        assert!(
+            last.is_none_or(|last| dropped_before >= last.dropped_before),
+            "dropped rows came back"
+        );
+        assert!(expired_before >= dropped_before, "dropped rows are shown");
+        let due = now - nanos(head.retention) + 3 * SECOND + nanos(self.drift_unchecked);
+        let allowed = last.map_or(due, |last| last.expired_before.max(due));
+        assert!(expired_before <= allowed, "rows expired early");
+        let mut recent = self
+            .versions
+            .values()
+            .rev()
+            .take_while(|it| it.uptime + self.grace > head.uptime);
+        assert!(
+            recent.all(|it| dropped_before <= it.expired_before),
+            "rows were dropped within the grace"
+        );
+        self.retention_min = self.retention_min.into_iter().chain([head.retention]).min();
+    }
+
+    /// An ingester is about to go by `clock`, and must turn no timely record away for good.
+    pub fn check_clock(&self, clock: &Clock, now: Nanos) {
+        // A node that is cut off carries the time on by its own clock, 3% fast for a minute.
+        let slack = 5 * SECOND + nanos(self.drift_unchecked);
+        let oldest_due = now - nanos(self.retention_min.unwrap_or_default()) + slack;
+        assert!(
+            clock.oldest_retryable <= oldest_due,
+            "timely records are called too old"
+        );
+        assert!(
+            clock.newest_accepted >= now,
+            "timely records are called too new"
+        );
+        assert!(
+            clock.now > now - HOUR || self.may_misdate,
+            "records are stamped with a time long past"
         );
     }
 
@@ -290,8 +364,19 @@ impl Oracle {
         assert!(
             last.live
                 .values()
-                .all(|entry| entry.times.hull().max >= last.expired_before),
+                .all(|entry| entry.times.hull().max >= last.dropped_before),
             "kept an expired file"
+        );
+        let long_ago = last.uptime.saturating_sub(self.grace + delay);
+        let since = self
+            .versions
+            .values()
+            .rev()
+            .take_while(|truth| truth.uptime >= long_ago);
+        let due = since.map(|truth| truth.expired_before).min();
+        assert!(
+            Some(last.dropped_before) >= due,
+            "kept expired rows long past the grace"
         );
     }
 

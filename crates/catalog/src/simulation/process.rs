@@ -95,6 +95,10 @@ impl Host for Process {
             + (self.started.elapsed() - self.life.lock().time_unnoticed).mul_f64(self.clock.1)
     }
 
+    fn wall_clock(&self) -> stratum_model::Nanos {
+        self.universe.true_time()
+    }
+
     fn random(&self) -> u64 {
         self.universe.roll(0..u64::MAX)
     }

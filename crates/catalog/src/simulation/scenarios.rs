@@ -175,6 +175,22 @@ fn reads_stop_at_the_stale_limit_and_all_resumes_after_a_long_outage() {
 }
 
 #[test]
+fn a_lone_leader_stops_soon_after_the_bucket_ignores_conditions() {
+    check(20, |cluster| async move {
+        let (universe, worker) = (&cluster.universe, cluster.member(INGEST).worker);
+        let since = Instant::now();
+        universe.stored.lock().ignores_conditions_since = Some(since);
+        while since.elapsed() < seconds(60) {
+            let is_acked = worker.ingest().await.is_ok_and(|has_added| has_added);
+            assert!(!is_acked || since.elapsed() < seconds(6));
+            sleep(Duration::from_millis(100)).await;
+        }
+        universe.stored.lock().ignores_conditions_since = None;
+        cluster.expect_service(INGEST, seconds(6)).await;
+    });
+}
+
+#[test]
 fn five_hundred_idle_ingesters_ask_the_bucket_nothing() {
     check(1, |cluster| async move {
         for node in 4..504 {

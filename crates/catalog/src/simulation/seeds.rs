@@ -1,10 +1,14 @@
 //! Runs the random story for many seeds.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use rayon::prelude::*;
 
-use super::{cluster::simulate, faults::story};
+use super::{accidents, cluster::simulate, faults::story, universe::Universe};
 
 /// Each must happen in some run, or the runs prove less than they seem to.
 const EVENTS: [&str; 21] = [
@@ -31,6 +35,16 @@ const EVENTS: [&str; 21] = [
     "two leaders",
 ];
 
+/// The same, for the story with accidents, which has all the others too.
+const ACCIDENTS: [&str; 6] = [
+    "clock jump",
+    "deleted lease",
+    "ignored conditions",
+    "lost entry",
+    "older catalog",
+    "unknown object",
+];
+
 fn seeds() -> Range<u64> {
     let Ok(range) = std::env::var("STRATUM_SIMULATION_SEEDS") else {
         return 0..1000;
@@ -43,6 +57,21 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn the_invariants_hold_whatever_the_faults() {
+    check(story, EVENTS.into());
+}
+
+#[test]
+fn the_invariants_hold_whatever_the_accidents() {
+    check(
+        accidents::story,
+        EVENTS.into_iter().chain(ACCIDENTS).collect(),
+    );
+}
+
+fn check<F: Future<Output = ()> + Send + 'static>(
+    story: fn(Arc<Universe>) -> F,
+    events: BTreeSet<&str>,
+) {
     let runs: Vec<_> = seeds()
         .into_par_iter()
         .map(|seed| (seed, simulate(seed, story)))
@@ -66,7 +95,9 @@ fn the_invariants_hold_whatever_the_faults() {
         "runs, of {}, in which each thing happened: {runs_with:#?}",
         runs.len()
     );
-    assert!(runs.len() < 1000 || runs_with.keys().eq(&EVENTS));
+    // It ends one run in some hundreds, and proves nothing.
+    runs_with.remove("takeover before a probe");
+    assert!(runs.len() < 1000 || runs_with.keys().eq(&events));
 }
 
 #[test]

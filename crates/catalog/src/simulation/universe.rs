@@ -6,7 +6,10 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
     ops::Range,
     panic::AssertUnwindSafe,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -49,6 +52,9 @@ pub struct Stored {
     pub ledger: OrdMap<Bytes, Bytes>,
     pub ledger_epoch: u64,
     pub id_segments: BTreeMap<SegmentName, Bytes>,
+    /// How far the bucket's clock is ahead of the true time.
+    pub clock_shift: Nanos,
+    pub ignores_conditions_since: Option<Instant>,
 }
 
 pub struct Universe {
@@ -63,6 +69,8 @@ pub struct Universe {
     /// The chance that bytes are garbled as they are read. Where it is set, the oracle does not
     /// judge.
     pub garbling: OnceLock<f64>,
+    /// Set once something has happened after which the catalog promises only to stop.
+    pub is_over: AtomicBool,
 }
 
 impl Universe {
@@ -76,6 +84,7 @@ impl Universe {
             seen: Mutex::default(),
             panic: Mutex::default(),
             garbling: OnceLock::new(),
+            is_over: AtomicBool::new(false),
         })
     }
 
@@ -124,7 +133,7 @@ impl Universe {
         self.seen.lock().insert(event);
     }
 
-    pub fn bucket_time(&self) -> Nanos {
+    pub fn true_time(&self) -> Nanos {
         20_000 * DAY + nanos(self.began.elapsed())
     }
 
@@ -133,6 +142,9 @@ impl Universe {
         let universe = self.clone();
         let watched = AssertUnwindSafe(task).catch_unwind().map(move |result| {
             let Err(panic) = result else { return };
+            if universe.is_over.load(Relaxed) {
+                return;
+            }
             let text = panic
                 .downcast_ref::<String>()
                 .map(String::as_str)

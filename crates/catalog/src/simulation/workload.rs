@@ -81,13 +81,17 @@ impl Worker {
     fn next_batch(&self) -> Result<Vec<Request>> {
         let (universe, clock) = (&self.universe, self.catalog.clock()?);
 
+        universe
+            .oracle
+            .lock()
+            .check_clock(&clock, universe.true_time());
         let mut batch = Vec::<Request>::new();
         for _ in 0..universe.roll(1..4) {
             let request = self
                 .clients
                 .lock()
                 .senders
-                .next_request(universe, universe.bucket_time());
+                .next_request(universe, universe.true_time());
             let (identity, rows) = request.decode(clock.now);
             let is_copy = identity.request.is_some()
                 && batch.iter().any(|it| it.0.request == identity.request);
@@ -158,7 +162,7 @@ impl Worker {
             };
             rows.extend(
                 read.into_iter()
-                    .filter(|row| row.time >= snapshot.expired_before()),
+                    .filter(|row| row.time >= snapshot.dropped_before()),
             );
         }
         let output = if rows.is_empty() {

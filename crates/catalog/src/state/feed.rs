@@ -93,9 +93,15 @@ impl CatchUp {
             };
             self.partial.apply(record);
         }
-        is_last.then(|| {
-            self.partial.seal(head);
-            self.partial.clone()
-        })
+        if !is_last {
+            return None;
+        }
+        // What this node knew is of another history than the leader's.
+        if self.partial.file_index().totals != head.totals {
+            *self = Self::from(None);
+            return None;
+        }
+        self.partial.seal(head);
+        Some(self.partial.clone())
     }
 }

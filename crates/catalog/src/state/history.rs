@@ -11,7 +11,8 @@ use stratum_model::{Kind, Nanos, Version};
 use stratum_wire::message;
 
 use super::{
-    file_index::FileIndex,
+    cluster_clock::ClusterClock,
+    file_index::{FileIndex, Totals},
     record::{Position, Record},
     snapshot::Snapshot,
     timeline::Timeline,
@@ -34,8 +35,11 @@ pub struct Head {
     pub uptime: Duration,
     pub retention: Duration,
     pub timeline: Timeline,
+    pub clock: ClusterClock,
+    /// Of the live entries, so that whoever loads them can tell that it has the right ones.
+    pub totals: Totals,
 }
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline });
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals });
 
 impl Head {
     pub fn expired_before(&self) -> Nanos {
@@ -72,12 +76,11 @@ impl State {
         self.records.insert(record.position(), record);
     }
 
-    /// Completes a version whose records were applied. Forgets the removed records that no query
-    /// can read any more, and returns where they were.
+    /// Completes a version whose records were applied. Forgets the removed records whose objects have been deleted, and returns where they were.
     pub fn seal(&mut self, head: Arc<Head>) -> Vec<Position> {
-        let passed = self.records_from(Position::after(self.head.timeline.read_floor));
+        let passed = self.records_from(Position::after(self.head.timeline.collected));
         let passed =
-            passed.take_while(|record| record.position().version <= head.timeline.read_floor);
+            passed.take_while(|record| record.position().version <= head.timeline.collected);
         let forgotten: Vec<_> = passed
             .filter(|record| record.removed.is_some())
             .map(Record::position)
@@ -108,6 +111,7 @@ impl State {
         Snapshot {
             version,
             expired_before: self.head.timeline.expired_before(version),
+            dropped_before: self.head.timeline.dropped_before(),
             file_index,
             is_stale: false,
         }
@@ -126,6 +130,7 @@ impl State {
         Snapshot {
             version,
             expired_before: self.head.timeline.expired_before(version),
+            dropped_before: self.head.timeline.dropped_before(),
             file_index,
             is_stale: false,
         }

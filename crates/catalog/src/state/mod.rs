@@ -1,5 +1,7 @@
 //! The catalog at one version, as plain data in memory: no I/O, no clocks.
 
+mod cluster_clock;
+mod delayed;
 mod feed;
 mod file_index;
 mod history;
@@ -11,6 +13,7 @@ mod snapshot;
 mod tests;
 mod timeline;
 
+pub use cluster_clock::{ClusterClock, DISAGREEMENT_MIN, Observation, READING_LAG_MAX};
 pub use feed::{CatchUp, Cursor, Page};
 pub use file_index::{Fingerprint, Totals};
 pub use history::{Head, State};

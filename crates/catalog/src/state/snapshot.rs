@@ -15,6 +15,7 @@ use super::{
 pub struct Snapshot {
     pub(super) version: Version,
     pub(super) expired_before: Nanos,
+    pub(super) dropped_before: Nanos,
     pub(super) file_index: FileIndex,
     pub(super) is_stale: bool,
 }
@@ -25,6 +26,7 @@ impl Snapshot {
         Self {
             version: Version::default(),
             expired_before: Nanos::MIN,
+            dropped_before: Nanos::MIN,
             file_index: FileIndex::default(),
             is_stale: false,
         }
@@ -39,10 +41,16 @@ impl Snapshot {
         self.is_stale
     }
 
-    /// Rows before this time count as gone, though a file that also has newer ones still holds
-    /// them.
+    /// Rows before this time count as gone, though files still hold them. A later snapshot may have
+    /// an earlier time, if the retention was raised.
     pub fn expired_before(&self) -> Nanos {
         self.expired_before
+    }
+
+    /// Rows before this time have been expired for the grace period. No later snapshot brings them
+    /// back, so a merge may drop them.
+    pub fn dropped_before(&self) -> Nanos {
+        self.dropped_before
     }
 
     /// Those that have any file.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
+use super::{cluster_clock::READING_LAG_MAX, delayed::Delayed};
 use crate::settings::Settings;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,8 +20,12 @@ pub struct Timeline {
     pub read_floor: Version,
     /// An object or an operation that began before this version is refused.
     pub commit_floor: Version,
+    /// The objects of the entries that were removed up to this version have been deleted.
+    pub collected: Version,
+    /// The least `expired_before` of the last grace period.
+    dropped_before: Delayed,
 }
-message!(Timeline { 1 marks, 2 read_floor, 3 commit_floor });
+message!(Timeline { 1 marks, 2 read_floor, 3 commit_floor, 4 collected, 5 dropped_before });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Mark {
@@ -36,10 +41,27 @@ impl Timeline {
         self.marks.last().map(|mark| mark.uptime)
     }
 
-    /// In `version`, rows before this time count as gone. It only grows.
+    /// In `version`, rows before this time count as gone. It falls when the retention is raised or
+    /// the clock goes back, but never below [`Self::dropped_before`].
     pub fn expired_before(&self, version: Version) -> Nanos {
         let mark = self.marks.iter().rfind(|mark| mark.version <= version);
         mark.map_or(Nanos::MIN, |mark| mark.expired_before)
+    }
+
+    /// Rows before this time have been expired for the grace period, and are gone for good. It only
+    /// grows.
+    pub fn dropped_before(&self) -> Nanos {
+        self.dropped_before.settled().unwrap_or(Nanos::MIN)
+    }
+
+    /// What a tick would make of `expire_before`. Rows do not come back for a reading's jitter.
+    pub fn next_expired_before(&self, expire_before: Nanos) -> Nanos {
+        match self.marks.last().map(|mark| mark.expired_before) {
+            Some(last) if (0..READING_LAG_MAX).contains(&last.saturating_sub(expire_before)) => {
+                last
+            }
+            _ => expire_before.max(self.dropped_before()),
+        }
     }
 
     /// The oldest version on which a query may start at `uptime`, by the clock of a leader that had
@@ -68,7 +90,9 @@ impl Timeline {
         expire_before: Nanos,
         settings: &Settings,
     ) {
-        let expired_before = self.expired_before(version).max(expire_before);
+        let expired_before = self.next_expired_before(expire_before);
+        self.dropped_before
+            .propose(expired_before, uptime, settings.grace);
         self.marks.push(Mark {
             version,
             uptime,
@@ -162,14 +186,14 @@ mod tests {
     }
 
     #[test]
-    fn a_longer_retention_brings_nothing_back() {
-        let mut timeline = after(5);
-        timeline.tick(
-            Version(60),
-            Duration::from_mins(6),
-            -100,
-            &Settings::default(),
-        );
-        assert_eq!(timeline.expired_before(Version(60)), 5);
+    fn a_longer_retention_brings_back_what_expired_within_the_grace() {
+        let check = |minutes, expected| {
+            let (mut timeline, version) = (after(minutes), Version(10 * minutes + 2));
+            let uptime = Duration::from_mins(minutes + 1);
+            timeline.tick(version, uptime, -stratum_model::DAY, &Settings::default());
+            assert_eq!(timeline.expired_before(version), expected);
+        };
+        check(5, -stratum_model::DAY);
+        check(24 * 60 + 100, 90);
     }
 }

@@ -16,7 +16,7 @@ use stratum_store::Store;
 use super::{id_segments::IdSegments, slate::Slate};
 use crate::{
     error::{CatalogError, Result},
-    world::{Bucket, Condition, Ledger, Tag},
+    world::{Bucket, Condition, Ledger, Permit, Tag},
 };
 
 pub struct StoreBucket {
@@ -68,6 +68,34 @@ impl Bucket for StoreBucket {
             .boxed()
     }
 
+    /// Lists all of their folders at once, since a leader waits for it.
+    async fn newest_data_file(&self) -> Result<Option<ObjectName>> {
+        let (raw, data) = (self.store.raw(), Kind::Data.folder().into());
+        let folders = raw.list_with_delimiter(Some(&data)).await;
+        let folders = folders.map_err(CatalogError::unavailable)?.common_prefixes;
+        let files =
+            stream::iter(folders).flat_map_unordered(None, |folder| raw.list(Some(&folder)));
+        let newest = files.try_fold(None, async |newest: Option<ObjectName>, file| {
+            let file = ObjectName::parse(file.location.as_ref());
+            Ok(newest.into_iter().chain(file).max_by_key(|file| file.began))
+        });
+        newest.await.map_err(CatalogError::unavailable)
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let listing = self.store.raw().list(Some(&folder.into()));
+        let paths = listing
+            .map_ok(|object| object.location.to_string())
+            .try_collect();
+        let mut paths: Vec<_> = paths.await.map_err(CatalogError::unavailable)?;
+        paths.sort();
+        Ok(paths)
+    }
+
+    async fn has_ledger(&self) -> Result<bool> {
+        Slate::exists(&self.store).await
+    }
+
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         self.store
             .delete(objects)
@@ -75,10 +103,10 @@ impl Bucket for StoreBucket {
             .map_err(CatalogError::unavailable)
     }
 
-    async fn open_ledger(&self, now: Nanos) -> Result<Arc<dyn Ledger>> {
+    async fn open_ledger(&self, now: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>> {
         // A half-built database would leak its tasks, so the opening runs to its end even if the
         // caller gives up.
-        let opening = tokio::spawn(Slate::open(self.store.clone(), now));
+        let opening = tokio::spawn(Slate::open(self.store.clone(), permit, now));
         Ok(Arc::new(opening.await.map_err(CatalogError::unavailable)??))
     }
 

@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
+use stratum_model::Nanos;
 use stratum_net::Peers;
 use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -32,6 +33,12 @@ impl Process {
 impl Host for Process {
     fn now(&self) -> Instant {
         Instant::now()
+    }
+
+    fn wall_clock(&self) -> Nanos {
+        chrono::Utc::now()
+            .timestamp_nanos_opt()
+            .unwrap_or(Nanos::MAX)
     }
 
     fn random(&self) -> u64 {

@@ -1,11 +1,16 @@
 //! What the first node writes into a new store, and every node reads before it does anything else.
+//!
+//! A second manifest would have another secret, and split the cluster. So one is written only where
+//! there is nothing else, and it is kept twice: whoever finds one copy gone writes it again.
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{CatalogError, Result},
+    identity,
     settings::Settings,
     world::{Bucket, Condition},
 };
@@ -21,14 +26,16 @@ const ATTEMPTS_MAX: u32 = 8;
 #[derive(Serialize, Deserialize)]
 pub struct ClusterManifest {
     format: u32,
+    /// Drawn at random when the store is created.
+    id: String,
     /// Whoever can read the bucket is a peer.
     pub secret: String,
     pub settings: Settings,
 }
 
 impl ClusterManifest {
-    /// Writes one with `settings` if there is none.
-    pub async fn load(bucket: &dyn Bucket, settings: Settings) -> Result<Self> {
+    /// Creates the store, with `settings`, if the place is empty. Also returns whether it did.
+    pub async fn load(bucket: &dyn Bucket, settings: Settings) -> Result<(Self, bool)> {
         let mut attempts = 0;
         loop {
             attempts += 1;
@@ -40,20 +47,92 @@ impl ClusterManifest {
         }
     }
 
-    async fn try_load(bucket: &dyn Bucket, settings: Settings) -> Result<Self> {
-        if let Some((bytes, _)) = bucket.read(PATH).await? {
-            return Self::parse(&bytes);
+    async fn try_load(bucket: &dyn Bucket, settings: Settings) -> Result<(Self, bool)> {
+        let found = match Self::read(bucket, PATH).await? {
+            Some(manifest) => Some(manifest),
+            None => Self::find_copy(bucket).await?,
+        };
+        if let Some(manifest) = found {
+            manifest.restore(bucket).await?;
+            return Ok((manifest, false));
         }
         let manifest = Self {
             format: FORMAT,
+            id: format!("{:016x}", rand::random::<u64>()),
             secret: format!("{:032x}", rand::random::<u128>()),
             settings,
         };
-        let bytes = serde_json::to_vec_pretty(&manifest).expect("plain data always encodes");
-        let written = bucket.write(PATH, bytes.into(), Condition::Absent).await?;
-        written
-            .map(|_| manifest)
-            .ok_or_else(|| CatalogError::unavailable("another node is creating the store"))
+        if !manifest.create(bucket, PATH).await? {
+            return Err(CatalogError::unavailable(
+                "another node is creating the store",
+            ));
+        }
+        tracing::warn!(
+            id = manifest.id,
+            "created a new store, since --store was empty"
+        );
+        manifest.create(bucket, &manifest.copy_path()).await?;
+        Ok((manifest, true))
+    }
+
+    /// For when `PATH` was absent. `None` if the store is empty.
+    async fn find_copy(bucket: &dyn Bucket) -> Result<Option<Self>> {
+        // In the reverse of the order in which a node that is creating the store writes them.
+        let object = bucket.objects().try_next().await?;
+        let has_ledger = bucket.has_ledger().await?;
+        let copy = identity::check_unmixed(bucket).await?;
+        if let Some(manifest) = Self::read(bucket, copy.as_deref().unwrap_or(PATH)).await? {
+            return Ok(Some(manifest));
+        }
+        if has_ledger {
+            return Err(CatalogError::Unusable(format!(
+                "it has a catalog, but {PATH} is gone, and so is its copy in {}/. If a leader is \
+                 running, it writes both again within a minute: start this node again then. \
+                 Otherwise put back either one, from an earlier version or a backup. Then remove \
+                 whatever deleted them, such as a lifecycle rule",
+                identity::FOLDER
+            )));
+        }
+        object.map_or(Ok(None), |object| Err(CatalogError::no_catalog(object)))
+    }
+
+    /// Writes again whichever of the two copies is gone. Fails if either is another store's.
+    pub async fn restore(&self, bucket: &dyn Bucket) -> Result<()> {
+        let copy_path = self.copy_path();
+        let (main, copy) =
+            futures::try_join!(Self::read(bucket, PATH), identity::check_unmixed(bucket))?;
+        if main.as_ref().is_some_and(|main| main.id != self.id) {
+            return Err(identity::mixed(PATH, &copy_path));
+        }
+        if let Some(other) = copy.as_ref().filter(|copy| **copy != copy_path) {
+            return Err(identity::mixed(PATH, other));
+        }
+        for (path, is_there) in [(PATH, main.is_some()), (&copy_path, copy.is_some())] {
+            if !is_there && self.create(bucket, path).await? {
+                tracing::warn!(path, "wrote the cluster's manifest again: it was not there");
+            }
+        }
+        Ok(())
+    }
+
+    fn copy_path(&self) -> String {
+        format!("{}/{}.json", identity::FOLDER, self.id)
+    }
+
+    async fn create(&self, bucket: &dyn Bucket, path: &str) -> Result<bool> {
+        let bytes = serde_json::to_vec_pretty(self).expect("plain data always encodes");
+        Ok(bucket
+            .write(path, bytes.into(), Condition::Absent)
+            .await?
+            .is_some())
+    }
+
+    async fn read(bucket: &dyn Bucket, path: &str) -> Result<Option<Self>> {
+        bucket
+            .read(path)
+            .await?
+            .map(|(bytes, _)| Self::parse(&bytes))
+            .transpose()
     }
 
     fn parse(bytes: &[u8]) -> Result<Self> {

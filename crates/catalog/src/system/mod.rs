@@ -5,6 +5,7 @@
 )]
 
 mod bucket;
+mod gated_store;
 mod host;
 mod id_segments;
 mod manifest;

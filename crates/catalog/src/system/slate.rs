@@ -11,7 +11,8 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
+use object_store::ObjectStore;
 use parking_lot::Mutex;
 use slatedb::{
     CompactionFilter, CompactionFilterDecision, CompactionFilterError, CompactionFilterSupplier,
@@ -28,11 +29,11 @@ use stratum_store::Store;
 use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{table_cache, table_scan};
+use super::{gated_store::GatedStore, table_cache, table_scan};
 use crate::{
     error::{CatalogError, Result},
     leader::rows,
-    world::{Batch, Horizon, Ledger},
+    world::{Batch, Horizon, Ledger, Permit},
 };
 
 const PATH: &str = "catalog";
@@ -56,16 +57,29 @@ struct Unflushed {
 }
 
 impl Slate {
-    pub async fn open(store: Store, now: Nanos) -> Result<Self> {
+    pub async fn exists(store: &Store) -> Result<bool> {
+        let mut manifests = store.raw().list(Some(&format!("{PATH}/manifest").into()));
+        let first = manifests
+            .try_next()
+            .await
+            .map_err(CatalogError::unavailable)?;
+        Ok(first.is_some())
+    }
+
+    pub async fn open(store: Store, permit: Arc<dyn Permit>, now: Nanos) -> Result<Self> {
+        let objects: Arc<dyn ObjectStore> = Arc::new(GatedStore {
+            objects: store.raw(),
+            permit,
+        });
         let clock = Arc::new(BucketClock {
             at_start: now.into(),
             start: Instant::now(),
         });
         let obsolete = ObsoleteRows::default();
-        let compactor = CompactorBuilder::new(PATH, store.raw())
+        let compactor = CompactorBuilder::new(PATH, objects.clone())
             .with_options(compactor_options())
             .with_compaction_filter_supplier(Arc::new(obsolete.clone()));
-        let db = Db::builder(PATH, store.raw())
+        let db = Db::builder(PATH, objects)
             .with_settings(settings(store.folder().is_some()))
             .with_system_clock(clock.clone())
             .with_segment_extractor(Arc::new(FirstByte))

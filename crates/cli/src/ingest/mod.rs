@@ -40,7 +40,8 @@ use crate::{
 const REQUESTS_IN_FLIGHT_MAX: usize = 8;
 /// Several times what a change of leader takes.
 const TIMEOUT: Duration = Duration::from_secs(120);
-/// Raising the retention of this store would not help: what it already counts as expired stays so.
+/// Raising the retention of this store may not help: it reaches back only as far as the store has
+/// not yet dropped rows for good.
 const OLD_LINES_ADVICE: &str =
     ". Old logs need a new store: stratum serve --store ./archive --retention 10y";
 

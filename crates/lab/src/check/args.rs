@@ -72,6 +72,8 @@ pub struct Args {
     pub(super) fan_out_above: String,
     #[arg(long, default_value = "30d", help_heading = SERVER_FLAGS)]
     pub(super) retention: humantime::Duration,
+    #[arg(long, default_value = "2s", help_heading = SERVER_FLAGS)]
+    pub(super) grace: humantime::Duration,
     #[arg(long, default_value = "6s", help_heading = SERVER_FLAGS)]
     pub(super) snapshot_lifetime: humantime::Duration,
     #[arg(long, default_value = "5s", help_heading = SERVER_FLAGS)]

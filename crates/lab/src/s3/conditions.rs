@@ -87,8 +87,8 @@ pub struct Faults {
     pub hangs: f64,
     pub hang_ms: u64,
     pub outage: Option<Outage>,
-    /// Taken off every request, as a store that does not know it would.
-    pub ignored_header: Option<String>,
+    /// Taken off every request, as a store or a proxy that does not know them would.
+    pub ignored_headers: Vec<String>,
     /// Spares every request whose path does not hold this text.
     pub path_contains: String,
 }

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `GET`, `PUT conditions` | [`Conditions`] as JSON |
 //! | `PUT faults` | the [`Faults`] alone, such as `{"outage": "refuse"}`; `{}` ends them all |
+//! | `PUT clock` | seconds by which `Last-Modified` is ahead from now on, such as `-3600` |
 //! | `GET counters` | requests and bytes by operation and family |
 //! | `GET cpu` | the CPU seconds that the process has used |
 //! | `GET objects?path=PREFIX` | paths and sizes |
@@ -13,6 +14,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::ensure;
 use axum::extract::{Query, State};
@@ -59,7 +61,8 @@ pub(super) fn routes(gate: Arc<Gate>, objects: Arc<Objects>) -> Router {
     let of_objects = Router::new()
         .route("/_lab/objects", get(list))
         .route("/_lab/object", get(read).delete(lose))
-        .route("/_lab/flip", post(flip));
+        .route("/_lab/flip", post(flip))
+        .route("/_lab/clock", put(shift_clock));
     of_gate
         .with_state(gate)
         .merge(of_objects.with_state(objects))
@@ -76,6 +79,12 @@ async fn set_conditions(gate: State<Arc<Gate>>, Json(conditions): Json<Condition
 async fn set_faults(gate: State<Arc<Gate>>, Json(faults): Json<Faults>) {
     gate.conditions
         .send_modify(|conditions| conditions.faults = faults);
+}
+
+async fn shift_clock(objects: State<Arc<Objects>>, Json(seconds): Json<i32>) {
+    objects
+        .clock_shift_seconds
+        .store(seconds.into(), Ordering::Relaxed);
 }
 
 async fn counters(gate: State<Arc<Gate>>) -> Json<Counters> {
@@ -185,6 +194,13 @@ impl Control {
     /// Replaces all faults, the everyday ones of [`Conditions::cloud`] too.
     pub async fn set_faults(&self, faults: &Faults) -> anyhow::Result<()> {
         send(self.http.put(self.url("faults")).json(faults))
+            .await
+            .map(drop)
+    }
+
+    /// Dates the objects that are written from now on so far ahead of the true time.
+    pub async fn shift_clock(&self, seconds: i32) -> anyhow::Result<()> {
+        send(self.http.put(self.url("clock")).json(&seconds))
             .await
             .map(drop)
     }

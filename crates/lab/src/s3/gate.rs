@@ -85,7 +85,7 @@ impl Gate {
         }
 
         skip_signature_check(&mut head.headers);
-        if let Some(name) = &self.conditions.borrow().faults.ignored_header {
+        for name in &self.conditions.borrow().faults.ignored_headers {
             head.headers.remove(name);
         }
         let s3 = self.s3.clone();

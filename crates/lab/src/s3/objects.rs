@@ -10,8 +10,8 @@ use std::ops::{Bound, Range};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -30,13 +30,13 @@ pub(super) struct Description {
 }
 
 impl Description {
-    pub fn new(path: String, chunks: &[Bytes], metadata: Metadata) -> Self {
+    pub fn new(path: String, chunks: &[Bytes], metadata: Metadata, modified: SystemTime) -> Self {
         let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         Self {
             path,
             size,
             etag: etag(chunks),
-            modified: SystemTime::now(),
+            modified,
             metadata,
         }
     }
@@ -147,6 +147,8 @@ pub(super) struct Objects {
     by_path: RwLock<BTreeMap<String, Arc<Object>>>,
     dir: Option<PathBuf>,
     next_file: AtomicU64,
+    /// How far the clock that dates objects is ahead of the true time.
+    pub clock_shift_seconds: AtomicI64,
 }
 
 impl Objects {
@@ -156,6 +158,7 @@ impl Objects {
             by_path: RwLock::default(),
             dir,
             next_file: 0.into(),
+            clock_shift_seconds: 0.into(),
         };
         let Some(dir) = &objects.dir else {
             return Ok(objects);
@@ -181,6 +184,16 @@ impl Objects {
             install(&mut objects.by_path.write(), Object::load(path)?);
         }
         Ok(objects)
+    }
+
+    pub fn now(&self) -> SystemTime {
+        let seconds = self.clock_shift_seconds.load(Ordering::Relaxed);
+        let shift = Duration::from_secs(seconds.unsigned_abs());
+        if seconds < 0 {
+            SystemTime::now() - shift
+        } else {
+            SystemTime::now() + shift
+        }
     }
 
     pub fn get(&self, path: &str) -> Option<Arc<Object>> {

@@ -98,7 +98,7 @@ impl Protocol {
         metadata: Metadata,
         conditions: &Preconditions,
     ) -> S3Result<ETag> {
-        let description = Description::new(path, &chunks, metadata);
+        let description = Description::new(path, &chunks, metadata, self.objects.now());
         let etag = ETag::Strong(description.etag.clone());
         let admit = |current: Option<&Description>| {
             conditions.check(current, S3ErrorCode::PreconditionFailed)
@@ -301,7 +301,7 @@ impl S3 for Protocol {
             metadata,
             &conditions,
         )?;
-        let last_modified = Some(std::time::SystemTime::now().into());
+        let last_modified = Some(self.objects.now().into());
         let result = dto::CopyObjectResult {
             e_tag: Some(etag),
             last_modified,

@@ -25,6 +25,7 @@ pub fn forgetful_node(roles: &str) -> NodeSpec {
         .flag("snapshot-lifetime", "2s")
         .flag("query-timeout-max", "10s")
         .flag("stale-limit", "3s")
+        .env("STRATUM_GRACE", "3s")
 }
 
 pub struct Bed {
@@ -66,6 +67,10 @@ impl Bed {
             bucket: s3.control(),
             s3,
         }
+    }
+
+    pub fn endpoint(&self) -> String {
+        self.s3.endpoint()
     }
 
     /// All that a node has logged.

@@ -149,7 +149,7 @@ async fn a_store_that_ignores_either_condition_is_refused_at_start() {
         let s3 = s3::Server::start(s3::Config::fast()).unwrap();
         s3.control()
             .set_faults(&Faults {
-                ignored_header: Some(header.into()),
+                ignored_headers: vec![header.into()],
                 ..Faults::default()
             })
             .await

@@ -3,6 +3,7 @@
 //! Tests wait by polling, with deadlines that only a broken server meets, and assert no timings.
 
 mod access;
+mod accidents;
 mod bad_input;
 mod bed;
 mod bench;

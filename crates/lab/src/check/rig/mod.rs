@@ -99,6 +99,7 @@ impl Rig {
                 },
             )
             .flag("retention", args.retention)
+            .env("STRATUM_GRACE", args.grace.to_string())
             .flag("snapshot-lifetime", args.snapshot_lifetime)
             .flag("query-timeout-max", args.query_timeout_max)
             .flag("stale-limit", args.stale_limit());

@@ -3,5 +3,5 @@
 mod alerts;
 mod logs;
 mod samples;
-mod starting;
-mod verify;
+pub mod starting;
+pub mod verify;

@@ -1,0 +1,55 @@
+//! What time it is, and which records that allows.
+//!
+//! The cluster may have two times and not know which is right: see `state::cluster_clock`. A record
+//! is turned away for good only if it is out of range by both.
+
+use std::time::Duration;
+
+use stratum_model::{DAY, Nanos, nanos};
+
+use crate::{protocol::Heartbeat, state::DISAGREEMENT_MIN};
+
+/// While the two times disagree, the true one may be later than either.
+const FUTURE_IN_DOUBT: Nanos = 365 * DAY;
+
+/// The leader's last word on the time, carried on by this node's monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    /// The bucket's time, unless that has jumped back. On S3 it may be a second behind.
+    pub now: Nanos,
+    /// The time by which records expire. It is within minutes of `now`, unless `is_in_doubt`.
+    pub earliest: Nanos,
+    pub is_in_doubt: bool,
+    /// Older records cannot be stored.
+    pub oldest_accepted: Nanos,
+    /// Older records are beyond the retention. Any between this and `oldest_accepted` may only seem
+    /// old because a clock was wrong, so their senders must keep them.
+    pub oldest_retryable: Nanos,
+    /// Newer records have a wrong time.
+    pub newest_accepted: Nanos,
+}
+
+impl Clock {
+    pub(super) fn after(heartbeat: &Heartbeat, elapsed: Duration) -> Self {
+        let [now, earliest] =
+            [heartbeat.now, heartbeat.earliest].map(|time| time.saturating_add(nanos(elapsed)));
+        let is_in_doubt = now.saturating_sub(earliest) > DISAGREEMENT_MIN;
+        // Not carried on, so that a node that is cut off turns nothing away by its own clock.
+        let oldest_retained = heartbeat
+            .earliest
+            .saturating_sub(nanos(heartbeat.retention));
+        let oldest_accepted = oldest_retained.max(heartbeat.expired_before);
+        Self {
+            now,
+            earliest,
+            is_in_doubt,
+            oldest_accepted,
+            oldest_retryable: if heartbeat.clock_went_back {
+                oldest_retained
+            } else {
+                oldest_accepted
+            },
+            newest_accepted: now.saturating_add(if is_in_doubt { FUTURE_IN_DOUBT } else { DAY }),
+        }
+    }
+}

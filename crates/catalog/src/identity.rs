@@ -1,0 +1,28 @@
+//! Tells one store from two that have been copied into the same place.
+//!
+//! Each store keeps a copy of its manifest under a name of its own. Most other names are the same
+//! in every store, so a copy overwrites them, but these two both remain.
+
+use crate::{
+    error::{CatalogError, Result},
+    world::Bucket,
+};
+
+/// Beside the ledger, so that one store's `catalog/` in another's place shows too.
+pub const FOLDER: &str = "catalog/store";
+
+/// The path of the manifest's copy, if there is one.
+pub async fn check_unmixed(bucket: &dyn Bucket) -> Result<Option<String>> {
+    let mut paths = bucket.list(FOLDER).await?;
+    match &paths[..] {
+        [first, second, ..] => Err(mixed(first, second)),
+        _ => Ok(paths.pop()),
+    }
+}
+
+pub fn mixed(first: &str, second: &str) -> CatalogError {
+    CatalogError::Unusable(format!(
+        "two stores have been copied into one place: {first} and {second} belong to different \
+         ones. Nothing has been deleted. Copy each again, to an empty folder or prefix of its own"
+    ))
+}

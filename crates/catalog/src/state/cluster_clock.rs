@@ -1,0 +1,141 @@
+//! The cluster's own time, which keeps a wrong reading of the bucket's clock from expiring anything.
+//!
+//! It is the uptime plus an offset, so it advances only while a leader runs. Each reading of the bucket's clock
+//! proposes an offset, which is adopted once readings have agreed on it for the grace period. Until then the cluster
+//! has two times, and cannot tell which is right: a clock that is a week ahead looks just like a week without a
+//! leader. So each decision takes the one that keeps more. Rows expire by the earlier time, and are stamped and
+//! accepted by the later.
+
+use std::time::Duration;
+
+use stratum_model::{MINUTE, Nanos, SECOND, nanos};
+use stratum_wire::message;
+
+use super::delayed::Delayed;
+
+/// A reading of the bucket's clock is rounded down to a second, and has travelled.
+pub const READING_LAG_MAX: Nanos = 2 * SECOND;
+/// Two times that differ by less are not in dispute. A takeover costs the uptime up to a minute.
+pub const DISAGREEMENT_MIN: Nanos = 5 * MINUTE;
+
+/// What the bucket's clock said, and when.
+#[derive(Clone, Copy, Debug)]
+pub struct Observation {
+    /// The bucket's time less the uptime.
+    pub offset: Nanos,
+    pub uptime: Duration,
+}
+
+/// Stored with every version.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ClusterClock {
+    offset: Delayed,
+    /// The uptime since which every reading has been behind this clock.
+    behind_since: Option<Duration>,
+    /// The latest time that rows ever expired by.
+    furthest: Nanos,
+}
+message!(ClusterClock { 1 offset, 2 behind_since, 3 furthest });
+
+/// The time, as far as the cluster can tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Times {
+    /// The earlier of the bucket's time and the cluster's own.
+    pub earliest: Nanos,
+    /// The bucket's time, unless that is far behind the cluster's own.
+    pub now: Nanos,
+    /// Whether rows have expired by a much later time than `earliest`, so that some may have gone too soon.
+    pub went_back: bool,
+}
+
+impl ClusterClock {
+    /// For a new store, whose uptime is zero.
+    pub fn starting_at(time: Nanos) -> Self {
+        Self {
+            offset: Delayed::at(time),
+            behind_since: None,
+            furthest: time,
+        }
+    }
+
+    pub fn time(&self, uptime: Duration) -> Nanos {
+        self.offset
+            .settled()
+            .unwrap_or_default()
+            .saturating_add(nanos(uptime))
+    }
+
+    /// May be given the same observation again: only a later one can show that a time has held.
+    pub fn observe(&mut self, Observation { offset, uptime }: Observation, grace: Duration) {
+        self.offset.propose(offset, uptime, grace);
+        if Some(offset.saturating_add(READING_LAG_MAX)) >= self.offset.settled() {
+            self.behind_since = None;
+        } else if self
+            .behind_since
+            .get_or_insert(uptime)
+            .saturating_add(grace)
+            <= uptime
+        {
+            (self.offset, self.behind_since) = (Delayed::at(offset), None);
+        }
+    }
+
+    /// The time to expire rows by, given the bucket's.
+    pub fn time_for_expiry(&mut self, bucket_time: Nanos, uptime: Duration) -> Nanos {
+        let time = self.time(uptime).min(bucket_time);
+        self.furthest = self.furthest.max(time);
+        time
+    }
+
+    pub fn times(&self, bucket_time: Nanos, uptime: Duration) -> Times {
+        let own = self.time(uptime);
+        let earliest = own.min(bucket_time);
+        Times {
+            earliest,
+            now: if own.saturating_sub(bucket_time) > DISAGREEMENT_MIN {
+                own
+            } else {
+                bucket_time
+            },
+            went_back: self.furthest.saturating_sub(earliest) > DISAGREEMENT_MIN,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::DAY;
+
+    use super::*;
+
+    /// A reading an hour, each so many days off, under a grace of three hours. How far off the two times then are.
+    fn check(readings: &[Nanos], expected: (Nanos, Nanos)) {
+        let mut clock = ClusterClock::starting_at(0);
+        let off = readings.iter().zip(0..).map(|(days, hour)| {
+            let (offset, uptime) = (days * DAY, Duration::from_hours(hour));
+            clock.observe(Observation { offset, uptime }, Duration::from_hours(3));
+            let Times { earliest, now, .. } = clock.times(offset + nanos(uptime), uptime);
+            (
+                (earliest - nanos(uptime)) / DAY,
+                (now - nanos(uptime)) / DAY,
+            )
+        });
+        assert_eq!(
+            off.fold(None, |_, last| Some(last)),
+            Some(expected),
+            "{readings:?}"
+        );
+    }
+
+    #[test]
+    fn a_new_time_is_adopted_once_it_has_held() {
+        check(&[0, 40], (0, 40));
+        check(&[0, -40], (-40, 0));
+        check(&[40, 40, 40, 0], (0, 0));
+        check(&[-40, -40, -40, 0], (0, 0));
+        check(&[40, 40, 0, 40, 40], (0, 40));
+        check(&[7, 7, 7, 7], (7, 7));
+        check(&[-7, -7, -7, -7], (-7, -7));
+        check(&[7, 7, 7, 40], (7, 40));
+    }
+}

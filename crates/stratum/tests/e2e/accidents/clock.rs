@@ -1,0 +1,113 @@
+//! The bucket's clock is wrong, or the store was off.
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+
+use super::{data_files, node_with_grace, stop, store_batch, until_logged};
+use crate::bed::{Bed, eventually, node, status_of};
+use crate::records::{CENSUS, DAY, census_of, log, logs_of, now, numbered};
+
+const DAY_SECONDS: i32 = 86_400;
+
+async fn restart_with_clock(bed: &mut Bed, days_ahead: i32) {
+    stop(bed).await;
+    bed.bucket
+        .shift_clock(days_ahead * DAY_SECONDS)
+        .await
+        .unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+}
+
+async fn check_jump(days_ahead: i32) {
+    let mut bed = Bed::single().await;
+    store_batch(&bed, 0).await;
+    restart_with_clock(&mut bed, days_ahead).await;
+    store_batch(&bed, 1).await;
+    bed.store(&logs_of("unstamped", [log(0, "20")])).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(21));
+    let recent = "logs WHERE time BETWEEN now() - INTERVAL '1 hour' AND now() + INTERVAL '1 hour'";
+    assert_eq!(
+        bed.count(&format!("{recent} AND service <> 'unstamped'"))
+            .await,
+        20
+    );
+    until_logged(&bed, "the bucket's clock disagrees").await;
+
+    restart_with_clock(&mut bed, 0).await;
+    bed.store(&numbered(now(), 21..30)).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(30));
+    let wrong = logs_of(
+        "shop",
+        [log(now() - 31 * DAY, "old"), log(now() + 2 * DAY, "early")],
+    );
+    assert_eq!(
+        bed.cluster
+            .fleet("ingest")
+            .send(&wrong)
+            .await
+            .unwrap()
+            .rejected,
+        2
+    );
+}
+
+#[tokio::test]
+async fn a_node_that_starts_while_the_clock_is_ahead_loses_nothing() {
+    check_jump(40).await;
+}
+
+#[tokio::test]
+async fn a_node_that_starts_while_the_clock_is_behind_loses_nothing() {
+    check_jump(-40).await;
+}
+
+#[tokio::test]
+async fn a_store_that_is_created_under_a_wrong_clock_loses_nothing() {
+    for days_ahead in [40, -40] {
+        let mut bed = Bed::stopped([node("all")]);
+        bed.bucket
+            .shift_clock(days_ahead * DAY_SECONDS)
+            .await
+            .unwrap();
+        bed.cluster.start_stopped().await.unwrap();
+        store_batch(&bed, 0).await;
+        restart_with_clock(&mut bed, 0).await;
+        store_batch(&bed, 1).await;
+        assert_eq!(bed.rows(CENSUS).await, census_of(20));
+    }
+}
+
+#[tokio::test]
+async fn after_a_week_off_writes_are_taken_at_once_and_expiry_catches_up_after_the_grace() {
+    let mut bed = Bed::start([node_with_grace("all", "5s").flag("retention", "5d")]).await;
+    bed.store(&logs_of("shop", [log(now(), "before")])).await;
+    let stopped = Instant::now();
+    restart_with_clock(&mut bed, 7).await;
+    bed.store(&logs_of("shop", [log(now() + 7 * DAY, "after")]))
+        .await;
+    let bodies = async || bed.rows("SELECT body FROM logs").await;
+    eventually("the older log expires", bodies, |bodies| {
+        *bodies == json!([["after"]])
+    })
+    .await;
+    assert!(stopped.elapsed() >= Duration::from_secs(5));
+}
+
+#[tokio::test]
+async fn after_a_wrong_clock_outlasted_the_grace_writes_are_refused_and_not_dropped() {
+    let mut bed = Bed::start([node_with_grace("all", "1s")]).await;
+    store_batch(&bed, 0).await;
+    bed.bucket.shift_clock(40 * DAY_SECONDS).await.unwrap();
+    eventually(
+        "all has expired for good",
+        async || data_files(&bed).await,
+        Vec::is_empty,
+    )
+    .await;
+    restart_with_clock(&mut bed, 0).await;
+    assert_eq!(
+        status_of(bed.client(0).send(&numbered(now(), 10..20)).await),
+        503
+    );
+}

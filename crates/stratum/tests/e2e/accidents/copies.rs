@@ -1,0 +1,195 @@
+//! Stores are restored, copied and pointed at by hand, and not always rightly.
+
+use stratum_lab::cluster::{Cluster, Store};
+
+use super::{
+    copy_of, data_files, lose_all, node_with_grace, put_all, stop, store_batch, until_logged,
+};
+use crate::bed::{BINARY, Bed, eventually, node, status_of};
+use crate::operation::{starting::check_refusal, verify::verify};
+use crate::records::{CENSUS, census_of, now, numbered};
+
+const OLDER: &str = "catalog/ is older than the rest of the store";
+
+/// Merges nothing, so that its data files are known.
+async fn stopped_store(batches: std::ops::Range<u64>) -> Bed {
+    let mut bed = Bed::start([node_with_grace("ingest,query,catalog", "1s")]).await;
+    for batch in batches {
+        store_batch(&bed, batch).await;
+    }
+    stop(&mut bed).await;
+    bed
+}
+
+async fn check_older_copy(folders: &[&str]) {
+    let mut bed = stopped_store(0..1).await;
+    let mut older = copy_of(&bed, "").await;
+    bed.cluster.start_stopped().await.unwrap();
+    store_batch(&bed, 1).await;
+    stop(&mut bed).await;
+    let (newer, files) = (copy_of(&bed, "").await, data_files(&bed).await);
+
+    older.retain(|path, _| folders.iter().any(|folder| path.starts_with(folder)));
+    for folder in folders {
+        lose_all(&bed, folder).await;
+    }
+    put_all(&bed, &older).await;
+    let (is_sound, said) = verify(&bed, &[]).await;
+    assert!(!is_sound && said.contains(OLDER), "{said}");
+    check_refusal(&mut bed, &[OLDER, "Nothing has been deleted"]).await;
+    assert_eq!(data_files(&bed).await, files);
+
+    lose_all(&bed, "catalog/").await;
+    put_all(&bed, &newer).await;
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
+}
+
+#[tokio::test]
+async fn an_older_catalog_is_neither_served_nor_collected_from() {
+    check_older_copy(&["catalog/"]).await;
+}
+
+#[tokio::test]
+async fn an_older_catalog_is_found_out_though_its_lease_was_restored_too() {
+    check_older_copy(&["catalog/", "cluster/"]).await;
+}
+
+#[tokio::test]
+async fn an_older_catalog_that_is_put_under_running_nodes_stops_them() {
+    let mut bed = stopped_store(0..1).await;
+    let older = copy_of(&bed, "catalog/").await;
+    bed.cluster
+        .add(node_with_grace("ingest,query,catalog", "1s"))
+        .unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    store_batch(&bed, 1).await;
+    let leader = eventually(
+        "one leads",
+        async || bed.cluster.leader().await,
+        Option::is_some,
+    )
+    .await
+    .unwrap();
+    let files = data_files(&bed).await;
+
+    bed.cluster.nodes[1 - leader].pause();
+    bed.cluster.nodes[leader].terminate().await.unwrap();
+    lose_all(&bed, "catalog/").await;
+    put_all(&bed, &older).await;
+    bed.cluster.nodes[1 - leader].resume();
+    until_logged(&bed, OLDER).await;
+    let refusal = bed
+        .client(1 - leader)
+        .send(&numbered(now(), 20..30))
+        .await
+        .unwrap_err();
+    assert!(
+        refusal.status() == Some(503) && refusal.to_string().contains(OLDER),
+        "{refusal}"
+    );
+    assert_eq!(data_files(&bed).await, files);
+}
+
+#[tokio::test]
+async fn two_stores_that_were_copied_over_each_other_are_refused() {
+    let (mut bed, other) = tokio::join!(stopped_store(0..2), stopped_store(2..9));
+    put_all(&bed, &copy_of(&other, "").await).await;
+    let mixed = copy_of(&bed, "").await;
+    check_refusal(&mut bed, &["two stores have been copied into one place"]).await;
+    assert!(copy_of(&bed, "").await == mixed);
+}
+
+#[tokio::test]
+async fn half_a_copy_is_left_for_the_other_half() {
+    let whole = copy_of(&stopped_store(0..2).await, "").await;
+    for (first, refusal) in [("data/", "no catalog"), ("cluster/", "no catalog")] {
+        let mut bed = Bed::stopped([node_with_grace("all", "1s")]);
+        let half = whole
+            .clone()
+            .into_iter()
+            .filter(|(path, _)| path.starts_with(first))
+            .collect();
+        put_all(&bed, &half).await;
+        check_refusal(&mut bed, &[refusal]).await;
+        assert_eq!(copy_of(&bed, "catalog/manifest/").await.len(), 0);
+
+        put_all(&bed, &whole).await;
+        bed.cluster.start_stopped().await.unwrap();
+        assert_eq!(bed.rows(CENSUS).await, census_of(20));
+    }
+}
+
+/// The unknown file may be all that is left of the missing one's rows.
+#[tokio::test]
+async fn nothing_unknown_is_deleted_while_a_listed_file_is_missing() {
+    let mut bed = stopped_store(0..1).await;
+    let file = copy_of(&bed, "data/").await;
+    lose_all(&bed, "data/").await;
+    bed.put("data/00/default/1-0000000000000000.parquet", b"rows".into())
+        .await;
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(status_of(bed.client(0).sql(CENSUS).await), 503);
+    until_logged(&bed, "keeping unknown objects beyond the grace").await;
+    assert_eq!(data_files(&bed).await.len(), 1);
+
+    put_all(&bed, &file).await;
+    until_logged(&bed, "deleting an unknown object").await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(10));
+}
+
+#[tokio::test]
+async fn objects_that_come_back_from_older_versions_double_nothing() {
+    let mut bed = stopped_store(0..5).await;
+    let (mut deleted, flushed) = (copy_of(&bed, "").await, data_files(&bed).await);
+    bed.cluster.nodes[0].spec = node_with_grace("all", "1s");
+    bed.cluster.start_stopped().await.unwrap();
+    let are_gone = |files: &Vec<_>| !flushed.iter().any(|file| files.contains(file));
+    eventually(
+        "they are merged and deleted",
+        async || data_files(&bed).await,
+        are_gone,
+    )
+    .await;
+    stop(&mut bed).await;
+
+    let current = copy_of(&bed, "").await;
+    deleted.retain(|path, _| !current.contains_key(path));
+    put_all(&bed, &deleted).await;
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.rows(CENSUS).await, census_of(50));
+    eventually(
+        "they are deleted again",
+        async || data_files(&bed).await,
+        are_gone,
+    )
+    .await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(50));
+}
+
+#[tokio::test]
+async fn a_node_on_the_wrong_prefix_says_that_its_store_is_new_and_harms_no_other() {
+    let bed = Bed::start([node_with_grace("all", "1s")]).await;
+    store_batch(&bed, 0).await;
+    let right = Store::s3(bed.endpoint());
+    for url in [
+        right.url.rsplit_once('/').unwrap().0.to_owned(),
+        format!("{}/data", right.url),
+    ] {
+        let wrong = Store {
+            url,
+            ..right.clone()
+        };
+        let stray = Cluster::start(BINARY, wrong, [node("all").flag("retention", "1s")])
+            .await
+            .unwrap();
+        assert!(
+            stray.nodes[0].log_tail().contains("created a new store"),
+            "{}",
+            stray.nodes[0].log_tail()
+        );
+    }
+    store_batch(&bed, 1).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
+    assert!(verify(&bed, &[]).await.0);
+}

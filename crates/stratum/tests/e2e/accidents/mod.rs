@@ -1,0 +1,87 @@
+//! Mistakes of people, clocks and buckets. None may destroy a record, or turn one away for good.
+
+mod clock;
+mod conditions;
+mod copies;
+mod folder;
+mod grace;
+mod lifecycle;
+
+use std::collections::BTreeMap;
+
+use stratum_lab::cluster::{NodeSpec, Store};
+use stratum_lab::s3::Family;
+
+use crate::bed::{Bed, eventually, forgetful_node};
+use crate::records::{now, numbered};
+
+/// By their paths in the store.
+type Objects = BTreeMap<String, Vec<u8>>;
+
+/// It deletes within seconds whatever needs no grace, so that a test soon sees what is kept.
+fn node_with_grace(roles: &str, grace: &str) -> NodeSpec {
+    forgetful_node(roles).env("STRATUM_GRACE", grace)
+}
+
+/// Stores the logs numbered from `10 * batch`, ten of them.
+async fn store_batch(bed: &Bed, batch: u64) {
+    bed.store(&numbered(now(), batch * 10..(batch + 1) * 10))
+        .await;
+}
+
+async fn stop(bed: &mut Bed) {
+    for node in &mut bed.cluster.nodes {
+        node.terminate().await.unwrap();
+    }
+}
+
+async fn copy_of(bed: &Bed, folder: &str) -> Objects {
+    let mut objects = Objects::new();
+    for object in bed
+        .bucket
+        .objects(&format!("{}{folder}", Store::S3_PREFIX))
+        .await
+        .unwrap()
+    {
+        let bytes = bed.bucket.read(&object.path).await.unwrap();
+        objects.insert(
+            object.path[Store::S3_PREFIX.len()..].to_owned(),
+            bytes.into(),
+        );
+    }
+    objects
+}
+
+async fn put_all(bed: &Bed, objects: &Objects) {
+    for (path, bytes) in objects {
+        bed.put(path, bytes.clone()).await;
+    }
+}
+
+async fn lose_all(bed: &Bed, folder: &str) {
+    for object in bed
+        .bucket
+        .objects(&format!("{}{folder}", Store::S3_PREFIX))
+        .await
+        .unwrap()
+    {
+        bed.bucket.lose(&object.path).await.ok();
+    }
+}
+
+async fn data_files(bed: &Bed) -> Vec<String> {
+    bed.objects(&[Family::Data])
+        .await
+        .into_iter()
+        .map(|object| object.path)
+        .collect()
+}
+
+async fn until_logged(bed: &Bed, words: &str) {
+    let logs = async || {
+        (0..bed.cluster.nodes.len())
+            .map(|node| bed.log(node))
+            .collect::<String>()
+    };
+    eventually(words, logs, |logs| logs.contains(words)).await;
+}
