@@ -1,7 +1,7 @@
 //! Why a query failed, sorted by what the caller should do.
 
 use arrow::error::ArrowError;
-use datafusion::error::DataFusionError;
+use datafusion::{common::SchemaError, error::DataFusionError};
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
 use stratum_store::StoreError;
@@ -102,6 +102,14 @@ impl From<DataFusionError> for QueryError {
                 "the query needs more memory than this node has free: narrow it, or try again"
                     .to_owned(),
             ),
+            // DataFusion knows an expression by its text, from which it leaves casts out.
+            DataFusionError::SchemaError(error, _)
+                if let SchemaError::DuplicateUnqualifiedField { name } = &**error =>
+            {
+                Self::Invalid(format!(
+                    "a name for two expressions is not supported: both are called {name}. Give them aliases, or if they differ only in a cast, make that in a subquery"
+                ))
+            }
             DataFusionError::ExecutionJoin(_) => Self::Internal(root.to_string()),
             _ if is_of_the_disk(root) => {
                 Self::Unavailable(format!("could not spill to --cache-dir: {root}"))

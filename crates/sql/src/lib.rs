@@ -1,6 +1,7 @@
 //! SQL, by DataFusion, down to the tables.
 //!
-//! 1. The statement is parsed and optimised, within the bounds of `guard`.
+//! 1. The statement is parsed and optimised, within the bounds of `guard`. `dialect` corrects
+//!    or refuses what DataFusion would answer wrongly.
 //! 2. `lower` finds each table, with the filters and projections above it (`pipeline`), and any
 //!    `ORDER BY time LIMIT`, `GROUP BY` or join on `trace_id` above those.
 //! 3. `split` divides that into a `ScanRequest` and a remainder, by what `pushdown` can translate.
@@ -9,6 +10,7 @@
 //!
 //! This crate reads no data and knows no tenant. Only requests go out, and Arrow batches come in.
 
+mod dialect;
 mod guard;
 mod has_token;
 mod host;
@@ -31,7 +33,6 @@ use datafusion::{
         runtime_env::RuntimeEnv,
     },
     logical_expr::{LogicalPlan, ScalarUDF},
-    physical_optimizer::optimizer::PhysicalOptimizer,
     physical_plan::{ExecutionPlan, execute_stream, stream::RecordBatchReceiverStreamBuilder},
 };
 use futures::{StreamExt, TryStreamExt};
@@ -62,6 +63,8 @@ impl Planner {
     pub fn new(runtime: Arc<RuntimeEnv>, working_bytes: usize, cores: usize) -> Self {
         let mut config = SessionConfig::new().with_information_schema(true);
         config.options_mut().execution.time_zone = Some("UTC".into());
+        // It fails a query if the logical and physical plans differ on whether a value can be NULL.
+        config.options_mut().execution.skip_physical_aggregate_schema_check = true;
         // These filters are for a stock scan. Ours does not read them, so they would only cost
         // time.
         config
@@ -72,7 +75,7 @@ impl Planner {
             )
             .expect("it is an option");
 
-        let mut rules = PhysicalOptimizer::new().rules;
+        let mut rules = dialect::physical_rules();
         rules.insert(0, Arc::new(AggregateInLeaf));
         let state = SessionStateBuilder::new_with_default_features()
             .with_config(config)
@@ -106,7 +109,14 @@ impl Planner {
         state.mark_start_execution();
         state.execution_props_mut().query_execution_start_time = Some(now);
         let plan = guard::plan(&state, sql, deadline).await?;
-        let (physical, expected) = self.prepare(&mut state, &host, &plan, deadline).await?;
+        let (physical, expected) = match self.prepare(&mut state, &host, &plan, deadline).await {
+            Ok(prepared) => prepared,
+            Err(_) => {
+                // This young rule spoils some valid plans. Without it they only read more.
+                state.config_mut().options_mut().optimizer.enable_leaf_expression_pushdown = false;
+                self.prepare(&mut state, &host, &plan, deadline).await?
+            }
+        };
         let (schema, context) = (physical.schema(), state.task_ctx());
         let stream = match host.runtime_for(expected.rows) {
             Some(runtime) => execute_on(&runtime, physical, context),
@@ -125,15 +135,7 @@ impl Planner {
         plan: &LogicalPlan,
         deadline: Instant,
     ) -> Result<(Arc<dyn ExecutionPlan>, Expected)> {
-        let optimized = guard::optimize(state, plan, deadline).or_else(|_| {
-            // This young rule fails on some valid plans. Without it they only read more.
-            state
-                .config_mut()
-                .options_mut()
-                .optimizer
-                .enable_leaf_expression_pushdown = false;
-            guard::optimize(state, plan, deadline)
-        })?;
+        let optimized = guard::optimize(state, plan, deadline)?;
         let meter = guard::Meter::new(&self.working_memory, deadline);
         let optimized = guard::meter(optimized, state, &meter)?;
         let (lowered, expected) =

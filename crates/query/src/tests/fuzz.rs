@@ -30,7 +30,7 @@ use crate::Config;
 #[rustfmt::skip]
 const OPERATORS: &[&str] = &[
     "(@ || @)", "(@ + @)", "(@ * @)", "(@ % @)", "(@ << @)", "(@ = @)", "(@ AND @)", "(@ ~ @)", "(@ LIKE @)",
-    "(@ ILIKE @)", "(@ SIMILAR TO @)", "(@ @> @)", "(@ BETWEEN @ AND @)", "(@ IN (@, @))", "(@ IS NULL)", "[@, @]",
+    "(@ ILIKE @)",  "(@ @> @)", "(@ BETWEEN @ AND @)", "(@ IN (@, @))", "(@ IS NULL)", "[@, @]",
     "(@)[@]", "(@)[@:@]", "{'a': @, 'b': @}", "MAP {'a': @}", "CASE WHEN @ IS NULL THEN @ ELSE @ END", "(@)::text",
     "(@)::bytea", "TRY_CAST(@ AS BIGINT)", "(@)::timestamp", "(@)::decimal(#, #)", "(@ = ANY(@))", "(-@)",
     "(SELECT max(@) FROM t)", "(@ AT TIME ZONE 'Asia/Tokyo')",

@@ -362,6 +362,30 @@ fn sql_that_planning_could_not_survive_is_refused() {
     });
 }
 
+/// The parser limits its depth on most paths. This looks for the others.
+#[test]
+fn no_run_of_one_keyword_overflows_the_stack() {
+    Target::with(|target| {
+        for keyword in datafusion::sql::sqlparser::keywords::ALL_KEYWORDS {
+            for start in [
+                "",
+                "SELECT ",
+                "SELECT 1::",
+                "SELECT 1 FROM ",
+                "SELECT 1 FROM a ",
+            ] {
+                let sql = format!("{start}{}", format!("{keyword} ").repeat(4000));
+                let _ = target.ask(&sql, Duration::from_secs(300));
+            }
+        }
+        check(
+            target,
+            &format!("SELECT {}'1 day'", "INTERVAL ".repeat(8000)),
+            "too complex",
+        );
+    });
+}
+
 #[test]
 fn sql_that_would_outgrow_the_node_is_refused() {
     let (long_literal, texts) = (
@@ -524,7 +548,6 @@ fn a_pattern_that_is_too_large_is_refused_however_it_comes() {
         ] {
             for search in [
                 "'a' ~ @",
-                "'a' SIMILAR TO @",
                 "regexp_like('a', @)",
                 "regexp_replace('a', @, '$1')",
             ] {
@@ -569,7 +592,6 @@ fn a_search_that_could_not_be_stopped_in_time_is_refused() {
     let searches = [
         format!("@ ~ {wide}"),
         format!("@ !~* {wide}"),
-        format!("@ SIMILAR TO {wide}"),
         format!("regexp_like(@, {wide}, 's')"),
         format!("regexp_count(@, {wide})"),
         format!("regexp_instr(@, {wide})"),
@@ -675,7 +697,6 @@ fn the_deadline_stops_work_within_a_batch() {
             ),
             format!(r"SELECT count(*) FROM {ROWS} WHERE regexp_like('a', '\w{{100}}' || v)"),
             format!(r"SELECT count(*) FROM {ROWS} WHERE 'a' ~ ('\w{{100}}' || v)"),
-            format!(r"SELECT count(*) FROM {ROWS} WHERE 'a' SIMILAR TO ('\w{{100}}' || v)"),
             format!("SELECT count(*) FROM {ROWS} WHERE 'a' LIKE rpad(v::text, 2000, '_')"),
             // One batch, whose every row is within the limit.
             format!(
@@ -776,7 +797,7 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
         ),
         "SELECT regexp_match('row ' || v, 'a', NULL) FROM range(3) g(v)".into(),
         "SELECT MAP {'a': {'b': [body, host]}}['a']['b'][1], array_sort(array_distinct([host, body])) FROM logs".into(),
-        "SELECT body LIKE '%' || service || '_%', level NOT ILIKE lower(level), host SIMILAR TO host FROM logs".into(),
+        "SELECT body LIKE '%' || service || '_%', level NOT ILIKE lower(level), host ~ host FROM logs".into(),
         "SELECT service || '/' || host, count(*) FILTER (WHERE body ~ host) n FROM logs GROUP BY 1".into(),
         "SELECT lower(level), upper(host), count(*) FROM logs GROUP BY CUBE(lower(level), upper(host))".into(),
         "SELECT body LIKE '%a%', service || host, body ~ '[a-z]{20}', count(*) FROM logs

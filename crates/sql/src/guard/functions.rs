@@ -212,19 +212,6 @@ fn meter_node(expr: Expr, meter: &Arc<Meter>) -> Result<Transformed<Expr>> {
                 meter,
             )
         }
-        // DataFusion takes its pattern for a regular expression.
-        Expr::SimilarTo(like) if like.escape_char.is_none() => {
-            let operator = if like.negated {
-                RegexNotMatch
-            } else {
-                RegexMatch
-            };
-            meter_call(
-                AsFunction::of(Some(operator)),
-                vec![*like.expr, *like.pattern],
-                meter,
-            )
-        }
         Expr::Case(_) => expr.map_children(spread)?.data,
         Expr::AggregateFunction(mut call) => {
             let parameter = take_parameter(call.func.name(), &mut call.params.args)?;

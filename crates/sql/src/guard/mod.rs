@@ -62,6 +62,7 @@ pub(super) use self::{
     optimising::{optimize, optimizer_rules},
     taps::tap_operators,
 };
+use crate::dialect;
 
 /// Grouping under a limit allocates room for that many groups at once.
 const PREALLOCATED_GROUPS_MAX: usize = 100_000;
@@ -86,6 +87,7 @@ pub(super) async fn plan(
     patterns::have_checked(query);
     syntax::check(query, state)?;
     types::check(query)?;
+    dialect::check_clauses(query, state)?;
     let plan = state.statement_to_plan(statement).await?;
     let read_only = SQLOptions::new()
         .with_allow_ddl(false)
@@ -93,6 +95,7 @@ pub(super) async fn plan(
         .with_allow_statements(false);
     read_only.verify_plan(&plan).map_err(|_| not_a_read())?;
     weight::check(&plan)?;
+    let plan = dialect::correct(plan)?;
     Ok(plan)
 }
 

@@ -7,10 +7,12 @@ use datafusion::{
     common::{Result, tree_node::Transformed},
     execution::SessionState,
     logical_expr::LogicalPlan,
-    optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule},
+    optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule},
 };
 use stratum_scan::QueryError;
 use tokio::time::Instant;
+
+use crate::dialect;
 
 tokio::task_local! {
     /// Rules and functions are shared by all queries, and are told nothing of the one that they
@@ -20,10 +22,8 @@ tokio::task_local! {
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
-/// DataFusion's own.
 pub(crate) fn optimizer_rules() -> Vec<Rule> {
-    Optimizer::new()
-        .rules
+    dialect::optimizer_rules()
         .into_iter()
         .map(|rule| Arc::new(Timed(rule)) as Rule)
         .collect()

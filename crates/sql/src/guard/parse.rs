@@ -31,6 +31,9 @@ const UNCOUNTED_NESTINGS_MAX: usize = 128;
 /// A valid query starts an expression at each token once, or a few times if the parser has to
 /// guess.
 const ATTEMPTS_PER_TOKEN: usize = 16;
+/// The parser moves to a new stack when it has 128 KiB left, but not on every path by which it
+/// recurses: `INTERVAL INTERVAL ...` is one. So with less than this, it is on such a path.
+const STACK_BYTES_MIN: usize = 64 << 10;
 
 pub(super) fn parse(sql: &str, deadline: Instant) -> Result<Statement> {
     if sql.len() > SQL_BYTES_MAX {
@@ -111,7 +114,8 @@ macro_rules! as_in_generic {
 
 impl Dialect for Impatient {
     fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
-        let left = if Instant::now() < self.deadline {
+        let has_stack = stacker::remaining_stack().is_none_or(|bytes| bytes > STACK_BYTES_MIN);
+        let left = if has_stack && Instant::now() < self.deadline {
             self.attempts_left.get().saturating_sub(1)
         } else {
             0

@@ -66,12 +66,7 @@ const COMPUTED_VAST_CLASSES_MAX: usize = STATES_UNKNOWN / STATES_PER_VAST_CLASS;
 pub(super) fn have_checked(statement: &mut Statement) {
     let _ = visit_expressions_mut(statement, |expr| {
         match expr {
-            Expr::SimilarTo {
-                expr: text,
-                pattern,
-                ..
-            }
-            | Expr::BinaryOp {
+            Expr::BinaryOp {
                 left: text,
                 op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch,
                 right: pattern,

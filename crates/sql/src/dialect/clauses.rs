@@ -1,0 +1,311 @@
+//! Refuses the clauses that the parser accepts and DataFusion's planner would ignore or misread.
+//!
+//! Each struct of the syntax tree is taken apart without `..`. When a new version of the parser
+//! adds a clause, this stops compiling until someone has found out what the planner does with it.
+
+use std::ops::ControlFlow;
+
+use datafusion::{
+    common::{DataFusionError, Result},
+    execution::SessionState,
+    sql::sqlparser::ast::{
+        Expr, Function, FunctionArguments, GroupByExpr, JoinConstraint, JoinOperator,
+        NamedWindowExpr, ObjectName, Query, Select, SelectItem, Statement, TableFactor,
+        TableWithJoins, Visit, Visitor, WindowType,
+    },
+};
+
+use super::unsupported;
+
+const LEAVE_OUT: &str = "leave it out";
+const SAMPLE: &str = "use WHERE random() < 0.01";
+
+pub(crate) fn check_clauses(statement: &Statement, state: &SessionState) -> Result<()> {
+    statement
+        .visit(&mut Clauses(state))
+        .break_value()
+        .map_or(Ok(()), Err)
+}
+
+struct Clauses<'a>(&'a SessionState);
+
+type Flow = ControlFlow<DataFusionError>;
+
+fn refuse(is_present: bool, clause: &str, advice: &str) -> Flow {
+    if is_present {
+        Flow::Break(unsupported(clause, advice))
+    } else {
+        Flow::Continue(())
+    }
+}
+
+fn refuse_extended_window(is_extended: bool) -> Flow {
+    refuse(
+        is_extended,
+        "a window that extends another",
+        "write it out in full",
+    )
+}
+
+/// `USING (key)` should merge two columns into one. The planner keeps both. For `key` it picks the
+/// left one, for `*` that of the table first in the alphabet, and in `WHERE` that of an outer query.
+fn check_using(
+    from: &[TableWithJoins],
+    projection: &[SelectItem],
+    selection: &Option<Expr>,
+) -> Flow {
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    let has_star = projection
+        .iter()
+        .any(|item| matches!(item, SelectItem::Wildcard(_)));
+    for table in from {
+        for relation in table
+            .joins
+            .iter()
+            .map(|join| &join.relation)
+            .chain([&table.relation])
+        {
+            if let TableFactor::NestedJoin {
+                table_with_joins, ..
+            } = relation
+            {
+                check_using(
+                    std::slice::from_ref(table_with_joins),
+                    projection,
+                    selection,
+                )?;
+            }
+        }
+        for join in &table.joins {
+            let (constraint, is_merged_rightly) = match &join.join_operator {
+                Join(it) | Inner(it) => (it, true),
+                Left(it) | LeftOuter(it) => (it, !has_star),
+                Right(it) | RightOuter(it) | FullOuter(it) => (it, false),
+                _ => continue,
+            };
+            let merges = matches!(
+                constraint,
+                JoinConstraint::Using(_) | JoinConstraint::Natural
+            );
+            refuse(
+                merges && !is_merged_rightly,
+                "USING or NATURAL in a RIGHT or FULL join, or with * in a LEFT one,",
+                "use ON",
+            )?;
+            if let JoinConstraint::Using(keys) = constraint {
+                selection.visit(&mut BareKeys { keys, depth: 0 })?;
+            }
+        }
+    }
+    Flow::Continue(())
+}
+
+/// Refuses these names without a table's, except in a subquery.
+struct BareKeys<'a> {
+    keys: &'a [ObjectName],
+    depth: usize,
+}
+
+impl Visitor for BareKeys<'_> {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, _: &Query) -> Flow {
+        self.depth += 1;
+        Flow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> Flow {
+        self.depth -= 1;
+        Flow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> Flow {
+        let Expr::Identifier(name) = expr else {
+            return Flow::Continue(());
+        };
+        let mut keys = self.keys.iter().filter_map(|key| key.0.first()?.as_ident());
+        let is_key = self.depth == 0 && keys.any(|key| key.value.eq_ignore_ascii_case(&name.value));
+        refuse(
+            is_key,
+            "a bare key of USING in WHERE",
+            "put its table's name before it",
+        )
+    }
+}
+
+impl Visitor for Clauses<'_> {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, query: &Query) -> Flow {
+        let Query {
+            with: _,
+            body: _,
+            order_by: _,
+            limit_clause: _,
+            fetch: _,
+            pipe_operators: _,
+            locks,
+            for_clause,
+            settings,
+            format_clause,
+        } = query;
+        refuse(!locks.is_empty(), "FOR UPDATE or FOR SHARE", LEAVE_OUT)?;
+        refuse(for_clause.is_some(), "FOR XML, JSON or BROWSE", LEAVE_OUT)?;
+        refuse(settings.is_some(), "SETTINGS", LEAVE_OUT)?;
+        refuse(format_clause.is_some(), "FORMAT", LEAVE_OUT)
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> Flow {
+        let Select {
+            // The planner obeys or refuses these.
+            distinct: _,
+            top: _,
+            into: _,
+            lateral_views: _,
+            cluster_by: _,
+            distribute_by: _,
+            sort_by: _,
+            having: _,
+            qualify: _,
+            // These do not change the answer.
+            select_token: _,
+            optimizer_hints: _,
+            select_modifiers: _,
+            top_before_distinct: _,
+            window_before_qualify: _,
+            flavor: _,
+            projection,
+            from,
+            selection,
+            exclude,
+            prewhere,
+            connect_by,
+            group_by,
+            named_window,
+            value_table_mode,
+        } = select;
+        refuse(
+            exclude.is_some(),
+            "EXCLUDE after a list of columns",
+            "use * EXCLUDE",
+        )?;
+        refuse(prewhere.is_some(), "PREWHERE", "use WHERE")?;
+        refuse(!connect_by.is_empty(), "CONNECT BY", "use WITH RECURSIVE")?;
+        refuse(value_table_mode.is_some(), "SELECT AS", LEAVE_OUT)?;
+        let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) = group_by;
+        refuse(
+            !modifiers.is_empty(),
+            "a modifier after GROUP BY",
+            "use GROUP BY ROLLUP (...)",
+        )?;
+        for item in projection {
+            if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item
+            {
+                refuse(options.opt_ilike.is_some(), "* ILIKE", "name the columns")?;
+            }
+        }
+        check_using(from, projection, selection)?;
+        named_window.iter().try_for_each(|window| {
+            refuse_extended_window(
+                matches!(&window.1, NamedWindowExpr::WindowSpec(spec) if spec.window_name.is_some()),
+            )
+        })
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> Flow {
+        let ordinality = |is_asked: &bool| refuse(*is_asked, "WITH ORDINALITY", "use row_number()");
+        match table {
+            TableFactor::Table {
+                name: _,
+                alias: _,
+                args,
+                with_hints,
+                version,
+                with_ordinality,
+                partitions,
+                json_path,
+                sample,
+                index_hints,
+            } => {
+                refuse(sample.is_some(), "TABLESAMPLE", SAMPLE)?;
+                refuse(version.is_some(), "AS OF", "give the request a snapshot")?;
+                refuse(
+                    !partitions.is_empty(),
+                    "PARTITION after a table",
+                    "use WHERE",
+                )?;
+                refuse(json_path.is_some(), "a JSON path after a table", LEAVE_OUT)?;
+                refuse(
+                    !with_hints.is_empty() || !index_hints.is_empty(),
+                    "a table hint",
+                    LEAVE_OUT,
+                )?;
+                refuse(
+                    args.as_ref().is_some_and(|args| args.settings.is_some()),
+                    "SETTINGS",
+                    LEAVE_OUT,
+                )?;
+                ordinality(with_ordinality)
+            }
+            TableFactor::Derived {
+                lateral: _,
+                subquery: _,
+                alias: _,
+                sample,
+            } => refuse(sample.is_some(), "TABLESAMPLE", SAMPLE),
+            TableFactor::Function {
+                lateral: _,
+                name: _,
+                args: _,
+                alias: _,
+                with_ordinality,
+            } => ordinality(with_ordinality),
+            // The planner obeys or refuses these.
+            _ => Flow::Continue(()),
+        }
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> Flow {
+        // The planner takes its pattern for a regular expression, in which % and _ mean themselves.
+        refuse(
+            matches!(expr, Expr::SimilarTo { .. }),
+            "SIMILAR TO",
+            "use LIKE, or ~ with a regular expression",
+        )?;
+        let Expr::Function(call) = expr else {
+            return Flow::Continue(());
+        };
+        let Function {
+            uses_odbc_syntax: _,
+            name,
+            parameters,
+            args,
+            filter,
+            null_treatment,
+            over,
+            within_group,
+        } = call;
+        refuse(
+            *parameters != FunctionArguments::None,
+            "a second list of arguments",
+            "pass them all in one",
+        )?;
+        refuse_extended_window(
+            matches!(over, Some(WindowType::WindowSpec(spec)) if spec.window_name.is_some()),
+        )?;
+        let is_of_aggregate = filter.is_some()
+            || null_treatment.is_some()
+            || over.is_some()
+            || !within_group.is_empty()
+            || matches!(args, FunctionArguments::List(list) if list.duplicate_treatment.is_some() || !list.clauses.is_empty());
+        refuse(
+            is_of_aggregate
+                && self
+                    .0
+                    .scalar_functions()
+                    .contains_key(&name.to_string().to_lowercase()),
+            "DISTINCT, ORDER BY, FILTER or OVER on a scalar function",
+            "put it on the aggregate",
+        )
+    }
+}

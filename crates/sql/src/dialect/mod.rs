@@ -1,0 +1,61 @@
+//! Makes SQL mean what the standard says, where DataFusion alone would answer wrongly.
+//!
+//! A query is either answered rightly or refused by the name of the construct. Each module deals
+//! with one class of mistake:
+//!
+//! | module | DataFusion alone | here |
+//! |---|---|---|
+//! | `clauses` | parses the clauses of many dialects, and ignores some | they are refused |
+//! | `subqueries` | forgets that `IN` can be NULL, and moves conditions past any operator | we turn subqueries into joins ourselves, for a closed list of shapes |
+//! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies | copies are numbered |
+//! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
+//! | `distinct_on` | filters before it picks | it becomes a window |
+//! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
+//! | `rules` | moves filters and joins where they mean something else | those rules skip such plans |
+//!
+//! `crates/stratum/tests/e2e/python/differential.py` checks the result against DuckDB.
+
+mod clauses;
+mod correlation;
+mod distinct_on;
+mod opaque;
+mod equivalences;
+mod rules;
+mod set_operations;
+mod simplifier;
+mod subqueries;
+
+use std::fmt::Display;
+
+use datafusion::{
+    common::{DataFusionError, Result, alias::AliasGenerator},
+    logical_expr::LogicalPlan,
+};
+use stratum_scan::QueryError;
+
+pub(super) use self::{
+    clauses::check_clauses,
+    rules::{optimizer_rules, physical_rules},
+};
+
+
+/// Corrects a plan as it comes from the SQL planner, before its types are coerced.
+pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let names = &AliasGenerator::new();
+    let plan = plan.transform_up_with_subqueries(|node| {
+        distinct_on::by_row_number(node, names)?
+            .transform_data(|node| set_operations::count_copies(node, names))
+    })?;
+    // Upwards, so that a subquery has none of its own left when it is reached.
+    let plan = plan
+        .data
+        .transform_up_with_subqueries(|node| subqueries::into_joins(node, names))?;
+    Ok(plan
+        .data
+        .transform_up_with_subqueries(subqueries::make_nullable)?
+        .data)
+}
+
+fn unsupported(construct: impl Display, advice: &str) -> DataFusionError {
+    QueryError::Invalid(format!("{construct} is not supported: {advice}")).into()
+}

@@ -1,0 +1,164 @@
+//! DataFusion's optimiser, with each rule kept from the plans that it gets wrong.
+
+use std::sync::Arc;
+
+use datafusion::{
+    common::{
+        NullEquality, Result,
+        tree_node::{Transformed, TreeNode},
+    },
+    config::ConfigOptions,
+    logical_expr::{Expr, JoinType, LogicalPlan, expr_rewriter::normalize_col},
+    optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule},
+    physical_optimizer::{PhysicalOptimizerRule, optimizer::PhysicalOptimizer},
+    physical_plan::{ExecutionPlan, limit::GlobalLimitExec, sorts::sort::SortExec},
+};
+
+use super::{equivalences::ForgetEquivalences, simplifier::Simplifier};
+
+type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+
+pub(crate) fn optimizer_rules() -> Vec<Rule> {
+    let corrected = |rule: Rule| -> Option<Rule> {
+        let is_wrong_for = match rule.name() {
+            // `subqueries` has done their work.
+            "rewrite_set_comparison"
+            | "decorrelate_predicate_subquery"
+            | "scalar_subquery_to_join"
+            | "decorrelate_lateral_join" => return None,
+            // It mixes up the names of the sides when one side of an outer join is empty.
+            "propagate_empty_relation" => return None,
+            "simplify_expressions" => return Some(Arc::new(Simplifier)),
+            "push_down_filter" => filters_what_it_cannot_pass,
+            "eliminate_cross_join" => has_inner_join_of_nulls,
+            // It would add `a = b` to the keys, and so let NULL equal NULL there too.
+            "extract_equijoin_predicate" => is_join_of_nulls,
+            _ => return Some(rule),
+        };
+        Some(Arc::new(Restricted { rule, is_wrong_for }))
+    };
+    let rules = Optimizer::new().rules.into_iter().filter_map(corrected);
+    rules.chain([Arc::new(QualifyJoinKeys) as Rule]).collect()
+}
+
+pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    let mut rules = PhysicalOptimizer::new().rules;
+    // It answers from exact statistics, which our tables do not have, and can misplace columns.
+    rules.retain(|rule| rule.name() != "aggregate_statistics");
+    rules.insert(0, Arc::new(ForgetEquivalences));
+    rules.insert(0, Arc::new(LimitAfterSort));
+    rules
+}
+
+fn is_join_of_nulls(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull)
+}
+
+/// A grand total has its row even if the input has none.
+fn filters_what_it_cannot_pass(plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Filter(filter) = plan else {
+        return false;
+    };
+    match &*filter.input {
+        LogicalPlan::Aggregate(it) => matches!(it.group_expr[..], [] | [Expr::GroupingSet(_), ..]),
+        other => filters_what_it_cannot_pass(other),
+    }
+}
+
+/// The rule reorders neighbouring inner joins, and lets NULL equal NULL in all of them or none.
+fn has_inner_join_of_nulls(plan: &LogicalPlan) -> bool {
+    let is_one = |node: &LogicalPlan| {
+        Ok(matches!(node, LogicalPlan::Join(join)
+            if join.join_type == JoinType::Inner && join.null_equality == NullEquality::NullEqualsNull))
+    };
+    matches!(plan.exists(is_one), Ok(true))
+}
+
+/// The rules that move `attributes['key']` down to the scan leave the table's name off the new
+/// column. The physical planner then cannot find a join's key that is computed from it.
+#[derive(Debug)]
+struct QualifyJoinKeys;
+
+impl OptimizerRule for QualifyJoinKeys {
+    fn name(&self) -> &str {
+        "qualify_join_keys"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        _: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let LogicalPlan::Join(mut join) = plan else {
+            return Ok(Transformed::no(plan));
+        };
+        for (left, right) in &mut join.on {
+            *left = normalize_col(left.clone(), &join.left)?;
+            *right = normalize_col(right.clone(), &join.right)?;
+        }
+        Ok(Transformed::yes(LogicalPlan::Join(join)))
+    }
+}
+
+/// A sort that is found needless is removed, and its limit may go with it. So the limit gets an
+/// operator of its own, which a later rule merges with the sort if that is still there.
+#[derive(Debug)]
+struct LimitAfterSort;
+
+impl PhysicalOptimizerRule for LimitAfterSort {
+    fn name(&self) -> &str {
+        "limit_after_sort"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+
+    fn optimize(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        _: &ConfigOptions,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let limited = plan.transform_up(|step| {
+            Ok(match step.downcast_ref().and_then(SortExec::fetch) {
+                Some(rows) => {
+                    Transformed::yes(Arc::new(GlobalLimitExec::new(step, 0, Some(rows))) as _)
+                }
+                None => Transformed::no(step),
+            })
+        });
+        Ok(limited?.data)
+    }
+}
+
+#[derive(Debug)]
+struct Restricted {
+    rule: Rule,
+    is_wrong_for: fn(&LogicalPlan) -> bool,
+}
+
+impl OptimizerRule for Restricted {
+    fn name(&self) -> &str {
+        self.rule.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.rule.apply_order()
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        if (self.is_wrong_for)(&plan) {
+            Ok(Transformed::no(plan))
+        } else {
+            self.rule.rewrite(plan, config)
+        }
+    }
+}

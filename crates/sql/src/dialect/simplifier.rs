@@ -1,0 +1,143 @@
+//! DataFusion's simplifier of expressions, kept from the identities that do not hold in SQL.
+//!
+//! It turns `a IN (1, 2) AND a IN (3, 4)` into false, though that is NULL when `a` is, and
+//! `-a & a` into 0. All such rules match on the form of an operator's operands. So while the
+//! simplifier runs, each of those operands is wrapped in a function that returns its argument. It
+//! still simplifies inside each, folds constants and finds equal operands, but cannot combine their
+//! parts.
+
+use std::sync::Arc;
+
+use datafusion::{
+    common::{
+        DFSchema, Result,
+        tree_node::{Transformed, TreeNode},
+    },
+    logical_expr::{
+        BinaryExpr, Expr, LogicalPlan, Operator,
+        expr_rewriter::NamePreserver,
+        simplify::SimplifyContext,
+        utils::merge_schema,
+    },
+    optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule, simplify_expressions::ExprSimplifier},
+};
+use itertools::Itertools;
+
+use super::opaque::Opaque;
+
+#[derive(Debug)]
+pub(super) struct Simplifier;
+
+impl OptimizerRule for Simplifier {
+    fn name(&self) -> &str {
+        "simplify_expressions"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let schema = match &plan {
+            LogicalPlan::TableScan(scan) => {
+                DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
+            }
+            _ => merge_schema(&plan.inputs()),
+        };
+        let context = SimplifyContext::builder()
+            .with_schema(Arc::new(schema))
+            .with_config_options(config.options())
+            .with_query_execution_start_time(config.query_execution_start_time());
+        // The sides of a join's keys must stay where they are.
+        let simplifier = ExprSimplifier::new(context.build())
+            .with_canonicalize(!matches!(plan, LogicalPlan::Join(_)));
+        rewrite_keeping_names(plan, |expr| {
+            let simple = simplifier.simplify(expr.transform_up(hide_operands)?.data)?;
+            Ok(simple.transform_up(reveal)?.data)
+        })
+    }
+}
+
+/// Rewrites each expression of `plan`. Those of a grouping set are columns of their own.
+pub(super) fn rewrite_keeping_names(
+    plan: LogicalPlan,
+    mut rewrite: impl FnMut(Expr) -> Result<Expr>,
+) -> Result<Transformed<LogicalPlan>> {
+    let names = NamePreserver::new(&plan);
+    let mut column = |expr: Expr| {
+        let name = names.save(&expr);
+        Ok(Transformed::yes(name.restore(rewrite(expr)?)))
+    };
+    plan.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(&mut column),
+        _ => column(expr),
+    })
+}
+
+fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
+    use Operator::{And, BitwiseAnd, BitwiseOr, BitwiseXor, Or};
+    let hide = |expr| Ok(Transformed::yes(Opaque::Same.around(expr)));
+    // It turns some regular expressions into other tests, as `.*` into `IS NOT NULL`.
+    if let Some(pattern) = pattern_of(&mut expr) {
+        *pattern = Opaque::Volatile.around(std::mem::take(pattern));
+        return Ok(Transformed::yes(expr));
+    }
+    match &expr {
+        Expr::BinaryExpr(BinaryExpr { op: And | Or, .. }) => {
+            expr.map_children(|operand| match operand {
+                // Their own operands are hidden already.
+                Expr::BinaryExpr(BinaryExpr { op: And | Or, .. }) => Ok(Transformed::no(operand)),
+                _ => hide(operand),
+            })
+        }
+        // It takes a minus sign, inside or around these, for the complement.
+        Expr::BinaryExpr(BinaryExpr {
+            op: BitwiseAnd | BitwiseOr | BitwiseXor,
+            ..
+        }) => hide(expr.map_children(hide)?.data),
+        // A `CASE` of booleans is turned into ANDs and ORs, so a list is hidden wherever it is.
+        Expr::InList(_) => hide(expr),
+        // It would compare what is cast instead, even if the cast gives NULL.
+        Expr::TryCast(_) => hide(expr),
+        _ => Ok(Transformed::no(expr)),
+    }
+}
+
+fn pattern_of(expr: &mut Expr) -> Option<&mut Expr> {
+    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+    match expr {
+        Expr::BinaryExpr(BinaryExpr {
+            op: RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch,
+            right,
+            ..
+        }) => Some(right),
+        Expr::ScalarFunction(call) if call.name() == "regexp_like" => call.args.get_mut(1),
+        _ => None,
+    }
+}
+
+fn reveal(expr: Expr) -> Result<Transformed<Expr>> {
+    let may_vary = |item: &Expr| item.as_literal().is_none();
+    Ok(match expr {
+        Expr::ScalarFunction(mut call) if Opaque::Same.is(&call) || Opaque::Volatile.is(&call) => {
+            Transformed::yes(call.args.remove(0))
+        }
+        // To find out whether a list is constant, DataFusion evaluates it on no rows. A `CASE` passes.
+        Expr::InList(mut test) if test.list.iter().any(may_vary) => {
+            let varying: Vec<_> = test
+                .list
+                .extract_if(.., |item| may_vary(item))
+                .collect();
+            let (operand, negated) = ((*test.expr).clone(), std::mem::take(&mut test.negated));
+            let constant = (!test.list.is_empty()).then_some(Expr::InList(test));
+            let any = varying.into_iter().map(|item| operand.clone().eq(item)).chain(constant).tree_reduce(Expr::or);
+            let any = any.expect("there is an item");
+            Transformed::yes(if negated { !any } else { any })
+        }
+        other => Transformed::no(other),
+    })
+}
