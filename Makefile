@@ -11,7 +11,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build ui test test-ui fuzz deny sample tools demo toolchain linters go node chromium
+.PHONY: build ui test test-ui fuzz fuzz-sql deny sample tools demo toolchain linters go node chromium
 
 build: toolchain
 	@$(MAKE) --no-print-directory ui || rm -rf $(dir $(UI))
@@ -43,6 +43,12 @@ FUZZ_SECONDS ?= 600
 fuzz: toolchain
 	STRATUM_FUZZ_SECONDS=$(FUZZ_SECONDS) STRATUM_FUZZ_SEED=$$(date +%s)000000 \
 		cargo test --release --locked --workspace --lib --no-fail-fast fuzz_ -- --show-output
+
+# Random SQL, with DuckDB as the reference.
+FUZZ_QUERIES ?= 100000
+fuzz-sql: toolchain .venv/installed
+	STRATUM_FUZZ_QUERIES=$(FUZZ_QUERIES) STRATUM_FUZZ_SEED=$$(date +%s)000000 \
+		cargo test --release --locked --workspace --test e2e agree_with_duckdb -- --show-output
 
 demo: build
 	target/release/stratum-lab demo $(DEMO_FLAGS)

@@ -64,7 +64,10 @@ impl Planner {
         let mut config = SessionConfig::new().with_information_schema(true);
         config.options_mut().execution.time_zone = Some("UTC".into());
         // It fails a query if the logical and physical plans differ on whether a value can be NULL.
-        config.options_mut().execution.skip_physical_aggregate_schema_check = true;
+        config
+            .options_mut()
+            .execution
+            .skip_physical_aggregate_schema_check = true;
         // These filters are for a stock scan. Ours does not read them, so they would only cost
         // time.
         config
@@ -113,7 +116,11 @@ impl Planner {
             Ok(prepared) => prepared,
             Err(_) => {
                 // This young rule spoils some valid plans. Without it they only read more.
-                state.config_mut().options_mut().optimizer.enable_leaf_expression_pushdown = false;
+                state
+                    .config_mut()
+                    .options_mut()
+                    .optimizer
+                    .enable_leaf_expression_pushdown = false;
                 self.prepare(&mut state, &host, &plan, deadline).await?
             }
         };

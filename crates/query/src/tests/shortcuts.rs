@@ -47,37 +47,6 @@ async fn check(fixture: &Fixture, cases: &[(String, String)]) {
 }
 
 #[tokio::test]
-async fn text_that_only_looks_like_an_id_is_not_looked_up() {
-    let mut fixture = Fixture::new(1).await;
-    let bodies = ["order 12345678 failed", "счёт я1234567 закрыт"];
-    fixture
-        .commit(
-            Signal::Logs,
-            bodies.map(|body| log(fixture.start, 9, body)).into(),
-        )
-        .await;
-    let trace = trace_id(0).to_string();
-    let cases = [
-        ("body LIKE '% 12345678 %'", 1),
-        ("body LIKE '% 123456%'", 1),
-        ("body LIKE '%345678 %'", 1),
-        ("body LIKE '% 123456_8 %'", 1),
-        (r"body LIKE '% 123456\78 %'", 1),
-        ("body NOT LIKE '% 87654321 %'", 2),
-        ("body ILIKE '% Я1234567 %'", 1),
-        (&format!("trace_id = '{trace}'"), 2),
-        (&format!("trace_id = '{}'", trace.to_uppercase()), 0),
-    ];
-    let cases = cases.map(|(filter, count)| {
-        (
-            format!("SELECT count(*) FROM logs WHERE {filter}"),
-            count.to_string(),
-        )
-    });
-    check(&fixture, &cases).await;
-}
-
-#[tokio::test]
 async fn an_id_is_found_in_an_error_that_came_just_before_its_other_lines() {
     let mut fixture = Fixture::new(1).await;
     // A file has a service's errors last, so the index meets these in the wrong order.

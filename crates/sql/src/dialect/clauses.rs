@@ -10,8 +10,8 @@ use datafusion::{
     execution::SessionState,
     sql::sqlparser::ast::{
         Expr, Function, FunctionArguments, GroupByExpr, JoinConstraint, JoinOperator,
-        NamedWindowExpr, ObjectName, Query, Select, SelectItem, Statement, TableFactor,
-        TableWithJoins, Visit, Visitor, WindowType,
+        NamedWindowExpr, ObjectName, OrderBy, Query, Select, SelectItem, SetExpr, Statement,
+        TableFactor, TableWithJoins, Visit, Visitor, WindowType,
     },
 };
 
@@ -48,14 +48,12 @@ fn refuse_extended_window(is_extended: bool) -> Flow {
 }
 
 /// `USING (key)` should merge two columns into one. The planner keeps both. For `key` it picks the
-/// left one, for `*` that of the table first in the alphabet, and in `WHERE` that of an outer query.
-fn check_using(
-    from: &[TableWithJoins],
-    projection: &[SelectItem],
-    selection: &Option<Expr>,
-) -> Flow {
+/// left one, for `*` that of the table first in the alphabet, and in `WHERE` that of an outer
+/// query.
+fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>) -> Flow {
     use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-    let has_star = projection
+    let has_star = select
+        .projection
         .iter()
         .any(|item| matches!(item, SelectItem::Wildcard(_)));
     for table in from {
@@ -69,18 +67,14 @@ fn check_using(
                 table_with_joins, ..
             } = relation
             {
-                check_using(
-                    std::slice::from_ref(table_with_joins),
-                    projection,
-                    selection,
-                )?;
+                check_using(std::slice::from_ref(table_with_joins), select, order)?;
             }
         }
         for join in &table.joins {
-            let (constraint, is_merged_rightly) = match &join.join_operator {
-                Join(it) | Inner(it) => (it, true),
-                Left(it) | LeftOuter(it) => (it, !has_star),
-                Right(it) | RightOuter(it) | FullOuter(it) => (it, false),
+            let (constraint, pads_left, pads_either) = match &join.join_operator {
+                Join(it) | Inner(it) => (it, false, false),
+                Left(it) | LeftOuter(it) => (it, false, true),
+                Right(it) | RightOuter(it) | FullOuter(it) => (it, true, true),
                 _ => continue,
             };
             let merges = matches!(
@@ -88,12 +82,23 @@ fn check_using(
                 JoinConstraint::Using(_) | JoinConstraint::Natural
             );
             refuse(
-                merges && !is_merged_rightly,
-                "USING or NATURAL in a RIGHT or FULL join, or with * in a LEFT one,",
+                merges && pads_either && has_star,
+                "* over an outer join with USING or NATURAL",
                 "use ON",
             )?;
-            if let JoinConstraint::Using(keys) = constraint {
-                selection.visit(&mut BareKeys { keys, depth: 0 })?;
+            refuse(
+                pads_left && *constraint == JoinConstraint::Natural,
+                "a NATURAL RIGHT or FULL join",
+                "use ON",
+            )?;
+            let JoinConstraint::Using(keys) = constraint else {
+                continue;
+            };
+            let bare_keys = &mut BareKeys { keys, depth: 0 };
+            select.selection.visit(bare_keys)?;
+            if pads_left {
+                select.visit(bare_keys)?;
+                order.visit(bare_keys)?;
             }
         }
     }
@@ -127,7 +132,7 @@ impl Visitor for BareKeys<'_> {
         let is_key = self.depth == 0 && keys.any(|key| key.value.eq_ignore_ascii_case(&name.value));
         refuse(
             is_key,
-            "a bare key of USING in WHERE",
+            "a bare key of USING, in WHERE or after a RIGHT or FULL join,",
             "put its table's name before it",
         )
     }
@@ -139,8 +144,8 @@ impl Visitor for Clauses<'_> {
     fn pre_visit_query(&mut self, query: &Query) -> Flow {
         let Query {
             with: _,
-            body: _,
-            order_by: _,
+            body,
+            order_by,
             limit_clause: _,
             fetch: _,
             pipe_operators: _,
@@ -149,6 +154,9 @@ impl Visitor for Clauses<'_> {
             settings,
             format_clause,
         } = query;
+        if let SetExpr::Select(select) = &**body {
+            check_using(&select.from, select, order_by)?;
+        }
         refuse(!locks.is_empty(), "FOR UPDATE or FOR SHARE", LEAVE_OUT)?;
         refuse(for_clause.is_some(), "FOR XML, JSON or BROWSE", LEAVE_OUT)?;
         refuse(settings.is_some(), "SETTINGS", LEAVE_OUT)?;
@@ -165,6 +173,7 @@ impl Visitor for Clauses<'_> {
             cluster_by: _,
             distribute_by: _,
             sort_by: _,
+            selection: _,
             having: _,
             qualify: _,
             // These do not change the answer.
@@ -176,7 +185,6 @@ impl Visitor for Clauses<'_> {
             flavor: _,
             projection,
             from,
-            selection,
             exclude,
             prewhere,
             connect_by,
@@ -204,7 +212,7 @@ impl Visitor for Clauses<'_> {
                 refuse(options.opt_ilike.is_some(), "* ILIKE", "name the columns")?;
             }
         }
-        check_using(from, projection, selection)?;
+        check_using(from, select, &None)?;
         named_window.iter().try_for_each(|window| {
             refuse_extended_window(
                 matches!(&window.1, NamedWindowExpr::WindowSpec(spec) if spec.window_name.is_some()),

@@ -1,7 +1,8 @@
 //! Separates a correlated subquery into rows that do not depend on the outer query, and conditions
 //! on which to join them to it.
 //!
-//! The conditions start in the subquery's `WHERE`, and are pulled up through each operator above it:
+//! The conditions start in the subquery's `WHERE`, and are pulled up through each operator above
+//! it:
 //!
 //! | operator | a condition passes if |
 //! |---|---|
@@ -9,7 +10,8 @@
 //! | outer, semi or anti join | it comes from the side whose rows are kept |
 //! | `GROUP BY`, `DISTINCT` | it is `inner = outer`; `inner` becomes one more key |
 //!
-//! Anything else is refused, since its result for one outer row cannot be picked from its result for all.
+//! Anything else is refused, since its result for one outer row cannot be picked from its result
+//! for all.
 
 use std::sync::Arc;
 
@@ -193,8 +195,8 @@ impl Decorrelated {
         Ok(self)
     }
 
-    /// The columns that the conditions need are added, under new names. One key of a map counts as a
-    /// column, so that the rest of the map is not read.
+    /// The columns that the conditions need are added, under new names. One key of a map counts as
+    /// a column, so that the rest of the map is not read.
     pub fn project(self, mut outputs: Vec<Expr>, names: &AliasGenerator) -> Result<Self> {
         let mut keep = |node: Expr| {
             let is_key = matches!(&node, Expr::ScalarFunction(call) if call.name() == "get_field");

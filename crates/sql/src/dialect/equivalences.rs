@@ -1,9 +1,9 @@
 //! Makes DataFusion forget which columns are constant or equal, where it gets that wrong.
 //!
-//! It uses such knowledge to leave out sorts. An outer join or a `ROLLUP` puts NULLs into a constant
-//! column, and DataFusion goes on believing it constant. After other joins and unions, its rules
-//! disagree on which sorts are needed. So each of those operators gets one above it that passes
-//! every batch on and promises nothing about the values.
+//! It uses such knowledge to leave out sorts. An outer join or a `ROLLUP` puts NULLs into a
+//! constant column, and DataFusion goes on believing it constant. Around other joins, unions and
+//! windows, its rules disagree on which sorts are needed. So each of those operators gets one above
+//! it that passes every batch on and promises nothing about the values.
 
 use std::{fmt, sync::Arc};
 
@@ -20,7 +20,9 @@ use datafusion::{
         ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
         StatisticsArgs,
         aggregates::AggregateExec,
-        union::UnionExec, joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec},
+        joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec},
+        union::UnionExec,
+        windows::{BoundedWindowAggExec, WindowAggExec},
     },
 };
 
@@ -43,6 +45,11 @@ impl PhysicalOptimizerRule for ForgetEquivalences {
         _: &ConfigOptions,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let covered = plan.transform_up(|step| {
+            if step.is::<WindowAggExec>() || step.is::<BoundedWindowAggExec>() {
+                let window =
+                    step.map_children(|input| Ok(Transformed::yes(ForgetExec::over(input))))?;
+                return Ok(window.update_data(ForgetExec::over));
+            }
             Ok(if mixes_rows(&step) {
                 Transformed::yes(ForgetExec::over(step))
             } else {
@@ -54,8 +61,14 @@ impl PhysicalOptimizerRule for ForgetEquivalences {
 }
 
 fn mixes_rows(step: &Arc<dyn ExecutionPlan>) -> bool {
-    step.is::<HashJoinExec>() || step.is::<NestedLoopJoinExec>() || step.is::<SortMergeJoinExec>() || step.is::<CrossJoinExec>() || step.is::<UnionExec>()
-        || step.downcast_ref().is_some_and(|it: &AggregateExec| it.group_expr().has_grouping_set())
+    step.is::<HashJoinExec>()
+        || step.is::<NestedLoopJoinExec>()
+        || step.is::<SortMergeJoinExec>()
+        || step.is::<CrossJoinExec>()
+        || step.is::<UnionExec>()
+        || step
+            .downcast_ref()
+            .is_some_and(|it: &AggregateExec| it.group_expr().has_grouping_set())
 }
 
 #[derive(Debug)]

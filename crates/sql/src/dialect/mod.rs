@@ -18,8 +18,8 @@
 mod clauses;
 mod correlation;
 mod distinct_on;
-mod opaque;
 mod equivalences;
+mod opaque;
 mod rules;
 mod set_operations;
 mod simplifier;
@@ -37,7 +37,6 @@ pub(super) use self::{
     clauses::check_clauses,
     rules::{optimizer_rules, physical_rules},
 };
-
 
 /// Corrects a plan as it comes from the SQL planner, before its types are coerced.
 pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {

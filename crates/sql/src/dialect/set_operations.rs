@@ -1,8 +1,8 @@
 //! `EXCEPT ALL` and `INTERSECT ALL`.
 //!
 //! DataFusion plans them as an anti join and a semi join on all columns, which keep every copy of a
-//! row or none. We number the copies of each row on both sides, and join on that number as well: the
-//! third copy on the left then has a partner only if the right has three.
+//! row or none. We number the copies of each row on both sides, and join on that number as well:
+//! the third copy on the left then has a partner only if the right has three.
 
 use std::sync::Arc;
 
@@ -21,7 +21,8 @@ pub(super) fn count_copies(
     names: &AliasGenerator,
 ) -> Result<Transformed<LogicalPlan>> {
     let join = match &plan {
-        // The SQL planner makes such joins only for set operations. Without ALL, the left is distinct.
+        // The SQL planner makes such joins only for set operations. Without ALL, the left is
+        // distinct.
         LogicalPlan::Join(join)
             if join.null_equality == NullEquality::NullEqualsNull
                 && matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti)

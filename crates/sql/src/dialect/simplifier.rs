@@ -14,10 +14,8 @@ use datafusion::{
         tree_node::{Transformed, TreeNode},
     },
     logical_expr::{
-        BinaryExpr, Expr, LogicalPlan, Operator,
-        expr_rewriter::NamePreserver,
-        simplify::SimplifyContext,
-        utils::merge_schema,
+        BinaryExpr, Expr, LogicalPlan, Operator, expr_rewriter::NamePreserver,
+        simplify::SimplifyContext, utils::merge_schema,
     },
     optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule, simplify_expressions::ExprSimplifier},
 };
@@ -126,15 +124,17 @@ fn reveal(expr: Expr) -> Result<Transformed<Expr>> {
         Expr::ScalarFunction(mut call) if Opaque::Same.is(&call) || Opaque::Volatile.is(&call) => {
             Transformed::yes(call.args.remove(0))
         }
-        // To find out whether a list is constant, DataFusion evaluates it on no rows. A `CASE` passes.
+        // To find out whether a list is constant, DataFusion evaluates it on no rows. A `CASE`
+        // passes.
         Expr::InList(mut test) if test.list.iter().any(may_vary) => {
-            let varying: Vec<_> = test
-                .list
-                .extract_if(.., |item| may_vary(item))
-                .collect();
+            let varying: Vec<_> = test.list.extract_if(.., |item| may_vary(item)).collect();
             let (operand, negated) = ((*test.expr).clone(), std::mem::take(&mut test.negated));
             let constant = (!test.list.is_empty()).then_some(Expr::InList(test));
-            let any = varying.into_iter().map(|item| operand.clone().eq(item)).chain(constant).tree_reduce(Expr::or);
+            let any = varying
+                .into_iter()
+                .map(|item| operand.clone().eq(item))
+                .chain(constant)
+                .tree_reduce(Expr::or);
             let any = any.expect("there is an item");
             Transformed::yes(if negated { !any } else { any })
         }

@@ -89,7 +89,8 @@ pub(super) fn into_joins(
     ))
 }
 
-/// A scalar subquery without a row is NULL, but DataFusion takes it to be as nullable as its column.
+/// A scalar subquery without a row is NULL, but DataFusion takes it to be as nullable as its
+/// column.
 pub(super) fn make_nullable(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let nullable = |node| {
         let Expr::ScalarSubquery(mut scalar) = node else {
@@ -103,6 +104,8 @@ pub(super) fn make_nullable(plan: LogicalPlan) -> Result<Transformed<LogicalPlan
             .project([value])?
             .build()?
             .into();
+        // What it still lists are the references of a `LATERAL` inside it, which is a join by now.
+        scalar.outer_ref_columns.clear();
         Ok(Transformed::yes(Expr::ScalarSubquery(scalar)))
     };
     plan.map_expressions(|expr| expr.transform_up(nullable))
@@ -194,7 +197,8 @@ struct Outer<'a> {
     names: &'a AliasGenerator,
 }
 
-/// Whether a row of `rows` exists that meets `conditions`, which are over its columns and the outer query's.
+/// Whether a row of `rows` exists that meets `conditions`, which are over its columns and the outer
+/// query's.
 struct Existence {
     rows: LogicalPlan,
     table: String,
@@ -275,7 +279,8 @@ impl Outer<'_> {
         }
     }
 
-    /// Keeps the rows for which `expr` is `wanted`, as far as semi and anti joins can. Returns what is left to test.
+    /// Keeps the rows for which `expr` is `wanted`, as far as semi and anti joins can. Returns what
+    /// is left to test.
     fn require(&mut self, expr: Expr, wanted: bool) -> Result<Option<Expr>> {
         if let Some(test) = Quantified::of(&expr) {
             let wanted = wanted != test.negated;
@@ -297,8 +302,8 @@ impl Outer<'_> {
         }
     }
 
-    /// An expression without subqueries that is `wanted` for the same rows. For others it may be NULL where `expr` is not, or
-    /// the reverse, which saves `IN` its second join.
+    /// An expression without subqueries that is `wanted` for the same rows. For others it may be
+    /// NULL where `expr` is not, or the reverse, which saves `IN` its second join.
     fn truth(&mut self, expr: Expr, wanted: bool) -> Result<Expr> {
         if let Some(test) = Quantified::of(&expr).filter(|test| wanted != test.negated) {
             let (matches, _) = self.compare(test, false)?;

@@ -1,0 +1,122 @@
+//! The dialect, the form of answers, and how little a narrow query reads.
+
+mod scripts;
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+use stratum_lab::s3::{Family, Operation};
+
+use crate::bed::{Bed, node};
+use crate::python::python_with;
+use crate::records::{DAY, SECOND, log, logs_of, now, rfc3339, span, spans_of};
+
+#[tokio::test]
+async fn an_answer_has_the_stated_form() {
+    let bed = Bed::single().await;
+    let time = now() / SECOND * SECOND;
+    bed.store(&logs_of("checkout", [log(time, "paid")])).await;
+    let answer = bed
+        .client(0)
+        .sql("SELECT service, count(*) AS n FROM logs GROUP BY 1")
+        .await
+        .unwrap();
+    assert_eq!(
+        json!([answer.columns, answer.types]),
+        json!([["service", "n"], ["text", "integer"]])
+    );
+    assert_eq!(
+        (answer.partial, answer.stale, answer.stats.files_total),
+        (false, false, 1)
+    );
+
+    let values =
+        "time, 9007199254740993, CAST('NaN' AS DOUBLE), CAST('-inf' AS DOUBLE), 0.5, NULL, true";
+    assert_eq!(
+        bed.rows(&format!("SELECT {values} FROM logs")).await,
+        json!([[
+            rfc3339(time),
+            9_007_199_254_740_993_u64,
+            "NaN",
+            "-Infinity",
+            0.5,
+            null,
+            true
+        ]])
+    );
+}
+
+#[tokio::test]
+async fn a_narrow_query_reads_little_and_says_what_it_read() {
+    let bed = Bed::start([node("ingest,catalog"), node("query").flag("cache-size", 0)]).await;
+    let start = now() - 10 * DAY;
+    for day in 0..10 {
+        // Multiplying by a large odd number makes bodies that do not compress away.
+        let body = |n: u64| {
+            format!(
+                "{:x}",
+                u128::from(n).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835)
+            )
+        };
+        bed.store(&logs_of(
+            "shop",
+            (0..50_000).map(|n| log(start + day * DAY + n * SECOND, &body(n))),
+        ))
+        .await;
+    }
+    let (from, to) = (
+        rfc3339(start + 3 * DAY),
+        rfc3339(start + 3 * DAY + 10 * SECOND),
+    );
+    let before = bed.bucket.counters().await.unwrap();
+    let answer = bed
+        .client(1)
+        .sql(&format!(
+            "SELECT body FROM logs WHERE time >= '{from}' AND time < '{to}'"
+        ))
+        .await;
+    let (rows, stats) = answer
+        .map(|answer| (answer.rows.len(), answer.stats))
+        .unwrap();
+
+    assert_eq!((rows, stats.files_total, stats.files_read), (10, 10, 1));
+    assert!(stats.bytes_read < stats.bytes_total / 20, "{stats:?}");
+    let counted = bed.bucket.counters().await.unwrap().since(&before);
+    let seen =
+        counted.sum(|operation, family| operation == Operation::Get && family == Family::Data);
+    assert_eq!(
+        (stats.requests, stats.bytes_read),
+        (seen.requests, seen.bytes)
+    );
+}
+
+#[tokio::test]
+async fn a_span_that_ends_at_the_end_of_time_is_not_negative() {
+    let bed = Bed::single().await;
+    let mut endless = span(1, 1, "endless", now());
+    endless.end_time_unix_nano = u64::MAX;
+    bed.store(&spans_of("shop", [endless])).await;
+    assert_eq!(bed.count("spans WHERE duration_ns > 1000000000").await, 1);
+}
+
+/// `make fuzz-sql` runs many more, from a new seed.
+#[tokio::test]
+async fn random_queries_agree_with_duckdb_or_are_refused_by_name() {
+    let bed = Bed::single().await;
+    let variable = |name, default: &str| std::env::var(name).unwrap_or(default.to_owned());
+    let (seed, count) = (
+        variable("STRATUM_FUZZ_SEED", "0"),
+        variable("STRATUM_FUZZ_QUERIES", "3000"),
+    );
+    let report = python_with(
+        &[("PYTHONDONTWRITEBYTECODE", "1")],
+        "differential.py",
+        &[bed.client(0).url(), &seed, &count],
+    );
+    println!("{report}");
+    let tally: BTreeMap<String, u64> =
+        serde_json::from_str(report.lines().last().unwrap()).unwrap();
+    assert!(!tally.keys().any(|verdict| verdict.starts_with("failed")));
+    // Or refusing everything would pass.
+    assert!(tally["agreed"] * 2 > count.parse().unwrap());
+}

@@ -1,0 +1,54 @@
+# Right answers from SQL
+
+## The problem
+
+With three logs and one span, `level = 'FATAL' OR trace_id NOT IN (SELECT trace_id FROM spans)` gave two rows where SQL says one.
+`EXCEPT ALL` miscounted, `SIMILAR TO` was read as a regular expression, and `TABLESAMPLE` was ignored. Our fuzzer had seen none of
+this, because its reference was DataFusion, and the mistakes were DataFusion's.
+
+## A second opinion
+
+`differential.py` stores 24 logs and 24 spans in a real node and in DuckDB, with NULLs in every column that can have them. It puts the
+same random query to both, and cuts a failing one down to a line or two. Queries are typed trees of joins, subqueries, set operations,
+groupings and windows, ordered so that the answer does not depend on the plan.
+
+Of the first 2,000 on commit 52141bb, 11 had wrong answers. About 170 more failed with a message about DataFusion's insides. Each round of
+fixes uncovered the next:
+
+| class | example | cure |
+|---|---|---|
+| Clauses that are parsed and dropped | `PREWHERE level = 'ERROR'` returns every row | Refused. The check takes each syntax struct apart without `..`, so a new clause does not compile |
+| Two-valued identities | `a IN (1, 2) AND a IN (3, 4)` becomes false when `a` is NULL; `-a & a` becomes 0; `~ '.*'` becomes `IS NOT NULL` | The simplifier cannot see inside the operands of those operators |
+| Subqueries | `IN` is never NULL under `OR`; a condition is pulled past `LIMIT`, a window or `count(*)` | Our own decorrelation, for a closed list of shapes |
+| Copies in set operations | `EXCEPT ALL` drops all copies of a row | Join on `row_number()` too |
+| Filters moved too far | `HAVING count(*) = NULL` keeps its row; `WHERE` runs before `DISTINCT ON` | The rule skips those plans |
+| NULL equal to NULL | One `IS NOT DISTINCT FROM` spreads to the other keys and joins | Likewise |
+| Sorts left out | A constant from the right of a `LEFT JOIN` is not sorted; `ORDER BY ... LIMIT` loses its limit with its sort | An operator that forgets equivalences; the limit gets its own operator |
+| `USING` | After a `FULL JOIN`, the key is the left table's and may be NULL | Refused, where the key is named without a table |
+| Nullability | `(SELECT service ... WHERE false) IS NULL` is false | Scalar subqueries are declared nullable |
+
+## Options
+
+| | for | against |
+|---|---|---|
+| Fork DataFusion | Each fix is where the bug is | Five crates to carry through every upgrade, and a fix for each case, not each class |
+| Refuse every construct that was ever wrong | Least code | That is `IN`, `OR`, `HAVING` and `ORDER BY` |
+| Check DataFusion's decorrelation against a list of safe shapes | Keeps its rules | Needs a rewrite for `NOT IN` anyway, whose outer references its rules can capture by name. `IN` in a `SELECT` list stays an error |
+| General unnesting, by joining the outer values in (Neumann and Kemper) | Refuses nothing | Reads the outer table twice, which here is the cost of the query |
+| **Correct the plan from outside** | About 1,300 lines in `sql/src/dialect`, none of which depends on a bug staying | Some rewrites are lost: `a = 1 OR a = 2` is not merged into a list, and no sort is saved across a join |
+
+## Wrong guesses
+
+- That hiding `IN` lists from the simplifier would be enough. It makes new ones out of `OR`, and `OR`s out of `CASE`.
+- That it could be wrapped as a rule. It renames aggregates while the operands are hidden, so we call it on expressions.
+- That the logical optimiser held all the bugs. Four classes were in the physical one, and showed once in 10,000 queries.
+- That `USING` could be refused in all `RIGHT` and `FULL` joins. Our own tests use it there, rightly, without naming the key.
+
+`SELECT INTERVAL INTERVAL ...` overflowed the stack because the parser recurses there without its own check. Our hook at the start of each
+expression now gives up when little stack is left, and a test repeats every keyword 4,000 times in five places.
+
+## Not covered
+
+The generator has some 40 scalar functions of DataFusion's 250, and no lists, structs, decimals, time zones or recursion. Integer overflow
+wraps around, where DuckDB fails or widens. Its tables are small, so plans have one partition; one run of 25,000 was made with a build
+that used up to eight, and found no wrong answer.
