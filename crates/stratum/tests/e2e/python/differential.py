@@ -72,7 +72,9 @@ def store(url, tables):
     for table, path, field in [("logs", "logs", "resourceLogs"), ("spans", "traces", "resourceSpans")]:
         for batch in range(BATCHES):
             body = {field: [as_otlp(table, row) for row in tables[table][batch::BATCHES]]}
-            while (response := requests.post(f"{url}/v1/{path}", json=body)).status_code in (429, 503):
+            # Without a key, a span that comes twice is taken for a retry.
+            headers = {"Idempotency-Key": str(batch)}
+            while (response := requests.post(f"{url}/v1/{path}", json=body, headers=headers)).status_code in (429, 503):
                 time.sleep(0.1)
             response.raise_for_status()
 
