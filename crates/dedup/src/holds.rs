@@ -28,9 +28,10 @@ pub struct Holds {
 }
 
 impl Holds {
-    /// Gives `holder` those of `ids` that are free, and returns those that others hold. Asking
-    /// again renews nothing, so two batches cannot wait for each other for long.
-    pub fn take(&mut self, holder: u64, ids: &Ids, uptime: Duration) -> Ids {
+    /// Gives `holder` those of `ids` that are neither `stored` nor held, and returns those that
+    /// others hold. Asking again renews nothing, so two batches cannot wait for each other for
+    /// long.
+    pub fn take(&mut self, holder: u64, ids: &Ids, stored: &Ids, uptime: Duration) -> Ids {
         let period = uptime.as_millis() / PERIOD.as_millis();
         for _ in (self.period..period).take(2) {
             self.previous = std::mem::take(&mut self.current);
@@ -47,7 +48,10 @@ impl Holds {
                     .copied()
                     .unwrap_or_else(|| *current.entry(id).or_insert(holder))
             };
-            IdSet::from_sorted(ids[kind].iter().filter(|&(id, _)| holder_of(id) != holder))
+            let new = ids[kind]
+                .iter()
+                .filter(|&(id, _)| !stored[kind].contains(id));
+            IdSet::from_sorted(new.filter(|&(id, _)| holder_of(id) != holder))
         })
     }
 }
@@ -69,12 +73,17 @@ mod tests {
         let mut holds = Holds::default();
         let mut check = |millis, holder, asked: &[u64], held_by_others: &[u64]| {
             assert_eq!(
-                holds.take(holder, &ids(asked), Duration::from_millis(millis)),
+                holds.take(
+                    holder,
+                    &ids(asked),
+                    &ids(&[9]),
+                    Duration::from_millis(millis)
+                ),
                 ids(held_by_others)
             );
         };
-        check(1400, 1, &[1, 2], &[]);
-        check(1600, 2, &[2, 3], &[2]);
+        check(1400, 1, &[1, 2, 9], &[]);
+        check(1600, 2, &[2, 3, 9], &[2]);
         check(2900, 1, &[1, 2, 3], &[3]);
         check(3000, 3, &[1, 2, 3], &[3]);
         check(9000, 4, &[1, 2, 3], &[]);

@@ -56,7 +56,12 @@ impl IdSet {
     }
 
     pub fn get(&self, id: Id) -> Option<Item> {
-        self.get_in(self.times.binary_search(&id.time).ok()?, id.hash)
+        let run = self.times.binary_search(&id.time).ok()?;
+        let span = self.span(run);
+        Some(self.item(
+            run,
+            span.start + self.hashes[span].binary_search(&id.hash).ok()?,
+        ))
     }
 
     pub fn contains(&self, id: Id) -> bool {
@@ -88,22 +93,25 @@ impl IdSet {
         first.is_some_and(|first| first <= *range.end())
     }
 
-    /// This set's items whose ids are also in `wanted`. It costs a search for each of the times
-    /// that are wanted, and one for each id only where the times meet.
-    pub(crate) fn matching<'a>(&'a self, wanted: &'a Self) -> impl Iterator<Item = Item> + 'a {
+    /// This set's items whose ids are also in `wanted`.
+    pub(crate) fn matching(&self, wanted: &Self) -> Vec<Item> {
         let first = wanted
             .times
             .partition_point(|time| Some(time) < self.times.first());
         let end = wanted
             .times
             .partition_point(|time| Some(time) <= self.times.last());
-        let runs = (first..end)
-            .filter_map(|run| Some((self.times.binary_search(&wanted.times[run]).ok()?, run)));
-        runs.flat_map(move |(own, run)| {
-            wanted.hashes[wanted.span(run)]
-                .iter()
-                .filter_map(move |&hash| self.get_in(own, hash))
-        })
+        let mut items = Vec::new();
+        intersect(&self.times, &wanted.times[first..end], |run, wanted_run| {
+            let (span, hashes) = (
+                self.span(run),
+                &wanted.hashes[wanted.span(first + wanted_run)],
+            );
+            intersect(&self.hashes[span.clone()], hashes, |at, _| {
+                items.push(self.item(run, span.start + at))
+            });
+        });
+        items
     }
 
     /// The items of all of `sets`, in order. An id that is in several comes once.
@@ -147,13 +155,24 @@ impl IdSet {
             self.receipts.get(at).copied(),
         )
     }
+}
 
-    fn get_in(&self, run: usize, hash: u64) -> Option<Item> {
-        let span = self.span(run);
-        Some(self.item(
-            run,
-            span.start + self.hashes[span].binary_search(&hash).ok()?,
-        ))
+/// Calls `visit` with the two positions of each value that both sorted lists have. It searches the
+/// longer for each of the shorter: a batch has hundreds of ids at a time where most segments have
+/// one, from a clock that was wrong.
+fn intersect<T: Ord>(left: &[T], right: &[T], mut visit: impl FnMut(usize, usize)) {
+    let is_left_shorter = left.len() < right.len();
+    let (shorter, longer) = if is_left_shorter {
+        (left, right)
+    } else {
+        (right, left)
+    };
+    for (at, value) in shorter.iter().enumerate() {
+        match longer.binary_search(value) {
+            Ok(found) if is_left_shorter => visit(at, found),
+            Ok(found) => visit(found, at),
+            Err(_) => {}
+        }
     }
 }
 
@@ -368,7 +387,7 @@ mod tests {
             a in btree_set(any_id(), 0..20), b in btree_set(any_id(), 0..20), from in any_id(), to in any_id(),
         ) {
             let (set_a, set_b) = (set_of(&a), set_of(&b));
-            prop_assert!(set_a.matching(&set_b).eq(set_of(&(&a & &b)).iter()));
+            prop_assert!(set_a.matching(&set_b).into_iter().eq(set_of(&(&a & &b)).iter()));
             prop_assert_eq!(IdSet::from_sorted(IdSet::union([&set_a, &set_b])), set_of(&(&a | &b)));
             prop_assert_eq!(set_a.contains(from), a.contains(&from));
             prop_assert_eq!(set_a.has_any_in(from..=to), a.iter().any(|id| (from..=to).contains(id)));

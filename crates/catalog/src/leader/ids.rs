@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use stratum_dedup::{Archiver, Holds, IdIndex, IdSet, Ids, Known, Manifest, Now, RowRate, Update};
+use stratum_dedup::{Archiver, Holds, IdIndex, Ids, Known, Manifest, Now, RowRate, Update};
 use stratum_model::{Nanos, Version};
 use tokio::time::sleep;
 
@@ -60,23 +60,16 @@ impl StoredIds {
             .ok()
     }
 
-    /// The holds come first, so that an id which another batch commits meanwhile is seen as held or
-    /// as stored.
-    pub async fn hold(&self, holder: u64, ids: &Ids, uptime: Duration) -> Reply {
-        let held = self.holds.lock().take(holder, ids, uptime);
+    /// An id that another batch commits after the look-up is still held by that batch.
+    pub async fn hold(&self, holder: u64, ids: &Ids, clocks: &Clocks) -> Reply {
         let Some(stored) = self.find(ids).await else {
             return Reply::Overloaded;
         };
-        let unstored = |kind| {
-            held[kind]
-                .iter()
-                .filter(|&(id, _)| !stored[kind].contains(id))
-                .collect::<IdSet>()
-        };
-        Reply::Known(Box::new(Known {
-            held: Ids::from_fn(unstored),
-            stored,
-        }))
+        let held = self
+            .holds
+            .lock()
+            .take(holder, ids, &stored, clocks.uptime());
+        Reply::Known(Box::new(Known { stored, held }))
     }
 
     pub fn is_backlogged(&self) -> bool {

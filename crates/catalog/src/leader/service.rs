@@ -100,9 +100,7 @@ impl Leader {
                     Reply::NotLeader
                 })
             }
-            Request::Hold { holder, ids } => {
-                self.ids.hold(holder, &ids, self.clocks.uptime()).await
-            }
+            Request::Hold { holder, ids } => self.ids.hold(holder, &ids, &self.clocks).await,
             Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),
             Request::Follow {
                 node,

@@ -66,7 +66,7 @@ impl Reader {
             let page = self
                 .section(&self.pages, segment.name, page.extent, is_listed)
                 .await?;
-            Ok(page.matching(wanted).collect::<Vec<_>>())
+            Ok(page.matching(wanted))
         });
         Ok(try_join_all(found).await?.concat())
     }
