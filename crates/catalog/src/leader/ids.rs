@@ -7,49 +7,70 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use stratum_dedup::{Archiver, Holds, IdIndex, Ids, Known, Manifest, Now, RowRate, Update};
 use stratum_model::{Nanos, Version};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{clocks::Clocks, rows, service::Surroundings};
 use crate::{
     error::Result,
     protocol::{Change, Reply},
-    state::{Head, Replica},
-    world::{Batch, Horizon, Ledger},
+    state::Head,
+    world::{Batch, Condition, Horizon, Ledger},
 };
 
 /// How often the archiver looks for work. Looking costs no request.
 const ARCHIVER_PAUSE: Duration = Duration::from_millis(500);
+/// Only a hint of what to read ahead. It may be missing, or older than the manifest in the ledger.
+const MANIFEST_COPY_PATH: &str = "ids/manifest";
+const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct StoredIds {
     index: Arc<IdIndex>,
-    replica: Arc<Replica>,
+    around: Surroundings,
     holds: Mutex<Holds>,
     rate: Mutex<RowRate>,
 }
 
 impl StoredIds {
+    pub fn new(around: &Surroundings) -> Self {
+        Self {
+            index: Arc::new(IdIndex::new(
+                around.bucket.id_segments(),
+                around.config.id_memory_bytes,
+            )),
+            around: around.clone(),
+            holds: Mutex::default(),
+            rate: Mutex::default(),
+        }
+    }
+
+    /// Fills the cache while the ledger is being opened, which takes a second or two. Nothing
+    /// depends on it.
+    pub async fn warm(&self) {
+        let copy = self
+            .around
+            .bucket
+            .read(MANIFEST_COPY_PATH)
+            .await
+            .ok()
+            .flatten();
+        if let Some(manifest) = copy.and_then(|(bytes, _)| rows::decode(&bytes).ok()) {
+            self.index.warm(&manifest).await;
+        }
+    }
+
     /// Reads the manifest and the packs after it, but no segment.
-    pub async fn recover(around: &Surroundings, ledger: &dyn Ledger) -> Result<Self> {
+    pub async fn recover(&self, ledger: &dyn Ledger) -> Result<()> {
         let manifest = ledger.get(&rows::ID_MANIFEST_KEY).await?;
         let manifest: Manifest = rows::decode(&manifest.unwrap_or_default())?;
         let first = Version(manifest.archived_through.0.saturating_add(1));
-        let index = IdIndex::new(
-            around.bucket.id_segments(),
-            manifest,
-            around.config.id_memory_bytes,
-        );
+        self.index.restore(manifest);
         let mut packs = ledger.scan(rows::id_pack_key(first)).await?;
         while let Some(pack) = packs.try_next().await? {
-            index.replay(rows::decode(&pack)?);
+            self.index.replay(rows::decode(&pack)?);
             // The lease is renewed on these threads.
             tokio::task::yield_now().await;
         }
-        Ok(Self {
-            index: Arc::new(index),
-            replica: around.replica.clone(),
-            holds: Mutex::default(),
-            rate: Mutex::default(),
-        })
+        Ok(())
     }
 
     /// Those of `ids` that are stored, or `None` if that cannot be told just now.
@@ -115,31 +136,45 @@ impl StoredIds {
         metrics::gauge!("stratum_catalog_record_ids_enabled")
             .set(u8::from(self.allows_record_ids(uptime)));
         Horizon {
-            ids_archived_through: self.index.archived_through(),
+            ids_archived_through: self.index.manifest().archived_through,
             commit_floor: head.timeline.commit_floor,
         }
     }
 
     /// Moves ids out of the ledger, for as long as the term lasts.
-    pub async fn archive(&self, random: u64, clocks: &Clocks) {
-        let mut archiver = Archiver::new(self.index.clone(), random);
+    pub async fn archive(&self, clocks: &Clocks) {
+        let mut archiver = Archiver::new(self.index.clone(), self.around.host.random());
         loop {
             let now = Now {
                 uptime: clocks.uptime(),
                 dropped_before: self.dropped_before(),
             };
-            let step = archiver.step(now).await;
-            if let Err(error) = &step {
-                tracing::warn!(%error, "could not archive ids; the catalog keeps them meanwhile");
-            }
-            if step != Ok(true) {
-                sleep(ARCHIVER_PAUSE).await;
+            match archiver.step(now).await {
+                Ok(true) => self.copy_manifest().await,
+                Ok(false) => sleep(ARCHIVER_PAUSE).await,
+                Err(error) => {
+                    tracing::warn!(%error, "could not archive ids; the catalog keeps them meanwhile");
+                    sleep(ARCHIVER_PAUSE).await;
+                }
             }
         }
     }
 
+    async fn copy_manifest(&self) {
+        let copy = rows::encode(&*self.index.manifest());
+        timeout(
+            COPY_TIMEOUT,
+            self.around
+                .bucket
+                .write(MANIFEST_COPY_PATH, copy, Condition::Always),
+        )
+        .await
+        .ok();
+    }
+
     fn dropped_before(&self) -> Nanos {
-        self.replica
+        self.around
+            .replica
             .get()
             .map_or(Nanos::MIN, |state| state.head().timeline.dropped_before())
     }

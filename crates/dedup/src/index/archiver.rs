@@ -63,7 +63,7 @@ impl Archiver {
     /// write, and causes none itself.
     pub async fn step(&mut self, now: Now) -> Result<bool> {
         let frozen = self.freeze_if_due(now);
-        let expired = self.manifest().expired(now);
+        let expired = self.index.manifest().expired(now);
         let has_archived = frozen.is_some() || !expired.is_empty();
         if has_archived {
             let mut added = Vec::new();
@@ -83,7 +83,7 @@ impl Archiver {
             )
             .await?;
         }
-        let merge = self.manifest().next_merge(self.segment_ids());
+        let merge = self.index.manifest().next_merge(self.segment_ids());
         if let Some(merge) = &merge {
             let inputs = merge
                 .newer
@@ -151,7 +151,7 @@ impl Archiver {
         now: Now,
     ) -> Result<()> {
         let (mut manifest, mut unlisted) = (
-            Manifest::clone(&self.manifest()),
+            Manifest::clone(&self.index.manifest()),
             HashSet::from_iter(removed),
         );
         manifest
@@ -174,7 +174,7 @@ impl Archiver {
             .is_none_or(|swept_at| now.uptime >= swept_at + SWEEP_PERIOD)
         {
             self.swept_at = Some(now.uptime);
-            let listed: HashSet<_> = self.manifest().names().collect();
+            let listed: HashSet<_> = self.index.manifest().names().collect();
             let found = within(LIST_OR_DELETE_TIMEOUT, store.list())
                 .await
                 .unwrap_or_default();
@@ -190,10 +190,6 @@ impl Archiver {
             tracing::info!(objects = names.len(), first = %names[0], "deleted ids that had expired or were merged");
         }
         Ok(())
-    }
-
-    fn manifest(&self) -> Arc<Manifest> {
-        self.index.tables.lock().manifest.clone()
     }
 
     fn segment_ids(&self) -> usize {
@@ -216,14 +212,14 @@ impl Archiver {
                 .segments
                 .iter()
                 .filter(|it| it.kind == kind)
-                .map(|it| it.ids as f64);
+                .map(|it| it.ids);
             let recent = tables
                 .active
                 .sets(kind)
                 .chain(tables.frozen.sets(kind))
-                .map(|set| set.len() as f64);
+                .map(|set| set.len() as u64);
             metrics::gauge!("stratum_catalog_ids", "kind" => kind.name())
-                .set(archived.chain(recent).sum::<f64>());
+                .set(archived.chain(recent).sum::<u64>() as f64);
         }
         let memtables = tables.active.memory_bytes() + tables.frozen.memory_bytes();
         let bytes = memtables + reader.footers.bytes() + reader.pages.bytes();

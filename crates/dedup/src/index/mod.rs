@@ -30,7 +30,7 @@ mod tests;
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use stratum_model::{Nanos, Version};
 use stratum_wire::message;
@@ -46,6 +46,8 @@ use crate::{IdKind, IdSet, Ids};
 
 /// Two minutes of the busiest cluster that we design for, in which segments could not be written.
 const UNARCHIVED_BYTES_MAX: usize = 256 << 20;
+/// An hour of that cluster's.
+const WARMED_SEGMENTS_MAX: usize = 512;
 
 /// The ids that one version added: a row of the ledger.
 #[derive(Clone, Debug)]
@@ -93,20 +95,29 @@ struct Tables {
 }
 
 impl IdIndex {
-    /// The packs after the manifest's must then be replayed, and the current version published.
-    pub fn new(store: Arc<dyn SegmentStore>, manifest: Manifest, memory_bytes: usize) -> Self {
-        let tables = Mutex::new(Tables {
-            manifest: Arc::new(manifest),
-            ..Tables::default()
-        });
+    /// It is empty until [`IdIndex::restore`].
+    pub fn new(store: Arc<dyn SegmentStore>, memory_bytes: usize) -> Self {
         // The rest is for the memtables, and for segments as they are written and merged.
         let cache_bytes = memory_bytes - (memory_bytes / 2).min(256 << 20);
         Self {
             memory_bytes,
-            tables,
+            tables: Mutex::default(),
             proposal: Mutex::default(),
             reader: Reader::new(store, cache_bytes),
         }
+    }
+
+    /// Reads ahead what nearly every look-up will want of the newest segments. Any manifest will
+    /// do, however old, so this can run while the ledger is being opened.
+    pub async fn warm(&self, manifest: &Manifest) {
+        let newest = manifest.segments.iter().rev().take(WARMED_SEGMENTS_MAX);
+        join_all(newest.map(|segment| self.reader.warm(segment))).await;
+    }
+
+    /// Takes the ledger's manifest. The packs after it must then be replayed, and the current
+    /// version published.
+    pub fn restore(&self, manifest: Manifest) {
+        self.tables.lock().manifest = Arc::new(manifest);
     }
 
     /// Adds a pack that was read from the ledger. They must come in order.
@@ -145,9 +156,9 @@ impl IdIndex {
         }
     }
 
-    /// The packs up to this version are obsolete.
-    pub fn archived_through(&self) -> Version {
-        self.tables.lock().manifest.archived_through
+    /// The newest that is durable.
+    pub fn manifest(&self) -> Arc<Manifest> {
+        self.tables.lock().manifest.clone()
     }
 
     /// Whether so many ids wait to be archived that no more should be added.

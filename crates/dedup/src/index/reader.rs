@@ -7,6 +7,7 @@
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
+use itertools::Itertools;
 use stratum_model::Extent;
 use stratum_wire::Error;
 use tokio::sync::Semaphore;
@@ -14,17 +15,18 @@ use tokio::sync::Semaphore;
 use super::{
     cache::Cache,
     objects::{Result, SegmentName, SegmentStore, Unavailable, within},
-    segment::{Footer, Section, Segment},
+    segment::{Footer, PageEntry, Section, Segment},
 };
 use crate::{IdSet, set::Item};
 
-/// A new leader reads two or three sections of each of an hour's 400 segments before it can answer.
+/// A new leader reads half a dozen sections of each of an hour's 400 segments.
 const GETS_IN_FLIGHT_MAX: usize = 256;
 /// Bytes can be damaged on their way, too.
 const ATTEMPTS: u32 = 3;
 /// For the first attempt at a section: five times S3's p99.
 const TIMEOUT: Duration = Duration::from_millis(750);
 const BYTES_PER_SECOND_MIN: f64 = 5e6;
+const WIDE_PAGE_FACTOR: u64 = 32;
 
 pub struct Reader {
     pub store: Arc<dyn SegmentStore>,
@@ -69,6 +71,31 @@ impl Reader {
             Ok(page.matching(wanted))
         });
         Ok(try_join_all(found).await?.concat())
+    }
+
+    /// Caches the footer, the last page, and the pages that span far more time than most. Those
+    /// hold the few late and early ids, so the ranges of most batches meet them. The segment may be
+    /// long gone.
+    pub async fn warm(&self, segment: &Segment) -> Result<()> {
+        let footer = self
+            .section(&self.footers, segment.name, segment.footer, &|| false)
+            .await?;
+        let span = |page: &PageEntry| page.last.time.abs_diff(page.first.time);
+        let median = footer
+            .pages
+            .iter()
+            .map(span)
+            .sorted_unstable()
+            .nth(footer.pages.len() / 2)
+            .unwrap_or(0);
+        let is_wide =
+            |page: &&PageEntry| span(page) / WIDE_PAGE_FACTOR > median || page.last == segment.last;
+        let reads = footer
+            .pages
+            .iter()
+            .filter(is_wide)
+            .map(|page| self.section(&self.pages, segment.name, page.extent, &|| false));
+        try_join_all(reads).await.map(drop)
     }
 
     /// Every page of a segment that is listed, in order and past the cache.

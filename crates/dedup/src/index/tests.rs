@@ -75,7 +75,7 @@ impl Ledger {
             .inspect(|&manifest| self.manifest = encode(manifest));
         index.publish(update, self.version, now.uptime);
         self.packs
-            .retain(|&version, _| version > index.archived_through());
+            .retain(|&version, _| version > index.manifest().archived_through);
     }
 }
 
@@ -93,8 +93,8 @@ impl Leader {
     }
 
     fn open(bucket: Arc<Bucket>, mut ledger: Ledger, now: Now, memory_bytes: usize) -> Self {
-        let manifest = decode(&ledger.manifest).unwrap();
-        let index = Arc::new(IdIndex::new(bucket.clone(), manifest, memory_bytes));
+        let index = Arc::new(IdIndex::new(bucket.clone(), memory_bytes));
+        index.restore(decode(&ledger.manifest).unwrap());
         ledger
             .packs
             .values()
@@ -180,7 +180,7 @@ async fn every_id_is_found_through_merges_and_restarts_with_a_read_for_each_leve
     }
     assert_eq!(leader.find(&ids(0..41_000)).await.0, [40_000; 3]);
 
-    let manifest = leader.index.tables.lock().manifest.clone();
+    let manifest = leader.index.manifest();
     let levels = usize::from(
         manifest
             .segments
@@ -234,6 +234,19 @@ async fn a_leader_reads_only_what_it_did_not_write_itself_and_that_once() {
     let leader = leader.restart();
     assert_eq!(leader.find(&ids(0..2000)).await, ([1000; 3], 6));
     assert_eq!(leader.find(&ids(0..2000)).await, ([1000; 3], 0));
+}
+
+#[tokio::test]
+async fn a_warmed_leader_reads_nothing_for_fresh_ids() {
+    let mut leader = Leader::new(1 << 30);
+    leader.commit(&ids(0..1000), 300).await;
+    let outdated = leader.index.manifest();
+    leader.commit(&ids(1000..100_000), 301).await;
+    let leader = leader.restart();
+    for manifest in [outdated, leader.index.manifest()] {
+        leader.index.warm(&manifest).await;
+    }
+    assert_eq!(leader.find(&ids(100_010..100_090)).await, ([0; 3], 0));
 }
 
 #[tokio::test]
