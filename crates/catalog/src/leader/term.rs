@@ -36,7 +36,12 @@ pub async fn lead(
     let _end_on_exit = leadership.ended.clone().drop_guard();
     let ids = Arc::new(StoredIds::new(&around));
     let (ended, to_warm) = (leadership.ended.clone(), ids.clone());
-    around.host.spawn(Box::pin(async move { ended.run_until_cancelled(to_warm.warm()).await.unwrap_or_default() }));
+    around.host.spawn(Box::pin(async move {
+        ended
+            .run_until_cancelled(to_warm.warm())
+            .await
+            .unwrap_or_default()
+    }));
     let (known, version_min) = (around.replica.get(), leadership.version_min);
     let is_cold = known.is_none();
     let open = within(OPEN_TIMEOUT, "opening the catalog", async {
@@ -63,7 +68,7 @@ pub async fn lead(
         let recovery = recover(&around, &*ledger, known, version_min, reading.time);
         let recovery = futures::future::try_join(recovery, ids.recover(&*ledger));
         let (state, ()) = within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
-        
+
         let garbage = Arc::new(Garbage::default());
         let clocks = Arc::new(Clocks::new(
             around.host.clone(),

@@ -26,7 +26,7 @@ async fn work(worker: &Worker) -> Result<()> {
         catalog, universe, ..
     } = worker;
     let row = Row {
-        request: 0,
+        event: 0,
         time: catalog.clock()?.now,
     };
     let id = Id {

@@ -24,10 +24,10 @@ use crate::{
 /// Clocks that run up to 3% fast shorten every wait by as much.
 const DRIFT: f64 = 1.04;
 
-/// Each request has one row.
+/// What is stored of one event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Row {
-    pub request: u64,
+    pub event: u64,
     pub time: Nanos,
 }
 
@@ -56,7 +56,7 @@ pub struct Oracle {
     strangers: HashMap<ObjectName, Instant>,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
     versions: BTreeMap<Version, Truth>,
-    /// The time of each request's latest row, and the version that stored it.
+    /// The time of each event's latest row, and the version that stored it.
     stored: HashMap<u64, (Nanos, Version)>,
     ever_listed: HashSet<ObjectName>,
     refused: HashSet<ObjectName>,
@@ -162,9 +162,7 @@ impl Oracle {
             for row in &self.objects.get(&entry.object).cloned().unwrap_or_default() {
                 // A row that is past the grace on arrival counts as stored, and does not count twice.
                 if row.time < dropped_before {
-                    self.stored
-                        .entry(row.request)
-                        .or_insert((row.time, version));
+                    self.stored.entry(row.event).or_insert((row.time, version));
                 }
             }
             if removed.is_some() {
@@ -179,7 +177,7 @@ impl Oracle {
                 .into_iter()
                 .filter(|row| !moved.remove(row))
             {
-                let earlier = self.stored.insert(row.request, (row.time, version));
+                let earlier = self.stored.insert(row.event, (row.time, version));
                 assert!(
                     earlier.is_none_or(|(time, _)| time < dropped_before),
                     "{version} holds {row:?} twice"
@@ -244,11 +242,11 @@ impl Oracle {
         );
     }
 
-    pub fn acknowledged(&mut self, request: u64) {
+    pub fn acknowledged(&mut self, event: u64) {
         let (_, version) = *self
             .stored
-            .get(&request)
-            .unwrap_or_else(|| panic!("acknowledged {request}, not stored"));
+            .get(&event)
+            .unwrap_or_else(|| panic!("acknowledged event {event}, not stored"));
         if self
             .acknowledged
             .last()

@@ -59,7 +59,7 @@ impl Request {
                     true,
                 );
                 rows.push(Row {
-                    request: event.number,
+                    event: event.number,
                     time: event.time.unwrap_or(now),
                 });
             }

@@ -130,7 +130,7 @@ impl Worker {
 
     fn acknowledge(&self, (_, rows): &Request) {
         let mut oracle = self.universe.oracle.lock();
-        rows.iter().for_each(|row| oracle.acknowledged(row.request));
+        rows.iter().for_each(|row| oracle.acknowledged(row.event));
     }
 
     /// Claims nothing, so that compactors race.
