@@ -119,6 +119,8 @@ pub struct Heartbeat {
     pub totals: Totals,
     pub is_backlogged: bool,
     pub allows_record_ids: bool,
+    /// Of flushed files, from all ingesters, over about the last ten seconds.
+    pub commits_per_second: f64,
 }
 message!(Heartbeat {
     1 version,
@@ -131,6 +133,7 @@ message!(Heartbeat {
     8 allows_record_ids,
     9 earliest,
     10 clock_went_back,
+    11 commits_per_second,
 });
 
 #[derive(Clone, Debug)]

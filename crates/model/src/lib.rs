@@ -5,6 +5,7 @@
 mod entry;
 mod ids;
 mod object;
+mod rate;
 mod record;
 mod rejection;
 mod time;
@@ -14,6 +15,7 @@ mod value;
 pub use entry::{Entry, Part, ServiceRange};
 pub use ids::{InvalidTenant, SpanId, Tenant, TraceId, Version};
 pub use object::{Extent, Kind, ObjectName, checksum};
+pub use rate::MovingRate;
 pub use record::{
     EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, StoredSpan,
     UNKNOWN_SERVICE,

@@ -71,6 +71,12 @@ impl Catalog {
             .is_ok_and(|heard| heard.heartbeat.is_backlogged)
     }
 
+    /// How many files the whole cluster has lately been committing, as of the last heartbeat.
+    pub fn commits_per_second(&self) -> f64 {
+        self.latest()
+            .map_or(0.0, |heard| heard.heartbeat.commits_per_second)
+    }
+
     /// Adds an uploaded file and the ids of its rows, unless any of those is stored already.
     pub async fn commit(&self, entry: Entry, ids: Arc<Ids>) -> Result<CommitOutcome> {
         require(!entry.times.ranges().is_empty(), "an entry has no times")?;

@@ -7,6 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use stratum_model::MovingRate;
 use tokio::time::timeout;
 
 use super::{
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::{
     config::Config,
-    protocol::{FOLLOW_HOLD, Heartbeat, Reply, Request, least_merge_memory},
+    protocol::{Change, FOLLOW_HOLD, Heartbeat, Reply, Request, least_merge_memory},
     settings::Settings,
     state::{Cursor, Page, Replica, State},
     world::{Bucket, Host},
@@ -46,6 +47,7 @@ pub struct Leader {
     intake: Intake,
     claims: Mutex<Claims>,
     membership: Mutex<Membership>,
+    commits: Mutex<MovingRate>,
 }
 
 impl Leader {
@@ -68,6 +70,7 @@ impl Leader {
             intake,
             claims: Mutex::default(),
             membership,
+            commits: Mutex::default(),
         }
     }
 
@@ -94,6 +97,9 @@ impl Leader {
         let now = self.around.host.now();
         match request {
             Request::Apply(operation) => {
+                if let Change::Commit { .. } = operation.change {
+                    self.commits.lock().count(self.clocks.uptime());
+                }
                 self.intake.apply(operation).await.unwrap_or_else(|error| {
                     tracing::warn!(%error, "could not read the catalog; giving up the lead");
                     self.leadership.ended.cancel();
@@ -176,6 +182,7 @@ impl Leader {
             retention: state.head().retention,
             expired_before: state.head().expired_before(),
             totals: state.file_index().totals,
+            commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             is_backlogged: transaction::is_backlogged(state),
             allows_record_ids: self.ids.allows_record_ids(self.clocks.uptime()),
         }
