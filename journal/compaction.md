@@ -26,7 +26,7 @@ and splits off whatever lies far from the middle 80%. That needs no clock, so it
 
 | workload | rewrites | files, last 15 min / last hour | seconds to settle | then: files in all / for any 15 min |
 |---|---|---|---|---|
-| 10 rows/s, until midnight | 121 | 5 / 7 | 8 | 1 / 1 |
+| 10 rows/s, until midnight | 29 | 10 / 11 | 6 | 1 / 1 |
 | 40,000 rows/s, an hour | 3.9 | 38 / 59 | 17 | 30 / 12 |
 | 120,000 rows/s | 3.1 | 55 / 84 | 18 | 70 / 18 |
 | 320,000 rows/s | 2.2 | 92 / 192 | 22 | 206 / 45 |
@@ -37,7 +37,8 @@ and splits off whatever lies far from the middle 80%. That needs no clock, so it
 | flushes in any order | 3.2 | | 34 | 52 / 3 |
 | every flush from all 14 days | 3.3 | | 34 | 43 / 4 |
 
-The trickle's 121 rewrites are 2 ms of CPU a second (computed): they are of files under 256 KiB.
+The trickle's rewrites are of files under 256 KiB. They were 121, for 5 / 7 files, until the first merge of so thin a stream was put off
+from two seconds to ten, to save PUTs ([acks.md](acks.md)).
 
 Variants, each a changed constant, all with half the memory estimate for a row. Rewrites, then files for the last 15 minutes / hour:
 

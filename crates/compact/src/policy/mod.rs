@@ -32,12 +32,16 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use cuts::Cuts;
 pub(crate) use derived::should_cut;
+use itertools::Itertools;
 use job::{Files, bytes};
 pub(crate) use job::{Job, Step};
 pub(crate) use limits::Limits;
 use stratum_model::{DAY, Entry, Kind, Nanos};
 pub(crate) use waiting::Observer;
-use waiting::{FLUSHED_WAIT, LOPSIDED_WAIT, QUIET_DIVISOR, QUIET_WAIT};
+use waiting::{
+    FLUSHED_WAIT, LOPSIDED_WAIT, QUIET_DIVISOR, QUIET_WAIT, THIN_FILES, THIN_FLUSHED_WAIT,
+    THIN_ROWS,
+};
 
 /// The merges to start now among the objects of one tenant and signal. No file is in two of them.
 pub(crate) fn plan(
@@ -110,11 +114,25 @@ fn first_merges(mut flushed: Files, limits: Limits, observer: &mut impl Observer
     flushed.sort_unstable_by_key(|file| (file.object.began, file.object.unique));
     let mut batches = limits.pack(&flushed, limits.first_merge_bytes());
     // Only the last batch has room for more.
-    batches.pop_if(|last| last.iter().map(|file| observer.age(file)).max() < Some(FLUSHED_WAIT));
+    batches.pop_if(|last| !has_waited(last, observer));
     batches
         .into_iter()
         .map(|batch| Job::new(Step::First, batch))
         .collect()
+}
+
+fn has_waited(flushed: &[&Arc<Entry>], observer: &mut impl Observer) -> bool {
+    let ages = flushed.iter().map(|file| observer.age(file));
+    let (newest, oldest) = ages.minmax().into_option().unwrap_or_default();
+    let rows: u64 = flushed.iter().map(|file| file.rows).sum();
+    let is_thin = flushed.len() < THIN_FILES && rows < THIN_ROWS;
+    let is_flowing = newest < FLUSHED_WAIT;
+    oldest
+        >= if is_thin && is_flowing {
+            THIN_FLUSHED_WAIT
+        } else {
+            FLUSHED_WAIT
+        }
 }
 
 fn is_quiet(
@@ -162,5 +180,48 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         merges: 0,
         covered: false,
         footer: Default::default(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::SECOND;
+
+    use super::*;
+
+    /// Takes a file's `unique` for its age in seconds.
+    struct Ages;
+
+    impl Observer for Ages {
+        fn is_taken(&self, _: &Entry) -> bool {
+            false
+        }
+
+        fn age(&mut self, file: &Entry) -> Nanos {
+            file.object.unique as Nanos * SECOND
+        }
+    }
+
+    #[test]
+    fn only_a_thin_and_steady_stream_waits_long_for_its_first_merge() {
+        let is_due = |ages: &[u64], rows| {
+            let files = ages
+                .iter()
+                .map(|&age| {
+                    Entry {
+                        rows,
+                        ..made_up_file(age, 1)
+                    }
+                    .into()
+                })
+                .collect_vec();
+            !first_merges(files.iter().collect(), Limits::within(8 << 30), &mut Ages).is_empty()
+        };
+        assert!(!is_due(&[9, 1], 100));
+        assert!(is_due(&[10, 1], 100));
+        assert!(is_due(&[3, 2], 100), "writes have paused");
+        assert!(is_due(&[2, 0], 25_000), "many rows");
+        assert!(is_due(&[2, 0].repeat(32), 100), "many files");
+        assert!(!is_due(&[1, 0], 25_000));
     }
 }

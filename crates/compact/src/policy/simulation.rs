@@ -418,8 +418,8 @@ fn a_trickle() {
             live_rows_per_second: 10,
             ..laptop
         },
-        150.0,
-        [6, 8],
+        35.0,
+        [11, 13],
         15,
         1,
         1,

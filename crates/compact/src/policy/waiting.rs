@@ -5,6 +5,14 @@ use stratum_model::{Entry, Nanos, SECOND};
 /// How long a flushed file waits for company. Shorter leaves as many first-merge files as it saves
 /// flushed ones.
 pub(super) const FLUSHED_WAIT: Nanos = 2 * SECOND;
+/// The same, while files keep coming to a thin stream. A first merge makes three PUTs and a commit
+/// however little it holds, and leads to later merges, while a query reads so few rows at little
+/// cost.
+pub(super) const THIN_FLUSHED_WAIT: Nanos = 10 * SECOND;
+/// What a thin stream's flushed files stay under: a few milliseconds of a scan, and one round of
+/// GETs.
+pub(super) const THIN_ROWS: u64 = 50_000;
+pub(super) const THIN_FILES: usize = 64;
 /// How long a pool must get next to nothing before it settles. While writes go on, a pause may be
 /// chance.
 pub(super) const QUIET_WAIT: Waits = Waits {
