@@ -10,6 +10,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     flush::{Flusher, Member},
+    linger::Linger,
     memory::Budget,
 };
 
@@ -19,7 +20,7 @@ const REQUESTS_MAX: usize = 4096;
 pub(crate) struct Batcher {
     pub flusher: Flusher,
     pub budget: Arc<Budget>,
-    pub flush_interval: Duration,
+    pub linger: Linger,
     /// Of rows in memory. The request that reaches it is the batch's last.
     pub bytes_max: usize,
     pub draining: CancellationToken,
@@ -78,9 +79,12 @@ impl Batcher {
 
     async fn gather(&self, first: Member, mut arrivals: UnboundedReceiver<Member>) -> Vec<Member> {
         let mut members = vec![first];
+        let cluster_rate = self.flusher.catalog.commits_per_second();
+        let linger = self.linger.for_new_batch(cluster_rate);
+        metrics::gauge!("stratum_ingest_linger_seconds").set(linger);
         tokio::select! {
             () = receive_all(&mut arrivals, &mut members) => {}
-            () = tokio::time::sleep(self.flush_interval) => {}
+            () = tokio::time::sleep(linger) => {}
             () = self.draining.cancelled() => {}
             () = self.crowded_out() => {}
         }

@@ -16,6 +16,7 @@ use crate::{
     cpu_pool::CpuPool,
     flush::{Flusher, Member, count_duplicates},
     intake::Request,
+    linger::Linger,
     memory::Budget,
     pressure::Pressure,
 };
@@ -27,6 +28,7 @@ const DECODING_IS_BEHIND: WriteError = WriteError::Overloaded("requests are wait
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The longest that a batch waits for more requests. It also sets the budget of flushes.
     pub flush_interval: Duration,
     pub memory_bytes: usize,
     /// What writes may reach for the sake of one request that is large for `memory_bytes`.
@@ -59,7 +61,7 @@ impl Ingester {
                 pressure: Pressure::new(Instant::now()),
             },
             budget: Budget::new(config.memory_bytes, config.peak_memory_bytes),
-            flush_interval: config.flush_interval,
+            linger: Linger::new(config.flush_interval),
             // Small enough that several batches flush while the next one fills.
             bytes_max: BATCH_BYTES_MAX.min(config.memory_bytes / 16),
             draining: Default::default(),

@@ -18,6 +18,7 @@ mod error;
 mod flush;
 mod ingester;
 mod intake;
+mod linger;
 mod memory;
 mod pressure;
 

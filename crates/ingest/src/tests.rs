@@ -24,6 +24,7 @@ use crate::{
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
     flush::{Flusher, Member},
+    linger::Linger,
     memory::Budget,
     pressure::Pressure,
     *,
@@ -508,7 +509,7 @@ async fn a_request_that_comes_as_its_batch_closes_is_stored_in_that_or_the_next(
     let batcher = Arc::new(Batcher {
         flusher: cluster.flusher(),
         budget: Budget::new(16 << 20, 0),
-        flush_interval: NEVER,
+        linger: Linger::new(NEVER),
         bytes_max: usize::MAX,
         draining: Default::default(),
         tasks: Default::default(),

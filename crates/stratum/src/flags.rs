@@ -87,9 +87,10 @@ pub struct Flags {
         default_value = "16MiB"
     )]
     pub fan_out_above: ByteSize,
-    /// The longest that a record waits for others to share its file
-    #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "500ms")]
-    pub flush_interval: Duration,
+    /// The longest that a record waits for others to share its file. It waits less while the
+    /// cluster flushes under 5.5 files in that time [default: 500ms, or 100ms on a folder]
+    #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration)]
+    pub flush_interval: Option<Duration>,
     /// Queries that take this long are logged, with their SQL
     #[arg(long, env = "STRATUM_SLOW_QUERY", value_parser = parse_duration, default_value = "5s")]
     pub slow_query: Duration,

@@ -200,7 +200,9 @@ impl Server {
         tokio::spawn(vitals::watch(catalog.clone()));
 
         let ingest = stratum_ingest::Config {
-            flush_interval: flags.flush_interval,
+            flush_interval: flags
+                .flush_interval
+                .unwrap_or(flush_interval_default(&store)),
             memory_bytes: shares.ingest as usize,
             peak_memory_bytes: shares.ingest_peak as usize,
             cores: self.cores,
@@ -343,6 +345,12 @@ where
         }
         sleep(Duration::from_secs(1)).await;
     }
+}
+
+/// On a folder a flush takes a few milliseconds and costs no money, so five times as many are
+/// allowed.
+fn flush_interval_default(store: &Store) -> Duration {
+    Duration::from_millis(if store.folder().is_some() { 100 } else { 500 })
 }
 
 fn listen(flag: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {

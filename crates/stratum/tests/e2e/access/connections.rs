@@ -42,7 +42,7 @@ async fn be_closed(mut stream: TcpStream, trickle: &str) {
 async fn connections_without_a_request_are_closed() {
     let bed = Bed::start([node("all")
         .flag("idle-timeout", "1s")
-        .flag("flush-interval", "3s")])
+        .flag("flush-interval", "5m")])
     .await;
     let node = &bed.cluster.nodes[0];
     tokio::join!(
@@ -55,7 +55,7 @@ async fn connections_without_a_request_are_closed() {
         be_closed(open(node.grpc(), "PRI * HT").await, ""),
         be_closed(open(node.grpc(), HTTP2).await, PING),
         be_closed(open(node.peer(), "").await, ""),
-        // Waiting for an answer is not being idle.
+        // Waiting for an answer is not being idle. A lone write waits a hundredth of the interval.
         async { node.client().send(&numbered(now(), 0..1)).await.unwrap() },
     );
 }

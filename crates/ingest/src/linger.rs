@@ -1,0 +1,131 @@
+//! How long a new batch waits for more requests before it is flushed.
+//!
+//! Waiting saves PUTs, and costs every client in the batch that much time. A client with one
+//! request in flight, as an OpenTelemetry SDK has, then sends less often, and drops what its queue
+//! cannot hold. So the cluster has a budget of flushes, and batches wait only as it runs out:
+//!
+//! 1. The catalog's leader measures how many files the whole cluster commits a second, and tells
+//!    every node in the reply to its heartbeat.
+//! 2. Well under the budget a batch is flushed almost at once. Near it the wait rises steeply,
+//!    which lowers the rate, so a cluster that is offered more settles just under the budget.
+//! 3. No batch waits longer than the flush interval. A cluster that is over the budget even so, for
+//!    its many ingesters or tenants, makes the PUTs that a fixed interval would.
+//!
+//! journal/acks.md has the measurements, and the alternatives.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_model::MovingRate;
+use tokio::time::Instant;
+
+/// The whole cluster's budget, in flushes for each flush interval: 11 a second by default. One
+/// client that never pauses makes 7 on S3. Each costs about $25 a month there, with its commit.
+const FLUSHES_PER_INTERVAL: f64 = 5.5;
+/// At two thirds of the budget the wait is 4% of the interval. Much steeper, and the rate would
+/// swing, since a node hears of it up to a second late.
+const STEEPNESS: i32 = 8;
+/// Of the interval. A client's parallel requests are acknowledged together, and come back within a
+/// moment of each other.
+const SHARE_MIN: f64 = 0.01;
+
+/// Decides the wait of each batch that this node opens.
+pub(crate) struct Linger {
+    flush_interval: Duration,
+    started: Instant,
+    /// This node's own batches. The leader's figure comes late, and falls while the bucket is too
+    /// slow for any commit, which is the worst time to send it more.
+    own_rate: Mutex<MovingRate>,
+}
+
+impl Linger {
+    pub fn new(flush_interval: Duration) -> Self {
+        Self {
+            flush_interval,
+            started: Instant::now(),
+            own_rate: Mutex::default(),
+        }
+    }
+
+    /// Counts a new batch, and returns how long it waits.
+    pub fn for_new_batch(&self, cluster_flushes_per_second: f64) -> Duration {
+        let (mut own_rate, now) = (self.own_rate.lock(), self.started.elapsed());
+        let rate = own_rate.per_second(now).max(cluster_flushes_per_second);
+        own_rate.count(now);
+        wait(rate, self.flush_interval)
+    }
+}
+
+fn wait(flushes_per_second: f64, flush_interval: Duration) -> Duration {
+    let budget_used = flushes_per_second * flush_interval.as_secs_f64() / FLUSHES_PER_INTERVAL;
+    flush_interval.mul_f64(budget_used.powi(STEEPNESS).clamp(SHARE_MIN, 1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(500);
+    const STEP: Duration = Duration::from_millis(2);
+
+    /// Plays requests that come at random to `nodes` nodes, with two signals each, which hear from
+    /// the leader once a second. Returns the flushes a second and the longest wait in milliseconds,
+    /// both of the second minute.
+    async fn play(nodes: usize, requests_per_second: f64) -> (u32, u128) {
+        let lingers: Vec<_> = (0..nodes).map(|_| Linger::new(INTERVAL)).collect();
+        let (mut open_until, mut leader, mut heard) =
+            (vec![Duration::ZERO; 2 * nodes], MovingRate::default(), 0.0);
+        let (random, mut flushes, mut longest) =
+            (&mut SmallRng::seed_from_u64(1), 0, Duration::ZERO);
+        for now in (0..60_000).map(|step| STEP * step) {
+            if now.subsec_nanos() == 0 {
+                heard = leader.per_second(now);
+            }
+            let batch = random.random_range(0..open_until.len());
+            if random.random_bool(requests_per_second * STEP.as_secs_f64())
+                && open_until[batch] <= now
+            {
+                let wait = lingers[batch / 2].for_new_batch(heard);
+                open_until[batch] = now + wait;
+                leader.count(now);
+                if now.as_secs() >= 60 {
+                    (flushes, longest) = (flushes + 1, longest.max(wait));
+                }
+            }
+            tokio::time::advance(STEP).await;
+        }
+        (flushes / 60, longest.as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn batches_wait_only_as_long_as_the_budget_demands() {
+        // Nodes and requests a second; then the bounds of flushes a second, and of the longest
+        // wait.
+        for (nodes, requests, flushes, longest) in [
+            (2, 3.0, 2..=3, 5..=5),
+            (2, 10.0, 7..=9, 20..=250),
+            (1, 140.0, 9..=10, 100..=300),
+            (2, 140.0, 9..=10, 300..=450),
+            // Forty batches are always open, as with a fixed interval.
+            (20, 400.0, 60..=80, 500..=500),
+        ] {
+            let seen = play(nodes, requests).await;
+            assert!(
+                flushes.contains(&seen.0) && longest.contains(&seen.1),
+                "{nodes} nodes, {requests}/s: {seen:?}"
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_keeps_to_the_budget_while_nothing_is_committed() {
+        let (linger, started, mut flushes) = (Linger::new(INTERVAL), Instant::now(), 0);
+        while started.elapsed() < Duration::from_secs(100) {
+            tokio::time::sleep(linger.for_new_batch(0.0)).await;
+            flushes += 1;
+        }
+        assert!(flushes < 1_100, "{flushes}");
+    }
+}
