@@ -2,6 +2,7 @@
 
 RUST_VERSION := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 REQUIREMENTS := crates/stratum/tests/e2e/python/requirements.txt
+NODE_SDK := crates/stratum/tests/e2e/sdks/node_modules/.package-lock.json
 GO_MODULES := crates/stratum/tests/e2e/go
 GO_VERSION := $(shell sed -n 's/^go //p' $(GO_MODULES)/*/go.mod | sort -V | tail -n 1)
 UI := web/dist/ui/index.html
@@ -64,7 +65,7 @@ linters: toolchain
 		|| $(call missing,rustfmt and clippy for this Rust toolchain)
 
 # Other people's programs, which the end-to-end tests use as clients and references.
-tools: go .venv/installed .tools/collector .tools/jaeger .tools/telemetrygen .tools/promtool
+tools: go .venv/installed $(NODE_SDK) .tools/collector .tools/jaeger .tools/telemetrygen .tools/promtool
 
 # Unpacked rather than installed, since installing Debian's package starts a server.
 .tools/promtool:
@@ -96,8 +97,8 @@ ui: $(UI)
 $(UI): $(PACKAGES) web/index.html web/vite.config.ts $(shell find web/src) | node
 	cd web && npm run --silent build
 
-$(PACKAGES): web/package-lock.json | node
-	cd web && npm ci --ignore-scripts
+%/node_modules/.package-lock.json: %/package-lock.json | node
+	cd $* && npm ci --ignore-scripts
 
 node:
 	@node --version 2>/dev/null | awk '{ print "20.19"; print substr($$1, 2) } END { if (!NR) print "1\n0" }' \

@@ -5,6 +5,7 @@
 mod access;
 mod accidents;
 mod bad_input;
+mod balancer;
 mod bed;
 mod bench;
 mod cli;
@@ -26,6 +27,7 @@ mod records;
 mod reference;
 mod retention;
 mod retries;
+mod sdks;
 mod search;
 mod sql;
 mod tokens;

@@ -1,15 +1,14 @@
 //! The OpenTelemetry Collector with the configuration that we recommend, tailing files of numbered
 //! lines.
 
-mod balancer;
 mod program;
 
 use serde_json::{Value, json};
 use stratum_lab::cluster::{Node, NodeSpec};
 use stratum_lab::s3;
 
-use self::balancer::Balancer;
 pub use self::program::Collector;
+use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually};
 use crate::records::{CENSUS, census_of, now, span, spans_of};
 

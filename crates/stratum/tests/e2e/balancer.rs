@@ -54,7 +54,11 @@ async fn relay(
     node: SocketAddr,
     mut losing: watch::Receiver<bool>,
 ) -> io::Result<()> {
-    let mut node = TcpStream::connect(node).await?;
+    let Ok(mut node) = TcpStream::connect(node).await else {
+        // A refusal is a reply too.
+        losing.wait_for(|losing| !losing).await.ok();
+        return Ok(());
+    };
     let ((mut from_client, mut to_client), (mut from_node, mut to_node)) =
         (client.split(), node.split());
     let replies = async {
