@@ -73,7 +73,7 @@ def bucket(args, folder, *flags):
 
 @contextmanager
 def node(args, variables, cores, *flags):
-    with tempfile.TemporaryFooter() as cache:
+    with tempfile.TemporaryDirectory() as cache:
         ports = [f"--{port}=127.0.0.1:0" for port in ("http", "grpc", "peer")]
         command = [args.stratum, "serve", "--store=s3://bench/store", "--memory=8GiB", f"--cache-dir={cache}"]
         with running(pinned(cores, [*command, *ports, *flags]), r"http=(\S+) ", variables) as [address]:
