@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Counts the logs that real clients, at their defaults, drop from their own queues while they wait for acks.
+"""Counts the logs that real clients, at their defaults, lose or double under a steady load.
 
 It starts two nodes on the S3 stand-in at its usual latency, and sends to one. Run `make build tools` first.
 """
@@ -7,44 +7,75 @@ It starts two nodes on the S3 stand-in at its usual latency, and sends to one. R
 import argparse
 import json
 import os
+import random
+import signal
 import subprocess
 import tempfile
+import threading
 import time
 from pathlib import Path
 
-from scans import ask, bucket, node, running
+from scans import ask, bucket, node
 
 REPOSITORY = Path(__file__).parent.parent
 TICKS_PER_SECOND = 20
 
 
-def python_sdk(url, rate, seconds, _):
-    order = {"bodies": [str(number) for number in range(rate * seconds)], "pause_ms": 1000 / rate}
+def python_sdk(args, url, _):
+    order = {"bodies": [str(number) for number in range(args.rate * args.seconds)], "pause_ms": 1000 / args.rate}
     command = [REPOSITORY / ".venv/bin/python", REPOSITORY / "crates/stratum/tests/e2e/sdks/emit.py", "http"]
     env = os.environ | {"OTEL_EXPORTER_OTLP_ENDPOINT": url}
     subprocess.run(command, input=json.dumps(order).encode(), env=env, capture_output=True, check=True)
 
 
-def collector(url, rate, seconds, count):
-    """Tails a file, without batching."""
-    with tempfile.TemporaryDirectory() as folder, open(f"{folder}/app.log", "w") as log:
-        config = {
-            "receivers": {"file_log": {"include": [log.name], "start_at": "beginning"}},
-            "exporters": {"otlp_http": {"endpoint": url}},
-            "service": {
-                "pipelines": {"logs": {"receivers": ["file_log"], "exporters": ["otlp_http"]}},
-                "telemetry": {"metrics": {"level": "none"}},
-            },
-        }
-        with running([REPOSITORY / ".tools/collector", "--config=env:CONFIG"], "is ready", {"CONFIG": json.dumps(config)}):
-            started, lines = time.monotonic(), rate // TICKS_PER_SECOND
-            for tick in range(seconds * TICKS_PER_SECOND):
-                time.sleep(max(0, started + tick / TICKS_PER_SECOND - time.monotonic()))
-                print(*range(tick * lines, (tick + 1) * lines), sep="\n", file=log, flush=True)
-            print(f"  {rate * seconds - count():,} behind when the last line was written")
+def collector_config(args, url, folder):
+    receiver, exporter = {"include": [f"{folder}/app.log"], "start_at": "beginning"}, {"endpoint": url}
+    if args.disk_queue:
+        receiver["storage"] = "file_storage"
+        exporter["sending_queue"] = {"storage": "file_storage", "batch": {}}
+    return {
+        "extensions": {"file_storage": {"directory": folder}},
+        "receivers": {"file_log": receiver},
+        "exporters": {"otlp_http": exporter},
+        "service": {
+            "extensions": ["file_storage"],
+            "pipelines": {"logs": {"receivers": ["file_log"], "exporters": ["otlp_http"]}},
+            "telemetry": {"metrics": {"level": "none"}},
+        },
+    }
+
+
+def write_lines(args, path):
+    started, lines = time.monotonic(), args.rate // TICKS_PER_SECOND
+    with open(path, "w") as log:
+        for tick in range(args.seconds * TICKS_PER_SECOND):
+            time.sleep(max(0, started + tick / TICKS_PER_SECOND - time.monotonic()))
+            log.write("".join(f"{number}\n" for number in range(tick * lines, (tick + 1) * lines)))
+            log.flush()
+
+
+def collector(args, url, count):
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "config.yaml").write_text(json.dumps(collector_config(args, url, folder)))
+        command = [REPOSITORY / ".tools/collector", f"--config={folder}/config.yaml"]
+        command += [f"--feature-gates={gate}" for gate in args.feature_gate]
+        process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        try:
+            writer = threading.Thread(target=write_lines, args=(args, f"{folder}/app.log"))
+            writer.start()
+            for _ in range(args.restarts):
+                time.sleep(args.seconds / (args.restarts + 1) - random.random())
+                process.send_signal(signal.Signals[f"SIG{args.signal}"])
+                process.wait()
+                process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+            writer.join()
+            print(f"{args.rate * args.seconds - count():,} behind when the last line was written")
             stored = None
             while stored != (stored := count()):
-                time.sleep(3)
+                time.sleep(5)
+        finally:
+            process.kill()
+            process.wait()
 
 
 CLIENTS = {"python": python_sdk, "collector": collector}
@@ -55,6 +86,10 @@ def main():
     parser.add_argument("client", choices=CLIENTS)
     parser.add_argument("rate", type=int, help="logs a second")
     parser.add_argument("--seconds", type=int, default=40)
+    parser.add_argument("--disk-queue", action="store_true", help="the Collector's, with exporter batching")
+    parser.add_argument("--feature-gate", action="append", default=[], help="the Collector's")
+    parser.add_argument("--restarts", type=int, default=0, help="of the Collector")
+    parser.add_argument("--signal", choices=["KILL", "TERM"], default="KILL", help="that ends it")
     parser.add_argument("--stratum", default="target/release/stratum")
     parser.add_argument("--lab", default="target/release/stratum-lab")
     args = parser.parse_args()
@@ -64,10 +99,12 @@ def main():
 
     with tempfile.TemporaryDirectory() as folder, bucket(args, folder) as variables:
         with node(args, variables, cores), node(args, variables, cores) as url:
-            totals = lambda: ask(url, "SELECT count(*), count(DISTINCT body) FROM logs")[1]["rows"][0]
-            CLIENTS[args.client](url, args.rate, args.seconds, lambda: totals()[1])
-            (rows, distinct), sent = totals(), args.rate * args.seconds
-    print(f"{args.client} at {args.rate} a second: of {sent:,}, {sent - distinct:,} lost, {rows - distinct:,} doubled")
+            count = lambda rows: ask(url, f"SELECT count(*) FROM (SELECT {rows} FROM logs)")[1]["rows"][0][0]
+            CLIENTS[args.client](args, url, lambda: count("DISTINCT body"))
+            rows, readings, lines = map(count, ["body", "DISTINCT body, time", "DISTINCT body"])
+    sent = args.rate * args.seconds
+    print(f"of {sent:,}: {sent - lines:,} lost, {rows - readings:,} doubled by retries,", end=" ")
+    print(f"{readings - lines:,} read from the file again and given a new time")
 
 
 if __name__ == "__main__":

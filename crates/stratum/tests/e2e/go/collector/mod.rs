@@ -1,9 +1,10 @@
 //! The OpenTelemetry Collector with the configuration that we recommend, tailing files of numbered
-//! lines.
+//! lines. `defaults` runs it with other settings.
 
+mod defaults;
 mod program;
 
-use serde_json::{Value, json};
+use serde_json::json;
 use stratum_lab::cluster::{Node, NodeSpec};
 use stratum_lab::s3;
 
@@ -27,7 +28,7 @@ struct Rig {
 }
 
 impl Rig {
-    async fn start(exporter: &str, queue: Value) -> Self {
+    async fn start(exporter: &str, collector: Collector) -> Self {
         // With the usual flush interval and S3's latency, so that many requests are open whenever a
         // fault strikes.
         let node = |roles| {
@@ -50,7 +51,7 @@ impl Rig {
         .await;
 
         let mut rig = Self {
-            collector: Collector::new(exporter, queue),
+            collector,
             bed,
             balancer,
             lines: 0,
@@ -67,12 +68,16 @@ impl Rig {
     }
 
     fn write_wave(&mut self) {
+        self.write_lines(WAVE);
+    }
+
+    fn write_lines(&mut self, count: u64) {
         for file in 0..FILES {
-            let numbers = (self.lines + file..self.lines + WAVE).step_by(FILES as usize);
+            let numbers = (self.lines + file..self.lines + count).step_by(FILES as usize);
             let text: String = numbers.map(|number| format!("{number}\n")).collect();
             self.collector.append(&file.to_string(), &text);
         }
-        self.lines += WAVE;
+        self.lines += count;
     }
 
     /// Waits until all but `missing` of the lines are stored, once or more.
@@ -118,7 +123,7 @@ impl Rig {
 }
 
 async fn lines_arrive_once_through_faults(exporter: &str) {
-    let mut rig = Rig::start(exporter, json!({})).await;
+    let mut rig = Rig::start(exporter, Collector::new(exporter, json!({}))).await;
     for victim in INGESTERS {
         // No ingester lives to remember what it stored.
         rig.store_unacknowledged_wave().await;
@@ -189,7 +194,7 @@ async fn restart_with_a_full_queue(rig: &mut Rig) {
 #[tokio::test]
 async fn a_killed_collector_sends_its_queue_again_and_nothing_is_doubled() {
     for exporter in ["otlp_grpc", "otlp_http"] {
-        let mut rig = Rig::start(exporter, json!({})).await;
+        let mut rig = Rig::start(exporter, Collector::new(exporter, json!({}))).await;
         restart_with_a_full_queue(&mut rig).await;
         rig.assert_each_line_once().await;
     }
@@ -200,7 +205,10 @@ async fn a_killed_collector_sends_its_queue_again_and_nothing_is_doubled() {
 async fn batching_in_the_queue_doubles_nothing_after_a_restart() {
     let mut rig = Rig::start(
         "otlp_http",
-        json!({ "batch": { "flush_timeout": "1s", "min_size": 100_000, "sizer": "items" } }),
+        Collector::new(
+            "otlp_http",
+            json!({ "batch": { "flush_timeout": "1s", "min_size": 100_000, "sizer": "items" } }),
+        ),
     )
     .await;
     restart_with_a_full_queue(&mut rig).await;

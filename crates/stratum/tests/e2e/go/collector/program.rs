@@ -1,25 +1,58 @@
-//! Runs the Collector on deploy/collector.yaml, with ports and folders of its own.
+//! Runs the Collector on deploy/collector.yaml or at its defaults, with ports and folders of its
+//! own.
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::SocketAddr;
 
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use stratum_lab::client::{Client, Fleet};
 use stratum_lab::cluster::Port;
 use tempfile::TempDir;
 
+use crate::bed::eventually;
 use crate::go::{Daemon, repository, tool};
 
 pub struct Collector {
     daemon: Option<Daemon>,
+    /// Of two configurations, the later one wins.
+    arguments: Vec<String>,
     folder: TempDir,
     /// For OTLP/gRPC, OTLP/HTTP and its own metrics.
     ports: [Port; 3],
 }
 
 impl Collector {
-    /// `queue` is added to the exporter's `sending_queue`.
+    /// As we recommend it. `queue` is added to the exporter's `sending_queue`.
     pub fn new(exporter: &str, queue: Value) -> Self {
+        let file = repository().join("deploy/collector.yaml");
+        let settings = json!({ "exporters": { exporter: { "sending_queue": queue } } });
+        let mut collector = Self::on(fs::read_to_string(file).unwrap(), exporter, &settings);
+        collector
+            .arguments
+            .push("--feature-gates=stanza.synchronousLogEmitter".into());
+        collector
+    }
+
+    /// With the least that it takes to tail files and to listen, and with `settings`.
+    pub fn at_defaults(exporter: &str, settings: Value) -> Self {
+        let least = json!({
+            "extensions": { "file_storage": { "create_directory": true } },
+            "receivers": { "file_log": { "start_at": "beginning" } },
+            "exporters": {
+                "otlp_grpc": { "endpoint": "${env:STRATUM_GRPC_URL}", "tls": { "insecure": true } },
+                "otlp_http": { "endpoint": "${env:STRATUM_HTTP_URL}" },
+            },
+            "service": { "pipelines": {
+                "logs": { "receivers": ["otlp", "file_log"] },
+                "traces": { "receivers": ["otlp"] },
+            } },
+        });
+        Self::on(least.to_string(), exporter, &settings)
+    }
+
+    fn on(base: String, exporter: &str, settings: &Value) -> Self {
         let (folder, ports) = (
             TempDir::new().unwrap(),
             [(); 3].map(|()| Port::reserve().unwrap()),
@@ -32,15 +65,21 @@ impl Collector {
                 "otlp": { "protocols": { "grpc": { "endpoint": grpc }, "http": { "endpoint": http } } },
                 "file_log": { "include": [folder.path().join("*.log")] },
             },
-            "exporters": { exporter: { "sending_queue": queue } },
             "service": {
                 "pipelines": { "logs": { "exporters": [exporter] }, "traces": { "exporters": [exporter] } },
                 "telemetry": { "metrics": { "readers": [{ "pull": { "exporter": { "prometheus": prometheus } } }] } },
             },
         });
-        fs::write(folder.path().join("changes.yaml"), changes.to_string()).unwrap();
+        let configs = [base, changes.to_string(), settings.to_string()];
+        let mut arguments = Vec::new();
+        for (number, config) in configs.iter().enumerate() {
+            let path = folder.path().join(format!("{number}.yaml"));
+            fs::write(&path, config).unwrap();
+            arguments.push(format!("--config={}", path.display()));
+        }
         Self {
             daemon: None,
+            arguments,
             folder,
             ports,
         }
@@ -49,13 +88,7 @@ impl Collector {
     /// With the queue and the positions in files that the last run left.
     pub fn start(&mut self, url: &str, env: &[(&str, &str)]) {
         let mut command = tool("collector");
-        for config in [
-            repository().join("deploy/collector.yaml"),
-            self.folder.path().join("changes.yaml"),
-        ] {
-            command.arg("--config").arg(config);
-        }
-        command.arg("--feature-gates=stanza.synchronousLogEmitter");
+        command.args(&self.arguments);
         command
             .envs([("STRATUM_GRPC_URL", url), ("STRATUM_HTTP_URL", url)])
             .envs(env.iter().copied());
@@ -65,6 +98,18 @@ impl Collector {
     /// `kill -9`.
     pub fn kill(&mut self) {
         self.daemon = None;
+    }
+
+    /// SIGTERM, and a wait for its end.
+    pub async fn terminate(&mut self) {
+        let mut daemon = self.daemon.take().unwrap();
+        daemon.process.signal(Signal::SIGTERM);
+        eventually(
+            "the Collector has ended",
+            async || daemon.process.exit_status(),
+            Option::is_some,
+        )
+        .await;
     }
 
     pub fn assert_running(&mut self) {
@@ -80,21 +125,36 @@ impl Collector {
         file.unwrap().write_all(text.as_bytes()).unwrap();
     }
 
-    pub fn receiver(&self) -> Fleet {
-        Fleet::new([Client::new(&format!("http://{}", self.ports[1].address()))])
+    pub fn http_address(&self) -> SocketAddr {
+        self.ports[1].address()
     }
 
-    /// Requests that are waiting or open, once it tells.
+    pub fn receiver(&self) -> Fleet {
+        Fleet::new([Client::new(&format!("http://{}", self.http_address()))])
+    }
+
+    /// Requests that are waiting or open.
     pub async fn queued(&self) -> Option<u64> {
-        let text = Client::new(&format!("http://{}", self.ports[2].address()))
-            .metrics()
-            .await
-            .ok()?;
-        let queues = text
-            .lines()
-            .filter(|line| line.starts_with("otelcol_exporter_queue_size"));
-        queues
-            .map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap())
-            .reduce(|sum, size| sum + size)
+        self.metric("otelcol_exporter_queue_size").await
+    }
+
+    /// Logs that it has read or been sent.
+    pub async fn received(&self) -> Option<u64> {
+        self.metric("otelcol_receiver_accepted_log_records").await
+    }
+
+    /// Logs that it has had acknowledged.
+    pub async fn sent(&self) -> Option<u64> {
+        self.metric("otelcol_exporter_sent_log_records").await
+    }
+
+    /// The sum over all labels, once the Collector tells.
+    async fn metric(&self, name: &str) -> Option<u64> {
+        let client = Client::new(&format!("http://{}", self.ports[2].address()));
+        let text = client.metrics().await.ok()?;
+        let series = text.lines().filter(|line| line.starts_with(name));
+        series
+            .map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64)
+            .reduce(|sum, value| sum + value)
     }
 }
