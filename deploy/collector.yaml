@@ -48,7 +48,7 @@ exporters:
       num_consumers: 256
       queue_size: 100000
       block_on_overflow: true
-      # Do not add `batch` here. It regroups the queue after a restart, and Stratum knows a retry by its bytes.
+      # For more than about 40,000 lines a second, add `batch: {}` here.
   # The same over HTTP: name it in the pipelines instead.
   otlp_http:
     <<: *stratum
