@@ -46,7 +46,9 @@ impl MergeError {
         match self {
             Self::Store(StoreError::Missing(object) | StoreError::Damaged(object))
             | Self::Format(
-                FormatError::Damaged { object, .. } | FormatError::TooNew { object, .. },
+                FormatError::Damaged { object, .. }
+                | FormatError::TooNew { object, .. }
+                | FormatError::TooOld { object, .. },
             ) => Some(object),
             _ => None,
         }
@@ -79,10 +81,12 @@ impl Merger {
         wants_core: &AtomicBool,
     ) -> Result<(), MergeError> {
         let outcome = self.rewrite_and_swap(job, keep_since, wants_core).await;
-        let culprit = outcome
-            .as_ref()
-            .err()
-            .filter(|error| !matches!(error, MergeError::Format(FormatError::TooNew { .. })));
+        let culprit = outcome.as_ref().err().filter(|error| {
+            !matches!(
+                error,
+                MergeError::Format(FormatError::TooNew { .. } | FormatError::TooOld { .. })
+            )
+        });
         let culprit = culprit.and_then(MergeError::culprit);
         match job
             .inputs

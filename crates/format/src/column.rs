@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use stratum_model::Signal;
 
 /// What a reader can ask of a row group, wherever the file keeps it.
@@ -27,12 +26,12 @@ impl Column {
     }
 }
 
-/// This resource attribute is stored once, as the `host` column.
+/// This resource attribute is also the `host` column, from which Stratum reads it.
 pub(crate) const HOST_KEY: &str = "host.name";
 pub(crate) const SERVICE_KEY: &str = "service.name";
 
 /// One of a row's two sets of attributes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum AttributeMap {
     Resource,
     Attributes,
@@ -64,8 +63,8 @@ pub enum Storage {
 }
 
 macro_rules! fixed_columns {
-    ($($(#[$doc:meta])* $variant:ident $name:literal $storage:expr;)+) => {
-        /// A column that every file of a signal has.
+    ($($(#[$doc:meta])* $id:literal $variant:ident $name:literal $storage:expr;)+) => {
+        /// A column of a signal's table, as against an attribute.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub enum Fixed { $($(#[$doc])* $variant),+ }
 
@@ -74,6 +73,11 @@ macro_rules! fixed_columns {
 
             pub fn name(self) -> &'static str {
                 match self { $(Self::$variant => $name),+ }
+            }
+
+            /// Other engines know it by this. An id is never changed, or used again.
+            pub(crate) fn field_id(self) -> i32 {
+                match self { $(Self::$variant => $id),+ }
             }
 
             pub fn storage(self) -> Storage {
@@ -85,36 +89,36 @@ macro_rules! fixed_columns {
 }
 
 fixed_columns! {
-    Time "time" Time;
-    Service "service" Label;
-    Host "host" Label;
-    Level "level" Label;
-    Body "body" Prose;
-    Name "name" Label;
-    Kind "kind" Label;
-    Duration "duration_ns" Integer;
-    Status "status" Label;
-    TraceId "trace_id" Id(16);
-    SpanId "span_id" Id(8);
-    ParentSpanId "parent_span_id" Id(8);
-    Events "events" Prose;
-    Links "links" Prose;
-    ObservedTime "observed_time" Time;
-    SeverityNumber "severity_number" Integer;
-    SeverityText "severity_text" Label;
-    EventName "event_name" Label;
-    StatusMessage "status_message" Label;
-    TraceState "trace_state" Label;
-    Flags "flags" Integer;
-    DroppedAttributes "dropped_attributes" Integer;
-    DroppedEvents "dropped_events" Integer;
-    DroppedLinks "dropped_links" Integer;
-    ScopeName "scope_name" Label;
-    ScopeVersion "scope_version" Label;
+    1 Time "time" Time;
+    2 Service "service" Label;
+    3 Host "host" Label;
+    4 Level "level" Label;
+    5 Body "body" Prose;
+    6 Name "name" Label;
+    7 Kind "kind" Label;
+    8 Duration "duration_ns" Integer;
+    9 Status "status" Label;
+    10 TraceId "trace_id" Id(16);
+    11 SpanId "span_id" Id(8);
+    12 ParentSpanId "parent_span_id" Id(8);
+    13 Events "events" Prose;
+    14 Links "links" Prose;
+    15 ObservedTime "observed_time" Time;
+    16 SeverityNumber "severity_number" Integer;
+    17 SeverityText "severity_text" Label;
+    18 EventName "event_name" Label;
+    19 StatusMessage "status_message" Label;
+    20 TraceState "trace_state" Label;
+    21 Flags "flags" Integer;
+    22 DroppedAttributes "dropped_attributes" Integer;
+    23 DroppedEvents "dropped_events" Integer;
+    24 DroppedLinks "dropped_links" Integer;
+    25 ScopeName "scope_name" Label;
+    26 ScopeVersion "scope_version" Label;
     /// The signatures that turn a record's texts back into typed values.
-    Types "_types" Label;
+    27 Types "_types" Label;
     /// The resource's signature, and what else of the resource and scope has no column.
-    Origin "_origin" Label;
+    28 Origin "_origin" Label;
 }
 
 stratum_wire::convert!(Fixed as String, |column| column.name().to_owned(), |name| {

@@ -1,8 +1,8 @@
 //! An object that is ready to upload, and the reading back of one that is wholly in memory.
 
 use bytes::Bytes;
-use serde::Serialize;
 use stratum_model::{Entry, Extent, Kind, ObjectName, Part, ServiceRange, Signal, TimeRanges};
+use stratum_wire::Message;
 
 use crate::{FormatError, error::Damage, sealed};
 
@@ -57,7 +57,7 @@ impl Blocks {
         extent
     }
 
-    pub fn finish(mut self, footer: &impl Serialize, description: Description) -> EncodedFile {
+    pub fn finish(mut self, footer: &impl Message, description: Description) -> EncodedFile {
         let Description {
             kind,
             signal,
@@ -65,7 +65,7 @@ impl Blocks {
             times,
             part,
         } = description;
-        let footer = self.push(&sealed::seal(footer));
+        let footer = self.push(&sealed::seal(kind, footer));
         EncodedFile {
             bytes: self.0.into(),
             kind,

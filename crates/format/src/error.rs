@@ -6,10 +6,12 @@ use stratum_model::ObjectName;
 pub enum FormatError {
     #[error("{object} is damaged ({reason}): restore it from the bucket's versions or a backup")]
     Damaged { object: ObjectName, reason: String },
+    #[error("{object} cannot be read: {novelty} is newer than this release, so upgrade Stratum")]
+    TooNew { object: ObjectName, novelty: String },
     #[error(
-        "{object} is in format {version}, which is newer than this node reads: upgrade Stratum"
+        "{object} is in format {version}, which was never released: read it with the build that wrote it"
     )]
-    TooNew { object: ObjectName, version: u8 },
+    TooOld { object: ObjectName, version: u8 },
     #[error("could not write Parquet, which is a bug in Stratum: {0}")]
     Encode(String),
 }
@@ -22,11 +24,15 @@ impl From<parquet::errors::ParquetError> for FormatError {
 
 /// Why stored bytes make no sense, before it is known whose they are.
 #[derive(Debug)]
-pub(crate) struct Damage(String);
+pub(crate) enum Damage {
+    Real(String),
+    /// They are sound, but this part of them is of a later release.
+    TooNew(String),
+}
 
 impl Damage {
     pub fn new(reason: &str) -> Self {
-        Self(reason.to_owned())
+        Self::Real(reason.to_owned())
     }
 
     pub fn check(holds: bool, otherwise: &str) -> Result<(), Self> {
@@ -38,15 +44,16 @@ impl Damage {
     }
 
     pub fn of(self, object: &ObjectName) -> FormatError {
-        FormatError::Damaged {
-            object: object.clone(),
-            reason: self.0,
+        let object = object.clone();
+        match self {
+            Self::Real(reason) => FormatError::Damaged { object, reason },
+            Self::TooNew(novelty) => FormatError::TooNew { object, novelty },
         }
     }
 }
 
 impl<E: std::error::Error> From<E> for Damage {
     fn from(error: E) -> Self {
-        Self(error.to_string())
+        Self::Real(error.to_string())
     }
 }

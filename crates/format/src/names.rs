@@ -1,11 +1,10 @@
 //! Lists of names, such as of services, which stored structures refer to by number.
 
 use ahash::AHashMap;
-use serde::{Deserialize, Serialize};
+use stratum_wire::{Error, convert};
 
 /// Held in one string, since a footer has thousands and is opened often.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(try_from = "Stored", into = "Stored")]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Names {
     text: String,
     ends: Vec<u32>,
@@ -13,6 +12,7 @@ pub(crate) struct Names {
 
 /// Lengths compress far better than positions.
 type Stored = (String, Vec<u32>);
+convert!(Names as Stored, Names::to_stored, Names::from_stored);
 
 impl Names {
     pub fn len(&self) -> usize {
@@ -67,23 +67,19 @@ pub(crate) fn first_where(
     range.end
 }
 
-impl From<Names> for Stored {
-    fn from(names: Names) -> Self {
-        let lengths = names.iter().map(|name| name.len() as u32).collect();
-        (names.text, lengths)
+impl Names {
+    fn to_stored(&self) -> Stored {
+        let lengths = self.iter().map(|name| name.len() as u32).collect();
+        (self.text.clone(), lengths)
     }
-}
 
-impl TryFrom<Stored> for Names {
-    type Error = &'static str;
-
-    fn try_from((text, mut ends): Stored) -> Result<Self, Self::Error> {
+    fn from_stored((text, mut ends): Stored) -> Result<Self, Error> {
         let mut end = 0u32;
         for length in &mut ends {
             end = end
                 .checked_add(*length)
                 .filter(|&end| text.is_char_boundary(end as usize))
-                .ok_or("a name is cut")?;
+                .ok_or(Error::Malformed("a name is cut"))?;
             *length = end;
         }
         Ok(Self { text, ends })

@@ -1,45 +1,71 @@
 //! How our own structures become bytes: footers, and the columns of numbers in blocks.
+//!
+//! A footer is a byte for its version, and then a compressed Protocol Buffers message.
+
+use std::cmp::Ordering;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use stratum_model::Entry;
+use stratum_model::{Entry, Kind, ObjectName};
+use stratum_wire::{Message, message};
 
 use crate::{FormatError, compression, error::Damage};
 
-/// The first byte of every footer. Raised when old nodes could no longer read what new ones write.
-const VERSION: u8 = 2;
+/// Raised when an older release would misread such an object. A field or a column that it can do
+/// without needs no new version.
+fn version_of(kind: Kind) -> u8 {
+    match kind {
+        Kind::Data => 3,
+        Kind::Index => 3,
+        Kind::Rollup => 3,
+    }
+}
 
 /// Above what we ever write, so that damaged bytes cannot ask for all the memory.
 const OPENED_BYTES_MAX: u64 = 64 << 20;
 /// A footer names the services, and every row may have its own.
 const OPENED_BYTES_PER_ROW_MAX: u64 = 300;
 
-pub(crate) fn seal(footer: &impl Serialize) -> Vec<u8> {
-    [&[VERSION][..], &compress(footer)].concat()
+pub(crate) fn seal(kind: Kind, footer: &impl Message) -> Vec<u8> {
+    [&[version_of(kind)][..], &compress(footer)].concat()
 }
 
-pub(crate) fn open<T: DeserializeOwned>(entry: &Entry, sealed: &[u8]) -> Result<T, FormatError> {
-    match sealed.split_first() {
-        Some((&VERSION, compressed)) => {
-            decompress(compressed, entry.rows).map_err(|damage| damage.of(&entry.object))
-        }
-        Some((&version, _)) if version > VERSION => Err(FormatError::TooNew {
-            object: entry.object.clone(),
+pub(crate) fn open<T: Message>(entry: &Entry, sealed: &[u8]) -> Result<T, FormatError> {
+    open_unlisted(&entry.object, entry.rows, sealed)
+}
+
+/// For an object that has no entry, and about so many `rows` at most.
+pub(crate) fn open_unlisted<T: Message>(
+    object: &ObjectName,
+    rows: u64,
+    sealed: &[u8],
+) -> Result<T, FormatError> {
+    let Some((&version, compressed)) = sealed.split_first() else {
+        return Err(Damage::new("its footer is empty").of(object));
+    };
+    match version.cmp(&version_of(object.kind)) {
+        Ordering::Equal => decompress(compressed, rows).map_err(|damage| damage.of(object)),
+        Ordering::Greater => Err(Damage::TooNew(format!("its format, {version},")).of(object)),
+        Ordering::Less => Err(FormatError::TooOld {
+            object: object.clone(),
             version,
         }),
-        _ => Err(Damage::new("no known format version").of(&entry.object)),
     }
 }
 
-pub(crate) fn compress(value: &impl Serialize) -> Vec<u8> {
-    compression::compress(&postcard::to_stdvec(value).expect("it is plain data"))
+pub(crate) fn compress(value: &impl Message) -> Vec<u8> {
+    compression::compress(&stratum_wire::encode(value))
 }
 
-pub(crate) fn decompress<T: DeserializeOwned>(compressed: &[u8], rows: u64) -> Result<T, Damage> {
+pub(crate) fn decompress<T: Message>(compressed: &[u8], rows: u64) -> Result<T, Damage> {
     let bytes_max = OPENED_BYTES_MAX.saturating_add(rows.saturating_mul(OPENED_BYTES_PER_ROW_MAX));
-    Ok(postcard::from_bytes(&compression::decompress(
-        compressed, bytes_max,
-    )?)?)
+    decode(&compression::decompress(compressed, bytes_max)?)
+}
+
+pub(crate) fn decode<T: Message>(bytes: &[u8]) -> Result<T, Damage> {
+    stratum_wire::decode(bytes).map_err(|error| match error {
+        stratum_wire::Error::Malformed(reason) => Damage::new(reason),
+        stratum_wire::Error::TooNew(what) => Damage::TooNew(format!("its {what}")),
+    })
 }
 
 /// Numbers, as all their lowest bytes, then all their next bytes, and so on, each compressed by
@@ -47,8 +73,10 @@ pub(crate) fn decompress<T: DeserializeOwned>(compressed: &[u8], rows: u64) -> R
 ///
 /// The low bytes are often random and the high ones nearly constant. Apart, each costs about its
 /// entropy.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Packed(Vec<Bytes>);
+pub(crate) struct Packed {
+    planes: Vec<Bytes>,
+}
+message!(Packed { 1 planes });
 
 impl Packed {
     const NUMBERS_MAX: u64 = 8 << 20;
@@ -62,20 +90,19 @@ impl Packed {
                 .map(|number| (number >> (8 * byte)) as u8)
                 .collect::<Vec<_>>()
         };
-        Self(
-            (0..width)
-                .map(|byte| compression::compress(&plane(byte)).into())
-                .collect(),
-        )
+        let planes = (0..width).map(|byte| compression::compress(&plane(byte)).into());
+        Self {
+            planes: planes.collect(),
+        }
     }
 
     pub fn unpack(&self) -> Result<Vec<u64>, Damage> {
         Damage::check(
-            (1..=8).contains(&self.0.len()),
+            (1..=8).contains(&self.planes.len()),
             "numbers of an absurd width",
         )?;
         let mut numbers = Vec::new();
-        for (byte, plane) in self.0.iter().enumerate() {
+        for (byte, plane) in self.planes.iter().enumerate() {
             let plane = compression::decompress(plane, Self::NUMBERS_MAX)?;
             Damage::check(
                 byte == 0 || plane.len() == numbers.len(),

@@ -1,10 +1,11 @@
 //! How a record turned out: a log's level or a span's status, as a small number.
 
-use serde::{Deserialize, Serialize};
 use stratum_model::{Level, Signal, SpanStatus};
+use stratum_wire::newtype;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Severity(u8);
+newtype!(Severity(u8));
 
 impl Severity {
     /// By number. Every value of [`Fixed::severity`](crate::Fixed::severity) is here, for both
@@ -49,8 +50,9 @@ impl Severity {
 }
 
 /// A set of severities: a bit for each of [`Severity::NAMES`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Severities(pub u16);
+newtype!(Severities(u16));
 
 impl Severities {
     pub const ERRORS: Self = Self(0b11 << Severity::ERROR.0);

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use stratum_wire::message;
 
 use crate::{Extent, ObjectName, Signal, TimeRanges};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub object: ObjectName,
     pub signal: Signal,
@@ -49,7 +48,7 @@ impl Entry {
 
 /// Which share of an index or a rollup an object holds, once one object is too small for all: a
 /// range of the index's keys, or of the rollup's grains. Both bounds are included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Part {
     pub min: u32,
     pub max: u32,
@@ -85,7 +84,7 @@ impl Part {
 }
 
 /// Bounds on service names, both included, in byte order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ServiceRange {
     min: Arc<str>,
     /// A prefix: it stands for every name that starts with it, if it was cut.

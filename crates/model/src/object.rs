@@ -2,13 +2,12 @@
 
 use std::{fmt, ops::Range};
 
-use serde::{Deserialize, Serialize};
 use stratum_wire::{enumeration, message};
 
 use crate::{Tenant, Version};
 
 /// What an object holds. Only data is irreplaceable; the others are derived from it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
     Data,
     Index,
@@ -37,7 +36,7 @@ impl Kind {
 }
 
 /// An immutable object. Names are never reused. `Display` gives its path in the bucket.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ObjectName {
     pub tenant: Tenant,
     pub kind: Kind,
@@ -86,9 +85,7 @@ impl fmt::Display for ObjectName {
 
 /// A range of an object with the checksum of its bytes, so that every read can be verified by
 /// itself.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Extent {
     pub offset: u64,
     pub length: u32,

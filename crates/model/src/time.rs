@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use stratum_wire::{convert, message};
 
 /// Nanoseconds: since the Unix epoch for a time, or a length.
@@ -19,7 +18,7 @@ pub fn nanos(duration: Duration) -> Nanos {
 }
 
 /// The times from `min` to `max`, both included. Empty if `min > max`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TimeRange {
     pub min: Nanos,
     pub max: Nanos,
@@ -113,7 +112,7 @@ impl TimeRange {
 ///
 /// One range would not do: a single host with a slow clock would make every file overlap every
 /// query.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct TimeRanges(Vec<TimeRange>);
 convert!(
     TimeRanges as (Vec<TimeRange>,),

@@ -51,7 +51,15 @@ impl From<StoreError> for QueryError {
 
 impl From<FormatError> for QueryError {
     fn from(error: FormatError) -> Self {
-        Self::Damaged(error.to_string())
+        match error {
+            // It needs no repair, and a node that has been upgraded can answer.
+            FormatError::TooNew { .. } | FormatError::TooOld { .. } => {
+                Self::Unavailable(error.to_string())
+            }
+            FormatError::Damaged { .. } | FormatError::Encode(_) => {
+                Self::Damaged(error.to_string())
+            }
+        }
     }
 }
 

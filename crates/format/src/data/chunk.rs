@@ -1,7 +1,7 @@
-//! Decodes the column chunks of one field, given nothing but their bytes.
+//! Decodes a column chunk, given nothing but its bytes.
 //!
-//! Parquet's reader wants a footer. Each field is instead presented to it as a file of that one
-//! field, whose schema is known in advance.
+//! Parquet's reader wants a footer. Each chunk is instead presented to it as a file of one flat
+//! column, whose schema is known in advance.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -28,59 +28,64 @@ use parquet::{
     schema::types::ColumnDescPtr,
 };
 
-use super::{
-    chunk_writer::PAGE_BYTES_MAX,
-    layout::{map_type, stored_type, string_map_type},
-    page,
-};
+use super::{chunk_writer::PAGE_BYTES_MAX, page};
 use crate::{Storage, compression, error::Damage};
 
-/// How to decode one kind of field.
+/// What a leaf holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Content {
+    Column(Storage),
+    /// The texts of a shredded key.
+    Shredded,
+    /// A Variant's metadata or residual.
+    Bytes,
+}
+
+/// How to decode one kind of leaf.
 pub(super) struct Decoder {
     pub output: DataType,
     levels: FieldLevels,
     metadata: ParquetMetaData,
-}
-
-fn dictionary_type() -> DataType {
-    DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8))
+    is_shredded: bool,
 }
 
 impl Decoder {
-    /// Text comes out as a dictionary array if it is stored with one, so that work can be done once
-    /// for each value.
-    pub fn for_column(storage: Storage, nullable: bool, has_dictionary: bool) -> &'static Self {
-        static DECODERS: LazyLock<[[Decoder; 2]; 6]> = LazyLock::new(|| {
-            let both = |storage, output: Option<DataType>| {
-                let output = output.unwrap_or(stored_type(storage));
-                [false, true]
-                    .map(|nullable| Decoder::new(stored_type(storage), output.clone(), nullable))
-            };
-            [
-                both(Storage::Time, None),
-                both(Storage::Integer, None),
-                both(Storage::Label, Some(dictionary_type())),
-                both(Storage::Prose, Some(DataType::Utf8View)),
-                both(Storage::Id(8), None),
-                both(Storage::Id(16), None),
-            ]
+    /// Texts and bytes come out as a dictionary array if they are stored with one, so that work can
+    /// be done once for each value. Times come out as integers.
+    pub fn of(content: Content, is_nullable: bool, has_dictionary: bool) -> &'static Self {
+        use DataType::{Binary, FixedSizeBinary, Int32, Int64, Utf8, Utf8View};
+        static DECODERS: LazyLock<[[Decoder; 2]; 9]> = LazyLock::new(|| {
+            let coded = |values| DataType::Dictionary(Box::new(Int32), Box::new(values));
+            let kinds = [
+                (Int64, Int64, false),
+                (Utf8, coded(Utf8), false),
+                (Utf8, Utf8View, false),
+                (FixedSizeBinary(8), FixedSizeBinary(8), false),
+                (FixedSizeBinary(16), FixedSizeBinary(16), false),
+                (Utf8, coded(Utf8), true),
+                (Utf8, Utf8View, true),
+                (Binary, coded(Binary), false),
+                (Binary, Binary, false),
+            ];
+            kinds.map(|(stored, output, is_shredded)| {
+                [false, true].map(|is_nullable| Decoder {
+                    is_shredded,
+                    ..Decoder::new(stored.clone(), output.clone(), is_nullable)
+                })
+            })
         });
-        let position = match storage {
-            Storage::Time => 0,
-            Storage::Integer => 1,
-            Storage::Label if has_dictionary => 2,
-            Storage::Label | Storage::Prose => 3,
-            Storage::Id(8) => 4,
-            Storage::Id(_) => 5,
+        let kind = match (content, has_dictionary) {
+            (Content::Column(Storage::Time | Storage::Integer), _) => 0,
+            (Content::Column(Storage::Label), true) => 1,
+            (Content::Column(Storage::Label | Storage::Prose), _) => 2,
+            (Content::Column(Storage::Id(8)), _) => 3,
+            (Content::Column(Storage::Id(_)), _) => 4,
+            (Content::Shredded, true) => 5,
+            (Content::Shredded, false) => 6,
+            (Content::Bytes, true) => 7,
+            (Content::Bytes, false) => 8,
         };
-        &DECODERS[position][usize::from(nullable)]
-    }
-
-    /// Its keys come out as a dictionary array.
-    pub fn for_map() -> &'static Self {
-        static DECODER: LazyLock<Decoder> =
-            LazyLock::new(|| Decoder::new(string_map_type(), map_type(dictionary_type()), false));
-        &DECODER
+        &DECODERS[kind][usize::from(is_nullable)]
     }
 
     fn new(stored: DataType, output: DataType, nullable: bool) -> Self {
@@ -95,20 +100,36 @@ impl Decoder {
             output,
             levels: levels.expect("our types can be read"),
             metadata: ParquetMetaData::new(file, Vec::new()),
+            is_shredded: false,
         }
+    }
+
+    pub fn compressed_pages(
+        &self,
+        chunk: &Bytes,
+        rows: usize,
+    ) -> ParquetResult<SerializedPageReader<Bytes>> {
+        let metadata = ColumnChunkMetaData::builder(self.column())
+            .set_total_compressed_size(chunk.len() as i64)
+            .build()?;
+        SerializedPageReader::new(Arc::new(chunk.clone()), &metadata, rows, None)
+    }
+
+    fn column(&self) -> ColumnDescPtr {
+        self.metadata.file_metadata().schema_descr().column(0)
     }
 
     /// Pages that hold no selected row are not decompressed. At least one row must be selected.
     pub fn decode(
         &self,
-        chunks: &[Bytes],
+        chunk: &Bytes,
         rows: usize,
         selection: Option<&RowSelection>,
     ) -> Result<ArrayRef, Damage> {
         let wanted = selection.map_or(rows, RowSelection::row_count);
         let field = OneField {
             decoder: self,
-            chunks,
+            chunk,
             rows,
         };
         // Parquet's decoders panic on some malformed pages.
@@ -131,7 +152,7 @@ impl Decoder {
 
 struct OneField<'a> {
     decoder: &'a Decoder,
-    chunks: &'a [Bytes],
+    chunk: &'a Bytes,
     rows: usize,
 }
 
@@ -140,21 +161,11 @@ impl RowGroups for OneField<'_> {
         self.rows
     }
 
-    fn column_chunks(&self, leaf: usize) -> ParquetResult<Box<dyn PageIterator>> {
-        let bytes = self.chunks[leaf].clone();
-        let chunk = ColumnChunkMetaData::builder(
-            self.decoder
-                .metadata
-                .file_metadata()
-                .schema_descr()
-                .column(leaf),
-        )
-        .set_total_compressed_size(bytes.len() as i64)
-        .build()?;
-        let pages = SerializedPageReader::new(Arc::new(bytes), &chunk, self.rows, None)?;
+    fn column_chunks(&self, _: usize) -> ParquetResult<Box<dyn PageIterator>> {
         let pages = Decompressing {
-            pages,
-            column: chunk.column_descr_ptr(),
+            pages: self.decoder.compressed_pages(self.chunk, self.rows)?,
+            column: self.decoder.column(),
+            is_shredded: self.decoder.is_shredded,
         };
         Ok(Box::new(OneChunk(Some(Box::new(pages)))))
     }
@@ -185,6 +196,7 @@ impl PageIterator for OneChunk {}
 struct Decompressing {
     pages: SerializedPageReader<Bytes>,
     column: ColumnDescPtr,
+    is_shredded: bool,
 }
 
 impl PageReader for Decompressing {
@@ -193,12 +205,17 @@ impl PageReader for Decompressing {
         let Some(mut page) = self.pages.get_next_page()? else {
             return Ok(None);
         };
+        let has_deep_levels = self.is_shredded && page.is_data_page();
         let (Page::DataPage { buf, .. }
         | Page::DataPageV2 { buf, .. }
         | Page::DictionaryPage { buf, .. }) = &mut page;
-        *buf = compression::decompress(buf, PAGE_BYTES_MAX as u64)
-            .map_err(damaged)?
-            .into();
+        let mut plain = compression::decompress(buf, PAGE_BYTES_MAX as u64).map_err(damaged)?;
+        let start = match has_deep_levels {
+            true => page::flatten_levels(&mut plain),
+            false => Some(0),
+        };
+        let start = start.ok_or_else(|| damaged(Damage::new("a page's levels are cut short")))?;
+        *buf = Bytes::from(plain).slice(start..);
         page::check(&page, &self.column).map_err(damaged)?;
         Ok(Some(page))
     }

@@ -5,18 +5,17 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use parquet::{
     basic::{BoundaryOrder, Compression, Encoding, Type},
-    column::{
-        page::{CompressedPage, Page, PageWriteSpec, PageWriter},
-        writer::ColumnCloseResult,
-    },
+    bloom_filter::Sbbf,
+    column::page::{CompressedPage, Page, PageWriter},
     data_type::ByteArray,
     errors::Result,
     file::{
-        metadata::{ColumnChunkMetaData, ColumnIndexBuilder, OffsetIndexBuilder},
-        page_index::column_index::ColumnIndexMetaData,
+        metadata::{
+            ColumnChunkMetaData, ColumnChunkMetaDataBuilder, ColumnIndexBuilder, OffsetIndexBuilder,
+        },
+        page_index::{column_index::ColumnIndexMetaData, offset_index::OffsetIndexMetaData},
         statistics::{Statistics, ValueStatistics},
         writer::{SerializedPageWriter, TrackedWrite},
     },
@@ -36,69 +35,64 @@ pub(super) struct Paging {
     pub rows_max: usize,
 }
 
-/// Which rows have a value, in Parquet's terms. A flat column has a definition for each row, 1 or
-/// 0, and no repetitions.
-#[derive(Clone, Copy)]
-pub(super) struct Levels<'a> {
-    pub definitions: &'a [u8],
-    pub repetitions: &'a [u8],
-}
-
 /// The least and greatest value of a page, for other readers.
 pub(super) type Bounds<T> = (T, T);
 
+/// A column chunk that has no place in a file yet.
 pub(super) struct EncodedChunk {
-    pub bytes: Bytes,
-    pub description: ColumnCloseResult,
+    pub bytes: Vec<u8>,
+    /// Whether our footer lists it. It does not if the chunk tells nothing, as when all is NULL.
+    pub is_read: bool,
+    pub column_index: ColumnIndexMetaData,
+    pub bloom_filter: Option<Sbbf>,
+    column: ColumnDescPtr,
+    compression: Compression,
+    encoding: Encoding,
+    plain_bytes: usize,
+    /// Each data page's bytes and rows. A dictionary lies before the first.
+    pages: Vec<(Range<usize>, Range<usize>)>,
+    statistics: Option<Statistics>,
 }
 
 pub(super) struct ChunkWriter<'a> {
-    column: ColumnDescPtr,
-    levels: Levels<'a>,
-    /// `None` for a chunk without values, which we never read.
-    paging: Option<Paging>,
-    sink: TrackedWrite<Vec<u8>>,
-    plain_bytes: usize,
-    data_start: usize,
-    encodings: Vec<Encoding>,
-    offsets: OffsetIndexBuilder,
-    rows: usize,
+    chunk: EncodedChunk,
+    /// For each row, 1 if it has a value and 0 if it is NULL.
+    presence: &'a [u8],
+    paging: Paging,
 }
 
 impl<'a> ChunkWriter<'a> {
-    pub fn new(column: ColumnDescPtr, levels: Levels<'a>, paging: Paging) -> Self {
-        let has_values = levels
-            .definitions
-            .contains(&(column.max_def_level().max(1) as u8));
+    pub fn new(column: ColumnDescPtr, presence: &'a [u8], paging: Paging) -> Self {
         Self {
-            column,
-            levels,
-            paging: has_values.then_some(paging),
-            sink: TrackedWrite::new(Vec::new()),
-            plain_bytes: 0,
-            data_start: 0,
-            encodings: vec![Encoding::RLE],
-            offsets: OffsetIndexBuilder::new(),
-            rows: 0,
+            chunk: EncodedChunk::empty(column, Compression::ZSTD(Default::default())),
+            presence,
+            paging,
         }
     }
 
     /// A dictionary of `count` values in their plain encoding, and one page of codes.
     pub fn write_coded(&mut self, dictionary: &[u8], count: usize, codes: &[u32]) -> Result<()> {
-        let (buf, num_values) = (self.compress(dictionary), count as u32);
         let page = Page::DictionaryPage {
-            buf,
-            num_values,
+            buf: compression::compress_at(self.paging.zstd_level, dictionary).into(),
+            num_values: count as u32,
             encoding: Encoding::PLAIN,
             is_sorted: false,
         };
-        self.write_page(page, dictionary.len())?;
-        self.data_start = self.sink.bytes_written();
-        self.encodings.push(Encoding::PLAIN);
+        self.chunk.push_page(page, dictionary.len())?;
         let width = encoding::width_of(count as u64 - 1).max(1);
-        self.write_pages(Encoding::RLE_DICTIONARY, Group::ROWS_MAX, |values, page| {
+        self.paging.rows_max = Group::ROWS_MAX;
+        self.write(Encoding::RLE_DICTIONARY, |values, page| {
             page.push(width as u8);
             encoding::hybrid(&codes[values], width, page);
+        })
+    }
+
+    pub fn write_deltas(&mut self, integers: &[i64]) -> Result<()> {
+        // A negative level has no Huffman coding, which saves little of packed bits and is slow to
+        // read.
+        self.paging.zstd_level = -1;
+        self.write(Encoding::DELTA_BINARY_PACKED, |values, page| {
+            encoding::deltas(&integers[values], page)
         })
     }
 
@@ -106,133 +100,136 @@ impl<'a> ChunkWriter<'a> {
     pub fn write(
         &mut self,
         encoding: Encoding,
-        encode: impl FnMut(Range<usize>, &mut Vec<u8>),
-    ) -> Result<()> {
-        match self.paging {
-            Some(paging) => self.write_pages(encoding, paging.rows_max, encode),
-            None => self.write_pages(Encoding::PLAIN, Group::ROWS_MAX, |_, _| {}),
-        }
-    }
-
-    fn write_pages(
-        &mut self,
-        encoding: Encoding,
-        rows_max: usize,
         mut encode: impl FnMut(Range<usize>, &mut Vec<u8>),
     ) -> Result<()> {
-        self.encodings.push(encoding);
-        let (definition_max, repetition_max) = (
-            self.column.max_def_level() as u8,
-            self.column.max_rep_level() as u8,
-        );
-        let (mut rest, mut values, mut plain) = (self.levels, 0..0, Vec::new());
-        while !rest.definitions.is_empty() {
-            let (rows, levels) = rest.take_rows(rows_max);
-            let count = levels
-                .definitions
-                .iter()
-                .map(|&level| u32::from(level == definition_max.max(1)))
-                .sum::<u32>();
+        self.chunk.encoding = encoding;
+        let (mut values, mut plain) = (0..0, Vec::new());
+        for presence in self.presence.chunks(self.paging.rows_max) {
+            let count: u32 = presence.iter().copied().map(u32::from).sum();
             values = values.end..values.end + count as usize;
             plain.clear();
-            write_levels(levels.repetitions, repetition_max, &mut plain);
-            write_levels(levels.definitions, definition_max, &mut plain);
+            // A NULL's definition level is one less than a value's.
+            match self.chunk.column.max_def_level() as u8 {
+                0 => {}
+                1 => with_length(&mut plain, |out| encoding::hybrid(presence, 1, out)),
+                _ => {
+                    let levels: Vec<_> = presence.iter().map(|present| present + 1).collect();
+                    with_length(&mut plain, |out| encoding::hybrid(&levels, 2, out));
+                }
+            }
             encode(values.clone(), &mut plain);
-            let page = Page::DataPage {
-                buf: self.compress(&plain),
-                num_values: levels.definitions.len() as u32,
-                encoding,
-                def_level_encoding: Encoding::RLE,
-                rep_level_encoding: Encoding::RLE,
-                statistics: None,
-            };
-            let written = self.write_page(page, plain.len())?;
-            self.offsets
-                .append_offset_and_size(written.offset as i64, written.compressed_size as i32);
-            self.offsets.append_row_count(rows as i64);
-            self.rows += rows;
+            let stored = compression::compress_at(self.paging.zstd_level, &plain);
+            self.chunk.push_rows(stored, plain.len(), presence.len())?;
         }
         Ok(())
     }
 
-    fn compress(&self, plain: &[u8]) -> Bytes {
-        self.paging
-            .map_or_else(
-                || plain.to_vec(),
-                |paging| compression::compress_at(paging.zstd_level, plain),
-            )
-            .into()
-    }
-
-    fn write_page(&mut self, page: Page, plain_bytes: usize) -> Result<PageWriteSpec> {
-        let written = SerializedPageWriter::new(&mut self.sink)
-            .write_page(CompressedPage::new(page, plain_bytes))?;
-        self.plain_bytes += written.uncompressed_size;
-        Ok(written)
-    }
-
-    pub fn finish(self) -> Result<EncodedChunk> {
-        let bytes = Bytes::from(self.sink.into_inner()?);
-        let codec = self.paging.map_or(Compression::UNCOMPRESSED, |_| {
-            Compression::ZSTD(Default::default())
-        });
-        let metadata = ColumnChunkMetaData::builder(self.column)
-            .set_compression(codec)
-            .set_encodings(self.encodings)
-            .set_total_compressed_size(bytes.len() as i64)
-            .set_total_uncompressed_size(self.plain_bytes as i64)
-            .set_num_values(self.levels.definitions.len() as i64)
-            .set_dictionary_page_offset((self.data_start > 0).then_some(0))
-            .set_data_page_offset(self.data_start as i64);
-        let description = ColumnCloseResult {
-            bytes_written: bytes.len() as u64,
-            rows_written: self.rows as u64,
-            metadata: metadata.build()?,
-            bloom_filter: None,
-            column_index: None,
-            offset_index: Some(self.offsets.build()),
-        };
-        Ok(EncodedChunk { bytes, description })
+    pub fn finish(mut self) -> EncodedChunk {
+        self.chunk.bytes.shrink_to_fit();
+        self.chunk
     }
 }
 
 impl EncodedChunk {
-    /// Adds statistics and a page index to a flat column without NULLs. `bounds` gives those of a
-    /// range of rows.
-    pub fn with_bounds<T: Bound>(
-        mut self,
+    fn empty(column: ColumnDescPtr, compression: Compression) -> Self {
+        Self {
+            bytes: Vec::new(),
+            is_read: true,
+            column_index: ColumnIndexMetaData::NONE,
+            bloom_filter: None,
+            column,
+            compression,
+            encoding: Encoding::PLAIN,
+            plain_bytes: 0,
+            pages: Vec::new(),
+            statistics: None,
+        }
+    }
+
+    /// One page, of one run of definition levels.
+    pub fn of_nulls(column: ColumnDescPtr, rows: usize) -> Result<Self> {
+        let mut page = Vec::new();
+        with_length(&mut page, |out| {
+            encoding::varint((rows as u64) << 1, out);
+            out.push((column.max_def_level() as u8).saturating_sub(1));
+        });
+        let (mut chunk, plain_bytes) = (Self::empty(column, Compression::UNCOMPRESSED), page.len());
+        chunk.is_read = false;
+        chunk.push_rows(page, plain_bytes, rows).map(|()| chunk)
+    }
+
+    fn push_rows(&mut self, stored: Vec<u8>, plain_bytes: usize, rows: usize) -> Result<()> {
+        let page = Page::DataPage {
+            buf: stored.into(),
+            num_values: rows as u32,
+            encoding: self.encoding,
+            def_level_encoding: Encoding::RLE,
+            rep_level_encoding: Encoding::RLE,
+            statistics: None,
+        };
+        let (start, first_row) = (self.bytes.len(), self.rows());
+        self.push_page(page, plain_bytes)?;
+        self.pages
+            .push((start..self.bytes.len(), first_row..first_row + rows));
+        Ok(())
+    }
+
+    fn push_page(&mut self, page: Page, plain_bytes: usize) -> Result<()> {
+        let mut out = TrackedWrite::new(&mut self.bytes);
+        let page = CompressedPage::new(page, plain_bytes);
+        let written = SerializedPageWriter::new(&mut out).write_page(page)?;
+        self.plain_bytes += written.uncompressed_size;
+        out.into_inner().map(drop)
+    }
+
+    pub fn rows(&self) -> usize {
+        self.pages.last().map_or(0, |(_, rows)| rows.end)
+    }
+
+    pub fn has_dictionary(&self) -> bool {
+        self.encoding == Encoding::RLE_DICTIONARY
+    }
+
+    /// Adds statistics and a page index to a column without NULLs. `bounds` gives those of a range
+    /// of rows.
+    pub fn add_bounds<T: Bound>(
+        &mut self,
         bounds: impl Fn(Range<usize>) -> Bounds<T>,
-    ) -> Result<Self> {
-        let ColumnCloseResult {
-            rows_written,
-            metadata,
-            offset_index,
-            column_index,
-            ..
-        } = &mut self.description;
-        let starts = offset_index
+    ) -> Result<()> {
+        let pages: Vec<_> = self
+            .pages
             .iter()
-            .flat_map(|index| index.page_locations())
-            .map(|page| page.first_row_index);
-        let edges: Vec<_> = starts
-            .map(|row| row as usize)
-            .chain([*rows_written as usize])
+            .map(|(_, rows)| bounds(rows.clone()))
             .collect();
-        let pages: Vec<_> = edges
-            .windows(2)
-            .map(|edges| bounds(edges[0]..edges[1]))
-            .collect();
-        *column_index = Some(page_index(metadata.column_type(), &pages)?);
+        self.column_index = page_index(self.column.physical_type(), &pages)?;
         let all = pages
             .into_iter()
-            .reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
-            .expect("a chunk has a page");
-        *metadata = metadata
-            .clone()
-            .into_builder()
-            .set_statistics(T::statistics(all))
-            .build()?;
-        Ok(self)
+            .reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        self.statistics = all.map(T::statistics);
+        Ok(())
+    }
+
+    /// What Parquet's footer is to say of it, if it lies at `offset`.
+    pub fn describe(&self, offset: u64) -> (ColumnChunkMetaDataBuilder, OffsetIndexMetaData) {
+        let mut index = OffsetIndexBuilder::new();
+        for (bytes, rows) in &self.pages {
+            index.append_offset_and_size(offset as i64 + bytes.start as i64, bytes.len() as i32);
+            index.append_row_count(rows.len() as i64);
+        }
+        let mut encodings = vec![Encoding::RLE, self.encoding];
+        encodings.extend(self.has_dictionary().then_some(Encoding::PLAIN));
+        let mut column = ColumnChunkMetaData::builder(self.column.clone())
+            .set_compression(self.compression)
+            .set_encodings(encodings)
+            .set_total_compressed_size(self.bytes.len() as i64)
+            .set_total_uncompressed_size(self.plain_bytes as i64)
+            .set_num_values(self.rows() as i64)
+            .set_dictionary_page_offset(self.has_dictionary().then_some(offset as i64))
+            .set_data_page_offset(offset as i64 + self.pages[0].0.start as i64);
+        if let Some(statistics) = &self.statistics {
+            column = column.set_statistics(statistics.clone());
+        }
+        (column, index.build())
     }
 }
 
@@ -281,40 +278,11 @@ impl Bound for &[u8] {
     }
 }
 
-impl Levels<'_> {
-    /// Splits off the levels of the first rows, and says how many rows that is.
-    fn take_rows(&mut self, rows_max: usize) -> (usize, Self) {
-        let (rows, count) = if self.repetitions.is_empty() {
-            (
-                self.definitions.len().min(rows_max),
-                self.definitions.len().min(rows_max),
-            )
-        } else {
-            let mut starts = (0..)
-                .zip(self.repetitions)
-                .filter(|(_, repetition)| **repetition == 0);
-            (
-                starts.by_ref().take(rows_max).count(),
-                starts.next().map_or(self.repetitions.len(), |(at, _)| at),
-            )
-        };
-        let definitions = self.definitions.split_off(..count).unwrap_or_default();
-        (
-            rows,
-            Self {
-                definitions,
-                repetitions: self.repetitions.split_off(..count).unwrap_or_default(),
-            },
-        )
-    }
-}
-
-fn write_levels(levels: &[u8], level_max: u8, page: &mut Vec<u8>) {
-    if level_max > 0 {
-        let start = page.len() + 4;
-        page.resize(start, 0);
-        encoding::hybrid(levels, encoding::width_of(level_max.into()), page);
-        let length = (page.len() - start) as u32;
-        page[start - 4..start].copy_from_slice(&length.to_le_bytes());
-    }
+/// Puts the length of what `write` appends before it.
+fn with_length(page: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let start = page.len() + 4;
+    page.resize(start, 0);
+    write(page);
+    let length = (page.len() - start) as u32;
+    page[start - 4..start].copy_from_slice(&length.to_le_bytes());
 }

@@ -1,6 +1,12 @@
 //! Parquet's encodings of numbers. The `parquet` crate keeps its own private; its reader checks
 //! these in the tests.
 
+use prost::encoding::decode_varint;
+
+/// The shape of a block of deltas.
+const MINIBLOCKS: usize = 4;
+const MINIBLOCK: usize = 64;
+
 /// Small numbers, such as levels and dictionary codes: eight equal ones or more as a run, the rest
 /// packed in `width` bits.
 pub(super) fn hybrid<T: Copy + Eq + Default + Into<u32>>(
@@ -79,8 +85,6 @@ fn pack(numbers: &[u64], width: u32, out: &mut Vec<u8>) {
 /// `DELTA_BINARY_PACKED`: the steps between numbers, above the least of their block, in as few bits
 /// as they need.
 pub(super) fn deltas(numbers: &[i64], out: &mut Vec<u8>) {
-    const MINIBLOCKS: usize = 4;
-    const MINIBLOCK: usize = 64;
     let zigzag = |number: i64| (number << 1 ^ number >> 63) as u64;
     let first = zigzag(numbers.first().copied().unwrap_or_default());
     for field in [
@@ -116,9 +120,55 @@ pub(super) fn deltas(numbers: &[i64], out: &mut Vec<u8>) {
     }
 }
 
-/// `BYTE_STREAM_SPLIT`: all the lowest bytes, then all the next, and so on.
-pub(super) fn byte_planes(numbers: &[i64], out: &mut Vec<u8>) {
-    (0..8).for_each(|byte| out.extend(numbers.iter().map(|number| (number >> (8 * byte)) as u8)));
+/// The inverse of [`deltas`], for exactly as many numbers as `out` has. Each is given to `store`
+/// with its place there. `None` if `page` is not what that wrote.
+#[inline]
+pub(super) fn read_deltas(
+    mut page: &[u8],
+    out: &mut [i64],
+    store: impl Fn(&mut i64, i64),
+) -> Option<()> {
+    let signed = |page: &mut &[u8]| {
+        let zigzag = decode_varint(page).ok()?;
+        Some((zigzag >> 1 ^ (zigzag & 1).wrapping_neg()) as i64)
+    };
+    for expected in [MINIBLOCKS * MINIBLOCK, MINIBLOCKS, out.len()] {
+        decode_varint(&mut page)
+            .ok()
+            .filter(|&it| it == expected as u64)?;
+    }
+    let mut number = signed(&mut page)?;
+    let (first, rest) = out.split_first_mut()?;
+    store(first, number);
+    let (mut bytes, mut excesses) = ([0; _], [0; _]);
+    for block in rest.chunks_mut(MINIBLOCKS * MINIBLOCK) {
+        let (least, widths) = (signed(&mut page)?, page.split_off(..MINIBLOCKS)?);
+        for (miniblock, &width) in block.chunks_mut(MINIBLOCK).zip(widths) {
+            let width = Some(usize::from(width)).filter(|&width| width <= 64)?;
+            let packed = page.split_off(..width * MINIBLOCK / 8)?;
+            bytes[..packed.len()].copy_from_slice(packed);
+            unpack(&bytes, width, &mut excesses);
+            for (slot, &excess) in miniblock.iter_mut().zip(&excesses) {
+                number = number.wrapping_add(least.wrapping_add(excess as i64));
+                store(slot, number);
+            }
+        }
+    }
+    Some(())
+}
+
+/// The inverse of [`pack`]. `bytes` has room to load a whole word at the last number.
+fn unpack(bytes: &[u8; 8 * MINIBLOCK + 16], width: usize, out: &mut [u64; MINIBLOCK]) {
+    let mask = (1 << width) - 1;
+    for (eighth, eight) in out.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        let bytes = &bytes[eighth * width..][..width + 16];
+        for (position, number) in eight.iter_mut().enumerate() {
+            let word = bytes[position * width / 8..]
+                .first_chunk()
+                .expect("there is room");
+            *number = (u128::from_le_bytes(*word) >> (position * width % 8) & mask) as u64;
+        }
+    }
 }
 
 /// How many bits it takes.
@@ -126,10 +176,28 @@ pub(super) fn width_of(number: u64) -> u32 {
     u64::BITS - number.leading_zeros()
 }
 
-fn varint(mut number: u64, out: &mut Vec<u8>) {
+pub(super) fn varint(mut number: u64, out: &mut Vec<u8>) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
         number >>= 7;
     }
     out.push(number as u8);
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn deltas_of_any_width_read_back(numbers in vec(any::<i64>(), 1..600), shift in 0..64) {
+            let numbers: Vec<_> = numbers.iter().map(|number| number >> shift).collect();
+            let (mut page, mut read) = (Vec::new(), vec![0; numbers.len()]);
+            deltas(&numbers, &mut page);
+            prop_assert!(read_deltas(&page, &mut read, |slot, number| *slot = number).is_some());
+            prop_assert_eq!(read, numbers);
+        }
+    }
 }

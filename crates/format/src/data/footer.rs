@@ -5,35 +5,66 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
-use stratum_model::{Entry, Extent, ObjectName, Signal, TimeRange, TimeRanges};
+use ahash::AHashSet;
+use bytes::Bytes;
+use stratum_model::{
+    Entry, Extent, Kind, ObjectName, Part, ServiceRange, Signal, TimeRange, TimeRanges, checksum,
+};
+use stratum_wire::{enumeration, message};
 
-use super::layout::Layout;
+use super::{
+    key_counts::KeyCount,
+    layout::{Layout, Leaf},
+};
 use crate::{
-    AttributeMap, Column, Fixed, FormatError, KeyClass, Severities, error::Damage, names::Names,
-    sealed,
+    AttributeMap, Column, EncodedFile, Fixed, FormatError, KeyClass, Severities, error::Damage,
+    names::Names, sealed,
 };
 
 #[derive(Debug)]
 pub struct Footer {
     pub(super) object: ObjectName,
+    pub(super) layout: Layout,
     pub(super) contents: Contents,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) struct Contents {
-    pub layout: Layout,
-    /// By attribute map: the most frequent keys, with the number of rows that have each. Only a
-    /// merge keeps them in memory.
-    pub key_counts: [Vec<(Arc<str>, u64)>; 2],
+    pub signal: Signal,
+    /// The path of each Parquet leaf. Only a merge keeps them in memory.
+    pub columns: Names,
+    pub resource_keys: Keys,
+    pub attribute_keys: Keys,
     /// In order.
     pub services: Names,
     pub filters: Filters,
     pub groups: Vec<Group>,
+    pub lineage: Extent,
 }
+message!(Contents {
+    1 signal,
+    2 columns,
+    3 resource_keys,
+    4 attribute_keys,
+    5 services,
+    6 filters,
+    7 groups,
+    8 lineage,
+});
+
+/// What is known of one attribute map's keys.
+#[derive(Debug)]
+pub(super) struct Keys {
+    /// Of those with the best claim to a column. Only a merge keeps them in memory.
+    pub counts: Vec<(Arc<str>, KeyCount)>,
+    /// The checksum of every key that is in some residual, in order, if `are_all_listed`.
+    pub in_residuals: Vec<u32>,
+    pub are_all_listed: bool,
+}
+message!(Keys { 1 counts, 2 in_residuals, 3 are_all_listed });
 
 /// What the row groups' bloom filters hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Filters {
     /// Traces and ids, in a flushed file, which no index covers yet.
     Ids,
@@ -41,8 +72,9 @@ pub(super) enum Filters {
     /// In a file from a degraded flush. Every look-up reads its rows, until they are merged.
     Nothing,
 }
+enumeration!(Filters { 0 Nothing, 1 Ids, 2 Words });
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Group {
     pub rows: u32,
     pub times: TimeRanges,
@@ -51,11 +83,11 @@ pub struct Group {
     /// In the order of the rows.
     pub(super) segments: Vec<StoredSegment>,
     pub(super) filter: Option<Extent>,
-    /// By Parquet leaf. `None` where no row has a value, which saves the read.
-    pub(super) chunks: Vec<Option<Chunk>>,
+    /// In the order of the leaves. One in which no row has a value has none, which saves the read.
+    pub(super) chunks: Vec<Chunk>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct StoredSegment {
     pub service: u32,
     /// The row after its last.
@@ -76,8 +108,9 @@ pub struct Segment<'a> {
     pub times: TimeRange,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Chunk {
+    pub leaf: Leaf,
     pub extent: Extent,
     pub has_dictionary: bool,
 }
@@ -87,10 +120,14 @@ impl Group {
     /// and a footer entry of its own, so not smaller. journal/file-layout.md has the numbers.
     pub const ROWS_MAX: usize = 16_384;
 
+    pub(super) fn chunk(&self, leaf: Option<Leaf>) -> Option<Chunk> {
+        let found = self.chunks.binary_search_by_key(&leaf?, |chunk| chunk.leaf);
+        Some(self.chunks[found.ok()?])
+    }
+
     fn extents(&self) -> impl Iterator<Item = Extent> {
         self.chunks
             .iter()
-            .flatten()
             .map(|chunk| chunk.extent)
             .chain(self.filter)
     }
@@ -104,18 +141,37 @@ pub(super) fn slice_length(times: TimeRange) -> u64 {
 impl Footer {
     /// `bytes` are those at `entry.footer`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let mut footer = Self::decode_for_merging(entry, bytes)?;
-        footer.contents.key_counts = Default::default();
+        let mut footer = Self::new(entry, sealed::open(entry, bytes)?)?;
+        footer.contents.columns = Names::default();
+        footer.contents.resource_keys.counts = Vec::new();
+        footer.contents.attribute_keys.counts = Vec::new();
         Ok(footer)
     }
 
+    /// Refuses a file with values in a column that a later release added: a merge would lose them.
     pub(super) fn decode_for_merging(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let contents: Contents = sealed::open(entry, bytes)?;
+        let footer = Self::new(entry, sealed::open(entry, bytes)?)?;
+        let known: AHashSet<_> = footer.layout.leaves().collect();
+        let mut chunks = footer.groups().iter().flat_map(|group| &group.chunks);
+        match chunks.find(|chunk| !known.contains(&chunk.leaf)) {
+            Some(unknown) => Err(FormatError::TooNew {
+                object: entry.object.clone(),
+                novelty: format!(
+                    "its column {:?}",
+                    footer.contents.columns.get(unknown.leaf.into())
+                ),
+            }),
+            None => Ok(footer),
+        }
+    }
+
+    fn new(entry: &Entry, contents: Contents) -> Result<Self, FormatError> {
         contents
             .check(entry)
             .map_err(|damage| damage.of(&entry.object))?;
         Ok(Self {
             object: entry.object.clone(),
+            layout: Layout::new(contents.signal, &contents.columns),
             contents,
         })
     }
@@ -125,7 +181,7 @@ impl Footer {
     }
 
     pub fn signal(&self) -> Signal {
-        self.contents.layout.signal
+        self.contents.signal
     }
 
     pub fn groups(&self) -> &[Group] {
@@ -135,11 +191,12 @@ impl Footer {
     pub fn memory_bytes(&self) -> usize {
         let group_bytes =
             |group: &Group| 192 + size_of_val(&group.chunks[..]) + size_of_val(&group.segments[..]);
-        let keys: usize = AttributeMap::ALL
-            .into_iter()
-            .map(|attribute_map| self.contents.layout.promoted(attribute_map).len())
-            .sum();
-        512 + keys * 64
+        let key_bytes = |map| {
+            64 * self.layout.map(map).shredded.len()
+                + size_of_val(&self.contents.keys(map).in_residuals[..])
+        };
+        size_of::<Self>()
+            + AttributeMap::ALL.map(key_bytes).iter().sum::<usize>()
             + self.contents.services.memory_bytes()
             + self.groups().iter().map(group_bytes).sum::<usize>()
     }
@@ -249,29 +306,27 @@ impl Footer {
         group: usize,
         columns: impl IntoIterator<Item = &'a Column>,
     ) -> Vec<Extent> {
-        let chunks = &self.groups()[group].chunks;
         // The footer has the services.
         let stored = columns
             .into_iter()
             .filter(|&column| *column != Column::Fixed(Fixed::Service));
-        let leaves = stored.flat_map(|column| self.leaves(column));
-        let mut extents: Vec<_> = leaves
-            .filter_map(|leaf| chunks[leaf])
-            .map(|chunk| chunk.extent)
-            .collect();
+        let chunks = stored.flat_map(|column| self.chunks(group, column));
+        let mut extents: Vec<_> = chunks.map(|chunk| chunk.extent).collect();
         extents.sort_unstable();
         extents.dedup();
         extents
     }
 
     pub(crate) fn all_extents(&self) -> impl Iterator<Item = Extent> {
-        self.groups().iter().flat_map(Group::extents)
+        self.groups()
+            .iter()
+            .flat_map(Group::extents)
+            .chain([self.contents.lineage])
     }
 
     /// Whether some row of the group may have a value for `column`.
     pub fn may_have(&self, group: usize, column: &Column) -> bool {
-        self.leaves(column)
-            .any(|leaf| self.groups()[group].chunks[leaf].is_some())
+        self.chunks(group, column).next().is_some()
     }
 
     /// Every column, as is needed to rebuild whole records.
@@ -283,31 +338,70 @@ impl Footer {
             .collect()
     }
 
-    fn leaves(&self, column: &Column) -> impl Iterator<Item = usize> + use<> {
-        let layout = &self.contents.layout;
-        let one = |leaf: usize| leaf..leaf + 1;
-        let leaves = match column {
-            Column::Fixed(fixed) => one(layout.fixed_leaf(*fixed)),
-            Column::Whole(attribute_map) => layout.attribute_map_leaves(*attribute_map),
-            Column::Attribute(attribute_map, key) => match layout.slot(*attribute_map, key) {
-                Some(slot) => one(layout.attribute_map_leaves(*attribute_map).start + slot),
-                None => layout.map_leaves(*attribute_map),
+    /// Whether some row of the file may have `key` outside the shredded columns.
+    pub(super) fn residuals_may_have(&self, map: AttributeMap, key: &str) -> bool {
+        let keys = self.contents.keys(map);
+        !keys.are_all_listed
+            || keys
+                .in_residuals
+                .binary_search(&checksum(key.as_bytes()))
+                .is_ok()
+    }
+
+    fn chunks(&self, group: usize, column: &Column) -> impl Iterator<Item = Chunk> + use<'_> {
+        let (layout, group) = (&self.layout, &self.groups()[group]);
+        let (leaves, shredded) = match column {
+            Column::Fixed(fixed) => ([layout.fixed(*fixed), layout.nanos(*fixed), None], &[][..]),
+            Column::Whole(map) => {
+                let host = layout
+                    .fixed(Fixed::Host)
+                    .filter(|_| *map == AttributeMap::Resource);
+                let map = layout.map(*map);
+                ([map.metadata, map.residual, host], &map.shredded[..])
+            }
+            Column::Attribute(map, key) => match layout.shredded(*map, key) {
+                None if self.residuals_may_have(*map, key) => {
+                    let map = layout.map(*map);
+                    ([map.metadata, map.residual, None], &[][..])
+                }
+                leaf => ([leaf, None, None], &[][..]),
             },
         };
-        leaves.chain(
-            (*column == Column::Whole(AttributeMap::Resource))
-                .then(|| layout.fixed_leaf(Fixed::Host)),
-        )
+        let leaves = leaves
+            .into_iter()
+            .chain(shredded.iter().map(|it| Some(it.1)));
+        leaves.filter_map(|leaf| group.chunk(leaf))
     }
 }
 
 impl Contents {
+    pub fn keys(&self, map: AttributeMap) -> &Keys {
+        match map {
+            AttributeMap::Resource => &self.resource_keys,
+            AttributeMap::Attributes => &self.attribute_keys,
+        }
+    }
+
+    /// What the catalog is to know of the file whose `footer` this is.
+    pub fn describe(&self, bytes: Bytes, footer: Extent) -> EncodedFile {
+        let mut services = self.services.iter();
+        let first = services.next().unwrap_or_default();
+        let times = self.groups.iter().flat_map(|group| group.times.ranges());
+        EncodedFile {
+            bytes,
+            kind: Kind::Data,
+            signal: self.signal,
+            part: Part::WHOLE,
+            rows: self.groups.iter().map(|group| u64::from(group.rows)).sum(),
+            times: TimeRanges::covering(times.copied()),
+            services: ServiceRange::new(first, services.last().unwrap_or(first)),
+            footer,
+        }
+    }
+
     /// Everything that readers later index by without looking.
     fn check(&self, entry: &Entry) -> Result<(), Damage> {
-        Damage::check(
-            self.layout.signal == entry.signal,
-            "it holds the other signal",
-        )?;
+        Damage::check(self.signal == entry.signal, "it holds the other signal")?;
         let rows: u64 = self.groups.iter().map(|group| u64::from(group.rows)).sum();
         Damage::check(
             rows == entry.rows,
@@ -319,7 +413,11 @@ impl Contents {
                 "a row group's size is absurd",
             )?;
             Damage::check(
-                group.chunks.len() == self.layout.leaf_count(),
+                group.chunks.is_sorted_by(|a, b| a.leaf < b.leaf)
+                    && group
+                        .chunks
+                        .iter()
+                        .all(|chunk| usize::from(chunk.leaf) < self.columns.len()),
                 "a row group has the wrong columns",
             )?;
             Damage::check(entry.holds(group.extents()), "a chunk lies beyond its end")?;

@@ -49,8 +49,10 @@ static SAMPLES: LazyLock<Vec<Stored>> = LazyLock::new(|| {
         .collect()
 });
 
-fn encoded(value: impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(&value).unwrap()
+fn varint(number: usize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    super::encoding::varint(number as u64, &mut bytes);
+    bytes
 }
 
 /// Replaces the last `old` in `bytes`, if there is one.
@@ -87,13 +89,12 @@ fn damage(bytes: &[u8], random: &mut SmallRng) -> Vec<u8> {
         bytes[..start].to_vec(),
         zstd::bulk::compress(&plain, 1).unwrap(),
     );
-    if before.ends_with(&encoded(length)) {
-        replace_last(&mut before, &encoded(length), &encoded(frame.len()));
+    if before.ends_with(&varint(length)) {
+        replace_last(&mut before, &varint(length), &varint(frame.len()));
     } else {
         // A page's header has both its lengths, as signed numbers.
-        let lengths = |plain: usize, packed: usize| {
-            [encoded(plain as i32), encoded(packed as i32)].join(&0x15)
-        };
+        let lengths =
+            |plain: usize, packed: usize| [varint(2 * plain), varint(2 * packed)].join(&0x15);
         replace_last(
             &mut before,
             &lengths(plain_length, length),
@@ -130,6 +131,34 @@ fn blocks((entry, bytes): &Stored) -> Vec<Extent> {
     }
 }
 
+fn with_extent_replaced(entry: &Entry, footer: &[u8], old: Extent, new: Extent) -> Vec<u8> {
+    let replace = |extent: &mut Extent| *extent = if *extent == old { new } else { *extent };
+    match entry.object.kind {
+        Kind::Data => {
+            let mut contents: super::footer::Contents = sealed::open(entry, footer).unwrap();
+            let group = &mut contents.groups[0];
+            let chunks = group.chunks.iter_mut().map(|chunk| &mut chunk.extent);
+            chunks.chain(&mut group.filter).for_each(replace);
+            sealed::seal(Kind::Data, &contents)
+        }
+        Kind::Index => {
+            type Contents = (Bytes, Vec<(u64, Extent)>, Option<Extent>);
+            let mut contents: Contents = sealed::open(entry, footer).unwrap();
+            let blocks = contents.1.iter_mut().map(|block| &mut block.1);
+            blocks.chain(&mut contents.2).for_each(replace);
+            sealed::seal(Kind::Index, &contents)
+        }
+        Kind::Rollup => {
+            let mut contents: (Vec<RollupBlock>,) = sealed::open(entry, footer).unwrap();
+            contents
+                .0
+                .iter_mut()
+                .for_each(|block| replace(&mut block.extent));
+            sealed::seal(Kind::Rollup, &contents)
+        }
+    }
+}
+
 /// The changed part goes at the end of the object, followed by a new footer.
 fn damaged(sample: &Stored, random: &mut SmallRng) -> Stored {
     let (mut entry, mut bytes) = (Entry::clone(&sample.0), sample.1.to_vec());
@@ -141,25 +170,18 @@ fn damaged(sample: &Stored, random: &mut SmallRng) -> Stored {
     let sealed = part(entry.footer);
     let footer = match random.random_range(0..10) {
         0 => {
-            let mut described = encoded(&entry);
+            let mut described = stratum_wire::encode(&entry);
             mutate(&mut described, random);
             return (
-                postcard::from_bytes(&described).unwrap_or(sample.0.clone()),
+                stratum_wire::decode(&described).map_or(sample.0.clone(), Arc::new),
                 sample.1.clone(),
             );
         }
         1..4 => damage(&sealed, random),
         _ => {
-            let (old, mut plain) = (
-                *blocks(sample).choose(random).unwrap(),
-                zstd::decode_all(&sealed[1..]).unwrap(),
-            );
-            replace_last(
-                &mut plain,
-                &encoded(old),
-                &encoded(append(&damage(&part(old), random))),
-            );
-            [&sealed[..1], &zstd::bulk::compress(&plain, 1).unwrap()].concat()
+            let old = *blocks(sample).choose(random).unwrap();
+            let new = append(&damage(&part(old), random));
+            with_extent_replaced(&entry, &sealed, old, new)
         }
     };
     entry.footer = append(&footer);

@@ -2,21 +2,20 @@
 //! file's layout.
 
 use ahash::AHashMap;
-use parquet::{
-    basic::Encoding, bloom_filter::Sbbf, errors::Result, schema::types::SchemaDescriptor,
-};
+use parquet::{basic::Encoding, bloom_filter::Sbbf, errors::Result, schema::types::ColumnDescPtr};
 
 use super::{
     Group,
-    chunk_writer::{ChunkWriter, EncodedChunk, Levels, Paging},
-    encoding,
+    chunk_writer::{ChunkWriter, EncodedChunk, Paging},
     footer::Filters,
-    layout::{KeyCounts, Layout},
+    layout::{Layout, Leaf},
+    schema::Schema,
     texts::Texts,
+    variant_writer::VariantWriter,
 };
 use crate::{
     AttributeMap, Fixed, Storage,
-    rows::{Cell, RowRef, Source, Table},
+    rows::{Cell, RowRef, Source},
 };
 
 /// Rows are copied column by column, so many at a time that their texts stay in the processor's
@@ -24,33 +23,17 @@ use crate::{
 const BLOCK_ROWS: usize = 1024;
 const TRACE_FILTER_ERROR_RATE: f64 = 0.05;
 
-pub(super) fn count_keys(table: &Table, counts: &mut KeyCounts) {
-    for attribute_map in AttributeMap::ALL {
-        let pairs = table.attribute_map(attribute_map);
-        let mut rows = vec![0; pairs.keys.len()];
-        for (count, pairs) in pairs.runs() {
-            pairs
-                .iter()
-                .for_each(|pair| rows[pair.key as usize] += count as u64);
-        }
-        pairs
-            .keys
-            .iter()
-            .zip(rows)
-            .for_each(|(&key, rows)| counts.add(attribute_map, table.str(key), rows));
-    }
-}
-
 pub(super) struct GroupBuilder {
     rows: usize,
     fixed: Vec<FixedBuilder>,
-    attribute_maps: [AttributeMapBuilder; 2],
+    /// By attribute map.
+    pub maps: [VariantWriter; 2],
 }
 
-/// A flat column is padded with NULLs only when it gets its next value, so a key that few rows have
-/// costs the others nothing.
+/// Which rows have a value. A column is padded with NULLs only when it gets its next value, so a
+/// key that few rows have costs the others nothing.
 #[derive(Default)]
-struct Presence(Vec<u8>);
+pub(super) struct Presence(Vec<u8>);
 
 struct FixedBuilder {
     column: Fixed,
@@ -65,34 +48,22 @@ enum FixedValues {
     Ids(Vec<u8>, usize),
 }
 
-struct AttributeMapBuilder {
-    promoted: Vec<(Presence, Texts)>,
-    /// Of the keys without a column, and their values. For each row, how many it has.
-    other_counts: Vec<u32>,
-    others: [Texts; 2],
+/// The chunks of one row group, as they are encoded.
+pub(super) struct GroupChunks<'a> {
+    schema: &'a Schema,
+    paging: Paging,
+    rows: usize,
+    by_leaf: Vec<Option<EncodedChunk>>,
 }
 
 impl GroupBuilder {
     pub fn new(layout: &Layout) -> Self {
-        let attribute_map_builder = |attribute_map| AttributeMapBuilder {
-            promoted: layout
-                .promoted(attribute_map)
-                .iter()
-                .map(|_| (Presence::default(), Texts::labels()))
-                .collect(),
-            other_counts: Vec::new(),
-            others: [Texts::labels(), Texts::labels()],
-        };
-        let fixed = layout
-            .fixed()
-            .iter()
-            .copied()
-            .map(FixedBuilder::new)
-            .collect();
+        let columns = Fixed::of(layout.signal).iter().copied();
+        let columns = columns.filter(|&column| layout.fixed(column).is_some());
         Self {
             rows: 0,
-            fixed,
-            attribute_maps: AttributeMap::ALL.map(attribute_map_builder),
+            fixed: columns.map(FixedBuilder::new).collect(),
+            maps: AttributeMap::ALL.map(|map| VariantWriter::new(map, layout.map(map).clone())),
         }
     }
 
@@ -104,9 +75,7 @@ impl GroupBuilder {
     pub fn clear(&mut self) {
         self.rows = 0;
         self.fixed.iter_mut().for_each(FixedBuilder::clear);
-        self.attribute_maps
-            .iter_mut()
-            .for_each(AttributeMapBuilder::clear);
+        self.maps.iter_mut().for_each(VariantWriter::clear);
     }
 
     pub fn append(&mut self, sources: &[&Source], places: &[RowRef]) {
@@ -130,10 +99,8 @@ impl GroupBuilder {
             };
             rows().for_each(|(source, row)| source.table().warm(row));
             used.iter_mut().for_each(|builder| builder.append(rows()));
-            for (attribute_map, builder) in
-                AttributeMap::ALL.into_iter().zip(&mut self.attribute_maps)
-            {
-                rows().for_each(|(source, row)| builder.append(attribute_map, source, row));
+            for map in &mut self.maps {
+                rows().for_each(|(source, row)| map.append(source, row));
             }
         }
         self.rows += places.len();
@@ -165,16 +132,7 @@ impl GroupBuilder {
 
     /// Each at least once.
     pub fn attribute_values(&self) -> impl Iterator<Item = &[u8]> {
-        let AttributeMapBuilder {
-            promoted,
-            others: [_, others],
-            ..
-        } = &self.attribute_maps[AttributeMap::Attributes as usize];
-        promoted
-            .iter()
-            .map(|(_, values)| values)
-            .chain([others])
-            .flat_map(Texts::distinct)
+        self.maps[AttributeMap::Attributes as usize].values()
     }
 
     fn values(&self, column: Fixed) -> Option<&FixedValues> {
@@ -184,98 +142,66 @@ impl GroupBuilder {
             .map(|builder| &builder.values)
     }
 
-    pub fn count_keys(&self, layout: &Layout, counts: &mut KeyCounts) {
-        for (attribute_map, builder) in AttributeMap::ALL.into_iter().zip(&self.attribute_maps) {
-            for (key, (_, values)) in layout.promoted(attribute_map).iter().zip(&builder.promoted) {
-                counts.add(attribute_map, key, values.len() as u64);
-            }
-            builder.others[0]
-                .iter()
-                .flat_map(str::from_utf8)
-                .for_each(|key| counts.add(attribute_map, key, 1));
-        }
-    }
-
-    /// A chunk for each leaf of `schema`, which is that of the layout.
+    /// A chunk for each leaf of `schema`.
     pub fn encode(
         &mut self,
-        schema: &SchemaDescriptor,
+        schema: &Schema,
         paging: Paging,
         filters: Filters,
     ) -> Result<Vec<EncodedChunk>> {
-        let mut chunks = Vec::new();
-        for FixedBuilder {
-            column,
-            presence,
-            values,
-        } in &mut self.fixed
-        {
-            let chunk = ChunkWriter::new(
-                schema.column(chunks.len()),
-                presence.levels(self.rows),
-                paging,
-            );
-            chunks.push(values.encode(*column, chunk, filters)?);
-        }
-        let mut encode = |texts: &mut Texts, levels: Levels| -> Result<()> {
-            let mut chunk = ChunkWriter::new(schema.column(chunks.len()), levels, paging);
-            texts.write(&mut chunk)?;
-            chunks.push(chunk.finish()?);
-            Ok(())
+        let mut chunks = GroupChunks {
+            schema,
+            paging,
+            rows: self.rows,
+            by_leaf: schema.parquet.columns().iter().map(|_| None).collect(),
         };
-        for attribute_map in &mut self.attribute_maps {
-            for (presence, values) in &mut attribute_map.promoted {
-                encode(values, presence.levels(self.rows))?;
-            }
-            // A value could be NULL, so it lies one level deeper than its key.
-            let (mut definitions, repetitions) = map_levels(&attribute_map.other_counts);
-            encode(
-                &mut attribute_map.others[0],
-                Levels {
-                    definitions: &definitions,
-                    repetitions: &repetitions,
-                },
-            )?;
-            definitions.iter_mut().for_each(|level| *level *= 2);
-            encode(
-                &mut attribute_map.others[1],
-                Levels {
-                    definitions: &definitions,
-                    repetitions: &repetitions,
-                },
-            )?;
+        for builder in &mut self.fixed {
+            builder.encode(&mut chunks, filters)?;
         }
-        Ok(chunks)
+        for map in &mut self.maps {
+            map.encode(&mut chunks)?;
+        }
+        let leaves = chunks.by_leaf.into_iter().zip(schema.parquet.columns());
+        let nulls = |column: &ColumnDescPtr| EncodedChunk::of_nulls(column.clone(), self.rows);
+        leaves
+            .map(|(chunk, column)| chunk.map_or_else(|| nulls(column), Ok))
+            .collect()
     }
 }
 
-/// The definitions and repetitions of the keys of maps of these sizes.
-fn map_levels(counts: &[u32]) -> (Vec<u8>, Vec<u8>) {
-    let length = counts.iter().map(|&count| count.max(1) as usize).sum();
-    let (mut definitions, mut repetitions, mut first) = (vec![1; length], vec![1; length], 0);
-    for &count in counts {
-        (definitions[first], repetitions[first]) = (u8::from(count > 0), 0);
-        first += count.max(1) as usize;
+impl GroupChunks<'_> {
+    /// A leaf that is not written is all NULL.
+    pub fn write(
+        &mut self,
+        leaf: Option<Leaf>,
+        presence: &mut Presence,
+        write: impl FnOnce(&mut ChunkWriter) -> Result<()>,
+    ) -> Result<&mut EncodedChunk> {
+        let leaf = usize::from(leaf.expect("only the schema's columns are collected"));
+        presence.0.resize(self.rows, 0);
+        let mut chunk =
+            ChunkWriter::new(self.schema.parquet.column(leaf), &presence.0, self.paging);
+        write(&mut chunk)?;
+        Ok(self.by_leaf[leaf].insert(chunk.finish()))
     }
-    (definitions, repetitions)
 }
 
 impl Presence {
+    pub fn of_all(rows: usize) -> Self {
+        Self(vec![1; rows])
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
     /// False if the row has a value already.
     #[inline(always)]
-    fn mark(&mut self, row: usize) -> bool {
+    pub fn mark(&mut self, row: usize) -> bool {
         if row >= self.0.len() {
             self.0.resize((row + 1).next_multiple_of(1024), 0);
         }
         std::mem::replace(&mut self.0[row], 1) == 0
-    }
-
-    fn levels(&mut self, rows: usize) -> Levels<'_> {
-        self.0.resize(rows, 0);
-        Levels {
-            definitions: &self.0,
-            repetitions: &[],
-        }
     }
 }
 
@@ -295,7 +221,7 @@ impl FixedBuilder {
     }
 
     fn clear(&mut self) {
-        self.presence.0.clear();
+        self.presence.clear();
         match &mut self.values {
             FixedValues::Texts(texts) if self.column.storage() == Storage::Prose => {
                 *texts = Texts::prose().sized_like(texts);
@@ -336,54 +262,66 @@ impl FixedBuilder {
             })),
         }
     }
-}
 
-impl FixedValues {
     /// Statistics and bloom filters are for other readers, and only where they can rule something
     /// out.
-    fn encode(
-        &mut self,
-        column: Fixed,
-        mut chunk: ChunkWriter,
-        filters: Filters,
-    ) -> Result<EncodedChunk> {
-        match self {
-            Self::Texts(texts) => texts.write(&mut chunk)?,
-            Self::Integers(times) if column.storage() == Storage::Time => {
-                chunk.write(Encoding::DELTA_BINARY_PACKED, |values, page| {
-                    encoding::deltas(&times[values], page)
+    fn encode(&mut self, chunks: &mut GroupChunks, filters: Filters) -> Result<()> {
+        let (column, presence, layout) = (self.column, &mut self.presence, &chunks.schema.layout);
+        let leaf = layout.fixed(column);
+        match &mut self.values {
+            _ if !presence.0.contains(&1) => {}
+            FixedValues::Texts(texts) => {
+                let chunk = chunks.write(leaf, presence, |chunk| texts.write(chunk))?;
+                if column == Fixed::Service {
+                    chunk.add_bounds(|rows| (texts.get(rows.start), texts.get(rows.end - 1)))?;
+                }
+            }
+            FixedValues::Integers(times) if column.storage() == Storage::Time => {
+                let split = |time: &i64| (time.div_euclid(1000), time.rem_euclid(1000));
+                let (micros, nanos): (Vec<_>, Vec<_>) = times.iter().map(split).unzip();
+                write_deltas(&micros, leaf, presence, chunks)?;
+                let write = |chunk: &mut ChunkWriter| chunk.write_deltas(&nanos);
+                let chunk = chunks.write(layout.nanos(column), presence, write)?;
+                chunk.is_read = nanos.iter().any(|&nanos| nanos != 0);
+            }
+            // Byte planes would be smaller, but Trino and DuckDB read none of integers.
+            FixedValues::Integers(durations) if column == Fixed::Duration => {
+                write_deltas(durations, leaf, presence, chunks)?;
+            }
+            FixedValues::Integers(integers) => {
+                chunks.write(leaf, presence, |chunk| write_coded(integers, chunk))?;
+            }
+            FixedValues::Ids(ids, width) => {
+                let chunk = chunks.write(leaf, presence, |chunk| {
+                    chunk.write(Encoding::PLAIN, |values, page| {
+                        page.extend_from_slice(&ids[values.start * *width..values.end * *width]);
+                    })
                 })?;
+                if column == Fixed::TraceId && filters != Filters::Nothing {
+                    let mut filter =
+                        Sbbf::new_with_ndv_fpp(Group::ROWS_MAX as u64, TRACE_FILTER_ERROR_RATE)?;
+                    ids.chunks(*width).for_each(|id| filter.insert(id));
+                    filter.fold_to_target_fpp(TRACE_FILTER_ERROR_RATE);
+                    chunk.bloom_filter = Some(filter);
+                }
             }
-            Self::Integers(integers) if column == Fixed::Duration || integers.is_empty() => {
-                let encode = |values, page: &mut _| encoding::byte_planes(&integers[values], page);
-                chunk.write(Encoding::BYTE_STREAM_SPLIT, encode)?;
-            }
-            Self::Integers(integers) => write_coded(integers, &mut chunk)?,
-            Self::Ids(ids, width) => chunk.write(Encoding::PLAIN, |values, page| {
-                page.extend_from_slice(&ids[values.start * *width..values.end * *width]);
-            })?,
         }
-        let mut chunk = chunk.finish()?;
-        match (column, &*self) {
-            (Fixed::Service, Self::Texts(names)) => {
-                chunk.with_bounds(|rows| (names.get(rows.start), names.get(rows.end - 1)))
-            }
-            (Fixed::Time | Fixed::Duration, Self::Integers(integers))
-                if integers.len() as u64 == chunk.description.rows_written =>
-            {
-                chunk.with_bounds(|rows| bounds(&integers[rows]))
-            }
-            (Fixed::TraceId, Self::Ids(ids, width)) if filters != Filters::Nothing => {
-                let mut filter =
-                    Sbbf::new_with_ndv_fpp(Group::ROWS_MAX as u64, TRACE_FILTER_ERROR_RATE)?;
-                ids.chunks(*width).for_each(|id| filter.insert(id));
-                filter.fold_to_target_fpp(TRACE_FILTER_ERROR_RATE);
-                chunk.description.bloom_filter = Some(filter);
-                Ok(chunk)
-            }
-            _ => Ok(chunk),
-        }
+        Ok(())
     }
+}
+
+/// With bounds, unless some rows are NULL.
+fn write_deltas(
+    integers: &[i64],
+    leaf: Option<Leaf>,
+    presence: &mut Presence,
+    chunks: &mut GroupChunks,
+) -> Result<()> {
+    let chunk = chunks.write(leaf, presence, |chunk| chunk.write_deltas(integers))?;
+    if integers.len() == chunk.rows() {
+        chunk.add_bounds(|rows| bounds(&integers[rows]))?;
+    }
+    Ok(())
 }
 
 /// The least and the greatest.
@@ -410,43 +348,4 @@ fn write_coded(integers: &[i64], chunk: &mut ChunkWriter) -> Result<()> {
         codes.resize(codes.len() + same.len(), code);
     }
     chunk.write_coded(&dictionary, known.len(), &codes)
-}
-
-impl AttributeMapBuilder {
-    fn clear(&mut self) {
-        self.other_counts.clear();
-        self.promoted
-            .iter_mut()
-            .for_each(|(presence, _)| presence.0.clear());
-        for texts in self
-            .promoted
-            .iter_mut()
-            .map(|(_, texts)| texts)
-            .chain(&mut self.others)
-        {
-            *texts = Texts::labels().sized_like(texts);
-        }
-    }
-
-    fn append(&mut self, attribute_map: AttributeMap, source: &Source, row: usize) {
-        let (pairs, slots) = (
-            source.table().attribute_map(attribute_map),
-            &source.slots[attribute_map as usize],
-        );
-        let (position, mut others) = (self.other_counts.len(), 0);
-        for pair in pairs.of_row(row) {
-            if let Some(slot) = slots[pair.key as usize] {
-                let (presence, values) = &mut self.promoted[slot as usize];
-                // Only a file that we did not write can give a row the same key twice.
-                if presence.mark(position) {
-                    values.push(source, pair.value);
-                }
-            } else {
-                self.others[0].push(source, pairs.keys[pair.key as usize]);
-                self.others[1].push(source, pair.value);
-                others += 1;
-            }
-        }
-        self.other_counts.push(others);
-    }
 }

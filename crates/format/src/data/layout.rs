@@ -1,169 +1,101 @@
-//! Which Parquet columns a file has.
+//! Finds our columns among a file's Parquet leaves, by the paths that its footer lists.
 //!
-//! First come the fixed columns. Then, for each attribute map, a column for each of the file's
-//! frequent keys, named like `attributes.http.route`, and a map of all its other keys, named like
-//! `other_attributes`.
+//! Nothing depends on a leaf's position, so releases may differ in their columns. One that a file
+//! lacks reads as NULL, and one that this release does not know is passed over.
 
-use std::{cmp::Reverse, ops::Range, sync::Arc};
+use std::sync::Arc;
 
-use ahash::AHashMap;
-use arrow::datatypes::{DataType, Field, Fields, Schema, TimeUnit};
-use serde::{Deserialize, Serialize};
 use stratum_model::Signal;
 
-use crate::{AttributeMap, Fixed, Storage};
+use super::schema::NANOS_SUFFIX;
+use crate::{AttributeMap, Fixed, names::Names};
 
-/// Every column costs about 100 bytes of Parquet's footer in every row group, even one that has no
-/// value for it.
-const PROMOTED_KEYS_MAX: usize = 64;
-/// Below this many values a column is larger than the pairs that it replaces.
-const PROMOTED_ROWS_MIN: u64 = 256;
-const PROMOTED_KEY_BYTES_MAX: usize = 128;
-/// Counts are kept for runners-up too, so that a key that is modest in each input can earn a column
-/// in their merge.
-const COUNTED_KEYS_MAX: usize = 2 * PROMOTED_KEYS_MAX;
+/// A leaf's position in its file's schema.
+pub(super) type Leaf = u16;
 
-/// How many rows have each key, by attribute map.
-#[derive(Debug, Default)]
-pub(super) struct KeyCounts([AHashMap<Arc<str>, u64>; 2]);
-
-impl KeyCounts {
-    pub fn add(&mut self, attribute_map: AttributeMap, key: &str, rows: u64) {
-        let counts = &mut self.0[attribute_map as usize];
-        match counts.get_mut(key) {
-            Some(count) => *count = count.saturating_add(rows),
-            None if rows > 0 && key.len() <= PROMOTED_KEY_BYTES_MAX => {
-                counts.insert(key.into(), rows);
-            }
-            None => {}
-        }
-    }
-
-    /// Most frequent first.
-    pub fn most_frequent(&self, attribute_map: AttributeMap) -> Vec<(Arc<str>, u64)> {
-        let mut counts: Vec<_> = self.0[attribute_map as usize].iter().collect();
-        counts.sort_unstable_by_key(|&(key, count)| (Reverse(count), key));
-        counts
-            .into_iter()
-            .take(COUNTED_KEYS_MAX)
-            .map(|(key, count)| (key.clone(), *count))
-            .collect()
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(super) struct Layout {
     pub signal: Signal,
-    /// By attribute map, in byte order.
-    promoted: [Vec<Arc<str>>; 2],
+    /// By `Fixed`: its leaf, and for a time that of its nanoseconds.
+    fixed: [[Option<Leaf>; 2]; Fixed::COUNT],
+    maps: [MapLeaves; 2],
+}
+
+/// The leaves of one attribute map's Variant.
+#[derive(Clone, Debug, Default)]
+pub(super) struct MapLeaves {
+    pub metadata: Option<Leaf>,
+    pub residual: Option<Leaf>,
+    /// In the byte order of the keys.
+    pub shredded: Vec<(Arc<str>, Leaf)>,
 }
 
 impl Layout {
-    pub fn choose(signal: Signal, counts: &KeyCounts) -> Self {
-        let promoted = AttributeMap::ALL.map(|attribute_map| {
-            let mut keys: Vec<Arc<str>> = Vec::new();
-            for (key, count) in counts.most_frequent(attribute_map) {
-                // Some readers fold the case of column names.
-                let clashes = keys.iter().any(|other| other.eq_ignore_ascii_case(&key));
-                if count >= PROMOTED_ROWS_MIN && keys.len() < PROMOTED_KEYS_MAX && !clashes {
-                    keys.push(key);
+    pub fn new(signal: Signal, paths: &Names) -> Self {
+        let (mut fixed, mut maps) = ([[None; 2]; _], <[MapLeaves; 2]>::default());
+        for (leaf, path) in (0..Leaf::MAX).zip(paths.iter()) {
+            let Some((top, below)) = path.split_once('.') else {
+                let time = path.strip_suffix(NANOS_SUFFIX);
+                let is_it = |column: &&Fixed| column.name() == time.unwrap_or(path);
+                if let Some(&column) = Fixed::of(signal).iter().find(is_it) {
+                    fixed[column as usize][usize::from(time.is_some())] = Some(leaf);
                 }
-            }
-            keys.sort_unstable();
-            keys
-        });
-        Self { signal, promoted }
-    }
-
-    pub fn fixed(&self) -> &'static [Fixed] {
-        Fixed::of(self.signal)
-    }
-
-    pub fn promoted(&self, attribute_map: AttributeMap) -> &[Arc<str>] {
-        &self.promoted[attribute_map as usize]
-    }
-
-    /// The position of `key` among the attribute map's promoted keys.
-    pub fn slot(&self, attribute_map: AttributeMap, key: &str) -> Option<usize> {
-        self.promoted(attribute_map)
-            .binary_search_by(|other| (**other).cmp(key))
-            .ok()
-    }
-
-    pub fn leaf_count(&self) -> usize {
-        self.attribute_map_leaves(AttributeMap::Attributes).end
-    }
-
-    pub fn fixed_leaf(&self, column: Fixed) -> usize {
-        self.fixed()
-            .iter()
-            .position(|&other| other == column)
-            .expect("callers ask only for their signal's columns")
-    }
-
-    /// The promoted keys' leaves, then the map's two.
-    pub fn attribute_map_leaves(&self, attribute_map: AttributeMap) -> Range<usize> {
-        let start = match attribute_map {
-            AttributeMap::Resource => self.fixed().len(),
-            AttributeMap::Attributes => self.attribute_map_leaves(AttributeMap::Resource).end,
-        };
-        start..start + self.promoted(attribute_map).len() + 2
-    }
-
-    pub fn map_leaves(&self, attribute_map: AttributeMap) -> Range<usize> {
-        let end = self.attribute_map_leaves(attribute_map).end;
-        end - 2..end
-    }
-
-    pub fn schema(&self) -> Schema {
-        let fixed = |column: &Fixed| {
-            Field::new(
-                column.name(),
-                stored_type(column.storage()),
-                column.is_nullable(),
-            )
-        };
-        let mut fields: Vec<_> = self.fixed().iter().map(fixed).collect();
-        for attribute_map in AttributeMap::ALL {
-            let promoted = |key| {
-                Field::new(
-                    format!("{}.{key}", attribute_map.name()),
-                    DataType::Utf8,
-                    true,
-                )
+                continue;
             };
-            fields.extend(self.promoted(attribute_map).iter().map(promoted));
-            fields.push(Field::new(
-                format!("other_{}", attribute_map.name()),
-                string_map_type(),
-                false,
-            ));
+            if let Some(map) = AttributeMap::ALL.into_iter().find(|map| map.name() == top) {
+                maps[map as usize].add(below, leaf);
+            }
         }
-        Schema::new(fields)
+        maps.iter_mut().for_each(|map| map.shredded.sort());
+        Self {
+            signal,
+            fixed,
+            maps,
+        }
+    }
+
+    pub fn fixed(&self, column: Fixed) -> Option<Leaf> {
+        self.fixed[column as usize][0]
+    }
+
+    pub fn nanos(&self, time: Fixed) -> Option<Leaf> {
+        self.fixed[time as usize][1]
+    }
+
+    pub fn map(&self, map: AttributeMap) -> &MapLeaves {
+        &self.maps[map as usize]
+    }
+
+    /// The position of `key` among the map's shredded keys.
+    pub fn slot(&self, map: AttributeMap, key: &str) -> Option<usize> {
+        let shredded = &self.map(map).shredded;
+        shredded.binary_search_by(|other| (*other.0).cmp(key)).ok()
+    }
+
+    pub fn shredded(&self, map: AttributeMap, key: &str) -> Option<Leaf> {
+        Some(self.map(map).shredded[self.slot(map, key)?].1)
+    }
+
+    /// Every leaf that this release knows.
+    pub fn leaves(&self) -> impl Iterator<Item = Leaf> {
+        let of_maps = self.maps.iter().flat_map(|map| {
+            let shredded = map.shredded.iter().map(|(_, leaf)| Some(*leaf));
+            [map.metadata, map.residual].into_iter().chain(shredded)
+        });
+        self.fixed.into_iter().flatten().chain(of_maps).flatten()
     }
 }
 
-pub(super) fn stored_type(storage: Storage) -> DataType {
-    match storage {
-        Storage::Time => DataType::Timestamp(TimeUnit::Nanosecond, Some("UTC".into())),
-        Storage::Integer => DataType::Int64,
-        Storage::Label | Storage::Prose => DataType::Utf8,
-        Storage::Id(bytes) => DataType::FixedSizeBinary(bytes as i32),
+impl MapLeaves {
+    fn add(&mut self, path: &str, leaf: Leaf) {
+        match path {
+            "metadata" => self.metadata = Some(leaf),
+            "value" => self.residual = Some(leaf),
+            _ => {
+                let key = path.strip_prefix("typed_value.");
+                let key = key.and_then(|key| key.strip_suffix(".typed_value"));
+                self.shredded.extend(key.map(|key| (key.into(), leaf)));
+            }
+        }
     }
-}
-
-/// The type of a whole attribute map.
-pub(super) fn string_map_type() -> DataType {
-    map_type(DataType::Utf8)
-}
-
-pub(super) fn map_type(key: DataType) -> DataType {
-    let entry = Fields::from(vec![
-        Field::new("key", key, false),
-        Field::new("value", DataType::Utf8, true),
-    ]);
-    DataType::Map(
-        Arc::new(Field::new("key_value", DataType::Struct(entry), false)),
-        false,
-    )
 }

@@ -12,7 +12,10 @@ use stratum_model::{Entry, Nanos, TimeRange};
 use super::{
     Footer, GroupReader,
     cover::Cover,
-    layout::{KeyCounts, Layout},
+    key_counts::KeyCounts,
+    layout::Layout,
+    lineage::{self, Lineage},
+    schema::Schema,
     writer::{FileWriter, Purpose},
 };
 use crate::{
@@ -49,19 +52,23 @@ pub fn merge_files(
         .collect::<Result<Vec<_>, _>>()?;
     let mut counts = KeyCounts::default();
     for file in &files {
-        for (attribute_map, keys) in AttributeMap::ALL
-            .into_iter()
-            .zip(&file.footer.contents.key_counts)
-        {
-            keys.iter()
-                .for_each(|(key, rows)| counts.add(attribute_map, key, *rows));
+        for map in AttributeMap::ALL {
+            for (key, count) in &file.footer.contents.keys(map).counts {
+                counts.add(map, key, *count);
+            }
         }
     }
-    let layout = Layout::choose(first.signal, &counts);
+    let schema = Schema::new(first.signal, Fixed::of(first.signal), &counts)?;
+    let layout = &schema.layout;
+    let lineage = Lineage {
+        inputs: inputs.iter().map(|(it, _)| it.object.clone()).collect(),
+        ..Lineage::default()
+    };
 
     let cover = (!first.covered).then(Cover::default);
     let mut outputs = Outputs {
-        layout: &layout,
+        schema: &schema,
+        lineage: lineage::seal(lineage, std::iter::empty()),
         options,
         cover,
         open: BTreeMap::new(),
@@ -69,7 +76,7 @@ pub fn merge_files(
     };
     let mut cursors = Vec::new();
     for file in &files {
-        cursors.extend(Cursor::at(file, 0, &layout)?);
+        cursors.extend(Cursor::at(file, 0, layout)?);
     }
     // Whatever is still unread sorts after the end of some cursor's row group, so all up to the
     // earliest end is final.
@@ -87,7 +94,7 @@ pub fn merge_files(
             sorted(&ready),
         )?;
         for (cursor, end) in std::mem::take(&mut cursors).into_iter().zip(ends) {
-            cursors.extend(cursor.advance(end, &layout)?);
+            cursors.extend(cursor.advance(end, layout)?);
         }
     }
     outputs.finish()
@@ -201,7 +208,8 @@ impl<'a> Cursor<'a> {
 
 /// The files being written, one for each window that has rows so far.
 struct Outputs<'a> {
-    layout: &'a Layout,
+    schema: &'a Schema,
+    lineage: Vec<u8>,
     options: &'a MergeOptions<'a>,
     cover: Option<Cover>,
     open: BTreeMap<TimeRange, FileWriter>,
@@ -247,11 +255,11 @@ impl Outputs<'_> {
         while !places.is_empty() {
             let mut writer = match self.open.entry(window) {
                 btree_map::Entry::Occupied(open) => open,
-                vacant => vacant.insert_entry(FileWriter::new(self.layout.clone(), purpose)?),
+                vacant => vacant.insert_entry(FileWriter::new(self.schema.clone(), purpose)),
             };
             places = writer.get_mut().append(sources, places)?;
             if writer.get().bytes_written() >= self.options.file_bytes_max {
-                self.finished.push(writer.remove().finish()?);
+                self.finished.push(writer.remove().finish(&self.lineage)?);
             }
         }
         Ok(())
@@ -259,11 +267,11 @@ impl Outputs<'_> {
 
     fn finish(mut self) -> Result<Vec<EncodedFile>, FormatError> {
         for writer in self.open.into_values() {
-            self.finished.push(writer.finish()?);
+            self.finished.push(writer.finish(&self.lineage)?);
         }
         let derived = self
             .cover
-            .map(|cover| cover.finish(self.layout.signal, &self.finished));
+            .map(|cover| cover.finish(self.schema.layout.signal, &self.finished));
         self.finished.extend(derived.into_iter().flatten());
         Ok(self.finished)
     }

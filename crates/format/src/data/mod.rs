@@ -7,26 +7,38 @@
 
 mod chunk;
 mod chunk_writer;
+mod container;
 mod cover;
 mod encoding;
+#[cfg(test)]
+mod evolution_tests;
 mod filter;
 mod flush;
 mod footer;
+mod footer_encoding;
 #[cfg(test)]
 mod fuzz;
 mod gather;
+mod key_counts;
 mod layout;
+mod lineage;
 mod merge;
 mod page;
 mod reader;
+mod schema;
 #[cfg(test)]
 mod stock_tests;
 #[cfg(test)]
 mod tests;
 mod texts;
+mod times;
+mod variant;
+mod variant_reader;
+mod variant_writer;
 mod writer;
 
 pub use flush::{encode_degraded_file, encode_file};
 pub use footer::{Footer, Group, Segment};
+pub use lineage::{Described, Lineage, describe};
 pub use merge::{MergeOptions, merge_files, sample_times};
 pub use reader::GroupReader;

@@ -1,5 +1,4 @@
-//! What Parquet's decoders take on trust in a page. A wrong count makes them allocate gigabytes, or
-//! loop for ever.
+//! What is done to a page before Parquet's decoders see it.
 
 use parquet::{
     basic::{Encoding, Type},
@@ -7,14 +6,12 @@ use parquet::{
     schema::types::ColumnDescriptor,
 };
 
+use super::{Group, encoding};
 use crate::error::Damage;
 
-/// A row group ends at 16 MiB of text, and all keys of a row but one have a byte at least.
-const VALUES_MAX: u32 = 32 << 20;
-
+/// What the decoders take on trust. A wrong count makes them allocate gigabytes, or loop for ever.
 pub(super) fn check(page: &Page, column: &ColumnDescriptor) -> Result<(), Damage> {
-    let is_of_map = column.max_rep_level() > 0;
-    use Encoding::{BYTE_STREAM_SPLIT, DELTA_BINARY_PACKED, PLAIN, RLE, RLE_DICTIONARY};
+    use Encoding::{DELTA_BINARY_PACKED, PLAIN, RLE_DICTIONARY};
     let is_sound = match page {
         Page::DictionaryPage {
             buf, num_values, ..
@@ -23,19 +20,13 @@ pub(super) fn check(page: &Page, column: &ColumnDescriptor) -> Result<(), Damage
             buf,
             num_values,
             encoding,
-            rep_level_encoding,
             ..
         } => {
-            matches!(
-                encoding,
-                PLAIN | RLE_DICTIONARY | DELTA_BINARY_PACKED | BYTE_STREAM_SPLIT
-            ) && *num_values <= VALUES_MAX
+            matches!(encoding, PLAIN | RLE_DICTIONARY | DELTA_BINARY_PACKED)
+                && *num_values as usize <= Group::ROWS_MAX
                 && (*encoding != PLAIN
                     || column.physical_type() != Type::BYTE_ARRAY
                     || lengths_add_up(buf))
-                && (!is_of_map
-                    || *rep_level_encoding == RLE
-                        && count_levels(buf) >= Some(u64::from(*num_values)))
         }
         Page::DataPageV2 { .. } => false,
     };
@@ -53,22 +44,35 @@ fn lengths_add_up(mut page: &[u8]) -> bool {
     page.is_empty()
 }
 
-/// Of one bit each: a length, and then runs that either repeat one level or list them eight to a
-/// byte.
-fn count_levels(page: &[u8]) -> Option<u64> {
+/// Makes a data page of a shredded key into one of a plain nullable column, which Parquet decodes
+/// several times faster. Returns where in `page` it now starts.
+///
+/// Its definition levels are 1 for NULL and 2 for a value, in two bits each, and become 0 and 1.
+/// They come as a length, and then runs that either repeat one level or list eight at a time.
+pub(super) fn flatten_levels(page: &mut [u8]) -> Option<usize> {
     let (length, rest) = page.split_first_chunk()?;
-    let (mut runs, mut levels) = (rest.get(..u32::from_le_bytes(*length) as usize)?, 0);
+    let mut runs = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    let (end, mut flat) = (4 + runs.len(), Vec::with_capacity(runs.len()));
     while !runs.is_empty() {
-        let (header, rest) = postcard::take_from_bytes::<u32>(runs)
-            .ok()
-            .filter(|(header, _)| *header > 1)?;
-        let (count, bytes) = if header & 1 == 0 {
-            (header / 2, 1)
+        let header = prost::encoding::decode_varint(&mut runs).ok()?;
+        encoding::varint(header, &mut flat);
+        if header & 1 == 0 {
+            flat.push(runs.split_off_first()? >> 1 & 1);
         } else {
-            ((header / 2).checked_mul(8)?, header / 2)
-        };
-        levels += u64::from(count);
-        runs = rest.get(bytes as usize..)?;
+            let eights = runs.split_off(..usize::try_from(header - 1).ok()?)?;
+            flat.extend(eights.as_chunks().0.iter().copied().map(high_bits));
+        }
     }
-    Some(levels)
+    let start = end - flat.len() - 4;
+    page[start..start + 4].copy_from_slice(&(flat.len() as u32).to_le_bytes());
+    page[start + 4..end].copy_from_slice(&flat);
+    Some(start)
+}
+
+/// The higher bit of each of eight pairs.
+fn high_bits(pairs: [u8; 2]) -> u8 {
+    let bits = u16::from_le_bytes(pairs) >> 1 & 0x5555;
+    let bits = (bits | bits >> 1) & 0x3333;
+    let bits = (bits | bits >> 2) & 0x0f0f;
+    (bits | bits >> 4) as u8
 }

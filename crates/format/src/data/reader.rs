@@ -4,23 +4,26 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapArray, MapBuilder,
-        MapFieldNames, StringArray, StringBuilder, StringViewArray, new_null_array,
+        Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapBuilder, MapFieldNames,
+        StringArray, StringBuilder, TimestampNanosecondArray, new_null_array,
     },
     buffer::BooleanBuffer,
-    datatypes::{ArrowPrimitiveType, DataType, Int32Type, Int64Type, TimestampNanosecondType},
+    datatypes::{ArrowPrimitiveType, Int32Type, Int64Type, TimestampNanosecondType},
 };
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 use stratum_model::{Extent, StoredSpan};
 
 use super::{
-    chunk::Decoder,
+    chunk::{Content, Decoder},
     footer::{Chunk, Footer, Group},
-    layout::Layout,
+    layout::{Layout, Leaf},
+    times,
+    variant_reader::KeyLists,
 };
 use crate::{
     AttributeMap, Column, Fixed, FormatError, Rows, Storage,
+    column::HOST_KEY,
     error::Damage,
     rows::{Cell, Pair, Pairs, Table, Values, id_to_number},
 };
@@ -105,12 +108,10 @@ impl GroupReader {
     pub fn read(&self, column: &Column) -> Result<ArrayRef, FormatError> {
         let array = match column {
             Column::Fixed(fixed) => self.fixed(*fixed),
-            Column::Attribute(attribute_map, key) => {
-                match self.layout().slot(*attribute_map, key) {
-                    Some(slot) => self.promoted(*attribute_map, slot),
-                    None => self.unpromoted(*attribute_map, key),
-                }
-            }
+            Column::Attribute(map, key) => match self.layout().shredded(*map, key) {
+                Some(leaf) => self.leaf(Some(leaf), Content::Shredded, true),
+                None => self.unshredded(*map, key),
+            },
             Column::Whole(attribute_map) => self.whole(*attribute_map),
         };
         array.map_err(|damage| damage.of(self.footer.object()))
@@ -123,25 +124,51 @@ impl GroupReader {
     }
 
     pub(crate) fn read_rows(&self) -> Result<Rows, FormatError> {
-        let table = self.table(self.layout().fixed(), &AttributeMap::ALL);
+        let table = self.table(Fixed::of(self.footer.signal()), &AttributeMap::ALL);
         table
             .map(Rows::from)
             .map_err(|damage| damage.of(self.footer.object()))
     }
 
     fn layout(&self) -> &Layout {
-        &self.footer.contents.layout
+        &self.footer.layout
     }
 
     fn fixed(&self, column: Fixed) -> Result<ArrayRef, Damage> {
-        if column == Fixed::Service {
-            return Ok(self.services());
+        match column {
+            Fixed::Service => Ok(self.services()),
+            _ if column.storage() == Storage::Time => {
+                Ok(Arc::new(self.times(column)?.with_timezone("UTC")))
+            }
+            _ => self.leaf(
+                self.layout().fixed(column),
+                Content::Column(column.storage()),
+                column.is_nullable(),
+            ),
         }
-        self.leaf(
-            self.layout().fixed_leaf(column),
-            column.storage(),
+    }
+
+    fn times(&self, column: Fixed) -> Result<TimestampNanosecondArray, Damage> {
+        let leaves = [self.layout().fixed(column), self.layout().nanos(column)];
+        let [micros, nanos] = leaves.map(|leaf| self.group().chunk(leaf));
+        if let Some(micros) = micros.filter(|_| !column.is_nullable()) {
+            let (micros, nanos) = (self.supplied(micros), nanos.map(|it| self.supplied(it)));
+            let rows = self.group().rows as usize;
+            return Ok(times::decode(micros, nanos, rows, self.selection.as_ref())?.into());
+        }
+        let micros = self.leaf(
+            leaves[0],
+            Content::Column(Storage::Time),
             column.is_nullable(),
-        )
+        )?;
+        let nanos = self.leaf(leaves[1], Content::Column(Storage::Time), true)?;
+        let [micros, nanos] = [&micros, &nanos].map(|it| it.as_primitive::<Int64Type>());
+        let both = micros.values().iter().zip(nanos.values());
+        let times = both.map(|(micros, nanos)| micros.wrapping_mul(1000).wrapping_add(*nanos));
+        Ok(TimestampNanosecondArray::new(
+            times.collect(),
+            micros.nulls().cloned(),
+        ))
     }
 
     /// From the footer, with only the selected rows' services in the dictionary.
@@ -181,80 +208,87 @@ impl GroupReader {
         ))
     }
 
-    fn promoted(&self, attribute_map: AttributeMap, slot: usize) -> Result<ArrayRef, Damage> {
-        self.leaf(
-            self.layout().attribute_map_leaves(attribute_map).start + slot,
-            Storage::Label,
-            true,
-        )
-    }
-
-    fn leaf(&self, leaf: usize, storage: Storage, nullable: bool) -> Result<ArrayRef, Damage> {
-        match self.group().chunks[leaf] {
-            Some(chunk) => self.decode(
-                Decoder::for_column(storage, nullable, chunk.has_dictionary),
-                &[chunk],
-            ),
-            None if nullable => Ok(new_null_array(
-                &Decoder::for_column(storage, true, true).output,
-                self.rows(),
-            )),
+    fn leaf(
+        &self,
+        leaf: Option<Leaf>,
+        content: Content,
+        is_nullable: bool,
+    ) -> Result<ArrayRef, Damage> {
+        match self.group().chunk(leaf) {
+            Some(chunk) => self.decode(chunk, content, is_nullable),
+            None if is_nullable => Ok(self.nulls(content)),
             None => Err(Damage::new("a required column is missing")),
         }
     }
 
-    /// The keys that have no column, unless no row has any.
-    fn others(&self, attribute_map: AttributeMap) -> Result<Option<MapArray>, Damage> {
-        let [Some(keys), Some(values)] =
-            self.group().chunks[self.layout().map_leaves(attribute_map)]
-        else {
-            return Ok(None);
-        };
-        Ok(Some(
-            self.decode(Decoder::for_map(), &[keys, values])?
-                .as_map()
-                .clone(),
-        ))
+    fn nulls(&self, content: Content) -> ArrayRef {
+        new_null_array(&Decoder::of(content, true, true).output, self.rows())
     }
 
-    fn decode(&self, decoder: &Decoder, chunks: &[Chunk]) -> Result<ArrayRef, Damage> {
-        let bytes = |chunk: &Chunk| {
-            self.bytes(chunk.extent)
-                .expect("the caller supplied what it reads")
-                .clone()
-        };
-        let chunks: Vec<_> = chunks.iter().map(bytes).collect();
-        decoder.decode(&chunks, self.group().rows as usize, self.selection.as_ref())
+    fn decode(
+        &self,
+        chunk: Chunk,
+        content: Content,
+        is_nullable: bool,
+    ) -> Result<ArrayRef, Damage> {
+        let decoder = Decoder::of(content, is_nullable, chunk.has_dictionary);
+        decoder.decode(
+            self.supplied(chunk),
+            self.group().rows as usize,
+            self.selection.as_ref(),
+        )
     }
 
-    fn unpromoted(&self, attribute_map: AttributeMap, key: &str) -> Result<ArrayRef, Damage> {
-        let absent = || Ok(new_null_array(&DataType::Utf8View, self.rows()));
-        let Some(map) = self.others(attribute_map)? else {
-            return absent();
-        };
-        let keys = map.keys().as_dictionary::<Int32Type>();
-        let is_wanted: Vec<bool> = keys
-            .values()
-            .as_string::<i32>()
-            .iter()
-            .map(|other| other == Some(key))
-            .collect();
-        if !is_wanted.contains(&true) {
-            return absent();
+    fn supplied(&self, chunk: Chunk) -> &Bytes {
+        self.bytes(chunk.extent)
+            .expect("the caller supplied what it reads")
+    }
+
+    /// Has only one row if the row group has only one list of keys, as most have.
+    fn metadata(&self, map: AttributeMap) -> Result<ArrayRef, Damage> {
+        let leaf = self.layout().map(map).metadata;
+        if let Some(chunk) = self
+            .group()
+            .chunk(leaf)
+            .filter(|chunk| chunk.has_dictionary)
+        {
+            let (rows, first) = (
+                self.group().rows as usize,
+                vec![RowSelector::select(1)].into(),
+            );
+            let first = Decoder::of(Content::Bytes, false, true).decode(
+                self.supplied(chunk),
+                rows,
+                Some(&first),
+            )?;
+            if first.as_any_dictionary().values().len() == 1 {
+                return Ok(first);
+            }
         }
-        let values = map.values().as_string::<i32>();
-        let value_of = |bounds: &[i32]| {
-            let mut pairs = bounds[0] as usize..bounds[1] as usize;
-            pairs
-                .find(|&pair| is_wanted[keys.keys().value(pair) as usize])
-                .map(|pair| values.value(pair))
-        };
-        Ok(Arc::new(
-            map.value_offsets()
-                .windows(2)
-                .map(value_of)
-                .collect::<StringViewArray>(),
-        ))
+        self.leaf(leaf, Content::Bytes, false)
+    }
+
+    fn residuals(&self, map: AttributeMap) -> Result<ArrayRef, Damage> {
+        let leaves = self.layout().map(map);
+        self.leaf(leaves.residual, Content::Bytes, !leaves.shredded.is_empty())
+    }
+
+    fn has_residuals(&self, map: AttributeMap) -> bool {
+        self.group()
+            .chunk(self.layout().map(map).residual)
+            .is_some()
+    }
+
+    fn unshredded(&self, map: AttributeMap, key: &str) -> Result<ArrayRef, Damage> {
+        if self.has_residuals(map) && self.footer.residuals_may_have(map, key) {
+            let metadata = self.metadata(map)?;
+            let lists = KeyLists::new(&metadata)?;
+            let numbers = lists.numbers_of(key);
+            if numbers.iter().any(Option::is_some) {
+                return lists.values_of(&numbers, &self.residuals(map)?);
+            }
+        }
+        Ok(self.nulls(Content::Shredded))
     }
 
     fn whole(&self, attribute_map: AttributeMap) -> Result<ArrayRef, Damage> {
@@ -284,8 +318,7 @@ impl GroupReader {
 
     fn table(&self, columns: &[Fixed], attribute_maps: &[AttributeMap]) -> Result<Table, Damage> {
         let mut table = Table::new(self.footer.signal());
-        let has_values =
-            |column: Fixed| self.group().chunks[self.layout().fixed_leaf(column)].is_some();
+        let has_values = |column: Fixed| self.group().chunk(self.layout().fixed(column)).is_some();
         for &column in columns
             .iter()
             .filter(|&&column| has_values(column) || !column.is_nullable())
@@ -305,47 +338,32 @@ impl GroupReader {
         Ok(table)
     }
 
-    fn pairs(&self, attribute_map: AttributeMap, table: &mut Table) -> Result<Pairs, Damage> {
-        let mut keys = Vec::new();
-        let mut columns = Vec::new();
-        for (slot, key) in self.layout().promoted(attribute_map).iter().enumerate() {
-            if self.group().chunks[self.layout().attribute_map_leaves(attribute_map).start + slot]
-                .is_some()
-            {
-                keys.push(table.store(key));
-                columns.push(self.promoted(attribute_map, slot)?);
+    fn pairs(&self, map: AttributeMap, table: &mut Table) -> Result<Pairs, Damage> {
+        let mut others = if self.has_residuals(map) {
+            // A table has the host as a column.
+            let left_out = (map == AttributeMap::Resource).then_some(HOST_KEY);
+            KeyLists::new(&self.metadata(map)?)?.pairs(&self.residuals(map)?, left_out, table)?
+        } else {
+            Pairs {
+                rows: vec![0..0; self.rows()],
+                ..Pairs::default()
+            }
+        };
+        let (first_key, mut columns) = (others.keys.len() as u32, Vec::new());
+        for (key, leaf) in &self.layout().map(map).shredded {
+            if let Some(chunk) = self.group().chunk(Some(*leaf)) {
+                others.keys.push(table.store(key));
+                columns.push(self.decode(chunk, Content::Shredded, true)?);
             }
         }
-        let others = self.others(attribute_map)?.map(|map| {
-            let other_keys = map.keys().as_dictionary::<Int32Type>();
-            let first = keys.len() as u32;
-            keys.extend(store_all(table, other_keys.values().as_string()));
-            let pair = |(&key, value): (&i32, Cell)| Pair {
-                key: first + key as u32,
-                value,
-            };
-            let values = store_all(table, map.values().as_string());
-            (
-                map.offsets().clone(),
-                other_keys
-                    .keys()
-                    .values()
-                    .iter()
-                    .zip(values)
-                    .map(pair)
-                    .collect::<Vec<_>>(),
-            )
-        });
+        if columns.is_empty() {
+            return Ok(others);
+        }
 
         // Each row's pairs are counted and then put in place, so a key that few rows have costs the
         // others nothing.
-        let mut offsets = vec![0; self.rows() + 1];
-        if let Some((bounds, _)) = &others {
-            offsets[1..]
-                .iter_mut()
-                .zip(bounds.lengths())
-                .for_each(|(count, others)| *count = others as u32);
-        }
+        let counts = others.rows.iter().map(|pairs| pairs.len() as u32);
+        let mut offsets: Vec<_> = std::iter::once(0).chain(counts).collect();
         columns
             .iter()
             .for_each(|values| for_each_valid(values, |row| offsets[row + 1] += 1));
@@ -363,18 +381,14 @@ impl GroupReader {
             pairs[next[row] as usize] = pair;
             next[row] += 1;
         };
-        for (key, values) in (0..).zip(&columns) {
+        for (key, values) in (first_key..).zip(&columns) {
             store_each(table, values, |row, value| put(row, Pair { key, value }));
         }
-        if let Some((bounds, others)) = &others {
-            for (row, bounds) in bounds.windows(2).enumerate() {
-                others[bounds[0] as usize..bounds[1] as usize]
-                    .iter()
-                    .for_each(|&pair| put(row, pair));
-            }
+        for row in 0..self.rows() {
+            others.of_row(row).iter().for_each(|&pair| put(row, pair));
         }
         Ok(Pairs {
-            keys,
+            keys: others.keys,
             rows: offsets
                 .windows(2)
                 .map(|bounds| bounds[0]..bounds[1])

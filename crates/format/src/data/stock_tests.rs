@@ -2,8 +2,8 @@
 //! says of them.
 
 use arrow::{
-    array::{Array, AsArray, RecordBatch},
-    datatypes::{Int64Type, TimestampNanosecondType},
+    array::{Array, AsArray, RecordBatch, StructArray},
+    datatypes::{Int64Type, TimestampMicrosecondType},
 };
 use bytes::Bytes;
 use parquet::{
@@ -15,6 +15,7 @@ use parquet::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use stratum_model::*;
 
+use super::{schema::Schema, variant};
 use crate::*;
 
 /// In order of time. The steps between times are of every width, and the labels come in runs of
@@ -73,24 +74,46 @@ fn open(logs: &[Log]) -> ParquetRecordBatchReaderBuilder<Bytes> {
     .unwrap()
 }
 
+/// Puts a shredded Variant together. That its bytes are the standard's, DuckDB checks.
+fn pairs_at(variant: &StructArray, row: usize) -> Vec<(&str, &str)> {
+    let bytes = |name: &str| variant[name].as_binary::<i32>().value(row);
+    let mut pairs = Vec::new();
+    if let Some(shredded) = variant
+        .column_by_name("typed_value")
+        .map(AsArray::as_struct)
+    {
+        for (key, column) in shredded.column_names().into_iter().zip(shredded.columns()) {
+            let texts = column.as_struct()["typed_value"].as_string::<i32>();
+            pairs.extend(texts.is_valid(row).then(|| (key, texts.value(row))));
+        }
+    }
+    if variant["value"].is_valid(row) {
+        let keys = variant::read_metadata(bytes("metadata")).unwrap();
+        let residual = variant::Object::read(bytes("value")).unwrap();
+        let pair = |(field, key): (_, usize)| (keys[key], residual.text(field).unwrap());
+        pairs.extend(residual.keys().enumerate().map(pair));
+    }
+    pairs
+}
+
 fn log_at(batch: &RecordBatch, row: usize) -> Log<'static> {
     let column = |name| {
         batch
             .column_by_name(name)
             .filter(|values| values.is_valid(row))
     };
-    let time =
-        |name| column(name).map(|times| times.as_primitive::<TimestampNanosecondType>().value(row));
+    let time = |name, nanos| {
+        let micros = column(name)?
+            .as_primitive::<TimestampMicrosecondType>()
+            .value(row);
+        let nanos = column(nanos)?.as_primitive::<Int64Type>().value(row);
+        Some((i128::from(micros) * 1000 + i128::from(nanos)) as i64)
+    };
     let text = |name| column(name).map(|texts| texts.as_string::<i32>().value(row));
-    let others = batch["other_attributes"].as_map().value(row);
-    let [keys, values] = [0, 1].map(|leaf| others.column(leaf).as_string::<i32>().iter().flatten());
-    let pairs = text("attributes.label")
-        .map(|label| ("label", label))
-        .into_iter()
-        .chain(keys.zip(values));
+    let pairs = pairs_at(batch["attributes"].as_struct(), row).into_iter();
     Log {
-        time: time("time").unwrap(),
-        observed_time: time("observed_time"),
+        time: time("time", "time_nanos").unwrap(),
+        observed_time: time("observed_time", "observed_time_nanos"),
         flags: column("flags").map_or(0, |flags| {
             flags.as_primitive::<Int64Type>().value(row) as u32
         }),
@@ -134,6 +157,7 @@ fn a_stock_reader_sees_every_value_even_when_it_skips_pages() {
 fn the_footer_bounds_times_and_services_and_filters_traces() {
     let sent = logs(1, 5000);
     let file = open(&sent);
+    let micros = |row: usize| sent[row].time / 1000;
     let bounds = |leaf| {
         let statistics = file
             .metadata()
@@ -146,20 +170,17 @@ fn the_footer_bounds_times_and_services_and_filters_traces() {
             statistics.max_bytes_opt().unwrap(),
         ]
     };
-    assert_eq!(
-        bounds(0),
-        [sent[0].time.to_le_bytes(), sent[4999].time.to_le_bytes()]
-    );
-    assert_eq!(bounds(1), [UNKNOWN_SERVICE.as_bytes(); 2]);
+    assert_eq!(bounds(0), [0, 4999].map(|row| micros(row).to_le_bytes()));
+    assert_eq!(bounds(2), [UNKNOWN_SERVICE.as_bytes(); 2]);
 
     let ColumnIndexMetaData::INT64(pages) = &file.metadata().column_index().unwrap()[0][0] else {
         panic!("no index")
     };
-    assert_eq!(pages.min_values(), [sent[0].time, sent[4096].time]);
-    assert_eq!(pages.max_values(), [sent[4095].time, sent[4999].time]);
+    assert_eq!(pages.min_values(), [0, 4096].map(micros));
+    assert_eq!(pages.max_values(), [4095, 4999].map(micros));
 
     let traces = file
-        .get_row_group_column_bloom_filter(0, 5)
+        .get_row_group_column_bloom_filter(0, 6)
         .unwrap()
         .unwrap();
     assert!(
@@ -172,5 +193,30 @@ fn the_footer_bounds_times_and_services_and_filters_traces() {
             .filter(|absent| traces.check(&absent.to_le_bytes()[..]))
             .count()
             < 100
+    );
+}
+
+/// Iceberg's readers find columns by these, in files of every release.
+#[test]
+fn field_ids_never_change() {
+    let ids = |signal| {
+        let schema = Schema::new(signal, Fixed::of(signal), &Default::default()).unwrap();
+        let fields = schema.parquet.root_schema().get_fields().iter();
+        let named = fields.map(|field| format!("{}={}", field.name(), field.get_basic_info().id()));
+        named.collect::<Vec<_>>().join(" ")
+    };
+    assert_eq!(
+        ids(Signal::Logs),
+        "time=1 time_nanos=101 service=2 host=3 level=4 body=5 trace_id=10 span_id=11 \
+         observed_time=15 observed_time_nanos=115 severity_number=16 severity_text=17 \
+         event_name=18 flags=21 dropped_attributes=22 scope_name=25 scope_version=26 _types=27 \
+         _origin=28 resource=201 attributes=202"
+    );
+    assert_eq!(
+        ids(Signal::Spans),
+        "time=1 time_nanos=101 service=2 host=3 name=6 kind=7 duration_ns=8 status=9 trace_id=10 \
+         span_id=11 parent_span_id=12 events=13 links=14 status_message=19 trace_state=20 \
+         flags=21 dropped_attributes=22 dropped_events=23 dropped_links=24 scope_name=25 \
+         scope_version=26 _types=27 _origin=28 resource=201 attributes=202"
     );
 }

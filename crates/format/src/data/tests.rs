@@ -4,7 +4,7 @@ use arrow::{
     array::{Array, AsArray},
     buffer::BooleanBuffer,
     compute::cast,
-    datatypes::DataType,
+    datatypes::{DataType, Field, TimestampNanosecondType},
 };
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -90,7 +90,7 @@ pub(super) fn random_file(seed: u64, rows: u64) -> (Vec<StoredSpan>, Stored) {
     (sent, stored(&encode_file(&batches).unwrap()))
 }
 
-fn random_batches(seed: u64, rows: u64) -> (Vec<StoredSpan>, Vec<Rows>) {
+pub(super) fn random_batches(seed: u64, rows: u64) -> (Vec<StoredSpan>, Vec<Rows>) {
     let mut random = SmallRng::seed_from_u64(seed);
     let sent: Vec<_> = (0..rows)
         .map(|row| random_span(&mut random, seed << 32 | row))
@@ -117,7 +117,7 @@ pub(super) fn stored(file: &EncodedFile) -> Stored {
     (Arc::new(file.entry(object)), file.bytes.clone())
 }
 
-fn data_of(outputs: Vec<EncodedFile>) -> Vec<Stored> {
+pub(super) fn data_of(outputs: Vec<EncodedFile>) -> Vec<Stored> {
     outputs
         .iter()
         .filter(|output| output.kind == Kind::Data)
@@ -125,7 +125,7 @@ fn data_of(outputs: Vec<EncodedFile>) -> Vec<Stored> {
         .collect()
 }
 
-fn each_group((entry, bytes): &Stored, mut visit: impl FnMut(GroupReader)) {
+pub(super) fn each_group((entry, bytes): &Stored, mut visit: impl FnMut(GroupReader)) {
     let slice =
         |extent: Extent| bytes.slice(extent.range().start as usize..extent.range().end as usize);
     let footer = Arc::new(Footer::decode(entry, &slice(entry.footer)).unwrap());
@@ -142,7 +142,7 @@ fn each_group((entry, bytes): &Stored, mut visit: impl FnMut(GroupReader)) {
     }
 }
 
-fn read_spans(file: &Stored) -> Vec<StoredSpan> {
+pub(super) fn read_spans(file: &Stored) -> Vec<StoredSpan> {
     let mut spans = Vec::new();
     each_group(file, |reader| spans.extend(reader.spans().unwrap()));
     assert!(spans.is_sorted_by_key(|(origin, span)| {
@@ -162,7 +162,7 @@ fn read_spans(file: &Stored) -> Vec<StoredSpan> {
     spans
 }
 
-fn assert_same(mut found: Vec<StoredSpan>, mut expected: Vec<StoredSpan>) {
+pub(super) fn assert_same(mut found: Vec<StoredSpan>, mut expected: Vec<StoredSpan>) {
     found.sort_by_key(|(_, span)| span.span_id);
     expected.sort_by_key(|(_, span)| span.span_id);
     assert_eq!(found.len(), expected.len());
@@ -229,8 +229,15 @@ fn a_merge_keeps_every_unexpired_row_once_in_its_window() {
     );
 }
 
+fn string_map_type() -> DataType {
+    let [key, value] = [("key", false), ("value", true)]
+        .map(|(name, is_nullable)| Field::new(name, DataType::Utf8, is_nullable));
+    let map = Field::new_map("", "key_value", key, value, false, false);
+    map.data_type().clone()
+}
+
 #[test]
-fn an_attribute_reads_alike_from_its_column_and_from_the_map() {
+fn an_attribute_reads_alike_from_its_column_and_from_the_residual() {
     for rows in [100, 20_000] {
         each_group(&random_file(3, rows).1, |mut reader| {
             reader.keep(
@@ -260,7 +267,7 @@ fn an_attribute_reads_alike_from_its_column_and_from_the_map() {
                 assert_eq!(found, expected.collect::<Vec<_>>());
             }
             let whole = reader.read(&Column::Whole(AttributeMap::Resource)).unwrap();
-            assert_eq!(whole.data_type(), &super::layout::string_map_type());
+            assert_eq!(whole.data_type(), &string_map_type());
             assert_eq!(
                 whole.as_map().keys().len(),
                 spans
@@ -269,6 +276,124 @@ fn an_attribute_reads_alike_from_its_column_and_from_the_map() {
                     .sum::<usize>()
             );
         });
+    }
+}
+
+/// Spans of 50 pods. Their resources have `extra` too, if it gives a value for the row.
+fn spans_of_pods(rows: u64, extra: impl Fn(u64) -> (String, String)) -> (Vec<StoredSpan>, Stored) {
+    let (mut builder, mut sent) = (RowsBuilder::new(Signal::Spans), Vec::new());
+    for row in 0..rows {
+        let (pod, (key, value)) = (row * 7919 % 1009 % 50, extra(row));
+        let resource = vec![
+            (key.into(), text(value)),
+            ("host.name".into(), text(format!("host-{pod}"))),
+            ("pod".into(), text(format!("pod-{pod}"))),
+            ("region".into(), text(format!("region-{}", pod % 3))),
+            ("service.name".into(), "shop".into()),
+        ];
+        let origin = Origin {
+            resource,
+            ..Origin::default()
+        };
+        let span = Span {
+            start: row as i64,
+            ..Span::new(TraceId([1; 16]), SpanId((row + 1).to_be_bytes()))
+        };
+        builder.set_origin(&origin);
+        builder.push_span(&span);
+        sent.push((Arc::new(origin), span));
+    }
+    (sent, stored(&encode_file(&[builder.finish()]).unwrap()))
+}
+
+#[test]
+fn a_resource_is_one_code_but_for_keys_that_differ_from_row_to_row() {
+    let check = |extra: &dyn Fn(u64) -> (String, String), shredded: &[&str]| {
+        let (sent, mut file) = spans_of_pods(5000, extra);
+        for _ in 0..3 {
+            assert_same(read_spans(&file), sent.clone());
+            each_group(&file, |reader| {
+                for key in ["pod", "region", "absent", &extra(4000).0] {
+                    let values = reader.read(&Column::attribute(AttributeMap::Resource, key));
+                    let values = cast(&values.unwrap(), &DataType::Utf8).unwrap();
+                    let found = values
+                        .as_string::<i32>()
+                        .iter()
+                        .map(|it| it.map(str::to_owned));
+                    let of_row =
+                        |(it, _): &StoredSpan| attribute(&it.resource, key).map(Value::to_text);
+                    assert!(found.eq(sent.iter().map(of_row)), "{key}");
+                }
+            });
+            file = data_of(merge_files(&[file], &hourly(0, u64::MAX)).unwrap()).remove(0);
+        }
+        let footer = Footer::decode(&file.0, slice(&file.1, file.0.footer)).unwrap();
+        let keys = &footer.layout.map(AttributeMap::Resource).shredded;
+        assert!(
+            keys.iter()
+                .map(|(key, _)| &**key)
+                .eq(shredded.iter().copied())
+        );
+        let extents = |key| footer.extents(0, [&Column::attribute(AttributeMap::Resource, key)]);
+        assert_eq!(extents("pod"), extents("region"));
+        (
+            extents("pod").iter().map(|it| it.length).sum::<u32>(),
+            extents("absent").len(),
+        )
+    };
+    let (bytes, reads_of_absent) = check(&|_| ("build".into(), "x".repeat(100)), &[]);
+    assert!(bytes < 5000 && reads_of_absent == 0, "{bytes}");
+    let (bytes, _) = check(&|row| ("call".into(), format!("id-{row}")), &["call"]);
+    assert!(bytes < 5000, "{bytes}");
+    // So many keys that rows begin new lists of them, in which the same numbers mean other keys.
+    check(
+        &|row| (format!("a-key-for-few-rows-{}", row / 4), "same".into()),
+        &[],
+    );
+}
+
+#[test]
+fn every_nanosecond_is_kept() {
+    let times = [Nanos::MIN, -1001, -1000, -1, 0, 999, 1000, Nanos::MAX];
+    for times in [&times[..], &[1000, 2000]] {
+        let mut builder = RowsBuilder::new(Signal::Logs);
+        for &time in times {
+            let observed_time = (time != 1000).then_some(time);
+            builder.push_log(&Log {
+                time,
+                observed_time,
+                ..Log::default()
+            });
+        }
+        each_group(
+            &stored(&encode_file(&[builder.finish()]).unwrap()),
+            |reader| {
+                for (column, null) in [(Fixed::Time, None), (Fixed::ObservedTime, Some(1000))] {
+                    let found = reader.read(&Column::Fixed(column)).unwrap();
+                    let found = found.as_primitive::<TimestampNanosecondType>().iter();
+                    assert!(
+                        found.eq(times
+                            .iter()
+                            .map(|&it| Some(it).filter(|&it| Some(it) != null)))
+                    );
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn a_file_describes_itself_without_the_catalog() {
+    let (_, flushed) = random_file(6, 300);
+    let merged =
+        data_of(merge_files(std::slice::from_ref(&flushed), &hourly(0, u64::MAX)).unwrap());
+    for (entry, bytes) in &merged {
+        let described = describe(&entry.object, bytes).unwrap();
+        assert_eq!(described.entry, **entry);
+        assert_eq!(
+            described.lineage.inputs,
+            std::slice::from_ref(&flushed.0.object)
+        );
     }
 }
 

@@ -89,6 +89,11 @@ impl Texts {
         (0..self.len()).map(|position| self.get(position))
     }
 
+    /// How many [`Self::distinct`] gives.
+    pub fn distinct_len(&self) -> usize {
+        self.plain.len()
+    }
+
     /// Without a dictionary, there may be repeats.
     pub fn distinct(&self) -> impl Iterator<Item = &[u8]> {
         (0..self.plain.len()).map(|position| self.plain.get(position))
@@ -104,10 +109,37 @@ impl Texts {
             Some(recent) if recent.cell == cell && recent.source == source.serial => recent.code,
             _ => dictionary.look_up(source, cell, slot, &mut self.plain),
         };
+        self.repeat(code);
+    }
+
+    /// Returns its code, if there is a dictionary.
+    pub fn push_bytes(&mut self, text: &[u8]) -> Option<u32> {
+        let Some(dictionary) = &mut self.dictionary else {
+            self.plain.push(text);
+            return None;
+        };
+        let code = dictionary.code_of(text, &mut self.plain);
+        self.repeat(code).then_some(code)
+    }
+
+    /// Pushes `text` for each of `rows`. Nothing else may be pushed, so there is a dictionary.
+    pub fn push_run(&mut self, text: &[u8], rows: usize) {
+        let dictionary = self.dictionary.get_or_insert_default();
+        let code = dictionary.code_of(text, &mut self.plain);
+        dictionary.codes.extend(std::iter::repeat_n(code, rows));
+    }
+
+    /// Pushes the text that has this code, unless the dictionary has since been dropped.
+    #[inline(always)]
+    pub fn repeat(&mut self, code: u32) -> bool {
+        let Some(dictionary) = &mut self.dictionary else {
+            return false;
+        };
         dictionary.codes.push(code);
         if dictionary.codes.len() == SAMPLE {
             self.drop_useless_dictionary();
         }
+        true
     }
 
     #[cold]
@@ -138,18 +170,22 @@ impl Texts {
 }
 
 impl Dictionary {
-    #[inline(never)]
-    fn look_up(&mut self, source: &Source, cell: Cell, slot: usize, distinct: &mut Plain) -> u32 {
-        let text = source.table().bytes(cell);
+    #[inline]
+    fn code_of(&mut self, text: &[u8], distinct: &mut Plain) -> u32 {
         let is_it = |&code: &u32| distinct.get(code as usize) == text;
         let rehash = |&code: &u32| self.hasher.hash_one(distinct.get(code as usize));
-        let code = match self.known.entry(self.hasher.hash_one(text), is_it, rehash) {
+        match self.known.entry(self.hasher.hash_one(text), is_it, rehash) {
             Entry::Occupied(known) => *known.get(),
             Entry::Vacant(new) => {
                 distinct.push(text);
                 *new.insert(distinct.len() as u32 - 1).get()
             }
-        };
+        }
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, source: &Source, cell: Cell, slot: usize, distinct: &mut Plain) -> u32 {
+        let code = self.code_of(source.table().bytes(cell), distinct);
         let recent = Recent {
             source: source.serial,
             cell,

@@ -1,21 +1,17 @@
 //! Writes rows that are already in order as one Parquet file, and our footer.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use parquet::{
-    arrow::ArrowSchemaConverter,
-    basic::Compression,
-    errors::ParquetError,
-    file::{metadata::SortingColumn, properties::WriterProperties, writer::SerializedFileWriter},
-};
-use stratum_model::{Extent, Kind, Part, ServiceRange, Signal, TimeRanges};
+use stratum_model::{Kind, Signal, TimeRanges, checksum};
 
 use super::{
-    chunk_writer::Paging,
+    chunk_writer::{EncodedChunk, Paging},
+    container::Container,
     filter,
-    footer::{Chunk, Contents, Filters, Group, StoredSegment, slice_length},
+    footer::{Contents, Filters, Group, Keys, StoredSegment, slice_length},
     gather::{GroupBuilder, bounds},
-    layout::{KeyCounts, Layout},
+    key_counts::KeyCounts,
+    schema::Schema,
 };
 use crate::{
     AttributeMap, EncodedFile, Fixed, FormatError, Severities,
@@ -35,6 +31,8 @@ const SPAN_GROUP_ROWS_MAX: usize = 8192;
 const LOG_PAGE_ROWS_MAX: usize = 4096;
 /// Spans are mostly random ids, so small pages cost them little.
 const SPAN_PAGE_ROWS_MAX: usize = 1024;
+/// The footer lists the keys of the residuals, so that a query for another need not read them.
+const LISTED_KEYS_MAX: usize = 512;
 
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
@@ -48,8 +46,7 @@ pub(super) enum Purpose {
 }
 
 pub(super) struct FileWriter {
-    layout: Layout,
-    parquet: SerializedFileWriter<Vec<u8>>,
+    schema: Schema,
     paging: Paging,
     open_group: GroupBuilder,
     /// Bytes of text, before compression.
@@ -58,57 +55,52 @@ pub(super) struct FileWriter {
     open_segments: Vec<StoredSegment>,
     filters: Filters,
     groups: Vec<Group>,
+    /// By group and leaf. They get their places in the file at the end.
+    chunks: Vec<Vec<EncodedChunk>>,
+    chunk_bytes: u64,
     /// By group. They are written together at the end, to be read together.
     blooms: Vec<Option<Vec<u8>>>,
     services: Names,
     key_counts: KeyCounts,
+    /// By attribute map: checksums of keys, up to one more than can be listed.
+    residual_keys: [BTreeSet<u32>; 2],
 }
 
 impl FileWriter {
-    pub fn new(layout: Layout, purpose: Purpose) -> Result<Self, FormatError> {
+    pub fn new(schema: Schema, purpose: Purpose) -> Self {
         let (zstd_level, filters) = match purpose {
             Purpose::Flush => (1, Filters::Ids),
             Purpose::DegradedFlush => (1, Filters::Nothing),
             Purpose::FirstMerge => (1, Filters::Words),
             Purpose::LaterMerge => (3, Filters::Words),
         };
-        let rows_max = if layout.signal == Signal::Spans {
+        let rows_max = if schema.layout.signal == Signal::Spans {
             SPAN_PAGE_ROWS_MAX
         } else {
             LOG_PAGE_ROWS_MAX
         };
-        let root = ArrowSchemaConverter::new()
-            .convert(&layout.schema())?
-            .root_schema_ptr();
-        let by_service = SortingColumn {
-            column_idx: layout.fixed_leaf(Fixed::Service) as i32,
-            descending: false,
-            nulls_first: false,
-        };
-        let properties = WriterProperties::builder()
-            .set_sorting_columns(Some(vec![by_service]))
-            .build();
-        let parquet = SerializedFileWriter::new(Vec::new(), root, Arc::new(properties))?;
-        Ok(Self {
+        Self {
             paging: Paging {
                 zstd_level,
                 rows_max,
             },
             open_weight: 0,
             open_segments: Vec::new(),
-            open_group: GroupBuilder::new(&layout),
+            open_group: GroupBuilder::new(&schema.layout),
             filters,
             groups: Vec::new(),
             blooms: Vec::new(),
             services: Names::default(),
             key_counts: KeyCounts::default(),
-            layout,
-            parquet,
-        })
+            chunks: Vec::new(),
+            chunk_bytes: 0,
+            residual_keys: Default::default(),
+            schema,
+        }
     }
 
     pub fn bytes_written(&self) -> u64 {
-        self.parquet.bytes_written() as u64
+        self.chunk_bytes
     }
 
     /// Takes rows up to the end of the open row group, and returns the rest.
@@ -157,7 +149,7 @@ impl FileWriter {
             return 0;
         }
 
-        let rows_max = if self.layout.signal == Signal::Spans {
+        let rows_max = if self.schema.layout.signal == Signal::Spans {
             SPAN_GROUP_ROWS_MAX
         } else {
             Group::ROWS_MAX
@@ -191,35 +183,21 @@ impl FileWriter {
     }
 
     fn close_group(&mut self) -> Result<(), FormatError> {
-        let encoded =
-            self.open_group
-                .encode(self.parquet.schema_descr(), self.paging, self.filters)?;
-        let mut group_writer = self.parquet.next_row_group()?;
-        for chunk in encoded {
-            group_writer.append_column(&chunk.bytes, chunk.description)?;
+        let chunks = self
+            .open_group
+            .encode(&self.schema, self.paging, self.filters)?;
+        self.chunk_bytes += chunks.iter().map(|it| it.bytes.len() as u64).sum::<u64>();
+        self.chunks.push(chunks);
+        let segments = std::mem::take(&mut self.open_segments);
+        self.groups.push(describe(&self.open_group, segments));
+        for (map, listed) in self.open_group.maps.iter().zip(&mut self.residual_keys) {
+            map.count_keys(&mut self.key_counts);
+            for key in map.residual_keys() {
+                if listed.len() <= LISTED_KEYS_MAX {
+                    listed.insert(checksum(key.as_bytes()));
+                }
+            }
         }
-        let metadata = group_writer.close()?;
-
-        self.parquet.flush().map_err(ParquetError::from)?;
-        let chunks = metadata.columns().iter().map(|column| {
-            let (start, length) = column.byte_range();
-            let extent = Extent::of(
-                start,
-                &self.parquet.inner()[start as usize..][..length as usize],
-            );
-            let has_values = column.compression() != Compression::UNCOMPRESSED;
-            has_values.then_some(Chunk {
-                extent,
-                has_dictionary: column.dictionary_page_offset().is_some(),
-            })
-        });
-        self.groups.push(describe(
-            &self.open_group,
-            std::mem::take(&mut self.open_segments),
-            chunks.collect(),
-        ));
-        self.open_group
-            .count_keys(&self.layout, &mut self.key_counts);
         self.blooms
             .push(filter::of_group(&self.open_group, self.filters));
         self.open_group.clear();
@@ -228,66 +206,48 @@ impl FileWriter {
     }
 
     /// There must be at least one row.
-    pub fn finish(mut self) -> Result<EncodedFile, FormatError> {
+    pub fn finish(mut self, lineage: &[u8]) -> Result<EncodedFile, FormatError> {
         if !self.open_segments.is_empty() {
             self.close_group()?;
         }
-        let mut write = |bytes: &[u8]| {
-            let extent = Extent::of(self.parquet.bytes_written() as u64, bytes);
-            self.parquet
-                .write_all(bytes)
-                .map(|()| extent)
-                .map_err(ParquetError::from)
-        };
-        for (group, bloom) in self.groups.iter_mut().zip(&self.blooms) {
-            group.filter = bloom.as_deref().map(&mut write).transpose()?;
+        let [resource_keys, attribute_keys] = AttributeMap::ALL.map(|map| self.keys(map));
+        // Room that is never touched costs nothing, and each chunk is freed once it is copied.
+        let mut bytes = Vec::with_capacity(self.chunk_bytes as usize * 5 / 4);
+        let mut file = Container::new(&self.schema, &mut bytes)?;
+        for (group, chunks) in self.groups.iter_mut().zip(self.chunks) {
+            group.chunks = file.write_group(chunks)?;
         }
-        let key_counts =
-            AttributeMap::ALL.map(|attribute_map| self.key_counts.most_frequent(attribute_map));
-        let Self {
-            layout,
-            services,
-            filters,
-            groups,
-            ..
-        } = self;
+        for (group, bloom) in self.groups.iter_mut().zip(self.blooms) {
+            group.filter = bloom.map(|bloom| file.write(&bloom)).transpose()?;
+        }
         let contents = Contents {
-            layout,
-            key_counts,
-            services,
-            filters,
-            groups,
+            signal: self.schema.layout.signal,
+            columns: self.schema.paths.clone(),
+            resource_keys,
+            attribute_keys,
+            services: self.services,
+            filters: self.filters,
+            groups: self.groups,
+            lineage: file.write(lineage)?,
         };
-        let footer = write(&sealed::seal(&contents))?;
-
-        let Contents {
-            groups, services, ..
-        } = &contents;
-        let mut bytes = self.parquet.into_inner()?;
+        let footer = file.write(&sealed::seal(Kind::Data, &contents))?;
+        file.finish(footer)?;
         bytes.shrink_to_fit();
-        Ok(EncodedFile {
-            bytes: bytes.into(),
-            kind: Kind::Data,
-            signal: contents.layout.signal,
-            part: Part::WHOLE,
-            rows: groups.iter().map(|group| u64::from(group.rows)).sum(),
-            times: TimeRanges::covering(
-                groups
-                    .iter()
-                    .flat_map(|group| group.times.ranges())
-                    .copied(),
-            ),
-            services: ServiceRange::new(services.get(0), services.get(services.len() as u32 - 1)),
-            footer,
-        })
+        Ok(contents.describe(bytes.into(), footer))
+    }
+
+    fn keys(&self, map: AttributeMap) -> Keys {
+        let listed = &self.residual_keys[map as usize];
+        let are_all_listed = listed.len() <= LISTED_KEYS_MAX;
+        Keys {
+            counts: self.key_counts.leading(map),
+            in_residuals: listed.iter().copied().filter(|_| are_all_listed).collect(),
+            are_all_listed,
+        }
     }
 }
 
-fn describe(
-    group: &GroupBuilder,
-    mut segments: Vec<StoredSegment>,
-    chunks: Vec<Option<Chunk>>,
-) -> Group {
+fn describe(group: &GroupBuilder, mut segments: Vec<StoredSegment>) -> Group {
     let row_times = group.integers(Fixed::Time);
     let times = TimeRanges::of_times(row_times.iter().copied());
     let hull = times.hull();
@@ -305,6 +265,6 @@ fn describe(
         durations,
         segments,
         filter: None,
-        chunks,
+        chunks: Vec::new(),
     }
 }

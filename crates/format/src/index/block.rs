@@ -1,12 +1,15 @@
 //! A few thousand postings, field by field, so that each field compresses by its own statistics.
 
-use serde::{Deserialize, Serialize};
 use stratum_model::{DAY, SECOND};
+use stratum_wire::message;
 
 use super::posting::Posting;
-use crate::{Key, error::Damage, sealed::Packed};
+use crate::{
+    Key,
+    error::Damage,
+    sealed::{self, Packed},
+};
 
-#[derive(Serialize, Deserialize)]
 struct Block {
     /// For each distinct key: how far it is from the one before, and how many postings it has.
     key_steps: Packed,
@@ -18,6 +21,7 @@ struct Block {
     start_steps: Packed,
     lengths: Packed,
 }
+message!(Block { 1 key_steps, 2 counts, 3 services, 4 starts, 5 start_steps, 6 lengths });
 
 pub(super) fn encode(postings: &[Posting]) -> Vec<u8> {
     let by_key = || postings.chunk_by(|a, b| a.key == b.key);
@@ -42,7 +46,7 @@ pub(super) fn encode(postings: &[Posting]) -> Vec<u8> {
                 .map(|posting| (posting.last - posting.first).into()),
         ),
     };
-    postcard::to_stdvec(&block).expect("a block is plain data")
+    stratum_wire::encode(&block)
 }
 
 /// The postings of the keys that `is_wanted`, in order.
@@ -52,7 +56,7 @@ pub(super) fn decode(
     service_count: usize,
     is_wanted: impl Fn(Key) -> bool,
 ) -> Result<Vec<Posting>, Damage> {
-    let block: Block = postcard::from_bytes(bytes)?;
+    let block: Block = sealed::decode(bytes)?;
     let mut keys = block.key_steps.unpack()?;
     let mut key = first_key.0;
     for step in &mut keys {

@@ -1,7 +1,7 @@
 //! An index object's table of contents, and look-ups through it.
 
-use serde::{Deserialize, Serialize};
 use stratum_model::{DAY, Entry, Extent, Nanos, ObjectName, TimeRange};
+use stratum_wire::message;
 
 use super::{block, posting::Posting};
 use crate::{FormatError, Key, error::Damage, names::Names, sealed};
@@ -13,13 +13,14 @@ pub struct IndexFooter {
     pub(super) contents: Contents,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub(super) struct Contents {
     pub services: Names,
     /// Each with its first key. A key's postings are all in one block.
     pub blocks: Vec<(u64, Extent)>,
     pub trace_filter: Option<Extent>,
 }
+message!(Contents { 1 services, 2 blocks, 3 trace_filter });
 
 impl Contents {
     fn extents(&self) -> impl Iterator<Item = Extent> {

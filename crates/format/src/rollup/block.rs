@@ -6,8 +6,8 @@ use arrow::{
     array::{Array, ArrayRef, DictionaryArray, Int32Array, StringArray, TimestampNanosecondArray},
     datatypes::Int32Type,
 };
-use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, SpanKind, TimeRange};
+use stratum_wire::message;
 
 use super::Grain;
 use crate::{
@@ -35,7 +35,6 @@ pub(super) struct Cell {
     pub count: u64,
 }
 
-#[derive(Serialize, Deserialize)]
 struct Block {
     /// A sealed [`Heads`].
     heads: bytes::Bytes,
@@ -43,9 +42,10 @@ struct Block {
     steps: Packed,
     counts: Packed,
 }
+message!(Block { 1 heads, 2 steps, 3 counts });
 
 /// One of each for every series.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 struct Heads {
     services: Names,
     names: Names,
@@ -56,6 +56,15 @@ struct Heads {
     severities: Vec<Severity>,
     cells: Vec<u32>,
 }
+message!(Heads {
+    1 services,
+    2 names,
+    3 is_next_service,
+    4 is_next_name,
+    5 kinds,
+    6 severities,
+    7 cells,
+});
 
 /// `cells` are in order of series, then time.
 pub(super) fn encode(
@@ -89,7 +98,7 @@ pub(super) fn encode(
         steps: Packed::new(steps.into_iter()),
         counts: Packed::new(cells.iter().map(|cell| cell.count)),
     };
-    postcard::to_stdvec(&block).expect("a block is plain data")
+    stratum_wire::encode(&block)
 }
 
 /// The cells of one block.
@@ -118,7 +127,7 @@ impl Counts {
         times: &[TimeRange],
         is_wanted: impl Fn(&str) -> bool,
     ) -> Result<Self, Damage> {
-        let block: Block = postcard::from_bytes(bytes)?;
+        let block: Block = sealed::decode(bytes)?;
         let heads: Heads = sealed::decompress(&block.heads, 0)?;
         let (steps, counts) = (block.steps.unpack()?, block.counts.unpack()?);
         let total: u64 = heads.cells.iter().map(|&cells| u64::from(cells)).sum();

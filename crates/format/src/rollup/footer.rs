@@ -1,7 +1,7 @@
 //! A rollup object's table of contents.
 
-use serde::{Deserialize, Serialize};
 use stratum_model::{Entry, Extent, ObjectName, ServiceRange, TimeRange};
+use stratum_wire::message;
 
 use super::{Counts, Grain};
 use crate::{FormatError, error::Damage, sealed};
@@ -12,7 +12,7 @@ pub struct RollupFooter {
     blocks: Vec<RollupBlock>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct RollupBlock {
     pub grain: Grain,
     /// Whether it counts errors, or everything else.
@@ -22,11 +22,12 @@ pub struct RollupBlock {
     pub services: ServiceRange,
     pub extent: Extent,
 }
+message!(RollupBlock { 1 grain, 2 is_of_errors, 3 times, 4 services, 5 extent });
 
 impl RollupFooter {
     /// `bytes` are those at `entry.footer`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let blocks: Vec<RollupBlock> = sealed::open(entry, bytes)?;
+        let (blocks,): (Vec<RollupBlock>,) = sealed::open(entry, bytes)?;
         let is_sound = entry.holds(blocks.iter().map(|block| block.extent));
         Damage::check(is_sound, "a block lies beyond its end")
             .map_err(|damage| damage.of(&entry.object))?;

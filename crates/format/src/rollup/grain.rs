@@ -1,9 +1,9 @@
 //! The lengths of time that rollups count by, and how a range is made up of them.
 
-use serde::{Deserialize, Serialize};
 use stratum_model::{HOUR, MINUTE, Nanos, Part, SECOND, TimeRange};
+use stratum_wire::enumeration;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Grain {
     /// Counts errors only.
     Exact,
@@ -11,6 +11,7 @@ pub enum Grain {
     Minute,
     Hour,
 }
+enumeration!(Grain { 0 Exact, 1 Second, 2 Minute, 3 Hour });
 
 impl Grain {
     /// Finest first. Each divides the next.

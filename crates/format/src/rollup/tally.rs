@@ -191,7 +191,7 @@ impl Tally {
             times: times.clone(),
             part,
         };
-        (rows > 0).then(|| blocks.finish(&footer, description))
+        (rows > 0).then(|| blocks.finish(&(footer,), description))
     }
 }
 

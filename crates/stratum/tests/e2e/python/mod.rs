@@ -105,26 +105,76 @@ async fn the_openapi_description_is_valid_and_answers_keep_to_it() {
     );
 }
 
-/// Stores `export` as the only file of a new store, and puts each query to DuckDB.
-async fn ask_duckdb<const N: usize>(export: Export, queries: [&str; N]) -> [Value; N] {
+/// Stores each export as a file of a new store, and puts each query to DuckDB.
+async fn ask_duckdb<const N: usize>(exports: &[Export], queries: [&str; N]) -> [Value; N] {
     let bed = Bed::start([node("ingest,catalog")]).await;
-    bed.store(&export).await;
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(
-        &file,
-        bed.bucket
-            .read(&bed.objects(&[Family::Data]).await[0].path)
-            .await
-            .unwrap(),
+    for export in exports {
+        bed.store(export).await;
+    }
+    let folder = tempfile::tempdir().unwrap();
+    for (number, object) in bed.objects(&[Family::Data]).await.iter().enumerate() {
+        let bytes = bed.bucket.read(&object.path).await.unwrap();
+        std::fs::write(folder.path().join(format!("{number}.parquet")), bytes).unwrap();
+    }
+    let files = format!("{}/*.parquet", folder.path().display());
+    queries.map(|sql| serde_json::from_str(&python("read_file.py", &[&files, sql])).unwrap())
+}
+
+#[tokio::test]
+async fn duckdb_sees_every_attribute_whether_or_not_it_has_a_column() {
+    // In the large file `route` has a column, `Route` cannot, and the rare keys need several lists.
+    let long = "é".repeat(200);
+    let keys_of = |n: u64| {
+        [
+            format!("rare-{n}"),
+            "Route".into(),
+            "route".into(),
+            "a.b c".into(),
+        ]
+    };
+    let pairs_of = |n: u64| {
+        let values = [
+            long.clone(),
+            "up".into(),
+            format!("/{}", n % 3),
+            String::new(),
+        ];
+        let pairs = keys_of(n).into_iter().zip(values);
+        pairs.take(n as usize % 5).collect::<Vec<_>>()
+    };
+    let start = now();
+    let line = |n: u64| {
+        let pairs = pairs_of(n);
+        let pairs: Vec<_> = pairs
+            .iter()
+            .map(|(key, value)| (&**key, &**value))
+            .collect();
+        LogRecord {
+            attributes: attributes(&pairs),
+            ..log(start + n, "")
+        }
+    };
+    let resource = [("service.name", "shop"), ("host.name", "web-1")];
+    let exports = [0..3000, 3000..3020].map(|numbers| {
+        Export::logs(&ExportLogsServiceRequest {
+            resource_logs: vec![resource_logs(&resource, numbers.map(line).collect())],
+        })
+    });
+    let [whole, routes, hosts] = ask_duckdb(
+        &exports,
+        [
+            "SELECT attributes::JSON FROM data ORDER BY time, time_nanos",
+            "SELECT count(attributes['route']::TEXT) FROM data",
+            "SELECT resource['host.name']::TEXT, count(*) FROM data GROUP BY 1",
+        ],
     )
-    .unwrap();
-    queries.map(|sql| {
-        serde_json::from_str(&python(
-            "read_file.py",
-            &[file.path().to_str().unwrap(), sql],
-        ))
-        .unwrap()
-    })
+    .await;
+    assert_eq!(whole.as_array().unwrap().len(), 3020);
+    for (n, row) in (0..).zip(whole.as_array().unwrap()) {
+        let found: Value = serde_json::from_str(row[0].as_str().unwrap()).unwrap();
+        assert_eq!(found, pairs_of(n).into_iter().collect::<Value>());
+    }
+    assert_eq!((routes, hosts), (json!([[1208]]), json!([["web-1", 3020]])));
 }
 
 #[tokio::test]
@@ -146,10 +196,10 @@ async fn duckdb_reads_a_file_of_logs_as_it_is() {
         resource_logs: vec![logs_from("shop"), logs_from("bank")],
     });
     let [all, first, filtered] = ask_duckdb(
-        export,
+        &[export],
         [
             "SELECT count(*) FROM (SELECT DISTINCT * FROM data)",
-            "SELECT epoch_ns(time), service, host, level, body, lower(hex(trace_id)) FROM data LIMIT 1",
+            "SELECT epoch_ns(time) + time_nanos, service, host, level, body, lower(hex(trace_id)) FROM data LIMIT 1",
             &format!("SELECT body FROM data WHERE service = 'shop' AND trace_id = unhex('{}')", trace_id(12_346)),
         ],
     )
@@ -166,7 +216,7 @@ async fn duckdb_reads_a_file_of_logs_as_it_is() {
 #[tokio::test]
 async fn duckdb_reads_a_file_of_spans_as_it_is() {
     let sql = "SELECT service, name, duration_ns, lower(hex(span_id)), parent_span_id FROM data";
-    let [rows] = ask_duckdb(spans_of("shop", [span(1, 2, "pay", now())]), [sql]).await;
+    let [rows] = ask_duckdb(&[spans_of("shop", [span(1, 2, "pay", now())])], [sql]).await;
     assert_eq!(
         rows,
         json!([["shop", "pay", 1_000_000, "0000000000000002", null]])

@@ -1,6 +1,6 @@
-"""Prints, as JSON, what DuckDB finds in one data file.
+"""Prints, as JSON, what DuckDB finds in some data files.
 
-Usage: read_file.py FILE SQL, where the SQL calls the file `data`.
+Usage: read_file.py GLOB SQL, where the SQL calls the files `data`.
 """
 
 import json

@@ -1,0 +1,119 @@
+//! A row group's part of the footer, as it is stored.
+//!
+//! A file has thousands of segments and chunks. As a list for each field they compress better, and
+//! decode several times faster, than as a message each.
+
+use stratum_model::{Extent, TimeRanges};
+use stratum_wire::{Error, convert, message};
+
+use super::{
+    footer::{Chunk, Group, StoredSegment},
+    layout::Leaf,
+};
+use crate::Severities;
+
+struct StoredGroup {
+    rows: u32,
+    times: TimeRanges,
+    durations: Option<(i64, i64)>,
+    filter: Option<Extent>,
+    /// Each segment's service, less that of the segment before.
+    service_steps: Vec<u32>,
+    segment_rows: Vec<u32>,
+    severities: Vec<Severities>,
+    segment_times: Vec<u16>,
+    leaves: Vec<Leaf>,
+    offsets: Vec<u64>,
+    lengths: Vec<u32>,
+    checksums: Vec<u32>,
+    have_dictionaries: Vec<bool>,
+}
+message!(StoredGroup {
+    1 rows,
+    2 times,
+    3 durations,
+    4 filter,
+    5 service_steps,
+    6 segment_rows,
+    7 severities,
+    8 segment_times,
+    9 leaves,
+    10 offsets,
+    11 lengths,
+    12 checksums,
+    13 have_dictionaries,
+});
+convert!(Group as StoredGroup, StoredGroup::of, StoredGroup::restore);
+
+impl StoredGroup {
+    fn of(group: &Group) -> Self {
+        let (segments, chunks) = (|| group.segments.iter(), || group.chunks.iter());
+        Self {
+            rows: group.rows,
+            times: group.times.clone(),
+            durations: group.durations.clone().map(|range| range.into_inner()),
+            filter: group.filter,
+            service_steps: steps(segments().map(|it| it.service)),
+            segment_rows: steps(segments().map(|it| it.end)),
+            severities: segments().map(|it| it.severities).collect(),
+            segment_times: segments().map(|it| u16::from_le_bytes(it.times)).collect(),
+            leaves: chunks().map(|it| it.leaf).collect(),
+            offsets: chunks().map(|it| it.extent.offset).collect(),
+            lengths: chunks().map(|it| it.extent.length).collect(),
+            checksums: chunks().map(|it| it.extent.checksum).collect(),
+            have_dictionaries: chunks().map(|it| it.has_dictionary).collect(),
+        }
+    }
+
+    fn restore(self) -> Result<Group, Error> {
+        let (segments, chunks) = (self.service_steps.len(), self.leaves.len());
+        let of_segments = [
+            self.segment_rows.len(),
+            self.severities.len(),
+            self.segment_times.len(),
+        ];
+        let of_chunks = [
+            self.offsets.len(),
+            self.lengths.len(),
+            self.checksums.len(),
+            self.have_dictionaries.len(),
+        ];
+        if of_segments != [segments; 3] || of_chunks != [chunks; 4] {
+            return Err(Error::Malformed("a row group's lists differ in length"));
+        }
+        let (mut service, mut end) = (0u32, 0u32);
+        let segment = |at: usize| {
+            service = service.saturating_add(self.service_steps[at]);
+            end = end.saturating_add(self.segment_rows[at]);
+            StoredSegment {
+                service,
+                end,
+                severities: self.severities[at],
+                times: self.segment_times[at].to_le_bytes(),
+            }
+        };
+        let chunk = |at: usize| Chunk {
+            leaf: self.leaves[at],
+            extent: Extent {
+                offset: self.offsets[at],
+                length: self.lengths[at],
+                checksum: self.checksums[at],
+            },
+            has_dictionary: self.have_dictionaries[at],
+        };
+        Ok(Group {
+            rows: self.rows,
+            durations: self.durations.map(|(min, max)| min..=max),
+            segments: (0..segments).map(segment).collect(),
+            filter: self.filter,
+            chunks: (0..chunks).map(chunk).collect(),
+            times: self.times,
+        })
+    }
+}
+
+fn steps(rising: impl Iterator<Item = u32>) -> Vec<u32> {
+    let mut before = 0;
+    let step = |number| number - std::mem::replace(&mut before, number);
+    rising.map(step).collect()
+}
