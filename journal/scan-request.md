@@ -18,8 +18,12 @@ Arrow's kernels. SQL that is not on the lists is worked out above the scan, on t
 | **Group by its inputs, and finish above** | **Chosen.** The scan groups by `service` and counts; the leaf applies `upper` to the groups. `sum(f(x))` is `f(x) * count`. Rows are the fallback, for functions of a body and for aggregates such as `median` |
 
 A scan's partial states are laid out as DataFusion's own, so SQL's second half of an aggregation takes them unchanged, with all its
-optimisations. That keeps percentiles on t-digests, and so changes no answer. Duration buckets would merge in any order and come from
-summaries; they can replace the state behind `Measure::Percentile` without touching a caller.
+optimisations.
+
+**Percentiles** were DataFusion's t-digest at first. It has no bound on its error, answers differently as morsels arrive in another
+order, and cannot take a count of equal rows, which is all that a summary has. They are now counts of values rounded by at most 1%
+(`scan/src/aggregate/percentile.rs`). Buckets cut by a float's bits would be quicker, but would turn 200 ms into 199.2 and a status of 503
+into 502, and their error would add to that of any coarser bucket that feeds them. So the edges are round decimal numbers.
 
 **`ORDER BY time LIMIT n` under a filter that the scan cannot apply** no longer knows when to stop. Declaring the leaf sorted lets
 DataFusion's top-k stop, but only when the next *matching* row arrives, which may be never. Paging by limit must buffer a page to drop

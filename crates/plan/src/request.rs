@@ -67,7 +67,7 @@ pub enum Measure {
     Max(Scalar),
     /// Of floats.
     Average(Scalar),
-    /// Of floats, at a rank from 0 to 1. It is an estimate.
+    /// Of floats, at a rank from 0 to 1. It is within 1% of the value at that rank.
     Percentile(Scalar, f64),
 }
 
@@ -218,9 +218,13 @@ impl Measure {
     /// cannot: made by multiplying, it would round differently.
     pub fn takes_weights(&self) -> bool {
         match self {
-            Self::CountRows | Self::Count(_) | Self::Min(_) | Self::Max(_) => true,
+            Self::CountRows
+            | Self::Count(_)
+            | Self::Min(_)
+            | Self::Max(_)
+            | Self::Percentile(..) => true,
             Self::Sum(of) => of.data_type() == DataType::Int64,
-            Self::CountDistinct(_) | Self::Average(_) | Self::Percentile(..) => false,
+            Self::CountDistinct(_) | Self::Average(_) => false,
         }
     }
 

@@ -45,7 +45,7 @@ mod top_k;
 mod trace_bloom;
 
 pub use self::{
-    aggregate::{AggregateCache, state_schema},
+    aggregate::{AggregateCache, percentile_function, state_schema},
     counters::Counters,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},

@@ -88,6 +88,7 @@ impl Planner {
         let context = SessionContext::new_with_state(state.build());
         guard::register(&context);
         context.register_udf(ScalarUDF::from(HasToken::default()));
+        context.register_udaf(stratum_scan::percentile_function().as_ref().clone());
         for signal in Signal::ALL {
             context
                 .register_table(signal.name(), Arc::new(SignalTable::new(signal)))

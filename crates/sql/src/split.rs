@@ -20,7 +20,7 @@ use arrow::{
     datatypes::{DataType, Fields, Schema, SchemaRef},
 };
 use datafusion::{
-    common::{DFSchema, Result, ScalarValue::Float64},
+    common::{DFSchema, Result},
     logical_expr::{
         Expr, ExprSchemable, execution_props::ExecutionProps, expr::AggregateFunction, lit, when,
     },
@@ -192,12 +192,8 @@ impl<'a> Filtered<'a> {
             ("min", _, Some(of), []) => Some(Measure::Min(of)),
             ("max", _, Some(of), []) => Some(Measure::Max(of)),
             ("avg", false, Some(of), []) => Some(Measure::Average(of)),
-            (
-                "approx_percentile_cont",
-                false,
-                Some(of),
-                [Expr::Literal(Float64(Some(rank)), _)],
-            ) => Some(Measure::Percentile(of, *rank)),
+            // One state serves every rank, and the second half knows its own.
+            ("approx_percentile_cont", false, Some(of), _) => Some(Measure::Percentile(of, 0.5)),
             _ => None,
         };
         let function = match (name, params.distinct, params.args.len()) {

@@ -219,13 +219,14 @@ impl Fixture {
         )
     }
 
-    /// Shares none of the engine's code but `has_token`.
+    /// Shares none of the engine's code but `has_token` and `approx_percentile_cont`.
     pub fn plain(&self) -> SessionContext {
         let config = SessionConfig::new()
             .with_target_partitions(1)
             .set_str("datafusion.execution.time_zone", "UTC");
         let context = SessionContext::new_with_config(config);
         context.register_udf(ScalarUDF::from(HasToken::default()));
+        context.register_udaf(stratum_scan::percentile_function().as_ref().clone());
         let (mut logs, mut spans) = (Vec::new(), Vec::new());
         for record in &self.records {
             match record {

@@ -145,6 +145,7 @@ impl Writer<'_> {
             2 => Measure::Sum(self.integer()),
             3 => Measure::Min(Fixed::Time.into()),
             4 => Measure::Max(self.text()),
+            6 => Measure::Percentile(Scalar::Float(self.integer().into()), 0.9),
             5 => Measure::Average(Scalar::Float(self.integer().into())),
             _ => Measure::CountRows,
         }
@@ -393,8 +394,30 @@ async fn a_percentile_is_estimated_inside_the_scan() {
         .unwrap();
     // Durations are the powers of two below 2^34, equally often.
     let estimate: f64 = lines(&answer.value.batches)[0].parse().unwrap();
-    assert!((29.0..=31.0).contains(&estimate.log2()), "{estimate}");
-    // SQL makes the same request, and so finds its states cached.
+    assert!(
+        (estimate / f64::from(1 << 30) - 1.0).abs() < 0.01,
+        "{estimate}"
+    );
+    // In SQL every rank is worked out from the same states, so the second finds them cached.
     let sql = "SELECT approx_percentile_cont(duration_ns, 0.9) FROM spans";
-    assert_eq!(fixture.sql(sql).await.unwrap().stats.files_read, 0);
+    assert_eq!(fixture.lines(sql).await, lines(&answer.value.batches));
+    assert_eq!(
+        fixture
+            .sql(&sql.replace("0.9", "0.1"))
+            .await
+            .unwrap()
+            .stats
+            .files_read,
+        0
+    );
+    let from_the_top =
+        "SELECT approx_percentile_cont(0.1) WITHIN GROUP (ORDER BY duration_ns DESC) FROM spans";
+    assert_eq!(
+        fixture.lines(from_the_top).await,
+        lines(&answer.value.batches)
+    );
+    for rank in ["1.5", "flags", "NULL"] {
+        let refused = fixture.sql(&sql.replace("0.9", rank)).await;
+        assert!(matches!(refused, Err(QueryError::Invalid(_))), "{rank}");
+    }
 }

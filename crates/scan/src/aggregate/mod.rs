@@ -12,10 +12,11 @@
 mod cache;
 mod operators;
 mod partial;
+mod percentile;
 mod rollups;
 mod weighted;
 
-pub use self::{cache::AggregateCache, operators::state_schema};
+pub use self::{cache::AggregateCache, operators::state_schema, percentile::percentile_function};
 pub(crate) use self::{
     operators::Operators,
     partial::Aggregation,

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::datatypes::{Field, Fields, Schema, SchemaRef};
 use datafusion::{
-    functions_aggregate::{approx_percentile_cont, average, count, min_max, sum},
+    functions_aggregate::{average, count, min_max, sum},
     physical_expr::{
         PhysicalExpr,
         aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
@@ -108,7 +108,7 @@ fn call(measure: &Measure, argument: Arc<dyn PhysicalExpr>) -> AggregateExprBuil
         Measure::Max(_) => of(min_max::max_udaf()),
         Measure::Average(_) => of(average::avg_udaf()),
         Measure::Percentile(_, rank) => AggregateExprBuilder::new(
-            approx_percentile_cont::approx_percentile_cont_udaf(),
+            super::percentile_function(),
             vec![argument.clone(), lit(*rank)],
         ),
     }

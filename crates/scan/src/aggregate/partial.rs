@@ -16,7 +16,7 @@ use stratum_plan::{Measure, ScanRequest};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{AggregateCache, Operators, weighted::Weighted};
+use super::{AggregateCache, Operators, percentile, weighted::Weighted};
 use crate::{Compiler, Interrupt, Morsel, Result, compacted, projection::Projection};
 
 /// The keys and measures of a request, compiled.
@@ -108,6 +108,9 @@ impl Aggregation {
                 (_, None) => weights.clone(),
                 (Measure::Count(_), Some(values)) => where_not_null(weights, &values),
                 (Measure::Sum(_), Some(values)) => mul_wrapping(&values, weights)?,
+                (Measure::Percentile(..), Some(values)) => {
+                    percentile::states(values.as_primitive(), weights.as_primitive())
+                }
                 // To the least and the greatest, it does not matter how many rows have a value.
                 (_, Some(values)) => values,
             });
