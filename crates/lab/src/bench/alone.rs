@@ -76,7 +76,7 @@ pub async fn measure(
         costs.push(Alone {
             class,
             queries,
-            cpu_ms_each: cpu_seconds.max(0.0) * 1e3 / queries as f64,
+            cpu_ms_each: (before > 0.0).then(|| cpu_seconds.max(0.0) * 1e3 / queries as f64),
             longest_ms,
         });
         all.extend(samples);

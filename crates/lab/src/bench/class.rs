@@ -131,7 +131,8 @@ impl Class {
 pub struct Alone {
     pub class: Class,
     pub queries: usize,
-    pub cpu_ms_each: f64,
+    /// Unknown for nodes that were not started here.
+    pub cpu_ms_each: Option<f64>,
     /// Until the exact answer.
     pub longest_ms: Wait,
 }
@@ -264,7 +265,7 @@ impl fmt::Display for Classes {
             let megabytes = format!("{:.1}{}", mean_bytes_read / 1e6, aim(target.megabytes));
             let requests = format!("{mean_requests:.0}{}", aim(target.requests));
             let cpu = alone
-                .map(|alone| format!("{:.0}", alone.cpu_ms_each))
+                .and_then(|alone| Some(format!("{:.0}", alone.cpu_ms_each?)))
                 .unwrap_or_default();
             let verdict = if *is_met { "met" } else { "MISSED" };
             write!(

@@ -33,6 +33,9 @@ pub struct Manifest {
     pub raw_bytes_per_record: f64,
     /// Bytes uploaded while the history was loaded and compacted, over the bytes that remained.
     pub write_amplification: f64,
+    /// What the nodes took for that, or 0 if it could not be seen.
+    #[serde(default)]
+    pub cpu_micros_per_record: f64,
 }
 
 impl Manifest {
@@ -144,6 +147,9 @@ async fn load_to_keep(data: &DataArgs, args: &RigArgs, folder: &Path) -> Result<
     );
     let rig = Rig::start(args, Some(folder)).await?;
     let manifest = load_history(data, &rig).await?;
+    if args.short_lifetimes {
+        rig.wait_for_deletions().await?;
+    }
     rig.stop().await?;
     manifest.write(folder)?;
     Ok(manifest)
@@ -161,11 +167,14 @@ async fn load_history(data: &DataArgs, rig: &Rig) -> Result<Manifest> {
     let (exporter, before) = (rig.exporter(data.gzip), rig.meters().await?);
     load(&exporter, &history).await?;
     let stored_bytes = rig.settle(data.settle_max).await?.bytes;
+    let after = rig.meters().await?;
+    let cpu_seconds = after.node_cpu_seconds - before.node_cpu_seconds;
     Ok(Manifest {
+        cpu_micros_per_record: cpu_seconds * 1e6 / records as f64,
         system: rig.system,
         streams: vec![history],
         raw_bytes_per_record: exporter.raw_bytes() as f64 / records as f64,
-        write_amplification: bytes_written(&rig.meters().await?.s3().since(&before.s3())) as f64
+        write_amplification: bytes_written(&after.s3().since(&before.s3())) as f64
             / stored_bytes as f64,
     })
 }

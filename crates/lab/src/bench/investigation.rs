@@ -425,7 +425,13 @@ fn negated_if(is_negated: bool, term: Condition) -> Condition {
 }
 
 fn has_rare_template(record: &Record) -> bool {
-    matches!(record.detail, Detail::Log { template: Template::Application(line), .. } if line.is_rare())
+    match record.detail {
+        Detail::Log {
+            template: Template::Application(line),
+            ..
+        } => line.is_rare(),
+        _ => false,
+    }
 }
 
 /// Something that few rows have, or none.
@@ -457,4 +463,57 @@ fn regex(dice: &mut Dice) -> Condition {
         _ => format!("(?i)(took|waited) [12][.]{digit}[0-9]+s"),
     };
     Condition::Regex(Regex::new(&pattern).expect("these patterns are valid"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bench::class::Class;
+
+    #[test]
+    fn half_of_the_searches_name_no_service_and_only_scans_search_an_access_logs_text() {
+        let (now, mut dice) = (1_800_000_000_000_000_000, Dice::new(1, 1));
+        let history =
+            [Stream::history(1, 4_000, Duration::from_secs(86_400), now).of(Profile::Dense)];
+        let sources = Sources {
+            history: &history[0],
+            newest: (&history[0], 0),
+        };
+        let kinds = Class::ALL
+            .into_iter()
+            .flat_map(|class| class.mix(&[]))
+            .collect_vec();
+        assert_eq!(
+            kinds.iter().filter(|kind| !kind.is_everyday()).count() * 20,
+            kinds.len()
+        );
+
+        let (mut searches, mut anywhere) = (0, 0);
+        for kind in kinds.iter().cycle().take(1_000) {
+            let investigation = Investigation::begin(&history, false, now, &mut dice);
+            let [Question::Search(search)] =
+                &investigation.ask(*kind, &sources, now, &mut dice)[..]
+            else {
+                continue;
+            };
+            let services = search
+                .conditions
+                .iter()
+                .flat_map(|condition| match condition {
+                    Condition::Service(service) => vec![*service],
+                    Condition::Services(services) => services.clone(),
+                    _ => Vec::new(),
+                });
+            let services = services.collect_vec();
+            let must_scan = services.iter().any(|service| service.writes_access_log())
+                && search.conditions.iter().any(Condition::reads_body);
+            assert!(!(must_scan && kind.is_everyday()), "{search:?}");
+            searches += 1;
+            anywhere += usize::from(services.is_empty());
+        }
+        assert!(
+            (40..=55).contains(&(anywhere * 100 / searches)),
+            "{anywhere} of {searches}"
+        );
+    }
 }

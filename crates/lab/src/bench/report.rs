@@ -118,6 +118,8 @@ pub struct StoreReport {
     pub bytes_per_record: f64,
     pub raw_bytes_per_record: f64,
     pub write_amplification: f64,
+    /// Of the nodes, to load and compact the history.
+    pub cpu_micros_per_record: f64,
     pub backlog: u64,
 }
 
@@ -329,8 +331,8 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
-            "({:.0} raw), written {:.1} times",
-            store.raw_bytes_per_record, store.write_amplification
+            "({:.0} raw), written {:.1} times, in {:.1} µs of CPU a record",
+            store.raw_bytes_per_record, store.write_amplification, store.cpu_micros_per_record
         )?;
         if ingest.records > 0 {
             write!(f, "ingest:  {:.0} records/s; ", ingest.records_per_second)?;

@@ -32,6 +32,10 @@ const SHORT_LIFETIMES: [(&str, &str); 3] = [
     ("stale-limit", "15s"),
 ];
 
+const DELETIONS_WAIT_MAX: Duration = Duration::from_secs(240);
+/// Less than this is not worth the wait.
+const REPLACED_BYTES_KEPT_MAX: u64 = 1 << 30;
+
 pub struct Rig {
     pub system: System,
     /// The nodes that are asked.
@@ -255,6 +259,26 @@ impl Rig {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Waits until most replaced files are gone, or a kept store would hold them for good.
+    pub async fn wait_for_deletions(&self) -> Result<()> {
+        let (started, live_bytes) = (Instant::now(), self.status().await?.bytes);
+        while let [bucket] = &self.shards[..]
+            && started.elapsed() < DELETIONS_WAIT_MAX
+        {
+            let bytes: u64 = bucket
+                .objects("")
+                .await?
+                .iter()
+                .map(|object| object.size)
+                .sum();
+            if bytes <= live_bytes + REPLACED_BYTES_KEPT_MAX {
+                break;
+            }
+            tokio::time::sleep(5 * POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Strikes the leader, the worst node to lose. `forewarn` gets its place in the fleet first, or

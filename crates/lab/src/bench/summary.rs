@@ -113,6 +113,7 @@ impl Run {
                 bytes_per_record: found.bytes as f64 / found.rows as f64,
                 raw_bytes_per_record: manifest.raw_bytes_per_record,
                 write_amplification: manifest.write_amplification,
+                cpu_micros_per_record: manifest.cpu_micros_per_record,
                 backlog: found.compaction_backlog,
             },
             ingest: IngestReport {

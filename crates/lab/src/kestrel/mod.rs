@@ -4,6 +4,9 @@
 //! thousand records (when, where, which message) and is cheap to make; *text* is rendered from the
 //! facts only when it is needed. So nothing has to be remembered: whoever knows a [`Stream`] can
 //! replay any part of it.
+//!
+//! A stream's [`Profile`] says which services send it. The thin profile logs the stock sentences of
+//! `message`. The others log as real programs do: `application` lines, or an `access` log.
 
 mod access;
 mod application;
