@@ -26,6 +26,7 @@
 //! | `protocol` | what nodes say to the leader |
 //! | `world` | all that the catalog needs from outside, as traits |
 //! | `identity` | tells one store from two in the same place |
+//! | `rebuild` | checkpoints, and which files are live if the ledger is lost |
 //! | `leader` | decides, writes, feeds and collects |
 //! | `election` | who may lead |
 //! | `node` | finds the leader, follows it, and stands in when it is gone |
@@ -41,6 +42,7 @@ mod identity;
 mod leader;
 mod node;
 mod protocol;
+mod rebuild;
 mod settings;
 #[cfg(test)]
 mod simulation;
@@ -53,5 +55,6 @@ pub use catalog::{Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Statu
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use protocol::Node;
+pub use rebuild::{Checkpoint, Recovered, Upload, rebuild, uploads_to_open};
 pub use settings::Settings;
 pub use state::{Fingerprint, Snapshot, Totals};

@@ -53,6 +53,8 @@ pub trait Bucket: Send + Sync {
     async fn newest_data_file(&self) -> Result<Option<ObjectName>>;
     /// The paths in a folder of a few control objects, in order.
     async fn list(&self, folder: &str) -> Result<Vec<String>>;
+    /// Deletes a control object, if it is there.
+    async fn remove(&self, path: &str) -> Result<()>;
     async fn delete(&self, objects: &[ObjectName]) -> Result<()>;
     async fn has_ledger(&self) -> Result<bool>;
     /// Fences every ledger that was opened before: what they wrote is visible in this one, or never

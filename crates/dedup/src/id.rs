@@ -76,3 +76,4 @@ pub struct Receipt {
     /// the attempt that was stored, and not its own.
     pub rejections: Rejections,
 }
+message!(Receipt { 1 newest_row, 2 rejections });

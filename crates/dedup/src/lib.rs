@@ -15,6 +15,7 @@
 //!
 //! Nothing here knows a wire format, a data file, or who leads.
 
+mod file_ids;
 mod holds;
 mod id;
 mod identity;
@@ -23,6 +24,7 @@ mod rate;
 mod selection;
 mod set;
 
+pub use file_ids::{FileIds, HeldRows};
 pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use id::{Id, IdKind, Receipt};
 pub use identity::{Digest, Identity, IdentityBuilder, Part};

@@ -26,8 +26,8 @@ mod verify;
 pub use bloom::Bloom;
 pub use column::{AttributeMap, Column, Fixed, Storage};
 pub use data::{
-    Described, Footer, Group, GroupReader, Lineage, MergeOptions, Segment, describe,
-    encode_degraded_file, encode_file, merge_files, sample_times,
+    Described, Footer, Group, GroupReader, MergeOptions, Segment, describe, encode_file,
+    encode_flush, merge_files, sample_times,
 };
 pub use encoded::EncodedFile;
 pub use error::FormatError;

@@ -3,7 +3,8 @@
 //! 1. Ask the leader about the batch's ids. Requests that it has stored are acknowledged at once.
 //!    Those that meet another batch's hold are put aside until the rest are done, and by then are
 //!    mostly stored.
-//! 2. Encode the rows that are not stored yet, and upload the file.
+//! 2. Encode the rows that are not stored yet, and upload the file. It names their ids, and any
+//!    file of the batch that was refused, in case the catalog is ever lost.
 //! 3. Commit the file with the new ids, or the ids alone if no row is left. Then answer.
 //!
 //! Step 1 only saves work, and is skipped if the leader is slow. A commit that names a stored id is
@@ -13,9 +14,9 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_catalog::{Catalog, CommitOutcome, Holder};
-use stratum_dedup::{HOLD_LIFETIME_MAX, Ids, Known, Selection};
-use stratum_format::{EncodedFile, Rows, encode_degraded_file, encode_file};
-use stratum_model::{Kind, Tenant};
+use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
+use stratum_format::{EncodedFile, Rows, encode_flush};
+use stratum_model::{Kind, Lineage, ObjectName, Tenant, Version};
 use stratum_store::Store;
 use tokio::time::{Instant, sleep};
 
@@ -55,6 +56,10 @@ struct Flush {
     /// Whether some id is known to be stored or held, so that a file built without asking would be
     /// wasted.
     must_ask: bool,
+    /// A version from before the leader last answered. `None` if it failed to.
+    asked_after: Option<Version>,
+    /// The files whose commits were refused.
+    refused: Vec<ObjectName>,
 }
 
 impl Flusher {
@@ -76,6 +81,8 @@ impl Flusher {
             started: Instant::now(),
             groups: vec![batch],
             must_ask: false,
+            asked_after: None,
+            refused: Vec::new(),
         };
         while let Some(mut members) = flush.groups.pop() {
             if flush.started.elapsed() > TIMEOUT {
@@ -98,11 +105,13 @@ impl Flusher {
         } else {
             FIRST_ASK_TIMEOUT
         };
-        let known = match self
+        let version = self.catalog.version();
+        let answer = self
             .catalog
             .hold(flush.holder, all.ids.clone(), timeout)
-            .await
-        {
+            .await;
+        flush.asked_after = version.filter(|_| answer.is_ok());
+        let known = match answer {
             Ok(known) => known,
             Err(_) if !flush.must_ask => Known::default(),
             Err(_) => {
@@ -147,8 +156,12 @@ impl Flusher {
             .flatten()
             .filter(|is_kept| !**is_kept)
             .count();
-        let outcome = match self.encode(&members, selection.kept_rows).await {
-            Ok(Some(file)) => self.commit(tenant, file, selection.ids).await,
+        let ids = FileIds::of(&identities(&members), &selection, flush.asked_after);
+        let outcome = match self
+            .encode(&members, selection.kept_rows, ids, flush.refused.clone())
+            .await
+        {
+            Ok(Some(file)) => self.commit(tenant, flush, file, selection.ids).await,
             Ok(None) => self
                 .catalog
                 .commit_ids(selection.ids)
@@ -184,6 +197,8 @@ impl Flusher {
         &self,
         members: &[Member],
         kept_rows: Vec<Option<Vec<bool>>>,
+        ids: FileIds,
+        replaces: Vec<ObjectName>,
     ) -> Result<Option<EncodedFile>, WriteError> {
         let requests: Vec<_> = members
             .iter()
@@ -192,17 +207,19 @@ impl Flusher {
             .collect();
         let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
         metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
-        let encode = if is_degraded {
-            encode_degraded_file
-        } else {
-            encode_file
-        };
         let job = move || {
             let rows: Vec<_> = requests
                 .into_iter()
                 .flat_map(|(parts, kept)| keep(parts, kept))
                 .collect();
-            (!rows.is_empty()).then(|| encode(&rows)).transpose()
+            let lineage = Lineage {
+                replaces,
+                ids: stratum_wire::encode(&ids).into(),
+                ..Lineage::default()
+            };
+            (!rows.is_empty())
+                .then(|| encode_flush(&rows, &lineage, is_degraded))
+                .transpose()
         };
         self.encoding
             .run(job)
@@ -213,6 +230,7 @@ impl Flusher {
     async fn commit(
         &self,
         tenant: &Tenant,
+        flush: &mut Flush,
         file: EncodedFile,
         ids: Arc<Ids>,
     ) -> Result<CommitOutcome, WriteError> {
@@ -220,7 +238,7 @@ impl Flusher {
             .catalog
             .new_object(tenant, Kind::Data)
             .map_err(WriteError::unavailable)?;
-        let entry = file.entry(object);
+        let entry = file.entry(object.clone());
         self.store
             .put(&entry.object, file.bytes)
             .await
@@ -237,18 +255,19 @@ impl Flusher {
                 .increment(bytes);
             metrics::counter!("stratum_ingest_files_total", "signal" => signal).increment(1);
         } else {
+            flush.refused.push(object);
             metrics::counter!("stratum_ingest_discarded_files_total").increment(1);
         }
         Ok(outcome)
     }
 }
 
+fn identities(members: &[Member]) -> Vec<&Identity> {
+    members.iter().map(|it| &it.request.identity).collect()
+}
+
 fn select(members: &[Member], stored: &Ids) -> Selection {
-    let identities: Vec<_> = members
-        .iter()
-        .map(|member| &member.request.identity)
-        .collect();
-    Selection::of(&identities, stored)
+    Selection::of(&identities(members), stored)
 }
 
 /// What is `kept` of one request's rows, which run on through its `parts`. None of those is left

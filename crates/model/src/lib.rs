@@ -4,6 +4,7 @@
 
 mod entry;
 mod ids;
+mod lineage;
 mod object;
 mod rate;
 mod record;
@@ -14,6 +15,7 @@ mod value;
 
 pub use entry::{Entry, Part, ServiceRange};
 pub use ids::{InvalidTenant, SpanId, Tenant, TraceId, Version};
+pub use lineage::Lineage;
 pub use object::{Extent, Kind, ObjectName, checksum};
 pub use rate::MovingRate;
 pub use record::{

@@ -208,6 +208,11 @@ impl Catalog {
         self.link.around.replica.subscribe()
     }
 
+    /// The newest version that this node has heard of.
+    pub fn version(&self) -> Option<Version> {
+        self.latest().ok().map(|heard| heard.heartbeat.version)
+    }
+
     pub(super) fn latest(&self) -> Result<Heard> {
         self.link
             .contact

@@ -8,7 +8,7 @@
 //! That is enough only while the catalog is right. So an object is deleted at once only if the
 //! catalog can account for it:
 //! - a merge replaced it, or its rows expired a grace period ago. Its entry is kept, marked as
-//!   removed, until the object is gone;
+//!   removed, until the object is gone, and a [`Checkpoint`] is saved first;
 //! - this leader refused to add it.
 //!
 //! Any other that a listing finds is *unknown*, and waits out the grace period from when it was
@@ -28,6 +28,7 @@ use super::{clocks::Clocks, service::Surroundings};
 use crate::{
     error::Result,
     identity,
+    rebuild::Checkpoint,
     state::{Position, Record, State},
     world::Condition,
 };
@@ -109,8 +110,12 @@ impl Collector {
             record.removed > Some(collected) && !retained.contains(&key(&record.entry.object))
         });
 
+        if !removed.is_empty() {
+            Checkpoint::save(&*self.around.bucket, &state).await?;
+        }
         let deleted = self.delete_removed(&state, removed).await;
-        // Entries must not pile up while the bucket refuses to delete. Their objects become unknown.
+        // Entries must not pile up while the bucket refuses to delete. Their objects become
+        // unknown.
         if deleted.is_ok() || self.has_failed_to_delete {
             *self.garbage.collected.lock() = floor;
         }

@@ -15,9 +15,11 @@ use super::{
     accidents,
     ledger::SimulatedLedger,
     oracle::Row,
+    rebuilding,
     universe::{Place, Universe},
 };
 use crate::{
+    Upload,
     error::Result,
     leader::rows,
     world::{Bucket, Condition, Ledger, Permit, Tag},
@@ -37,9 +39,15 @@ impl SimulatedBucket {
         }
     }
 
-    pub async fn upload(&self, object: ObjectName, rows: Vec<Row>) -> Result<()> {
-        self.request(move |universe| universe.oracle.lock().uploaded(object, rows))
-            .await
+    pub async fn upload(&self, upload: Upload, rows: Vec<Row>) -> Result<()> {
+        self.request(move |universe| {
+            let (mut oracle, object) = (universe.oracle.lock(), upload.entry.object.clone());
+            oracle.uploaded(object.clone(), rows);
+            oracle.evidence.uploads.insert(object, upload);
+            drop(oracle);
+            universe.check_rebuild();
+        })
+        .await
     }
 
     pub async fn download(&self, object: ObjectName) -> Result<Option<Vec<Row>>> {
@@ -99,6 +107,7 @@ impl Bucket for SimulatedBucket {
                 accidents::judge_unchecked_lease(universe, since, control.get(&path), &bytes);
             }
             let written = (holds || ignored_since.is_some()).then(|| tag(&bytes))?;
+            rebuilding::saw_control_object(universe, &path, Some(&bytes));
             control.insert(path, bytes);
             // The client's hidden retry after a lost reply is refused because of the first attempt.
             let flakiness = universe.network.lock().flakiness;
@@ -145,14 +154,23 @@ impl Bucket for SimulatedBucket {
             .await
     }
 
+    async fn remove(&self, path: &str) -> Result<()> {
+        let path = path.to_owned();
+        self.request(move |universe| {
+            universe.stored.lock().control.remove(&path);
+            rebuilding::saw_control_object(universe, &path, None);
+        })
+        .await
+    }
+
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         let objects = objects.to_vec();
         self.request(move |universe| {
             universe.note("deletion");
-            objects
-                .iter()
-                .filter(|_| universe.is_judged())
-                .for_each(|object| universe.oracle.lock().deleted(object));
+            for object in objects.iter().filter(|_| universe.is_judged()) {
+                universe.oracle.lock().deleted(object);
+                universe.check_rebuild();
+            }
         })
         .await
     }

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use stratum_dedup::{Id, IdKind, IdSet, Ids, Receipt};
 use stratum_fuzz::{IndexedRandom, Rng};
-use stratum_model::{Kind, Signal, Tenant, TimeRange, Version};
+use stratum_model::{Kind, Lineage, Signal, Tenant, TimeRange, Version};
 use tokio::time::sleep;
 
 use super::{
@@ -40,7 +40,7 @@ async fn work(worker: &Worker) -> Result<()> {
         .hold(catalog.new_holder(), ids.clone(), Duration::from_secs(1))
         .await?;
     catalog
-        .commit(worker.upload(vec![row], 0).await?, ids)
+        .commit(worker.upload(vec![row], Lineage::default()).await?, ids)
         .await?;
     catalog.status().await;
     let snapshot = catalog.snapshot(None).await?;
@@ -49,9 +49,10 @@ async fn work(worker: &Worker) -> Result<()> {
         .collect();
     if entries.len() > 3 {
         let _claim = catalog.claim(entries.clone()).await;
-        catalog
-            .swap(entries, vec![worker.upload(vec![row], 1).await?])
+        let output = worker
+            .upload(vec![row], Lineage::of_merge(&entries))
             .await?;
+        catalog.swap(entries, vec![output]).await?;
     }
     catalog.claimed().await;
     let earlier = Version(snapshot.version().0.saturating_sub(3));

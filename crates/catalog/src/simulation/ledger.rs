@@ -86,6 +86,7 @@ impl Ledger for SimulatedLedger {
                     .oracle
                     .lock()
                     .became_durable(&batch, universe.true_time());
+                universe.check_rebuild();
             }
             for (key, value) in batch {
                 match value {

@@ -20,6 +20,7 @@ mod fuzz;
 mod ledger;
 mod oracle;
 mod process;
+mod rebuilding;
 mod scenarios;
 mod seeds;
 mod senders;

@@ -13,6 +13,7 @@ use stratum_model::{
 };
 use tokio::time::Instant;
 
+use super::rebuilding::{Evidence, Expected};
 use crate::{
     Clock,
     leader::rows,
@@ -48,13 +49,16 @@ pub struct Oracle {
     /// clock is wrong.
     pub drift_unchecked: Duration,
     pub grace: Duration,
-    /// Whether the store may have been created under a wrong clock, and so has no other to stamp by.
+    /// Whether the store may have been created under a wrong clock, and so has no other to stamp
+    /// by.
     pub may_misdate: bool,
     /// The shortest that any version has had.
     retention_min: Option<Duration>,
     /// Objects that no node uploaded, and when they appeared.
     strangers: HashMap<ObjectName, Instant>,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
+    pub evidence: Evidence,
+    last_rebuilt: (usize, Option<Version>, usize),
     versions: BTreeMap<Version, Truth>,
     /// The time of each event's latest row, and the version that stored it.
     stored: HashMap<u64, (Nanos, Version)>,
@@ -71,6 +75,27 @@ impl Oracle {
             self.objects.insert(object, rows).is_none(),
             "a name was used twice"
         );
+    }
+
+    /// Checks what would be rebuilt, were the catalog lost now. Returns the hard cases that it met.
+    pub fn check_rebuild(&mut self) -> Vec<&'static str> {
+        // Each step adds or deletes one object, changes the checkpoint, or stores more.
+        let now = (
+            self.objects.len(),
+            self.evidence.newest_version(),
+            self.stored.len(),
+        );
+        let before = std::mem::replace(&mut self.last_rebuilt, now);
+        if now == before {
+            return Vec::new();
+        }
+        let last = self.versions.values().next_back();
+        let expected = Expected {
+            objects: &self.objects,
+            stored: &self.stored,
+            dropped_before: last.map_or(Nanos::MIN, |last| last.dropped_before),
+        };
+        self.evidence.check(&expected, now.0 < before.0)
     }
 
     pub fn appeared(&mut self, object: ObjectName) {
@@ -160,7 +185,8 @@ impl Oracle {
             );
             self.ever_listed.insert(entry.object.clone());
             for row in &self.objects.get(&entry.object).cloned().unwrap_or_default() {
-                // A row that is past the grace on arrival counts as stored, and does not count twice.
+                // A row that is past the grace on arrival counts as stored, and does not count
+                // twice.
                 if row.time < dropped_before {
                     self.stored.entry(row.event).or_insert((row.time, version));
                 }

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::{accidents, cluster::simulate, faults::story, universe::Universe};
 
 /// Each must happen in some run, or the runs prove less than they seem to.
-const EVENTS: [&str; 21] = [
+const EVENTS: [&str; 23] = [
     "commit",
     "commit below the floor",
     "cut block",
@@ -26,6 +26,8 @@ const EVENTS: [&str; 21] = [
     "lost race",
     "lost reply",
     "read of archived ids",
+    "rebuild from a checkpoint",
+    "rebuild that cuts a file",
     "rows left out",
     "second read",
     "stale read",

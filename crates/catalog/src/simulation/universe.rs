@@ -117,6 +117,14 @@ impl Universe {
         bytes.into()
     }
 
+    /// For after every change to what a rebuild would read, or have to find.
+    pub fn check_rebuild(&self) {
+        if self.is_judged() {
+            let seen = self.oracle.lock().check_rebuild();
+            self.seen.lock().extend(seen);
+        }
+    }
+
     pub fn is_judged(&self) -> bool {
         self.garbling.get().is_none()
     }

@@ -4,12 +4,14 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use stratum_dedup::{Identity, Ids, Known, Selection};
-use stratum_model::{Entry, Kind, Part, Signal, Tenant, TimeRange, TimeRanges, Version};
+use stratum_dedup::{FileIds, Identity, Ids, Known, Selection};
+use stratum_model::{
+    Entry, Kind, Lineage, ObjectName, Part, Signal, Tenant, TimeRange, TimeRanges, Version,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{bucket::SimulatedBucket, oracle::Row, senders::Senders, universe::Universe};
-use crate::{Catalog, CatalogError, CommitOutcome, Result, Snapshot, SwapOutcome};
+use crate::{Catalog, CatalogError, CommitOutcome, Result, Snapshot, SwapOutcome, Upload};
 
 /// A decoded request.
 type Request = (Identity, Vec<Row>);
@@ -35,11 +37,13 @@ impl Worker {
     pub async fn ingest(&self) -> Result<bool> {
         let (universe, holder) = (&self.universe, self.catalog.new_holder());
         let (mut requests, mut was_refused) = (self.next_batch()?, false);
+        let mut refused = Vec::new();
         loop {
             // The commit must be right without asking first, and whoever holds its ids.
-            let mut known = Known::default();
+            let (mut known, mut asked_after) = (Known::default(), None);
             if was_refused || universe.chance(0.5) {
                 let ids = select(&requests, &known.stored).ids;
+                asked_after = self.catalog.version();
                 known = self
                     .catalog
                     .hold(holder, ids, Duration::from_secs(4))
@@ -56,7 +60,9 @@ impl Worker {
             if requests.is_empty() {
                 return Ok(false);
             }
-            let (outcome, had_rows) = self.commit(&requests, &known.stored).await?;
+            let (outcome, had_rows) = self
+                .commit(&requests, &known.stored, asked_after, &mut refused)
+                .await?;
             match outcome {
                 CommitOutcome::Committed(_) => {
                     universe.note(if had_rows {
@@ -107,8 +113,21 @@ impl Worker {
     }
 
     /// Also tells whether any rows were left to make a file of.
-    async fn commit(&self, requests: &[Request], stored: &Ids) -> Result<(CommitOutcome, bool)> {
-        let Selection { ids, kept_rows } = select(requests, stored);
+    async fn commit(
+        &self,
+        requests: &[Request],
+        stored: &Ids,
+        asked_after: Option<Version>,
+        refused: &mut Vec<ObjectName>,
+    ) -> Result<(CommitOutcome, bool)> {
+        let identities: Vec<_> = requests.iter().map(|it| &it.0).collect();
+        let selection = select(requests, stored);
+        let lineage = Lineage {
+            replaces: refused.clone(),
+            ids: stratum_wire::encode(&FileIds::of(&identities, &selection, asked_after)).into(),
+            ..Lineage::default()
+        };
+        let Selection { ids, kept_rows } = selection;
         let mut rows = Vec::new();
         for ((_, all), kept) in requests.iter().zip(kept_rows) {
             let kept = kept
@@ -119,12 +138,11 @@ impl Worker {
         if rows.is_empty() {
             return Ok((self.catalog.commit_ids(ids).await?, false));
         }
-        let entry = self.upload(rows, 0).await?;
+        let entry = self.upload(rows, lineage).await?;
         let outcome = self.catalog.commit(entry.clone(), ids).await?;
-        self.universe.oracle.lock().told(
-            &entry.object,
-            matches!(outcome, CommitOutcome::Committed(_)),
-        );
+        let is_added = matches!(outcome, CommitOutcome::Committed(_));
+        self.universe.oracle.lock().told(&entry.object, is_added);
+        refused.extend((!is_added).then_some(entry.object));
         Ok((outcome, true))
     }
 
@@ -168,7 +186,7 @@ impl Worker {
         let output = if rows.is_empty() {
             None
         } else {
-            Some(self.upload(rows, 1).await?)
+            Some(self.upload(rows, Lineage::of_merge(&inputs)).await?)
         };
         let outcome = self
             .catalog
@@ -254,7 +272,8 @@ impl Worker {
         Ok(())
     }
 
-    pub async fn upload(&self, rows: Vec<Row>, merges: u8) -> Result<Entry> {
+    pub async fn upload(&self, rows: Vec<Row>, lineage: Lineage) -> Result<Entry> {
+        let merges = u8::from(!lineage.inputs.is_empty());
         let entry = Entry {
             object: self.catalog.new_object(&Tenant::default(), Kind::Data)?,
             signal: Signal::Logs,
@@ -268,7 +287,11 @@ impl Worker {
             footer: Default::default(),
         };
         self.dawdle().await;
-        self.bucket.upload(entry.object.clone(), rows).await?;
+        let upload = Upload {
+            entry: Arc::new(entry.clone()),
+            lineage,
+        };
+        self.bucket.upload(upload, rows).await?;
         self.dawdle().await;
         Ok(entry)
     }

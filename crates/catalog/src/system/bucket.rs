@@ -96,6 +96,13 @@ impl Bucket for StoreBucket {
         Slate::exists(&self.store).await
     }
 
+    async fn remove(&self, path: &str) -> Result<()> {
+        match self.store.raw().delete(&path.into()).await {
+            Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(CatalogError::unavailable(error)),
+        }
+    }
+
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         self.store
             .delete(objects)

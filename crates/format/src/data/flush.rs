@@ -1,8 +1,10 @@
 //! Makes a data file from the rows of requests.
 
+use stratum_model::Lineage;
+
 use super::{
     key_counts::KeyCounts,
-    lineage::{self, Lineage},
+    lineage,
     schema::Schema,
     writer::{FileWriter, Purpose},
 };
@@ -12,22 +14,31 @@ use crate::{
 };
 
 /// One sorted file of all of `batches`, which must be of one signal and hold at least one row.
-pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
-    encode(batches, Fixed::of(batches[0].signal()), Purpose::Flush)
+///
+/// A flush that `is_degraded` does less work, and leaves out the bloom filters. The file's first
+/// merge makes up for that.
+pub fn encode_flush(
+    batches: &[Rows],
+    lineage: &Lineage,
+    is_degraded: bool,
+) -> Result<EncodedFile, FormatError> {
+    let purpose = if is_degraded {
+        Purpose::DegradedFlush
+    } else {
+        Purpose::Flush
+    };
+    encode(batches, Fixed::of(batches[0].signal()), lineage, purpose)
 }
 
-/// The same rows for less work, in a file without bloom filters. Its first merge makes up for that.
-pub fn encode_degraded_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
-    encode(
-        batches,
-        Fixed::of(batches[0].signal()),
-        Purpose::DegradedFlush,
-    )
+/// The same for rows that came in no request.
+pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
+    encode_flush(batches, &Lineage::default(), false)
 }
 
 pub(super) fn encode(
     batches: &[Rows],
     columns: &[Fixed],
+    lineage: &Lineage,
     purpose: Purpose,
 ) -> Result<EncodedFile, FormatError> {
     let mut counts = KeyCounts::default();
@@ -56,5 +67,12 @@ pub(super) fn encode(
     while !rest.is_empty() {
         rest = writer.append(&sources, rest)?;
     }
-    writer.finish(&lineage::seal(Lineage::default(), std::iter::empty()))
+    let mut firsts = vec![0];
+    for (batch, rows) in batches.iter().enumerate() {
+        firsts.push(firsts[batch] + rows.len() as u32);
+    }
+    // They serve only to find the rows of an id.
+    let of_ids = places.iter().filter(|_| !lineage.ids.is_empty());
+    let positions = of_ids.map(|place| firsts[place.source as usize] + place.row);
+    writer.finish(&lineage::seal(lineage, positions))
 }

@@ -7,14 +7,14 @@ use std::{
 
 use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
 use bytes::Bytes;
-use stratum_model::{Entry, Nanos, TimeRange};
+use stratum_model::{Entry, Lineage, Nanos, TimeRange};
 
 use super::{
     Footer, GroupReader,
     cover::Cover,
     key_counts::KeyCounts,
     layout::Layout,
-    lineage::{self, Lineage},
+    lineage,
     schema::Schema,
     writer::{FileWriter, Purpose},
 };
@@ -60,15 +60,12 @@ pub fn merge_files(
     }
     let schema = Schema::new(first.signal, Fixed::of(first.signal), &counts)?;
     let layout = &schema.layout;
-    let lineage = Lineage {
-        inputs: inputs.iter().map(|(it, _)| it.object.clone()).collect(),
-        ..Lineage::default()
-    };
+    let lineage = Lineage::of_merge(inputs.iter().map(|(entry, _)| entry));
 
     let cover = (!first.covered).then(Cover::default);
     let mut outputs = Outputs {
         schema: &schema,
-        lineage: lineage::seal(lineage, std::iter::empty()),
+        lineage: lineage::seal(&lineage, std::iter::empty()),
         options,
         cover,
         open: BTreeMap::new(),

@@ -37,8 +37,8 @@ mod variant_reader;
 mod variant_writer;
 mod writer;
 
-pub use flush::{encode_degraded_file, encode_file};
+pub use flush::{encode_file, encode_flush};
 pub use footer::{Footer, Group, Segment};
-pub use lineage::{Described, Lineage, describe};
+pub use lineage::{Described, describe};
 pub use merge::{MergeOptions, merge_files, sample_times};
 pub use reader::GroupReader;

@@ -191,8 +191,9 @@ fn spans_come_back_as_they_were_sent() {
 #[test]
 fn a_merge_leaves_no_trace_of_a_degraded_flush() {
     let (sent, batches) = random_batches(4, 20_000);
-    let [usual, degraded] =
-        [encode_file, encode_degraded_file].map(|encode| stored(&encode(&batches).unwrap()));
+    let [usual, degraded] = [false, true].map(|is_degraded| {
+        stored(&encode_flush(&batches, &Lineage::default(), is_degraded).unwrap())
+    });
     assert_ne!(usual.1, degraded.1);
     assert_same(read_spans(&degraded), sent);
     let merged = |file| {
@@ -384,7 +385,24 @@ fn every_nanosecond_is_kept() {
 
 #[test]
 fn a_file_describes_itself_without_the_catalog() {
-    let (_, flushed) = random_file(6, 300);
+    let (sent, batches) = random_batches(6, 3000);
+    let lineage = Lineage {
+        replaces: vec![random_file(1, 1).1.0.object.clone()],
+        ids: "ids".into(),
+        ..Lineage::default()
+    };
+    let flushed = stored(&encode_flush(&batches, &lineage, false).unwrap());
+    let described = describe(&flushed.0.object, &flushed.1).unwrap();
+    assert_eq!(
+        (&described.entry, described.lineage),
+        (&*flushed.0, lineage)
+    );
+    let by_position = described
+        .positions
+        .iter()
+        .map(|&position| &sent[position as usize]);
+    assert!(by_position.eq(&read_spans(&flushed)));
+
     let merged =
         data_of(merge_files(std::slice::from_ref(&flushed), &hourly(0, u64::MAX)).unwrap());
     for (entry, bytes) in &merged {

@@ -16,8 +16,7 @@ use datafusion::{
 use rand::{SeedableRng, rngs::SmallRng};
 use stratum_catalog::{Catalog, CommitOutcome, SwapOutcome};
 use stratum_format::{
-    MergeOptions, RowsBuilder, encode_degraded_file, encode_file, merge_files, merge_indexes,
-    merge_rollups,
+    MergeOptions, RowsBuilder, encode_flush, merge_files, merge_indexes, merge_rollups,
 };
 use stratum_model::*;
 use stratum_sql::HasToken;
@@ -111,12 +110,8 @@ impl Fixture {
             }
         }
         self.records.extend(records);
-        let encode = if self.is_degraded {
-            encode_degraded_file
-        } else {
-            encode_file
-        };
-        let file = encode(&[builder.finish()]).unwrap();
+        let file =
+            encode_flush(&[builder.finish()], &Default::default(), self.is_degraded).unwrap();
         let entry = file.entry(
             self.catalog
                 .new_object(&Tenant::default(), Kind::Data)

@@ -1,0 +1,196 @@
+//! Which rows of a flushed file lie under which ids, and from that, which rows two files share.
+//!
+//! The file keeps this. If the catalog is lost, nothing else says whether two uploads hold the same
+//! request, or which of their rows are its.
+//!
+//! A commit goes by ids alone: an id that is stored stands for all its rows, wherever they are.
+//! That is too little here. A file may have an id and lack some of its rows, which an earlier
+//! commit had stored, and nobody knows any longer which commit was earlier. So a row is called a
+//! repeat only if another file really holds the row at the same place under the same id.
+
+use std::{collections::HashMap, ops::Range};
+
+use stratum_model::{Nanos, Version};
+use stratum_wire::message;
+
+use crate::{Id, IdKind, Identity, Receipt, Selection};
+
+/// The requests of a flushed file, in the order in which their rows were given to it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FileIds {
+    /// The leader was asked about them after this version, and what it had was left out. `None` if
+    /// it did not answer.
+    pub asked_after: Option<Version>,
+    requests: Vec<RequestIds>,
+}
+message!(FileIds { 1 asked_after, 2 requests });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct RequestIds {
+    receipt: Receipt,
+    rows: u32,
+    /// Whether the file has each row. Empty if it has them all.
+    kept: Vec<bool>,
+    /// Its own and its parts', each with its rows.
+    ids: Vec<(IdKind, Id, Range<u32>)>,
+}
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids });
+
+impl FileIds {
+    /// For the file of the rows that `selection` keeps of `requests`.
+    pub fn of(requests: &[&Identity], selection: &Selection, asked_after: Option<Version>) -> Self {
+        let of_request = |(request, kept): (&&Identity, &Option<Vec<bool>>)| {
+            let own = request
+                .request
+                .map(|id| (IdKind::Request, id, 0..request.rows));
+            let parts = request
+                .parts
+                .iter()
+                .map(|it| (it.kind, it.id, it.rows.clone()));
+            RequestIds {
+                receipt: request.receipt,
+                rows: request.rows,
+                kept: kept.clone().unwrap_or_default(),
+                ids: own.into_iter().chain(parts).collect(),
+            }
+        };
+        let requests = requests.iter().zip(&selection.kept_rows).map(of_request);
+        Self {
+            asked_after,
+            requests: requests.collect(),
+        }
+    }
+
+    /// Whether no row has an id.
+    pub fn is_empty(&self) -> bool {
+        self.requests.iter().all(|request| request.ids.is_empty())
+    }
+
+    /// Whether it can be that of a file of so many `rows`. Check this of what was decoded.
+    pub fn fits(&self, rows: u64) -> bool {
+        let count = |request: &RequestIds| {
+            let is_within = |rows: &Range<u32>| rows.start <= rows.end && rows.end <= request.rows;
+            let is_sound = [0, request.rows as usize].contains(&request.kept.len())
+                && request.ids.iter().all(|(.., rows)| is_within(rows));
+            let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
+            is_sound.then(|| u64::from(request.rows) - left_out as u64)
+        };
+        self.requests.is_empty()
+            || self.requests.iter().map(count).sum::<Option<u64>>() == Some(rows)
+    }
+}
+
+impl RequestIds {
+    fn is_kept(&self, row: usize) -> bool {
+        self.kept.get(row).is_none_or(|&is_kept| is_kept)
+    }
+
+    /// With the number of rows in the key, two tries of a request that had different records
+    /// rejected are not compared row by row.
+    fn keys(&self) -> impl Iterator<Item = (Key, Range<usize>)> {
+        self.ids.iter().map(|(kind, id, rows)| {
+            (
+                (*kind, *id, rows.len()),
+                rows.start as usize..rows.end as usize,
+            )
+        })
+    }
+}
+
+type Key = (IdKind, Id, usize);
+
+/// For each id of some files: which of its rows those files hold.
+pub struct HeldRows {
+    dropped_before: Nanos,
+    by_id: HashMap<Key, Vec<bool>>,
+}
+
+impl HeldRows {
+    /// A request whose rows are all before `dropped_before` counts as not held.
+    pub fn new(dropped_before: Nanos) -> Self {
+        Self {
+            dropped_before,
+            by_id: HashMap::new(),
+        }
+    }
+
+    /// Adds a file. Returns, for each of its rows, whether a file that was added before holds it.
+    pub fn add(&mut self, file: &FileIds) -> Vec<bool> {
+        let held: Vec<_> = file
+            .requests
+            .iter()
+            .map(|request| self.held_of(request))
+            .collect();
+        let mut repeats = Vec::new();
+        for (request, held) in file.requests.iter().zip(held) {
+            repeats.extend(
+                (0..held.len())
+                    .filter(|&row| request.is_kept(row))
+                    .map(|row| held[row]),
+            );
+            if request.receipt.newest_row < self.dropped_before {
+                continue;
+            }
+            for (key, rows) in request.keys() {
+                let of_id = self
+                    .by_id
+                    .entry(key)
+                    .or_insert_with(|| vec![false; rows.len()]);
+                for (is_held, row) in of_id.iter_mut().zip(rows) {
+                    *is_held |= held[row] || request.is_kept(row);
+                }
+            }
+        }
+        repeats
+    }
+
+    fn held_of(&self, request: &RequestIds) -> Vec<bool> {
+        let mut held = vec![false; request.rows as usize];
+        for (key, rows) in request.keys() {
+            let of_id = self.by_id.get(&key).into_iter().flatten();
+            held[rows]
+                .iter_mut()
+                .zip(of_id)
+                .for_each(|(held, is_held)| *held |= is_held);
+        }
+        held
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Ids, identity::tests::identity};
+
+    /// Each file is a request, and what was stored when it was flushed. Its repeats are marked `-`.
+    fn check(files: &[(&str, &str)], expected: &[&str]) {
+        let mut held = HeldRows::new(Nanos::MIN);
+        let marks = files.iter().map(|(request, stored)| {
+            let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
+            let requests = [&identity(request)];
+            let repeats = held.add(&FileIds::of(
+                &requests,
+                &Selection::of(&requests, &stored),
+                None,
+            ));
+            repeats
+                .iter()
+                .map(|&it| if it { '-' } else { '+' })
+                .collect::<String>()
+        });
+        assert_eq!(marks.collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn a_repeat_is_known_by_its_request_its_block_or_a_neighbour() {
+        check(&[("x@1000 | a@1", ""), ("x@1000 | a@1", "")], &["++", "--"]);
+        check(&[("x@1000 | a@1", ""), ("a@1 | x@1000", "")], &["++", "-+"]);
+        check(&[("a@1 b@2 c@3", ""), ("b@2 c@3 d@4", "")], &["+++", "--+"]);
+    }
+
+    #[test]
+    fn an_id_stands_only_for_the_rows_that_its_file_holds() {
+        let (both, one) = ("a@1 | b@2", "b@2");
+        check(&[(both, one), (both, ""), (one, "")], &["+", "-+", "-"]);
+    }
+}

@@ -1,0 +1,54 @@
+# Finding the live files without the catalog
+
+**The problem.** A lost `catalog/` was a lost store, although every row was still in `data/`. That folder also holds files that were
+merged, flushes that were refused, and merges that were cut short or overtaken. A file is uploaded before its commit, so it cannot
+say which it is.
+
+## Lineage alone is not enough
+
+The first plan was for each merged file to name its inputs and its sibling outputs, and each flushed one its requests. Two histories
+then leave the same bucket. A merged file whose inputs are all gone may be live, its inputs collected. Or its compactor was paused and
+overtaken, and uploaded it after the winner had itself been merged and collected. Likewise a missing sibling was either never
+uploaded, or merged again. The evidence is in deleted files.
+
+| | against it |
+|---|---|
+| a marker object for each commit | A third PUT before every ack |
+| every merged file names all its ancestors' ids | Block ids alone are about a byte a row, for ever (computed), and recovery opens every file |
+| **a checkpoint before each round of deletions** | One PUT every four minutes, of about 110 bytes a file (computed) |
+
+The checkpoint closes the question. All that it lists and all that came after is still in the bucket, so **merges after it can simply be
+ignored**, whatever became of them. Only the flushes since its commit floor are in doubt, and only those files are opened. A merged
+file's inputs are used only if the checkpoints are lost too.
+
+## Flushes
+
+If F holds requests 1 and 2, G holds 1 and 3, and everything stopped before either was rebuilt, either may have been the one that was
+committed. Keeping one loses an acknowledged request, and keeping both doubles one. So names of requests are not enough either: a file
+says which of its rows lie under each id, and one of the two is cut. That includes the ids of single spans and of pairs of logs, without
+which a block that a Collector cut would be doubled. They take about 11 bytes a row (computed), only in flushed files, and only below the
+rate at which such ids are made at all.
+
+A request without an id cannot be matched, so a rebuilt file names the refused ones that it replaces.
+
+A refused flush may repeat a request of last week, whose file is long gone. But an ingester asks the leader about its ids before it
+encodes, and the file records a version from before that answer. If that is above the checkpoint's floor, every rival is still in the bucket.
+Otherwise the file is kept and marked as doubtful. That happens only if the leader was silent for a second.
+
+## How it is tested
+
+The catalog's simulation rebuilds the list after every upload, deletion, checkpoint and durable version, in every run, and checks
+that each stored request is there once. It does so again as if the checkpoints were lost, when a double must be marked and nothing may be missing.
+
+**The first version lost records in 5 runs of 1,000.** It cut a file by ids, as a commit does. But a file can have a request's id and lack a
+block of it, which another commit had stored. A third upload of that request was then cut whole and still claimed the block's id, and so the
+one file that held the block was cut too. Now a row is a repeat only if a kept file really holds the row at that place under that id. Two of
+the five were copies stamped on arrival, of which the earlier had expired and still cut the later. An expired request now cuts nothing.
+
+Four planted bugs were each caught, in this many of 100 runs: deleting without a checkpoint half the time, 66; keeping refused files, 81;
+cutting no rows, 99; not opening the recent files that began below the floor, 45.
+
+## Not built
+
+The command that reads the bucket, rewrites the cut files and writes a new catalog. It can take old ids from `ids/`, whose objects
+describe themselves, and the newest from the files.
