@@ -86,6 +86,14 @@ impl Stream {
         (((time - self.start).max(0) / self.slice_ns) as u64).min(self.slices().saturating_sub(1))
     }
 
+    /// The same stream, with no service in trouble.
+    pub fn without_incident(self) -> Self {
+        Self {
+            incident_start: i64::MAX,
+            ..self
+        }
+    }
+
     /// The same stream, ended after its first `slices` slices.
     pub fn cut(&self, slices: u64) -> Self {
         Self {

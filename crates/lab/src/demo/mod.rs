@@ -1,5 +1,8 @@
 //! A whole Stratum on one machine, with Kestrel Pay's traffic in it, until Ctrl-C.
 
+mod shop;
+mod traffic;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -8,16 +11,15 @@ use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio_util::sync::CancellationToken;
 
+use self::traffic::Traffic;
 use crate::client::Fleet;
 use crate::cluster::{Cluster, Node, NodeSpec, Store};
 use crate::kestrel::{self, Signal, Stream};
-use crate::load::{self, Exporter, Ledger, parse_count};
+use crate::load::parse_count;
 use crate::s3;
 
-const SEED: u64 = 1;
-const HISTORY: Duration = Duration::from_secs(14 * 24 * 3600);
+const MINUTE_NS: i64 = 60_000_000_000;
 /// Answers are exact before compaction too, so the demo goes on without it on a slow machine.
 const COMPACTION_WAIT_MAX: Duration = Duration::from_secs(90);
 const ERRORS_BY_SERVICE: &str = "SELECT service, count(*) AS errors FROM logs \
@@ -30,11 +32,11 @@ pub struct Args {
     pub binary: Option<PathBuf>,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     pub nodes: u8,
-    /// Records in the 14 days of history.
+    /// Records of history. At the default rate, 5M are three days.
     #[arg(long, default_value = "5M", value_parser = parse_count)]
     pub records: u64,
-    /// Live records a second.
-    #[arg(long, default_value = "1000", value_parser = parse_count)]
+    /// Records a second, in the history and from then on.
+    #[arg(long, default_value = "20", value_parser = parse_count)]
     pub rate: u64,
     /// Stop after this long, so that a forgotten demo does not fill the disk.
     #[arg(long, default_value = "8h", value_parser = humantime::parse_duration)]
@@ -87,33 +89,29 @@ async fn show(args: Args) -> anyhow::Result<()> {
     });
     let mut cluster = Cluster::start(binary, Store::s3(s3.endpoint()), specs).await?;
     println!(
-        "Started {} nodes. Loading 14 days of Kestrel Pay, a made-up company with 3,000 services.",
+        "Started {} nodes. Loading the history of Kestrel Pay, a made-up company with 3,000 services.",
         args.nodes
     );
 
-    let (fleet, directions) = (cluster.fleet("all"), directions(&cluster));
+    let now = kestrel::now() / MINUTE_NS * MINUTE_NS;
+    let (fleet, directions) = (cluster.fleet("all"), directions(&cluster, now));
     let tour = async {
-        let exporter = Exporter::new(&fleet, false);
-        let history = Stream::history(SEED, args.records, HISTORY, kestrel::now());
-        load::load(&exporter, &history).await?;
+        let traffic = Traffic::new(args.records, args.rate, now);
+        traffic.send_history(&fleet).await?;
         wait_for_compaction(&fleet).await?;
-
-        let (live, ledger) = (
-            Stream::live(SEED, args.rate, kestrel::now()),
-            Ledger::default(),
-        );
-        let stop = CancellationToken::new();
         let present = async {
-            show_queries(&fleet, &history).await?;
+            show_queries(&fleet, &traffic.history).await?;
             println!(
                 "{directions}\n{} more records arrive each second. Ctrl-C stops everything.",
                 HumanCount(args.rate)
             );
             tokio::time::sleep(args.duration).await;
-            stop.cancel();
             Ok(())
         };
-        tokio::try_join!(load::live(&exporter, &live, &ledger, &stop), present).map(drop)
+        tokio::select! {
+            outcome = traffic.send_live(&fleet) => outcome,
+            outcome = present => outcome,
+        }
     };
     tokio::select! {
         outcome = tour => outcome,
@@ -177,7 +175,7 @@ async fn show_queries(fleet: &Fleet, history: &Stream) -> anyhow::Result<()> {
     };
 
     let id = old_trace(history).context("the history holds no trace: raise --records")?;
-    println!("\nOne trace by its id, anywhere in 14 days:\n  GET /api/traces/{id}");
+    println!("\nOne trace by its id, anywhere in the history:\n  GET /api/traces/{id}");
     let started = Instant::now();
     let found = fleet.retry(|client| client.trace(&id)).await?;
     let spans = found.body["data"][0]["spans"]
@@ -218,7 +216,9 @@ fn old_trace(history: &Stream) -> Option<String> {
     ))
 }
 
-fn directions(cluster: &Cluster) -> String {
+fn directions(cluster: &Cluster, now: i64) -> String {
+    let [from, to] = [now - 60 * MINUTE_NS, now]
+        .map(|time| chrono::DateTime::from_timestamp_nanos(time).format("%FT%TZ"));
     let (http, grpc) = (cluster.nodes[0].http(), cluster.nodes[0].grpc());
     let node = |node: &Node| format!("{} (pid {})", node.http(), node.pid().unwrap_or_default());
     let nodes = cluster
@@ -229,6 +229,10 @@ fn directions(cluster: &Cluster) -> String {
         .join(", ");
     format!(
         r#"
+Checkouts failed twice in the last hour. Open this, and press "Find the cause":
+
+    http://{http}/logs?from={from}&to={to}
+
 Browser    http://{http}
 Exporters  OTEL_EXPORTER_OTLP_ENDPOINT=http://{http}, or http://{grpc} for gRPC
 SQL        curl {http}/api/v1/sql -H 'content-type: application/json' -d '{{"sql": "SELECT count(*) FROM logs"}}'
