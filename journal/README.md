@@ -24,6 +24,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [catalog-at-scale.md](catalog-at-scale.md), [index-at-scale.md](index-at-scale.md), [full-rate.md](full-rate.md) | thirty days of catalog, fourteen of index, and the full rate on real machines |
 | [search-language.md](search-language.md), [web-ui.md](web-ui.md) | what people type and see |
 | [tokens.md](tokens.md) | one rule for words in any script |
+| [suspects.md](suspects.md), [steps-and-patterns.md](steps-and-patterns.md) | naming the cause of a spike; pipes, patterns and relations within one scan |
 | [clients.md](clients.md), [access.md](access.md) | what real clients taught; keys, tenants and TLS |
 | [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [bad-input.md](bad-input.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
 | [overload.md](overload.md) | keeping acks up when five times too much is offered |

@@ -19,6 +19,7 @@ mod reply_budget;
 mod routes;
 mod search;
 mod sql;
+mod trace_sample;
 
 pub use access::{Gate, InvalidKeys, Key, Keys, Scope};
 pub use node::{Node, Parts, Queries};

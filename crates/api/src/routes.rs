@@ -64,6 +64,26 @@ pub fn http_routes(node: Node) -> Router {
             search::samples::difference,
             search::samples::about_difference,
         )
+        .post(
+            "/api/v1/search/table",
+            search::table::table,
+            search::table::about_table,
+        )
+        .post(
+            "/api/v1/search/patterns",
+            search::patterns::patterns,
+            search::patterns::about_patterns,
+        )
+        .post(
+            "/api/v1/search/suspects",
+            search::suspects::suspects,
+            search::suspects::about_suspects,
+        )
+        .post(
+            "/api/v1/search/hints",
+            search::hints::hints,
+            search::hints::about_hints,
+        )
         .get("/api/services", jaeger::services, jaeger::about::services)
         .get(
             "/api/services/{service}/operations",
@@ -96,6 +116,11 @@ pub fn http_routes(node: Node) -> Router {
             "/api/v3/traces",
             jaeger::v3::search,
             jaeger::about::search_v3,
+        )
+        .get(
+            "/api/v3/trace-summaries",
+            jaeger::summaries,
+            jaeger::about::summaries,
         )
         .get(
             "/api/v3/traces/{id}",

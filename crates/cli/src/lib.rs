@@ -1,4 +1,4 @@
-//! The commands that talk to a running node: `search`, `sql`, `trace`, `status` and `ingest`.
+//! The commands that talk to a running node: `search`, `sql`, `trace`, `ingest` and the rest.
 //!
 //! They know the server only by its HTTP API. Answers go to stdout and everything else to stderr.
 
@@ -6,10 +6,13 @@ mod client;
 mod failure;
 mod ingest;
 mod output;
+mod patterns;
 mod preview;
+mod scope;
 mod search;
 mod sql;
 mod status;
+mod suspects;
 mod trace;
 mod waterfall;
 
@@ -19,6 +22,10 @@ use std::process::ExitCode;
 pub enum Command {
     /// Finds logs or spans, such as: stratum search 'service:checkout level:error "card declined"'
     Search(search::Args),
+    /// Groups the messages that a search finds into patterns, with exact counts.
+    Patterns(patterns::Args),
+    /// Names the services that most likely caused trouble, such as: stratum suspects --since 10m
+    Suspects(suspects::Args),
     /// Runs a SQL query on the tables logs and spans.
     Sql(sql::Args),
     /// Draws a trace as a waterfall.
@@ -35,6 +42,8 @@ impl Command {
     pub async fn run(self) -> ExitCode {
         let done = match self {
             Self::Search(args) => search::run(args).await,
+            Self::Patterns(args) => patterns::run(args).await,
+            Self::Suspects(args) => suspects::run(args).await,
             Self::Sql(args) => sql::run(args).await,
             Self::Trace(args) => trace::run(args).await,
             Self::Status(args) => status::run(args).await,

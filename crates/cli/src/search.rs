@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeMap,
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
 };
 
 use console::{Style, style};
@@ -12,10 +12,11 @@ use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 
 use crate::{
-    client::{Client, Connection, RETRY_PAUSE, Stats, TIMEOUT_DEFAULT},
+    client::{Client, RETRY_PAUSE, Stats, TIMEOUT_DEFAULT},
     failure::{Failure, Result},
     output::{self, inert},
-    trace,
+    scope::{Scope, search_command},
+    sql, trace,
 };
 
 const PAGE_ROWS: usize = 5000;
@@ -24,41 +25,22 @@ const SCREEN_ROWS: usize = 100;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Words, "phrases", field:value, field>=500, duration>200ms, -excluded, OR, brackets, * and
-    /// /regex/; or a trace id
-    #[arg(default_value = "", hide_default_value = true, allow_hyphen_values = true, value_parser = query)]
-    query: String,
-    /// An age such as 15m or 7d, a date, or a time such as 2027-01-01T04:00:00Z [default: an hour
-    /// before the end]
-    #[arg(short, long, value_name = "WHEN", value_parser = moment)]
-    since: Option<String>,
-    /// The end, in the same forms
-    #[arg(short, long, value_name = "WHEN", value_parser = moment, conflicts_with = "follow")]
-    until: Option<String>,
     /// Prints only the newest so many; 0 for all [default: 100 on a terminal or with --follow, else
     /// all]
     #[arg(short = 'n', long)]
     limit: Option<usize>,
     /// Goes on to print each match as it is stored, late ones too
-    #[arg(short, long)]
+    #[arg(short, long, conflicts_with = "until")]
     follow: bool,
-    /// Searches spans, not logs
-    #[arg(long)]
-    spans: bool,
     /// Also prints each row's host, trace id and attributes
     #[arg(short, long)]
     verbose: bool,
-    /// Prints an object for each row
-    #[arg(long)]
-    json: bool,
+
     /// Prints the search as SQL, in place of its rows
     #[arg(long, conflicts_with_all = ["follow", "json"])]
     show_sql: bool,
-    /// For each page of rows
-    #[arg(long, default_value = "30s", value_name = "DURATION")]
-    timeout: humantime::Duration,
     #[command(flatten)]
-    connection: Connection,
+    scope: Scope,
 }
 
 #[derive(Deserialize)]
@@ -85,29 +67,13 @@ struct Row {
     duration_ns: Option<i64>,
     trace_id: Option<String>,
     attributes: BTreeMap<String, Option<String>>,
-}
-
-/// A query may start with a minus, so a mistyped flag would be taken for one.
-fn query(text: &str) -> std::result::Result<String, &'static str> {
-    if text.starts_with("--") {
-        Err("there is no such flag; to search for that, put it in \"quotes\"")
-    } else {
-        Ok(text.into())
-    }
-}
-
-fn moment(text: &str) -> std::result::Result<String, &'static str> {
-    if humantime::parse_duration(text).is_ok() {
-        return Ok(format!("now-{text}"));
-    }
-    let mut times = [text.to_owned(), format!("{text}T00:00:00Z")].into_iter();
-    times
-        .find(|time| chrono::DateTime::parse_from_rfc3339(time).is_ok())
-        .ok_or("write an age such as 15m, a date, or a time such as 2027-01-01T04:00:00Z")
+    /// The columns that are not printed, and the fields that a `parse` step has named.
+    #[serde(flatten)]
+    others: BTreeMap<String, Value>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = args.connection.open()?;
+    let client = args.scope.connection.open()?;
     let limit = args
         .limit
         .unwrap_or(if args.follow || output::is_terminal() {
@@ -115,13 +81,17 @@ pub async fn run(args: Args) -> Result<()> {
         } else {
             0
         });
-    let mut request = json!({
-        "query": args.query,
-        "signal": if args.spans { "spans" } else { "logs" },
-        "from": args.since,
-        "to": args.until,
-        "timeout_ms": args.timeout.as_millis() as u64,
-        "order": if limit == 0 { "oldest" } else { "newest" },
+    let mut request = args.scope.request();
+    if args.scope.has_step(&["stats", "fields"]) && !args.follow {
+        request["limit"] = json!(args.limit.filter(|&it| it > 0));
+        return table(&client, &args, &request).await;
+    }
+    // The steps then say which rows come first, and the order stays as they left it.
+    let is_ordered = args.scope.has_step(&["sort", "limit"]);
+    request["order"] = json!(if limit == 0 && !is_ordered {
+        "oldest"
+    } else {
+        "newest"
     });
     // Without a limit each page is printed as it comes. With one they come newest first, and wait
     // to be reversed.
@@ -139,7 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
             args.write(out, so_far.rows.iter().take(SCREEN_ROWS))
         };
         let mut page: Page = client
-            .query("/api/v1/search", &request, *args.timeout, draw)
+            .query("/api/v1/search", &request, *args.scope.timeout, draw)
             .await?;
         if args.show_sql {
             return Ok(writeln!(io::stdout(), "{}", page.sql)?);
@@ -147,7 +117,7 @@ pub async fn run(args: Args) -> Result<()> {
         if let Some(id) = page
             .trace_id
             .as_ref()
-            .filter(|_| count == 0 && !args.json && !args.spans)
+            .filter(|_| count == 0 && !args.scope.json && !args.scope.spans)
         {
             has_trace = draw_if_found(&client, id).await?;
         }
@@ -157,7 +127,7 @@ pub async fn run(args: Args) -> Result<()> {
             spent.0 + page.stats.elapsed_ms,
             spent.1 + page.stats.bytes_read,
         );
-        if limit == 0 {
+        if limit == 0 || is_ordered {
             args.print(page.rows.iter())?
         } else {
             held.append(&mut page.rows)
@@ -172,21 +142,32 @@ pub async fn run(args: Args) -> Result<()> {
         return follow(
             &client,
             &args,
-            json!({ "query": args.query, "signal": request["signal"], "after": last.snapshot }),
+            json!({ "query": args.scope.query, "signal": request["signal"], "after": last.snapshot }),
         )
         .await;
     }
     if count == 0 && !has_trace {
-        let advice = if args.since.is_none() && last.trace_id.is_none() {
+        let advice = if args.scope.since.is_none() && last.trace_id.is_none() {
             " within an hour; try --since 1d"
         } else {
             ""
         };
-        return Err(Failure::NothingFound(format!("nothing matches{advice}")));
+        let hints = if args.scope.query.is_empty() {
+            None
+        } else {
+            hints(&client, &args.scope).await
+        };
+        return Err(Failure::NothingFound(format!(
+            "nothing matches{advice}{}",
+            hints.unwrap_or_default()
+        )));
     }
-    let rows = output::counted(count as u64, if args.spans { "span" } else { "line" });
+    let rows = output::counted(count as u64, if args.scope.spans { "span" } else { "line" });
     let rows = if last.next.is_some() {
-        format!("The newest {rows} (--limit gives more)")
+        format!(
+            "The {} {rows} (--limit gives more)",
+            if is_ordered { "first" } else { "newest" }
+        )
     } else {
         rows
     };
@@ -199,6 +180,44 @@ pub async fn run(args: Args) -> Result<()> {
         },
     );
     Ok(())
+}
+
+async fn table(client: &Client, args: &Args, request: &Value) -> Result<()> {
+    let answer: sql::Answer = client
+        .query(
+            "/api/v1/search/table",
+            request,
+            *args.scope.timeout,
+            |so_far, out| sql::write_table(out, so_far),
+        )
+        .await?;
+    if args.show_sql {
+        return Ok(writeln!(io::stdout(), "{}", answer.sql)?);
+    }
+    if answer.more {
+        output::warn("more rows match: go on with `| limit N`");
+    }
+    sql::print(&answer, args.scope.json)
+}
+
+/// Lines that say why nothing matched. Only a person waits for them.
+async fn hints(client: &Client, scope: &Scope) -> Option<String> {
+    io::stderr().is_terminal().then_some(())?;
+    let answer: Value = client
+        .post("/api/v1/search/hints", &scope.request(), *scope.timeout)
+        .await
+        .ok()?;
+    let lines = |hint: &Value| {
+        let [reason, query, signal] =
+            ["reason", "query", "signal"].map(|key| hint[key].as_str().unwrap_or_default());
+        let command = inert(&search_command(query, signal));
+        let day = hint["time"]
+            .as_str()
+            .map(|time| format!(" --since {time:.10}"))
+            .unwrap_or_default();
+        format!("\n\n{}\n    {command}{day}", inert(reason))
+    };
+    Some(answer["hints"].as_array()?.iter().map(lines).collect())
 }
 
 async fn draw_if_found(client: &Client, id: &str) -> Result<bool> {
@@ -246,7 +265,7 @@ impl Args {
     ) -> io::Result<()> {
         let is_terminal = output::is_terminal();
         for row in rows {
-            if self.json {
+            if self.scope.json {
                 writeln!(out, "{row}")?;
             } else {
                 writeln!(
@@ -287,6 +306,10 @@ fn line(row: &Row, is_verbose: bool, is_terminal: bool) -> String {
             .join(line_break),
     ];
     words.extend(row.duration_ns.map(output::duration));
+    let is_parsed = |key: &str| !["span_id", "parent_span_id", "kind", "resource"].contains(&key);
+    let parsed = row.others.iter().filter(|(key, _)| is_parsed(key));
+    let parsed = parsed.filter_map(|(key, value)| Some(format!("{key}={}", value.as_str()?)));
+    words.extend(parsed.map(|pair| style(inert(&pair)).bold().to_string()));
     let mut details = vec![("trace_id", &row.trace_id)];
     if is_verbose {
         details.push(("host", &row.host));

@@ -29,13 +29,18 @@ pub struct Args {
 }
 
 #[derive(Deserialize)]
-struct Answer {
+pub struct Answer {
     columns: Vec<String>,
     types: Vec<String>,
     /// As the node wrote them, so that no digit is lost.
     rows: Vec<Vec<Box<RawValue>>>,
     stale: bool,
     stats: Stats,
+    /// These two only of a search's table.
+    #[serde(default)]
+    pub sql: String,
+    #[serde(default)]
+    pub more: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -57,12 +62,17 @@ pub async fn run(args: Args) -> Result<()> {
             write_table(out, so_far)
         })
         .await?;
+    print(&answer, args.json)
+}
+
+/// As a table on a terminal, and otherwise as lines.
+pub fn print(answer: &Answer, as_json: bool) -> Result<()> {
     let mut out = output::stdout();
-    if !args.json && output::is_terminal() {
-        write_table(&mut out, &answer)?;
+    if !as_json && output::is_terminal() {
+        write_table(&mut out, answer)?;
     } else {
         for row in &answer.rows {
-            if args.json {
+            if as_json {
                 let mut object = serde_json::Serializer::new(&mut out);
                 object
                     .collect_map(answer.columns.iter().zip(row))
@@ -88,7 +98,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn write_table(out: &mut impl Write, answer: &Answer) -> io::Result<()> {
+pub fn write_table(out: &mut impl Write, answer: &Answer) -> io::Result<()> {
     let columns = answer
         .columns
         .iter()

@@ -9,7 +9,7 @@ use std::{collections::HashMap, ops::RangeInclusive};
 use stratum_format::{AttributeMap, Column, Fixed, Key, KeyClass};
 use stratum_model::{TimeRange, TraceId, token::is_token_byte};
 
-use crate::{Comparison, Literal, Pattern, Postings, Predicate, Scalar};
+use crate::{Comparison, Extraction, Literal, Pattern, Postings, Predicate, Scalar};
 
 /// Facts of which a matching row must have all, or any.
 #[derive(Clone, Debug)]
@@ -55,6 +55,16 @@ impl Condition {
                 }
                 _ => Self::not_null(column.clone()),
             },
+            Predicate::Matches(Scalar::Extract(of, extraction), pattern) => {
+                match (of.as_column(), extraction, pattern) {
+                    (
+                        Some(Column::Whole(AttributeMap::Attributes)),
+                        Extraction::Values,
+                        Pattern::Tokens(needle),
+                    ) => Key::of_needle(needle).map_or(Self::UNKNOWN, Self::key),
+                    (column, ..) => column.cloned().map_or(Self::UNKNOWN, Self::not_null),
+                }
+            }
             Predicate::Not(part) if let Predicate::Matches(Scalar::Column(column), _) = &**part => {
                 Self::not_null(column.clone())
             }

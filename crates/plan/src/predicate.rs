@@ -227,3 +227,8 @@ impl From<i64> for Literal {
         Self::Integer(number)
     }
 }
+
+/// Whether a word or a phrase has something in it that the index takes for an id.
+pub fn looks_like_id(text: &str) -> bool {
+    stratum_format::Key::of_needle(text).is_some()
+}

@@ -1,6 +1,7 @@
 //! The values that a request can work out from one row.
 
 use arrow::datatypes::DataType;
+use stratum_extract::Extraction;
 use stratum_format::{AttributeMap, Column, Fixed};
 use stratum_model::{Nanos, Signal};
 
@@ -30,12 +31,21 @@ pub enum Scalar {
     TimeBucket { width: Nanos, origin: Nanos },
     /// Whether the row passes: true, false or NULL.
     Test(Box<Predicate>),
+    /// A text that is taken out of a text, or out of a whole map.
+    Extract(Box<Scalar>, Extraction),
+    /// One text and then another. NULL if either is.
+    Concat(Box<Scalar>, Box<Scalar>),
 }
 
 impl Scalar {
     /// `attributes[key]` or `resource[key]`.
     pub fn attribute(map: AttributeMap, key: &str) -> Self {
         Self::Column(Column::attribute(map, key))
+    }
+
+    /// What `extraction` takes out of it.
+    pub fn extract(self, extraction: Extraction) -> Self {
+        Self::Extract(self.into(), extraction)
     }
 
     /// The stored column that it is, if it is nothing more.
@@ -59,7 +69,9 @@ impl Scalar {
             Self::Coalesce(choices) => choices.first().map_or(DataType::Null, Self::data_type),
             Self::Integer(_) => DataType::Int64,
             Self::Float(_) | Self::Number(_) => DataType::Float64,
-            Self::Text(_) | Self::Lower(_) => DataType::Utf8View,
+            Self::Text(_) | Self::Lower(_) | Self::Extract(..) | Self::Concat(..) => {
+                DataType::Utf8View
+            }
             Self::TimeBucket { .. } => Self::from(Fixed::Time).data_type(),
             Self::Test(_) => DataType::Boolean,
         }
@@ -76,6 +88,8 @@ impl Scalar {
             | Self::Text(of)
             | Self::Lower(of) => of.leaves(),
             Self::Test(predicate) => predicate.leaves(),
+            Self::Extract(of, _) => of.leaves(),
+            Self::Concat(first, second) => [first.leaves(), second.leaves()].concat(),
         }
     }
 
@@ -113,7 +127,13 @@ impl Scalar {
                 takes(of, &[Utf8View, Int64])?
             }
             Self::Text(of) => takes(of, &[Int64])?,
-            Self::Lower(of) => takes(of, &[Utf8View])?,
+            Self::Extract(of, Extraction::Values) => {
+                matches!(of.as_column(), Some(Column::Whole(_)))
+            }
+            Self::Lower(of) | Self::Extract(of, _) => takes(of, &[Utf8View])?,
+            Self::Concat(first, second) => {
+                takes(first, &[Utf8View])? && takes(second, &[Utf8View])?
+            }
             Self::TimeBucket { width, origin } => (0..*width).contains(origin),
             Self::Test(predicate) => predicate.check(signal).map(|()| true)?,
         };

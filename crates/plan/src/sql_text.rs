@@ -10,7 +10,7 @@ use itertools::Itertools;
 use stratum_format::Column;
 use stratum_model::Nanos;
 
-use crate::{Literal, Measure, Output, Pattern, Predicate, Scalar, ScanRequest};
+use crate::{Extraction, Literal, Measure, Output, Pattern, Predicate, Scalar, ScanRequest};
 
 /// A text as a literal. A backslash means nothing in this dialect's literals.
 struct Quoted<'a>(&'a str);
@@ -63,6 +63,20 @@ impl Display for Scalar {
                 )
             }
             Self::Test(predicate) => write!(out, "({predicate})"),
+            Self::Extract(of, extraction) => {
+                let arguments = extraction
+                    .arguments()
+                    .into_iter()
+                    .map(|it| format!(", {}", Quoted(it)))
+                    .join("");
+                let group = if matches!(extraction, Extraction::Regex(_)) {
+                    "[1]"
+                } else {
+                    ""
+                };
+                write!(out, "{}({of}{arguments}){group}", extraction.name())
+            }
+            Self::Concat(first, second) => write!(out, "({first} || {second})"),
         }
     }
 }

@@ -35,6 +35,8 @@ oneof!(Scalar {
     7 TimeBucket { 1 width, 2 origin },
     8 Test(predicate),
     9 Number(of),
+    10 Extract(of, extraction),
+    11 Concat(first, second),
 });
 oneof!(Predicate {
     1 And(parts),

@@ -20,7 +20,7 @@ use arrow::{
 use itertools::Itertools;
 use md5::{Digest, Md5};
 use stratum_format::{Column, Fixed};
-use stratum_plan::{Comparison, Literal, Predicate, Scalar};
+use stratum_plan::{Comparison, Extractor, Literal, Predicate, Scalar};
 
 use crate::{
     error::{QueryError, Result},
@@ -30,6 +30,9 @@ use crate::{
 
 /// For all the patterns of one request. A search may have 200, of which few are large.
 const PATTERN_BYTES_MAX: usize = 64 << 20;
+
+/// Between two looks at the deadline, where one row may take long.
+const SLOW_ROWS: usize = 16;
 
 /// Rows that a [`Formula`] can be evaluated over.
 pub(crate) trait Columns {
@@ -60,6 +63,7 @@ enum Node {
     And(Vec<Node>),
     Or(Vec<Node>),
     Coalesce(Vec<Node>),
+    Concat(Box<Node>, Box<Node>),
     Sampled(Vec<Node>, u32),
 }
 
@@ -124,6 +128,26 @@ impl Compiler {
                 })
             }
             Scalar::Test(predicate) => self.test(predicate)?,
+            Scalar::Extract(of, extraction) => {
+                let extractor = Extractor::new(extraction)
+                    .map_err(|error| QueryError::TooLarge(error.to_string()))?;
+                self.value(of)?.map(move |values, interrupt| {
+                    if !extractor.is_slow() {
+                        return Ok(extractor.apply(values));
+                    }
+                    let mut found = StringViewBuilder::with_capacity(values.len());
+                    for start in (0..values.len()).step_by(SLOW_ROWS) {
+                        interrupt.check()?;
+                        let few = extractor
+                            .apply(&values.slice(start, SLOW_ROWS.min(values.len() - start)));
+                        found.extend(few.as_string_view());
+                    }
+                    Ok(Arc::new(found.finish()) as ArrayRef)
+                })
+            }
+            Scalar::Concat(first, second) => {
+                Node::Concat(self.value(first)?.into(), self.value(second)?.into())
+            }
         })
     }
 
@@ -250,6 +274,14 @@ impl Node {
                     }
                 }
                 values
+            }
+            Self::Concat(first, second) => {
+                let (first, second) = (as_text(&evaluate(first)?)?, as_text(&evaluate(second)?)?);
+                let both = first
+                    .iter()
+                    .zip(&second)
+                    .map(|(first, second)| Some([first?, second?].concat()));
+                Arc::new(both.collect::<StringViewArray>())
             }
             Self::Sampled(by, below) => {
                 let texts: Vec<_> = by.iter().map(|it| as_text(&evaluate(it)?)).try_collect()?;

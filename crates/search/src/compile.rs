@@ -1,37 +1,95 @@
 //! From a [`Query`] to a [`Predicate`], in the plain forms that scans can prune by.
 
+use std::ops::Range;
+
 use itertools::Itertools;
-use regex::RegexBuilder;
+use regex::{Regex, RegexBuilder};
 use stratum_model::{Level, Signal, SpanKind, SpanStatus, TraceId, token::Needle};
-use stratum_plan::{Fixed, Literal, Pattern, Predicate, Scalar};
+use stratum_patterns::LINE_BREAK;
+use stratum_plan::{
+    AttributeMap, Column, Extraction, Fixed, Literal, Pattern, Predicate, Scalar, looks_like_id,
+};
 
 use crate::{
-    field::Field,
+    field::{Field, Names, text_column},
     mistake::{Mistake, Result},
     quantity,
+    relation::Relation,
     syntax::{Comparison, Form, Query, Term},
 };
 
 /// Of a compiled regex. Ample for one that is typed, and 200 of them still compile in moments.
 const REGEX_BYTES_MAX: usize = 1 << 20;
 
-pub(crate) fn predicate(signal: Signal, query: &Query) -> Result<Predicate> {
-    let each = |parts: &[Query]| {
-        parts
-            .iter()
-            .map(|part| predicate(signal, part))
-            .collect::<Result<Vec<_>>>()
-    };
-    Ok(match query {
-        Query::All(parts) => Predicate::all(each(parts)?),
-        Query::Any(parts) => Predicate::any(each(parts)?),
-        // Not `NOT`, which would also drop the rows that lack the field.
-        Query::Not(part) => Predicate::NotTrue(predicate(signal, part)?.into()),
-        Query::Term(term) => match &term.field {
-            Some(name) => condition(signal, Field::named(signal, name), term)?,
-            None => free_text(signal, term)?,
-        },
-    })
+/// Compiles the filters of one query, and keeps count of its relations.
+pub(crate) struct Compiler<'a> {
+    /// Those that are left, of the answers to the first relations. An inner one comes first.
+    answers: std::slice::Iter<'a, Predicate>,
+    /// The first relation that had no answer.
+    pub unresolved: Option<Relation>,
+    is_negated: bool,
+}
+
+impl<'a> Compiler<'a> {
+    pub fn new(answers: &'a [Predicate]) -> Self {
+        Self {
+            answers: answers.iter(),
+            unresolved: None,
+            is_negated: false,
+        }
+    }
+
+    /// While a relation has no answer, this passes every row that might match, and others.
+    pub fn filter(&mut self, names: &Names, query: &Query) -> Result<Predicate> {
+        let mut each = |parts: &[Query]| {
+            parts
+                .iter()
+                .map(|it| self.filter(names, it))
+                .collect::<Result<Vec<_>>>()
+        };
+        Ok(match query {
+            Query::All(parts) => Predicate::all(each(parts)?),
+            Query::Any(parts) => Predicate::any(each(parts)?),
+            Query::Not(part) => {
+                self.is_negated ^= true;
+                let part = self.filter(names, part)?;
+                self.is_negated ^= true;
+                // Not `NOT`, which would also drop the rows that lack the field.
+                Predicate::NotTrue(part.into())
+            }
+            Query::Term(term) => match &term.field {
+                Some(name) => field_or_text(names, name, term)?,
+                None => free_text(names.signal, term)?,
+            },
+            &Query::Related(kind, ref spans) => {
+                let filter = self.filter(&Names::new(Signal::Spans), spans)?;
+                self.answers.next().cloned().unwrap_or_else(|| {
+                    self.unresolved.get_or_insert(Relation {
+                        kind,
+                        filter,
+                        tests: names.signal,
+                    });
+                    if self.is_negated {
+                        Predicate::FALSE
+                    } else {
+                        Predicate::TRUE
+                    }
+                })
+            }
+        })
+    }
+}
+
+/// Nobody who pastes `shard=3` knows whether it was ever made an attribute, so it finds both.
+fn field_or_text(names: &Names, name: &str, term: &Term) -> Result<Predicate> {
+    let field = names.field(name);
+    let as_field = condition(names.signal, field, term)?;
+    let pasted = term
+        .pasted
+        .clone()
+        .filter(|_| matches!(field, Field::Either(_)) && names.signal == Signal::Logs);
+    let as_text = pasted.map(|text| Predicate::Matches(Fixed::Body.into(), Pattern::Tokens(text)));
+    Ok(Predicate::any([as_field].into_iter().chain(as_text)))
 }
 
 pub(crate) fn bare_trace_id(term: &Term) -> Option<TraceId> {
@@ -66,26 +124,61 @@ fn is_only_wildcard(term: &Term) -> bool {
 }
 
 fn free_text(signal: Signal, term: &Term) -> Result<Predicate> {
-    match (signal, bare_trace_id(term)) {
-        _ if is_only_wildcard(term) => Ok(Predicate::TRUE),
-        // Request ids and MD5 sums look just the same.
-        (Signal::Logs, Some(id)) => {
-            let in_body = Predicate::Matches(Fixed::Body.into(), Pattern::Tokens(id.to_string()));
-            Ok(Predicate::any([
-                Predicate::equals(Fixed::TraceId, id.to_string()),
-                in_body,
-            ]))
-        }
-        (Signal::Spans, Some(id)) => Ok(Predicate::equals(Fixed::TraceId, id.to_string())),
-        (Signal::Logs, None) => contains(Fixed::Body, term),
-        (Signal::Spans, None) => contains(Fixed::Name, term),
+    if is_only_wildcard(term) {
+        return Ok(Predicate::TRUE);
     }
+    let (pattern, trace_id) = (text_pattern(term)?, bare_trace_id(term));
+    let mut texts = match (signal, trace_id) {
+        // Names and exceptions are in no index, and this search may cover all of history.
+        (Signal::Spans, Some(_)) => Vec::new(),
+        (Signal::Spans, None) => vec![
+            Fixed::Name.into(),
+            Scalar::from(Fixed::Events).extract(Extraction::Exceptions),
+        ],
+        (Signal::Logs, _) => vec![text_column(signal).into()],
+    };
+    if matches!(&pattern, Pattern::Tokens(text) if looks_like_id(text)) {
+        texts.push(
+            Scalar::Column(Column::Whole(AttributeMap::Attributes)).extract(Extraction::Values),
+        );
+    }
+    // Request ids and MD5 sums look just like trace ids, so the texts are searched as well.
+    let as_trace = trace_id.map(|id| Predicate::equals(Fixed::TraceId, id.to_string()));
+    let in_texts = texts
+        .into_iter()
+        .map(|text| Predicate::Matches(text, pattern.clone()));
+    Ok(Predicate::any(as_trace.into_iter().chain(in_texts)))
 }
 
-fn contains(column: Fixed, term: &Term) -> Result<Predicate> {
+/// The rows whose masked text `pattern` matches. Its longest word is looked for first, which is
+/// cheaper than masking, and lets files be skipped.
+fn has_pattern(column: Fixed, pattern: &str) -> Predicate {
+    let (masked, pattern) = (
+        Scalar::from(column).extract(Extraction::Pattern),
+        pattern.replace(LINE_BREAK, "\n"),
+    );
+    let words = pattern
+        .split([' ', '\n'])
+        .filter(|it| !it.is_empty() && it.bytes().all(|it| it.is_ascii_alphabetic()));
+    let has_word = words
+        .max_by_key(|it| it.len())
+        .map(|it| Predicate::Matches(column.into(), Pattern::Tokens(it.into())));
+    let matches = match stratum_patterns::regex_of(&pattern) {
+        Some(regex) => Predicate::Matches(masked, Pattern::Regex(regex)),
+        // A row without a body is counted with those whose body is empty.
+        None if pattern.is_empty() => {
+            Predicate::NotTrue(Predicate::Not(Predicate::equals(masked, "").into()).into())
+        }
+        None => Predicate::equals(masked, &*pattern),
+    };
+    Predicate::all(has_word.into_iter().chain([matches]))
+}
+
+/// How a word, a phrase or a regular expression is looked for within a text.
+fn text_pattern(term: &Term) -> Result<Pattern> {
     let has_pieces =
         |pieces: Vec<&str>| Pattern::LikeInAnyCase(like([&[""], &*pieces, &[""]].concat()));
-    let pattern = if term.form == Form::Regex {
+    Ok(if term.form == Form::Regex {
         regex(term)?
     } else if has_wildcard(term) {
         has_pieces(term.value.trim_matches('*').split('*').collect())
@@ -93,12 +186,20 @@ fn contains(column: Fixed, term: &Term) -> Result<Predicate> {
         Pattern::Tokens(term.value.clone())
     } else {
         has_pieces(vec![&term.value])
-    };
-    Ok(Predicate::Matches(column.into(), pattern))
+    })
 }
 
 fn regex(term: &Term) -> Result<Pattern> {
-    RegexBuilder::new(&term.value)
+    check_regex(&term.value, term.at.clone()).map(|()| Pattern::Regex(term.value.clone()))
+}
+
+pub(crate) fn check_regex(text: &str, at: Range<usize>) -> Result<()> {
+    compile_regex(text, at).map(drop)
+}
+
+/// `at` is where it was typed.
+pub(crate) fn compile_regex(text: &str, at: Range<usize>) -> Result<Regex> {
+    RegexBuilder::new(text)
         .size_limit(REGEX_BYTES_MAX)
         .build()
         .map_err(|error| {
@@ -109,12 +210,8 @@ fn regex(term: &Term) -> Result<Pattern> {
                 .last()
                 .unwrap_or_default()
                 .replace("error: ", "");
-            Mistake::new(
-                term.at.clone(),
-                format!("this is not a regular expression: {reason}"),
-            )
-        })?;
-    Ok(Pattern::Regex(term.value.clone()))
+            Mistake::new(at, format!("this is not a regular expression: {reason}"))
+        })
 }
 
 fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
@@ -163,7 +260,8 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
             "{} is text, and has no order: use a colon",
             column.name()
         ))),
-        Field::Column(Fixed::Body) => contains(Fixed::Body, term),
+        Field::Column(Fixed::Body) => Ok(matches(field, text_pattern(term)?)),
+Field::Pattern(column) if is_match && !is_pattern => Ok(has_pattern(column, &term.value)),
         Field::Column(Fixed::Status) => one_of(
             Fixed::Status,
             SpanStatus::ALL.iter().map(|status| status.name()),
@@ -194,7 +292,7 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
             ))
         }
         _ if !is_match => {
-            ordered(field, term).ok_or_else(|| wrong("only a number or a duration can be compared"))
+            ordered(field, term).ok_or_else(|| wrong("compare with a number, or with a duration if the field's name ends in a unit such as _ms"))
         }
         _ if term.form == Form::Regex => Ok(matches(field, regex(term)?)),
         _ if is_pattern => Ok(matches(field, Pattern::Like(like(term.value.split('*'))))),
@@ -244,13 +342,18 @@ fn ordered(field: Field, term: &Term) -> Option<Predicate> {
     }
     let nanos = quantity::duration(&term.value)? as f64;
     let with_unit = |(name, unit)| {
-        tests(
-            field.with_key(&format!("{}_{name}", field.key())),
+        Some(tests(
+            field.with_key(&format!("{}_{name}", field.key()))?,
             nanos / unit as f64,
-        )
+        ))
     };
     Some(match quantity::unit_of(field.key()) {
         Some(unit) => tests(field, nanos / unit as f64),
-        None => Predicate::any(quantity::NAMED_UNITS.map(with_unit)),
+        None => Predicate::any(
+            quantity::NAMED_UNITS
+                .into_iter()
+                .map(with_unit)
+                .collect::<Option<Vec<_>>>()?,
+        ),
     })
 }

@@ -3,9 +3,9 @@
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Signal;
-use stratum_plan::{AttributeMap, Fixed, Scalar};
+use stratum_plan::{AttributeMap, Extraction, Fixed, Scalar};
 
-use crate::parser::is_plain_name;
+use crate::{parser::is_plain_name, spell::quote};
 
 /// Where a row keeps a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, JsonSchema)]
@@ -16,13 +16,94 @@ pub enum Source {
     Resource,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Field<'a> {
     Column(Fixed),
     Attribute(&'a str),
     Resource(&'a str),
     /// Whoever searches seldom knows which of the two holds a key.
     Either(&'a str),
+    /// The masked text of this column.
+    Pattern(Fixed),
+    /// One that a `parse` step has named.
+    Parsed(&'a str, &'a Scalar),
+    /// After `parse json` or `parse logfmt`, a key may also be in the text, in these formats.
+    Anywhere(&'a str, Fixed, &'a [Extraction]),
+}
+
+/// The fields that a step can name: the stored ones, and those that earlier steps have parsed.
+#[derive(Clone, Debug)]
+pub(crate) struct Names {
+    pub signal: Signal,
+    pub parsed: Vec<(String, Scalar)>,
+    /// Each with an empty key.
+    formats: Vec<Extraction>,
+}
+
+impl Names {
+    pub fn new(signal: Signal) -> Self {
+        Self {
+            signal,
+            parsed: Vec::new(),
+            formats: Vec::new(),
+        }
+    }
+
+    /// Each field is the group of its regular expression.
+    pub fn parse(&mut self, fields: Vec<(String, String)>) {
+        for (name, regex) in fields {
+            self.parsed.retain(|(other, _)| *other != name);
+            self.parsed.push((
+                name,
+                Scalar::from(text_column(self.signal)).extract(Extraction::Regex(regex)),
+            ));
+        }
+    }
+
+    /// Every key of this format becomes a field.
+    pub fn parse_any(&mut self, format: fn(String) -> Extraction) {
+        let format = format(String::new());
+        if !self.formats.contains(&format) {
+            self.formats.push(format);
+        }
+    }
+
+    pub fn field<'a>(&'a self, name: &'a str) -> Field<'a> {
+        let parsed = self.parsed.iter().find(|(parsed, _)| parsed == name);
+        match (parsed, Field::named(self.signal, name)) {
+            (Some((_, value)), _) => Field::Parsed(name, value),
+            (None, Field::Either(key)) if !self.formats.is_empty() => {
+                Field::Anywhere(key, text_column(self.signal), &self.formats)
+            }
+            (None, field) => field,
+        }
+    }
+
+    /// From the first place that has it. Here `time` is a name too.
+    pub fn value(&self, name: &str) -> Scalar {
+        let field = self.field(name);
+        match &field.places()[..] {
+            _ if name == "time" && !matches!(field, Field::Parsed(..)) => Fixed::Time.into(),
+            [only] => only.clone(),
+            places => Scalar::Coalesce(places.to_vec()),
+        }
+    }
+}
+
+/// What a word is looked for in, and a `parse` reads.
+pub(crate) fn text_column(signal: Signal) -> Fixed {
+    if signal == Signal::Logs {
+        Fixed::Body
+    } else {
+        Fixed::Name
+    }
+}
+
+/// Of either signal.
+pub(crate) fn is_column(name: &str) -> bool {
+    Signal::ALL
+        .into_iter()
+        .any(|signal| matches!(Field::named(signal, name), Field::Column(_)))
 }
 
 /// The columns of a search's rows, between `time` and the two maps.
@@ -47,6 +128,7 @@ pub(crate) fn columns(signal: Signal) -> &'static [Fixed] {
 impl<'a> Field<'a> {
     pub fn named(signal: Signal, name: &'a str) -> Self {
         let column = match (signal, name) {
+            (_, "pattern") => return Self::Pattern(text_column(signal)),
             (_, "service.name") => "service",
             (_, "host.name") => "host",
             (Signal::Spans, "duration") => "duration_ns",
@@ -73,22 +155,36 @@ impl<'a> Field<'a> {
             Self::Either(key) => [Self::Attribute(key), Self::Resource(key)]
                 .map(Self::places)
                 .concat(),
+            Self::Pattern(column) => vec![Scalar::from(column).extract(Extraction::Pattern)],
+            Self::Parsed(_, value) => vec![value.clone()],
+            Self::Anywhere(key, column, formats) => {
+                let in_text = formats
+                    .iter()
+                    .filter_map(|format| Extraction::named(format.name(), &[key]));
+                let in_text = in_text.map(|it| Scalar::from(column).extract(it));
+                in_text.chain(Self::Either(key).places()).collect()
+            }
         }
     }
 
-    /// The same place under another key.
-    pub fn with_key(self, key: &str) -> Field<'_> {
+    /// The same place under another key, if it has keys.
+    pub fn with_key<'k>(self, key: &'k str) -> Option<Field<'k>>
+    where
+        'a: 'k,
+    {
         match self {
-            Self::Column(column) => Field::Column(column),
-            Self::Attribute(_) => Field::Attribute(key),
-            Self::Resource(_) => Field::Resource(key),
-            Self::Either(_) => Field::Either(key),
+            Self::Column(_) | Self::Pattern(_) | Self::Parsed(..) => None,
+            Self::Attribute(_) => Some(Field::Attribute(key)),
+            Self::Resource(_) => Some(Field::Resource(key)),
+            Self::Either(_) => Some(Field::Either(key)),
+            Self::Anywhere(_, column, formats) => Some(Field::Anywhere(key, column, formats)),
         }
     }
 
     pub fn key(self) -> &'a str {
         match self {
-            Self::Column(column) => column.name(),
+            Self::Column(column) | Self::Pattern(column) => column.name(),
+            Self::Parsed(key, _) | Self::Anywhere(key, ..) => key,
             Self::Attribute(key) | Self::Resource(key) | Self::Either(key) => key,
         }
     }
@@ -97,7 +193,9 @@ impl<'a> Field<'a> {
 /// What to type for a key: the key alone, unless that would mean something else, or both maps have
 /// it.
 pub(crate) fn spell(signal: Signal, source: Source, key: &str, is_in_both: bool) -> String {
-    let is_ambiguous = is_in_both || Field::named(signal, key) != Field::Either(key);
+    let is_ambiguous = is_in_both
+        || ["in_trace", "under"].contains(&key)
+        || Field::named(signal, key) != Field::Either(key);
     let name = match source {
         Source::Attributes if is_ambiguous => format!("attributes.{key}"),
         Source::Resource if is_ambiguous => format!("resource.{key}"),
@@ -106,6 +204,6 @@ pub(crate) fn spell(signal: Signal, source: Source, key: &str, is_in_both: bool)
     if is_plain_name(&name) {
         name
     } else {
-        format!("\"{}\"", name.replace('\\', r"\\").replace('"', "\\\""))
+        quote(&name)
     }
 }

@@ -7,10 +7,16 @@ mod compile;
 mod cursor;
 mod field;
 
+mod hints;
 mod mistake;
+mod parsed;
 mod parser;
+mod pipeline;
 mod quantity;
+mod relation;
 mod search;
+mod spell;
+mod stats;
 mod syntax;
 mod tally;
 #[cfg(test)]
@@ -19,7 +25,11 @@ mod time;
 
 pub use cursor::{Cursor, Order, TailCursor};
 pub use field::Source;
+pub use hints::{Guess, Vocabulary};
 pub use mistake::Mistake;
+pub use relation::{Link, Relation, RelationKind, in_traces, under};
 pub use search::Search;
+pub use spell::{spell_pattern, spell_value};
+pub use stats::{Cell, GROUPS_MAX, Stats};
 pub use tally::{Difference, FieldSummary, Tally, ValueCount};
 pub use time::{Steps, format_time, parse_time};

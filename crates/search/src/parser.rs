@@ -1,6 +1,7 @@
 //! From text to a [`Query`], by recursive descent.
 //!
 //! ```text
+//! query = any? ("|" step)*
 //! any   = all ("OR" all)*
 //! all   = unary ("AND"? unary)*
 //! unary = ("-" | "NOT") unary | (name operator)? ("(" any ")" | value)
@@ -9,9 +10,13 @@
 //!
 //! People paste from their logs, so what looks like a URL, a path or `std::io` is a word.
 
+mod steps;
+
 use crate::{
+    field::is_column,
     mistake::{Mistake, Result},
-    syntax::{Comparison, Form, Query, Term},
+    relation::RelationKind,
+    syntax::{Comparison, Form, Query, Statement, Term},
 };
 
 /// With the next two, this keeps the SQL within what the engine will plan, and the stack shallow.
@@ -19,7 +24,7 @@ const CHARACTERS_MAX: usize = 8192;
 const TERMS_MAX: usize = 200;
 const DEPTH_MAX: usize = 24;
 
-pub(crate) fn parse(text: &str) -> Result<Query> {
+pub(crate) fn parse(text: &str) -> Result<Statement> {
     let text: Vec<char> = text.chars().collect();
     if text.len() > CHARACTERS_MAX {
         return Err(Mistake::new(
@@ -31,19 +36,17 @@ pub(crate) fn parse(text: &str) -> Result<Query> {
         text: &text,
         at: 0,
         terms: 0,
+        is_after_stats: false,
     };
-    if parser.skip_spaces().is_none() {
-        return Ok(Query::All(Vec::new()));
-    }
-    let query = parser.any(Scope {
-        field: None,
-        comparison: Comparison::Is,
-        depth: 0,
-    })?;
-    match parser.skip_spaces() {
-        None => Ok(query),
-        Some(_) => Err(parser.stray_bracket()),
-    }
+    let filter = match parser.skip_spaces().is_none() || parser.sees_pipe() {
+        true => Query::All(Vec::new()),
+        false => parser.any(Scope::OUTERMOST)?,
+    };
+    Ok(Statement {
+        filter,
+        filter_end: parser.at,
+        steps: parser.steps()?,
+    })
 }
 
 /// Whether `name` can stand before a colon without quotes.
@@ -59,6 +62,12 @@ fn continues_name(character: char) -> bool {
     character.is_alphanumeric() || "_@.-/".contains(character)
 }
 
+/// Three digits are likelier to be a status, unless they are HTTPS's.
+fn is_port(text: &str) -> bool {
+    text.parse::<u16>()
+        .is_ok_and(|port| port >= 1000 || [22, 25, 53, 80, 443].contains(&port))
+}
+
 fn ends_word(character: char) -> bool {
     character.is_whitespace() || "()\"".contains(character)
 }
@@ -71,10 +80,20 @@ struct Scope<'a> {
     depth: usize,
 }
 
+impl Scope<'_> {
+    const OUTERMOST: Self = Self {
+        field: None,
+        comparison: Comparison::Is,
+        depth: 0,
+    };
+}
+
 struct Parser<'a> {
     text: &'a [char],
     at: usize,
     terms: usize,
+    /// A name may then be a measure's, with brackets.
+    is_after_stats: bool,
 }
 
 impl Parser<'_> {
@@ -92,7 +111,10 @@ impl Parser<'_> {
 
     fn all(&mut self, scope: Scope) -> Result<Query> {
         let mut parts = vec![self.unary(scope)?];
-        while self.skip_spaces().is_some_and(|next| next != ')') && !self.sees_keyword("OR") {
+        while self.skip_spaces().is_some_and(|next| next != ')')
+            && !self.sees_keyword("OR")
+            && !self.sees_pipe()
+        {
             self.take_keyword("AND");
             parts.push(self.unary(scope)?);
         }
@@ -115,7 +137,7 @@ impl Parser<'_> {
             );
             return Err(Mistake::new(start..start + keyword.len(), message));
         }
-        match next {
+        match next.filter(|_| !self.sees_pipe()) {
             Some(')') if scope.depth == 0 => return Err(self.stray_bracket()),
             Some(')') | None => {
                 return Err(Mistake::new(
@@ -155,9 +177,12 @@ impl Parser<'_> {
         let start = self.at;
         let name = match self.peek(0) {
             Some('"') => self.quoted()?,
-            Some(first) if starts_name(first) => self.take_while(continues_name),
+            Some(first) if starts_name(first) => {
+                self.take_while(continues_name) + &self.take_argument()
+            }
             _ => return Ok(None),
         };
+        let name_at = start..self.at;
         if self.sees("://") || self.sees("::") {
             return Ok(None);
         }
@@ -179,18 +204,54 @@ impl Parser<'_> {
             .peek(0)
             .is_none_or(|next| next.is_whitespace() || next == ')')
         {
+            // As in a pasted `ERROR: connection refused`. After a column's name it is a slip.
+            if !is_column(&name) && has_colon && comparison.is_none() && self.peek(0).is_some() {
+                return Ok(None);
+            }
             let typed = String::from_iter(&self.text[start..self.at]);
             let message = format!(
                 "{typed} needs a value right after it; to search for that text, put it in quotes"
             );
             return Err(Mistake::new(start..self.at, message));
         }
+        let relation = match name.as_str() {
+            "in_trace" => Some(RelationKind::InTrace),
+            "under" => Some(RelationKind::Under),
+            _ => None,
+        };
+        if let Some(relation) =
+            relation.filter(|_| has_colon && !is_negated && comparison.is_none())
+        {
+            if !self.sees("(") {
+                let message = format!(
+                    "{name}: takes a filter of spans in brackets, as in {name}:(service:cart)"
+                );
+                return Err(Mistake::new(start..self.at, message));
+            }
+            return Ok(Some(Query::Related(relation, self.operand(scope)?.into())));
+        }
+        let is_assignment = !has_colon && !is_negated && comparison == Some(Comparison::Is);
+        let is_plain_colon = has_colon && !is_negated && comparison.is_none();
+        let is_bracketed = self.sees("(");
         let comparison = comparison.unwrap_or(Comparison::Is);
-        let query = self.operand(Scope {
+        let mut query = self.operand(Scope {
             field: Some(&name),
             comparison,
             ..scope
         })?;
+        if let Query::Term(term) = &mut query
+            && !is_bracketed
+        {
+            let is_address = is_plain_colon
+                && !name.contains('_')
+                && is_port(&term.value)
+                && term.form == Form::Word;
+            let is_text =
+                self.text[start] != '"' && term.form != Form::Regex && !term.value.contains('*');
+            term.pasted = (is_text && (is_assignment || is_address))
+                .then(|| String::from_iter(&self.text[start..self.at]));
+            term.name_at = Some(name_at);
+        }
         Ok(Some(if is_negated {
             Query::Not(query.into())
         } else {
@@ -213,7 +274,10 @@ impl Parser<'_> {
         } else if let Some(pattern) = self.regex() {
             (Form::Regex, pattern)
         } else {
-            (Form::Word, self.take_while(|next| !ends_word(next)))
+            while self.peek(0).is_some_and(|next| !ends_word(next)) && !self.sees_pipe() {
+                self.at += 1;
+            }
+            (Form::Word, String::from_iter(&self.text[start..self.at]))
         };
         self.terms += 1;
         if self.terms > TERMS_MAX {
@@ -229,6 +293,8 @@ impl Parser<'_> {
             form,
             value,
             at: start..self.at,
+            name_at: None,
+            pasted: None,
         }))
     }
 
@@ -261,7 +327,7 @@ impl Parser<'_> {
         if length == 1
             || self
                 .peek(length + 1)
-                .is_some_and(|next| !next.is_whitespace() && next != ')')
+                .is_some_and(|next| !next.is_whitespace() && !")|".contains(next))
         {
             return None;
         }

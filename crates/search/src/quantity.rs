@@ -5,8 +5,13 @@ use stratum_model::{HOUR, MINUTE, Nanos, SECOND};
 /// The units that the name of an attribute may end in, as `duration_ms` does.
 pub(crate) const NAMED_UNITS: [(&str, Nanos); 4] =
     [("ms", 1_000_000), ("ns", 1), ("us", 1_000), ("s", SECOND)];
-const OTHER_UNITS: [(&str, Nanos); 4] =
-    [("µs", 1_000), ("m", MINUTE), ("min", MINUTE), ("h", HOUR)];
+const OTHER_UNITS: [(&str, Nanos); 5] = [
+    ("d", 24 * HOUR),
+    ("µs", 1_000),
+    ("m", MINUTE),
+    ("min", MINUTE),
+    ("h", HOUR),
+];
 
 pub(crate) fn number(text: &str) -> Option<f64> {
     text.parse().ok().filter(|number: &f64| number.is_finite())

@@ -1,59 +1,141 @@
 //! A compiled query, and the request for each question about the rows that match it.
 
-use stratum_model::{Signal, TimeRange, TraceId};
+use itertools::Itertools;
+use stratum_model::{Nanos, Signal, TimeRange, TraceId};
 use stratum_plan::{
-    AttributeMap, Column, Fixed, Measure, Output, Pattern, Predicate, Scalar, ScanRequest, SortKey,
+    AttributeMap, Column, Extraction, Fixed, Measure, Output, Pattern, Predicate, Scalar,
+    ScanRequest, SortKey,
 };
 
 use crate::{
     compile,
     cursor::Order,
-    field::{self, Field},
+    field::{self, text_column},
+    hints::{self, Guess, Vocabulary},
     mistake::Result,
     parser::parse,
-    syntax::{Form, Query, Term},
+    pipeline::Pipeline,
+    relation::Relation,
+    stats::Stats,
+    syntax::{Form, Query, Statement, StepKind, Term},
     time::Steps,
 };
 
+/// A query of logs or of spans. If it has relations, it is exact only once each has been given to
+/// [`Self::resolve`].
 #[derive(Clone, Debug)]
 pub struct Search {
     signal: Signal,
-    predicate: Predicate,
-    trace_id: Option<TraceId>,
+    text: String,
+    statement: Statement,
+    /// To the relations that have been resolved.
+    answers: Vec<Predicate>,
+    pipeline: Pipeline,
 }
 
 impl Search {
     pub fn compile(signal: Signal, text: &str) -> Result<Self> {
-        let query = parse(text)?;
-        let trace_id = if let Query::Term(term) = &query {
-            compile::bare_trace_id(term)
-        } else {
-            None
-        };
+        let statement = parse(text)?;
+        let pipeline = Pipeline::new(signal, &statement.filter, &statement.steps, &[])?;
         Ok(Self {
             signal,
-            predicate: compile::predicate(signal, &query)?,
-            trace_id,
+            text: text.to_owned(),
+            statement,
+            answers: Vec::new(),
+            pipeline,
         })
+    }
+
+    /// The search with no text.
+    pub fn everything(signal: Signal) -> Self {
+        Self::compile(signal, "").expect("an empty query has no mistake")
     }
 
     pub fn signal(&self) -> Signal {
         self.signal
     }
 
-    /// It prints as SQL.
+    /// As it was typed.
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    /// Of the filter, and of each `where` before a `stats`. It prints as SQL.
     pub fn predicate(&self) -> &Predicate {
-        &self.predicate
+        &self.pipeline.predicate
     }
 
     /// If the query is nothing else.
     pub fn trace_id(&self) -> Option<TraceId> {
-        self.trace_id
+        match (&self.statement.filter, &self.statement.steps[..]) {
+            (Query::Term(term), []) => compile::bare_trace_id(term),
+            _ => None,
+        }
+    }
+
+    /// The next relation that needs an answer.
+    pub fn unresolved(&self) -> Option<&Relation> {
+        self.pipeline.unresolved.as_ref()
+    }
+
+    /// `answer` passes the rows of which [`Self::unresolved`] holds.
+    pub fn resolve(&mut self, answer: Predicate) {
+        self.answers.push(answer);
+        let Statement { filter, steps, .. } = &self.statement;
+        let pipeline = Pipeline::new(self.signal, filter, steps, &self.answers);
+        self.pipeline = pipeline.expect("answers cannot make a mistake");
+    }
+
+    /// Its `stats` step, with those after it.
+    pub fn stats(&self) -> Option<&Stats> {
+        self.pipeline.stats.as_ref()
+    }
+
+    /// Its `limit` step, of rows.
+    pub fn limit(&self) -> Option<usize> {
+        self.pipeline.limit
+    }
+
+    /// Whether its rows are all the matches, by time, so that a time marks a place among them.
+    pub fn is_by_time(&self) -> bool {
+        self.pipeline.order.is_empty() && self.pipeline.limit.is_none()
+    }
+
+    /// The text of a search for those of the same rows that `term` matches too.
+    pub fn narrowed(&self, term: &str) -> String {
+        let part = |start: usize, end: usize| {
+            String::from_iter(self.text.chars().take(end).skip(start))
+                .trim()
+                .to_owned()
+        };
+        let filter = part(0, self.statement.filter_end);
+        let mut text = match self.statement.filter {
+            Query::Any(_) => format!("({filter}) {term}"),
+            _ => format!("{filter} {term}").trim_start().to_owned(),
+        };
+        for step in &self.statement.steps {
+            match step.kind {
+                StepKind::Stats { .. } => break,
+                StepKind::Sort(_) | StepKind::Limit(_) | StepKind::Fields(_) => {}
+                _ => text += &format!(" | {}", part(step.at.start, step.end)),
+            }
+        }
+        text
+    }
+
+    /// What might have been meant, if this finds nothing.
+    pub fn guesses(&self, known: Vocabulary) -> Vec<Guess> {
+        hints::guesses(
+            &self.text,
+            &self.statement.filter,
+            &field::Names::new(self.signal),
+            known,
+        )
     }
 
     /// A request for `output` of the rows that match in these times.
     pub fn request(&self, times: TimeRange, output: Output) -> ScanRequest {
-        ScanRequest::new(self.signal, times, self.predicate.clone(), output)
+        ScanRequest::new(self.signal, times, self.predicate().clone(), output)
     }
 
     /// The search as a person would write it in SQL.
@@ -62,19 +144,86 @@ impl Search {
         format!("SELECT * FROM {matches} ORDER BY time DESC LIMIT 100")
     }
 
-    /// The first rows in the one order that cursors rely on. `time` is the first column.
-    pub fn page(&self, times: TimeRange, order: Order, limit: usize) -> ScanRequest {
-        let columns = self.columns();
-        let by_time = SortKey {
+    /// The groups of its [`Self::stats`]. A range with no end is divided as if it ended `now`.
+    pub fn groups(&self, stats: &Stats, times: TimeRange, now: Nanos) -> ScanRequest {
+        let divided = if times.max == Nanos::MAX {
+            TimeRange {
+                max: now.max(times.min),
+                ..times
+            }
+        } else {
+            times
+        };
+        stats.bounded(self.request(times, stats.output(divided)))
+    }
+
+    /// The first rows in the one order that cursors rely on, and the name and place of each column
+    /// that is to be shown. `time` is the first column.
+    pub fn page(
+        &self,
+        times: TimeRange,
+        order: Order,
+        limit: usize,
+    ) -> (ScanRequest, Vec<(String, usize)>) {
+        let shown = self.pipeline.fields.clone().unwrap_or_else(|| {
+            let mut shown: Vec<_> = self
+                .columns()
+                .into_iter()
+                .map(|it| (it.to_string(), it))
+                .collect();
+            let parsed = &self.pipeline.names.parsed;
+            shown.retain(|(name, _)| !parsed.iter().any(|(other, _)| other == name));
+            [shown, parsed.clone()].concat()
+        });
+        let mut columns = vec![Scalar::from(Fixed::Time)];
+        let mut place_of = |value: Scalar| {
+            columns
+                .iter()
+                .position(|it| *it == value)
+                .unwrap_or_else(|| {
+                    columns.push(value);
+                    columns.len() - 1
+                })
+        };
+        let shown = shown
+            .into_iter()
+            .map(|(name, value)| (name, place_of(value)))
+            .collect();
+        let keys = self
+            .pipeline
+            .order
+            .iter()
+            .flat_map(|(value, descends)| sort_keys(value, *descends));
+        let mut keys: Vec<_> = keys
+            .map(|(value, descending)| SortKey {
+                column: place_of(value),
+                descending,
+            })
+            .collect();
+        keys.push(SortKey {
             column: 0,
             descending: order == Order::Newest,
-        };
-        let order = [by_time]
-            .into_iter()
-            .chain((1..columns.len()).map(SortKey::ascending));
-        self.request(times, Output::Rows(columns))
-            .ordered_by(order)
-            .limited_to(limit)
+        });
+        keys.extend((1..columns.len()).map(SortKey::ascending));
+        let keys = keys.into_iter().unique_by(|key| key.column);
+        (
+            self.request(times, Output::Rows(columns))
+                .ordered_by(keys)
+                .limited_to(limit),
+            shown,
+        )
+    }
+
+    /// A masked text, a step's start, a level or status, and a count.
+    pub fn patterns(&self, times: TimeRange, steps: Steps) -> ScanRequest {
+        let mut request = self.histogram(times, steps);
+        if let Output::Groups { keys, .. } = &mut request.output {
+            keys.insert(
+                0,
+                Scalar::from(text_column(self.signal)).extract(Extraction::Pattern),
+            );
+        }
+        request
     }
 
     /// The newest rows of a `share` of all. A hash picks that share, so that the same search gets
@@ -115,7 +264,7 @@ impl Search {
 
     /// A value and its count, commonest first. `field` is a name as it is typed in a query.
     pub fn values(&self, times: TimeRange, field: &str, prefix: &str, limit: usize) -> ScanRequest {
-        let name = match parse(field) {
+        let name = match parse(field).map(|statement| statement.filter) {
             Ok(Query::Term(Term {
                 field: None,
                 form: Form::Quoted,
@@ -124,9 +273,9 @@ impl Search {
             })) => value,
             _ => field.to_owned(),
         };
-        let value = match &Field::named(self.signal, &name).places()[..] {
-            [only] => only.clone(),
-            places => Scalar::Coalesce(places.to_vec()),
+        let value = match self.pipeline.names.value(&name) {
+            time if time.is(Fixed::Time) => self.pipeline.names.value("attributes.time"),
+            value => value,
         };
         let starts_so = || Pattern::LikeInAnyCase(compile::like([prefix, ""]));
         let wanted = match value.clone() {
@@ -143,7 +292,7 @@ impl Search {
         ScanRequest::new(
             self.signal,
             times,
-            Predicate::all([self.predicate.clone(), wanted]),
+            Predicate::all([self.predicate().clone(), wanted]),
             output,
         )
         .ordered_by([SortKey::descending(1), SortKey::ascending(0)])
@@ -159,4 +308,19 @@ impl Search {
         let maps = [AttributeMap::Attributes, AttributeMap::Resource].map(Column::Whole);
         main.chain(maps).map(Scalar::Column).collect()
     }
+}
+
+/// An attribute is text, so it is sorted as a number first: 9 before 10. Rows without a value come
+/// last in either direction.
+fn sort_keys(value: &Scalar, descends: bool) -> Vec<(Scalar, bool)> {
+    if value.is(Fixed::Time) || value.is(Fixed::Duration) {
+        return vec![(value.clone(), descends)];
+    }
+    let is_there = |value: &Scalar| Scalar::Test(Predicate::Exists(value.clone()).into());
+    let forms = [Scalar::Number(value.clone().into()), value.clone()];
+    let is_column = matches!(value.as_column(), Some(Column::Fixed(_)));
+    let forms = forms.into_iter().skip(usize::from(is_column));
+    forms
+        .flat_map(|form| [(is_there(&form), true), (form, descends)])
+        .collect()
 }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::relation::RelationKind;
+
 #[derive(Clone, Debug)]
 pub(crate) enum Query {
     /// Matches everything, if empty.
@@ -9,6 +11,71 @@ pub(crate) enum Query {
     Any(Vec<Query>),
     Not(Box<Query>),
     Term(Term),
+    /// `in_trace:(filter)` or `under:(filter)`.
+    Related(RelationKind, Box<Query>),
+}
+
+impl Query {
+    /// From left to right, without those inside relations.
+    pub fn terms(&self) -> Vec<&Term> {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter().flat_map(Self::terms).collect(),
+            Self::Not(part) => part.terms(),
+            Self::Term(term) => vec![term],
+            Self::Related(..) => Vec::new(),
+        }
+    }
+}
+
+/// A whole text: a filter, and the steps after it.
+#[derive(Clone, Debug)]
+pub(crate) struct Statement {
+    pub filter: Query,
+    /// Where the filter's text ends.
+    pub filter_end: usize,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Step {
+    pub kind: StepKind,
+    /// Where its keyword is.
+    pub at: Range<usize>,
+    pub end: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum StepKind {
+    ParseJson,
+    ParseLogfmt,
+    /// With a name for each `*`.
+    ParsePattern(Name, Vec<Name>),
+    ParseRegex(Name),
+    Where(Query),
+    Stats {
+        measures: Vec<Call>,
+        groups: Vec<Call>,
+    },
+    /// Each with whether it descends.
+    Sort(Vec<(Name, bool)>),
+    Limit(usize),
+    Fields(Vec<Name>),
+}
+
+/// A word or a quoted text within a step.
+#[derive(Clone, Debug)]
+pub(crate) struct Name {
+    pub text: String,
+    pub at: Range<usize>,
+}
+
+/// Such as `host`, `count()` or `p99(duration) as slow`.
+#[derive(Clone, Debug)]
+pub(crate) struct Call {
+    pub name: Name,
+    pub has_brackets: bool,
+    pub argument: Option<Name>,
+    pub alias: Option<Name>,
 }
 
 #[derive(Clone, Debug)]
@@ -20,6 +87,17 @@ pub(crate) struct Term {
     pub value: String,
     /// Where the value is.
     pub at: Range<usize>,
+    /// Where the field's name is, unless that stands before a bracket and is shared with others.
+    pub name_at: Option<Range<usize>>,
+    /// The whole term, if it may well be text from a log: `shard=3`, or `db.example.com:5432`.
+    pub pasted: Option<String>,
+}
+
+impl Term {
+    /// Where it is, with its field.
+    pub fn whole(&self) -> Range<usize> {
+        self.name_at.as_ref().unwrap_or(&self.at).start..self.at.end
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

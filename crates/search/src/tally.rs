@@ -1,4 +1,8 @@
 //! How often each field has each value in a sample of rows, and what sets two samples apart.
+//!
+//! When one service floods the selection, its version, hosts and routes all become commoner too,
+//! and none of them is news. So a value other than a service is compared within each service, by
+//! the Cochran-Mantel-Haenszel test, and counts only if it explains more than its service does.
 
 use std::{
     cmp::Reverse,
@@ -22,10 +26,16 @@ const DIFFERENCES_MAX: usize = 20;
 /// chance.
 const GAP_MIN: f64 = 4.0;
 
+/// The rows of one large trace share its ids, and are one piece of evidence.
+const TRACES_MIN: usize = 3;
+
+/// The values of a sample of rows.
 pub struct Tally<'a> {
     signal: Signal,
-    rows: usize,
-    fields: BTreeMap<(Source, &'a str), HashMap<&'a str, u64>>,
+    /// The service and the trace id of each.
+    rows: Vec<(&'a str, Option<&'a str>)>,
+    /// For each value, the rows that have it.
+    fields: BTreeMap<(Source, &'a str), HashMap<&'a str, Vec<usize>>>,
 }
 
 #[derive(Debug, Serialize, JsonSchema)]
@@ -53,7 +63,8 @@ pub struct Difference<'a> {
 }
 
 impl<'a> Tally<'a> {
-    pub fn new(signal: Signal, rows: usize) -> Self {
+    /// With the service and the trace id of each row, and no values yet.
+    pub fn new(signal: Signal, rows: Vec<(&'a str, Option<&'a str>)>) -> Self {
         Self {
             signal,
             rows,
@@ -61,16 +72,16 @@ impl<'a> Tally<'a> {
         }
     }
 
-    pub fn add(&mut self, source: Source, key: &'a str, value: &'a str) {
+    pub fn add(&mut self, row: usize, source: Source, key: &'a str, value: &'a str) {
         let repeats_a_column =
             source == Source::Resource && matches!(key, "service.name" | "host.name");
         if !repeats_a_column {
-            *self
-                .fields
+            self.fields
                 .entry((source, key))
                 .or_default()
                 .entry(value)
-                .or_default() += 1;
+                .or_default()
+                .push(row);
         }
     }
 
@@ -82,9 +93,10 @@ impl<'a> Tally<'a> {
             .map(|(&(source, key), values)| FieldSummary {
                 name: self.name(source, key),
                 source,
-                count: values.values().sum(),
+                count: values.values().map(|rows| rows.len() as u64).sum(),
                 distinct: values.len(),
                 values: short(values)
+                    .map(|(value, rows)| (value, rows.len() as u64))
                     .k_smallest_by_key(VALUES_PER_FIELD, |&(value, count)| (Reverse(count), value))
                     .map(|(value, count)| ValueCount { value, count })
                     .collect(),
@@ -98,16 +110,32 @@ impl<'a> Tally<'a> {
     /// The values that are commoner here than in `baseline` by more than chance, the most telling
     /// first.
     pub fn differences(&self, baseline: &Self) -> Vec<Difference<'a>> {
+        let sizes = [self, baseline].map(|it| it.by_service(0..it.rows.len()));
         let mut scored = Vec::new();
         for (&(source, key), values) in &self.fields {
             let others = baseline.fields.get(&(source, key));
-            for (value, count) in short(values) {
+            for (value, rows) in short(values).filter(|(_, rows)| self.has_enough_traces(rows)) {
                 let other = others
                     .and_then(|others| others.get(value))
-                    .copied()
-                    .unwrap_or(0);
-                let (here, there) = (Share::of(count, self.rows), Share::of(other, baseline.rows));
-                if here.standard_errors_above(there) >= GAP_MIN {
+                    .map_or(&[][..], Vec::as_slice);
+                let here = Share::of(rows.len(), self.rows.len());
+                let there = Share::of(other.len(), baseline.rows.len());
+                let gap_within_services = || {
+                    let counts = [
+                        self.by_service(rows.iter().copied()),
+                        baseline.by_service(other.iter().copied()),
+                    ];
+                    let services = counts.iter().flat_map(HashMap::keys).unique();
+                    standard_errors(services.map(|service| {
+                        let count =
+                            |of: &HashMap<&str, usize>| of.get(service).copied().unwrap_or(0);
+                        [0, 1].map(|side| Share::of(count(&counts[side]), count(&sizes[side])))
+                    }))
+                };
+                if standard_errors([[here, there]]) >= GAP_MIN
+                    && ((source, key) == (Source::Column, "service")
+                        || gap_within_services() >= GAP_MIN)
+                {
                     let (selection, baseline) = (here.ratio(), there.ratio());
                     let difference = Difference {
                         field: self.name(source, key),
@@ -128,6 +156,16 @@ impl<'a> Tally<'a> {
             .collect()
     }
 
+    fn by_service(&self, rows: impl Iterator<Item = usize>) -> HashMap<&'a str, usize> {
+        rows.map(|row| self.rows[row].0).counts()
+    }
+
+    /// A row outside any trace counts as one.
+    fn has_enough_traces(&self, rows: &[usize]) -> bool {
+        let traces = rows.iter().map(|&row| self.rows[row].1.ok_or(row));
+        traces.unique().nth(TRACES_MIN - 1).is_some()
+    }
+
     fn name(&self, source: Source, key: &'a str) -> String {
         let is_in_both = [Source::Attributes, Source::Resource]
             .iter()
@@ -136,11 +174,29 @@ impl<'a> Tally<'a> {
     }
 }
 
-fn short<'a>(values: &HashMap<&'a str, u64>) -> impl Iterator<Item = (&'a str, u64)> {
-    values
+fn short<'v, 'a>(
+    values: &'v HashMap<&'a str, Vec<usize>>,
+) -> impl Iterator<Item = (&'a str, &'v [usize])> {
+    let short = values
         .iter()
-        .filter(|(value, _)| value.len() <= VALUE_BYTES_MAX)
-        .map(|(&value, &count)| (value, count))
+        .filter(|(value, _)| value.len() <= VALUE_BYTES_MAX);
+    short.map(|(&value, rows)| (value, &rows[..]))
+}
+
+/// How far the first share of each pair is above the second, over all pairs. NaN, which is above
+/// nothing, if in every pair a side has no rows or every row has the value.
+fn standard_errors(pairs: impl IntoIterator<Item = [Share; 2]>) -> f64 {
+    let (mut excess, mut variance) = (0.0, 0.0);
+    for [here, there] in pairs
+        .into_iter()
+        .filter(|[here, there]| here.rows * there.rows > 0.0)
+    {
+        let rows = here.rows + there.rows;
+        let pooled = (here.count + there.count) / rows;
+        excess += here.count - here.rows * pooled;
+        variance += pooled * (1.0 - pooled) * here.rows * there.rows / (rows - 1.0);
+    }
+    excess / variance.sqrt()
 }
 
 #[derive(Clone, Copy)]
@@ -150,7 +206,7 @@ struct Share {
 }
 
 impl Share {
-    fn of(count: u64, rows: usize) -> Self {
+    fn of(count: usize, rows: usize) -> Self {
         Self {
             count: count as f64,
             rows: rows as f64,
@@ -159,13 +215,6 @@ impl Share {
 
     fn ratio(self) -> f64 {
         self.count / self.rows
-    }
-
-    /// NaN, which is above nothing, if a side has no rows or every row has the value.
-    fn standard_errors_above(self, other: Self) -> f64 {
-        let pooled = (self.count + other.count) / (self.rows + other.rows);
-        (self.ratio() - other.ratio())
-            / (pooled * (1.0 - pooled) * (1.0 / self.rows + 1.0 / other.rows)).sqrt()
     }
 
     /// Relative entropy. Unlike a plain gap, it puts a rise from 0 to 20% before one from 40 to
@@ -181,39 +230,85 @@ impl Share {
 mod tests {
     use super::*;
 
-    fn tally<'a>(rows: usize, counts: &[(&'a str, usize)]) -> Tally<'a> {
-        let mut tally = Tally::new(Signal::Logs, rows);
-        counts.iter().for_each(|&(value, count)| {
-            (0..count).for_each(|_| tally.add(Source::Attributes, "k", value))
-        });
+    /// So many rows of a service, with a value and perhaps a trace.
+    type Rows<'a> = (usize, &'a str, &'a str, Option<&'a str>);
+
+    fn tally<'a>(groups: &[Rows<'a>]) -> Tally<'a> {
+        let rows = groups
+            .iter()
+            .flat_map(|group| std::iter::repeat_n(group, group.0))
+            .collect_vec();
+        let mut tally = Tally::new(
+            Signal::Logs,
+            rows.iter().map(|row| (row.1, row.3)).collect(),
+        );
+        for (row, (_, service, value, _)) in rows.into_iter().enumerate() {
+            tally.add(row, Source::Column, "service", service);
+            tally.add(row, Source::Attributes, "k", value);
+        }
         tally
+    }
+
+    #[track_caller]
+    fn check(selection: &[Rows], baseline: &[Rows], expected: &[&str]) {
+        let differences = tally(selection).differences(&tally(baseline));
+        assert_eq!(
+            differences.iter().map(|it| it.value).collect_vec(),
+            expected
+        );
     }
 
     #[test]
     fn lists_what_rose_by_more_than_chance() {
-        let selection = tally(
-            1000,
-            &[("new", 200), ("more", 650), ("noise", 12), ("less", 10)],
+        let of = |counts: [usize; 4]| {
+            let values = ["new", "more", "noise", "less"];
+            (0..4)
+                .map(|it| (counts[it], "pay", values[it], None))
+                .collect_vec()
+        };
+        check(
+            &of([200, 650, 12, 138]),
+            &of([0, 400, 4, 596]),
+            &["new", "more"],
         );
-        let baseline = tally(1000, &[("more", 400), ("noise", 4), ("less", 500)]);
-        let values = selection
-            .differences(&baseline)
-            .iter()
-            .map(|difference| difference.value)
-            .collect_vec();
-        assert_eq!(values, ["new", "more"]);
-        assert!(selection.differences(&tally(0, &[])).is_empty());
+        check(&of([200, 650, 12, 138]), &[], &[]);
+    }
+
+    #[test]
+    fn a_value_must_explain_more_than_its_service() {
+        let baseline = [(900, "web", "web-1.0", None), (100, "pay", "pay-1.0", None)];
+        check(
+            &[(300, "web", "web-1.0", None), (700, "pay", "pay-1.0", None)],
+            &baseline,
+            &["pay"],
+        );
+        let release = [
+            (300, "web", "web-1.0", None),
+            (30, "pay", "pay-1.0", None),
+            (670, "pay", "pay-1.1", None),
+        ];
+        check(&release, &baseline, &["pay-1.1", "pay"]);
+    }
+
+    #[test]
+    fn one_large_trace_is_no_difference() {
+        let usual = (900, "web", "usual", None);
+        check(
+            &[usual, (100, "web", "order-7", Some("a trace"))],
+            &[usual],
+            &[],
+        );
     }
 
     #[test]
     fn names_can_be_typed() {
-        let mut tally = Tally::new(Signal::Logs, 1);
+        let mut tally = Tally::new(Signal::Logs, vec![("pay", None)]);
         ["a b", "level", "plain", "zone"]
             .into_iter()
-            .for_each(|key| tally.add(Source::Attributes, key, ""));
+            .for_each(|key| tally.add(0, Source::Attributes, key, ""));
         ["host.name", "zone"]
             .into_iter()
-            .for_each(|key| tally.add(Source::Resource, key, ""));
+            .for_each(|key| tally.add(0, Source::Resource, key, ""));
         let names = tally
             .summaries()
             .into_iter()

@@ -7,7 +7,7 @@ use stratum_model::{
     TimeRange,
 };
 
-use crate::Search;
+use crate::{Order, Search, Vocabulary};
 
 #[track_caller]
 fn check(signal: Signal, query: &str, predicate: &str) {
@@ -39,7 +39,11 @@ fn free_text() {
     check(Logs, " ", "true");
     check(Logs, "*", "true");
     check(Logs, "timeout", "has_token(body, 'timeout')");
-    check(Spans, "GET", "has_token(name, 'GET')");
+    check(
+        Spans,
+        "GET",
+        "(has_token(name, 'GET') OR has_token(exceptions(events), 'GET'))",
+    );
     check(
         Logs,
         r#""it's \"C:\temp\\\"""#,
@@ -61,14 +65,132 @@ fn pasted_text_is_a_word() {
         "https://a.io/b?c=d",
         "/api/users",
         "std::io",
-        "10.2.0.17:80",
+        "a|b",
         "--force",
         "or",
         "ORDER",
         "pay-77",
+        "10.2:80",
     ] {
         check(Logs, word, &format!("has_token(body, '{word}')"));
     }
+}
+
+#[test]
+fn a_pasted_pair_is_a_field_or_text() {
+    let either = |key: &str, value: &str| {
+        format!("attributes['{key}'] = '{value}' OR resource['{key}'] = '{value}'")
+    };
+    check(
+        Logs,
+        "shard=3",
+        &format!("({} OR has_token(body, 'shard=3'))", either("shard", "3")),
+    );
+    check(
+        Logs,
+        "db.io:5070",
+        &format!(
+            "({} OR has_token(body, 'db.io:5070'))",
+            either("db.io", "5070")
+        ),
+    );
+    check(Logs, "code:500", &format!("({})", either("code", "500")));
+    check(
+        Logs,
+        r#"port:"5070""#,
+        &format!("({})", either("port", "5070")),
+    );
+    check(
+        Logs,
+        "ERROR: refused",
+        "has_token(body, 'ERROR:') AND has_token(body, 'refused')",
+    );
+    check(
+        Logs,
+        "pay_8f3a77",
+        "(has_token(body, 'pay_8f3a77') OR has_token(values_text(attributes), 'pay_8f3a77'))",
+    );
+}
+
+#[test]
+fn steps_fold_into_one_scan() {
+    let check = |query: &str, sql: &str| {
+        let search = Search::compile(Spans, query).unwrap();
+        let request = search.groups(search.stats().unwrap(), TimeRange::ALL, 0);
+        assert_eq!(
+            (request.check(), request.to_string().as_str()),
+            (Ok(()), sql)
+        );
+    };
+    check(
+        "level:error|stats count(), p99(duration) by host | sort -count | limit 10",
+        "SELECT host, count(*), approx_percentile_cont(TRY_CAST(duration_ns AS DOUBLE), 0.99) FROM spans \
+         WHERE status = 'ERROR' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+    );
+    check(
+        r#"| parse "a.* *" as x, y | where x:b | stats distinct(y)"#,
+        r"SELECT count(DISTINCT regexp_match(name, 'a\..*? (.*)')[1]) FROM spans WHERE regexp_match(name, 'a\.(.*?) .*')[1] = 'b' LIMIT 100001",
+    );
+    check(
+        r"| parse /(a)(?<x>b(?P<y>c))/ | stats count by x",
+        "SELECT regexp_match(name, '(?:a)(b(?:c))')[1], count(*) FROM spans WHERE true GROUP BY 1 LIMIT 100001",
+    );
+}
+
+#[test]
+fn mistakes_in_steps() {
+    check_mistake(Logs, "a | «stat» count()", "one of parse");
+    check_mistake(Logs, "a OR «»| limit 1", "missing");
+    check_mistake(Logs, "| stats «mean»(x)", "the measures are");
+    check_mistake(Logs, "| stats «sum»()", "needs a field");
+    check_mistake(Logs, "| stats count() «host»", "a comma");
+    check_mistake(Logs, "| stats count() by time(«soon»)", "length of time");
+    check_mistake(
+        Logs,
+        "| stats count() by host | sort «service»",
+        "only host, count",
+    );
+    check_mistake(Logs, "| stats count() | «stats» count()", "can follow");
+    check_mistake(Logs, "| limit 5 | «where» a", "before `limit`");
+    check_mistake(Logs, r#"| parse «"* *"» as a"#, "one name");
+    check_mistake(Logs, r"| parse «/(\d+)/»", "name each group");
+    check_mistake(Logs, "«in_trace:»slow", "in brackets");
+}
+
+#[test]
+fn narrowing_keeps_the_steps_that_choose_rows() {
+    let check = |query, expected| {
+        assert_eq!(
+            Search::compile(Logs, query).unwrap().narrowed("x"),
+            expected
+        )
+    };
+    check("", "x");
+    check("é OR b", "(é OR b) x");
+    check(
+        "a|parse json | sort n | where n>1 | stats count() | where count>1",
+        "a x | parse json | where n>1",
+    );
+}
+
+#[test]
+fn guesses_at_what_was_meant() {
+    let known = Vocabulary {
+        fields: &["service".into(), "http.route".into()],
+        services: &["checkout-api"],
+    };
+    let check = |query, expected: &str| {
+        assert_eq!(
+            Search::compile(Logs, query).unwrap().guesses(known)[0].query,
+            expected
+        );
+    };
+    check("a and b or c", "a AND b OR c");
+    check("é servcie:cart", "é service:cart");
+    check("route:/pay", "http.route:/pay");
+    check("service:checkout", "service:checkout-api");
+    check("retries:3", r#""retries:3""#);
+    check("time", "*time*");
 }
 
 #[test]
@@ -173,11 +295,17 @@ fn a_bare_trace_id_goes_to_its_trace() {
     );
     assert_eq!(found(&format!("\"{id}\"")), None);
     assert_eq!(found(&format!("{id} level:error")), None);
-    check(Spans, id, &format!("trace_id = '{id}'"));
+    check(
+        Spans,
+        id,
+        &format!("(trace_id = '{id}' OR has_token(values_text(attributes), '{id}'))"),
+    );
     check(
         Logs,
         id,
-        &format!("(trace_id = '{id}' OR has_token(body, '{id}'))"),
+        &format!(
+            "(trace_id = '{id}' OR has_token(body, '{id}') OR has_token(values_text(attributes), '{id}'))"
+        ),
     );
 }
 
@@ -189,7 +317,7 @@ fn mistakes_point_at_their_place() {
     check_mistake(Logs, "a OR«»", "missing");
     check_mistake(Logs, "(«»)", "missing");
     check_mistake(Logs, "a AND «OR» b", "each side");
-    check_mistake(Logs, "«error:» timeout", "needs a value");
+    check_mistake(Logs, "«service:» cart", "needs a value");
     check_mistake(Logs, "level:«eror»", "the levels are");
     check_mistake(Logs, "code>«high»", "a number");
     check_mistake(Logs, "host>«5»", "no order");
@@ -211,6 +339,7 @@ fn hostile_text() -> impl Strategy<Value = String> {
         names,
         "['\"\\\\/()* ;%-]",
         " OR | NOT |evil|--|1e9|5ms|error",
+        r#" \| (where|sort|fields|parse json|parse logfmt|parse "\*" as|stats count\(\) by|stats p9) |pattern:|under:"#,
         ".{1,2}"
     ];
     prop::collection::vec(piece, 0..12).prop_map(|pieces| pieces.concat())
@@ -223,11 +352,16 @@ proptest! {
     fn no_input_escapes_its_literal(query in hostile_text(), field in hostile_text(), is_logs: bool) {
         static LITERAL: std::sync::LazyLock<Regex> = std::sync::LazyLock::new(|| Regex::new("'[^']*'").unwrap());
         const OUR_WORDS: &str = "SELECT FROM WHERE GROUP ORDER BY DESC LIMIT AND OR IS NOT NULL TRUE IN LIKE ILIKE CAST \
-            TRY_CAST AS DOUBLE VARCHAR true false count coalesce nanvl has_token regexp_like logs spans attributes resource \
+            TRY_CAST AS DOUBLE VARCHAR true false count coalesce nanvl exceptions events values_text log_pattern \
+            json_field logfmt_field regexp_match has_token regexp_like logs spans attributes resource \
             service host level body name kind status duration_ns trace_id span_id parent_span_id";
         match Search::compile(if is_logs { Logs } else { Spans }, &query) {
             Err(mistake) => prop_assert!(mistake.at.start <= mistake.at.end && mistake.at.end <= query.chars().count()),
             Ok(search) => {
+                prop_assert_eq!(search.page(TimeRange::ALL, Order::Newest, 1).0.check(), Ok(()));
+                if let Some(stats) = search.stats() {
+                    prop_assert_eq!(search.groups(stats, TimeRange::since(0), 0).check(), Ok(()));
+                }
                 let request = search.values(TimeRange::ALL, &field, &field, 1);
                 prop_assert_eq!(request.check(), Ok(()));
                 let sql = request.to_string();

@@ -11,6 +11,7 @@
 //! This crate reads no data and knows no tenant. Only requests go out, and Arrow batches come in.
 
 mod dialect;
+mod extract;
 mod guard;
 mod has_token;
 mod host;
@@ -89,6 +90,7 @@ impl Planner {
         guard::register(&context);
         context.register_udf(ScalarUDF::from(HasToken::default()));
         context.register_udaf(stratum_scan::percentile_function().as_ref().clone());
+        extract::functions().for_each(|function| context.register_udf(function));
         for signal in Signal::ALL {
             context
                 .register_table(signal.name(), Arc::new(SignalTable::new(signal)))

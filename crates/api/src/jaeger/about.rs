@@ -6,6 +6,7 @@ use super::{
     dependencies::Dependency,
     operation::Operation as SpanName,
     reply::{Envelope, JaegerFailureBody},
+    summaries::Summaries,
     trace_json::{JaegerSpan, JaegerTrace},
     v3,
 };
@@ -100,6 +101,7 @@ pub fn trace(it: &mut Operation) {
 
 pub fn dependencies(it: &mut Operation) {
     answers::<Envelope<Vec<Dependency>>>(it, "How often each service called each")
+        .optional::<bool>("details", "Adds each link's errors and mean duration.")
         .optional::<i64>("endTs", "Milliseconds since 1970. The default is now.")
         .optional::<i64>("lookback", "Milliseconds. The default is a day.")
         .optional::<String>("service", "Only calls from or to this one.");
@@ -116,11 +118,22 @@ pub fn operations_v3(it: &mut Operation) {
 }
 
 pub fn search_v3(it: &mut Operation) {
-    answers::<OtlpTraces>(
+    by_query(answers::<OtlpTraces>(
         it,
         "The newest traces in which one span meets every condition, as OTLP",
-    )
-    .required(
+    ));
+}
+
+pub fn summaries(it: &mut Operation) {
+    by_query(answers::<Summaries>(
+        it,
+        "The same traces, each as its root and its counts of spans",
+    ));
+}
+
+/// Each name may also be in camel case, as in `query.startTimeMin`.
+fn by_query(it: &mut Operation) {
+    it.required(
         "query.start_time_min",
         "2020-01-01T00:00:00Z",
         "The earliest start.",
@@ -134,7 +147,15 @@ pub fn search_v3(it: &mut Operation) {
     .optional::<String>("query.operation_name", "The span's name.")
     .optional::<String>("query.duration_min", DURATION)
     .optional::<String>("query.duration_max", DURATION)
-    .optional::<usize>("query.num_traces", LIMIT);
+    .optional::<String>(
+        "query.attributes",
+        "A JSON object of tags that the span must have.",
+    )
+    .optional::<usize>("query.search_depth", LIMIT)
+    .optional::<usize>(
+        "query.num_traces",
+        "The older name of `query.search_depth`.",
+    );
 }
 
 pub fn trace_v3(it: &mut Operation) {

@@ -6,6 +6,7 @@ mod dependencies;
 mod operation;
 mod parameters;
 mod reply;
+mod summaries;
 mod trace_json;
 pub mod v3;
 mod warnings;
@@ -13,4 +14,5 @@ mod warnings;
 pub use self::{
     classic::{operation_names, operations, search, services, trace},
     dependencies::dependencies,
+    summaries::summaries,
 };

@@ -56,7 +56,7 @@ impl Parameters {
             "limit",
         ];
         Ok(TraceSearch {
-            tags: self.tags()?,
+            tags: self.tags("tags")?,
             ..self.search_by(names, self.range(now)?)?
         })
     }
@@ -79,15 +79,17 @@ impl Parameters {
             "query.operation_name",
             "query.duration_min",
             "query.duration_max",
-            "query.num_traces",
+            self.get("query.search_depth")
+                .map_or("query.num_traces", |_| "query.search_depth"),
         ];
-        self.search_by(
-            names,
-            TimeRange {
-                min: time("query.start_time_min")?,
-                max: time("query.start_time_max")?,
-            },
-        )
+        let start = TimeRange {
+            min: time("query.start_time_min")?,
+            max: time("query.start_time_max")?,
+        };
+        Ok(TraceSearch {
+            tags: self.tags("query.attributes")?,
+            ..self.search_by(names, start)?
+        })
     }
 
     /// `endTs` and `lookback` are milliseconds.
@@ -152,8 +154,8 @@ impl Parameters {
         })
     }
 
-    /// From any number of `tag=key:value` and `tags={"key":"value"}`.
-    fn tags(&self) -> Result<Vec<(String, String)>, Failure> {
+    /// From any number of `tag=key:value` and `objects={"key":"value"}`.
+    fn tags(&self, objects: &'static str) -> Result<Vec<(String, String)>, Failure> {
         let mut tags = Vec::new();
         for tag in self.all("tag") {
             let (key, value) = tag
@@ -161,9 +163,9 @@ impl Parameters {
                 .ok_or_else(|| malformed("tag", "expecting key:value"))?;
             tags.push((key.to_owned(), value.to_owned()));
         }
-        for json in self.all("tags") {
+        for json in self.all(objects) {
             let object: BTreeMap<String, serde_json::Value> =
-                serde_json::from_str(json).map_err(|error| malformed("tags", error))?;
+                serde_json::from_str(json).map_err(|error| malformed(objects, error))?;
             let text = |value: serde_json::Value| {
                 value
                     .as_str()
@@ -200,9 +202,14 @@ impl Parameters {
     fn all(&self, name: &'static str) -> impl Iterator<Item = &str> {
         self.0
             .iter()
-            .filter(move |(key, _)| key == name)
+            .filter(move |(key, _)| key == name || is_camel_case_of(key, name))
             .map(|(_, value)| value.as_str())
     }
+}
+
+/// Version 3 names its parameters as protobuf does, in either case: `span_kind` or `spanKind`.
+fn is_camel_case_of(key: &str, name: &str) -> bool {
+    name.contains('_') && key.eq_ignore_ascii_case(&name.replace('_', ""))
 }
 
 /// Jaeger leaves out leading zeros.

@@ -118,13 +118,17 @@ pub fn trace(trace: &Trace) -> impl Serialize {
     }
 }
 
+pub fn service_of(origin: &Origin) -> String {
+    let service = attribute(&origin.resource, "service.name").map(Value::to_text);
+    service
+        .filter(|name| !name.is_empty())
+        .map_or(UNKNOWN_SERVICE.into(), Into::into)
+}
+
 fn process(origin: &Origin) -> Json {
-    let service = attribute(&origin.resource, "service.name")
-        .map(Value::to_text)
-        .filter(|name| !name.is_empty());
     let tags = sorted(tags(&origin.resource).filter(|tag| tag.key != "service.name"));
     json!(Process {
-        service_name: service.as_deref().unwrap_or(UNKNOWN_SERVICE),
+        service_name: &service_of(origin),
         tags
     })
 }

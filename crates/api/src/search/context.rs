@@ -28,6 +28,9 @@ use crate::{
     sql,
 };
 
+/// Of the SQL that an answer shows. A relation appears in it as the list of its traces.
+const SQL_BYTES_MAX: usize = 128 << 10;
+
 #[derive(Deserialize, JsonSchema)]
 struct Request<T> {
     /// In the search language, such as `service:checkout level:error "card declined"`. Empty
@@ -73,6 +76,9 @@ struct SearchReply<T> {
 
 /// What one route's requests have besides.
 pub trait Particulars: DeserializeOwned + Send + 'static {
+    /// The route reads other times than the request's own, so it calls [`SearchContext::resolve`].
+    const RESOLVES_ITSELF: bool = false;
+
     /// How long the request may wait for news, on top of its timeout.
     fn wait(&self) -> Duration {
         Duration::ZERO
@@ -89,9 +95,9 @@ pub struct SearchContext {
     pub allow_partial: bool,
     pub deadline: Instant,
     pub catalog: Catalog,
+    pub now: Nanos,
     queries: Queries,
     tenant: Tenant,
-    now: Nanos,
     started: Instant,
     watch: Option<Watch>,
     progress: Option<f64>,
@@ -149,7 +155,7 @@ where
         } else {
             end - HOUR
         };
-        let context = SearchContext {
+        let mut context = SearchContext {
             search,
             times: read_range(
                 &request.from,
@@ -172,6 +178,9 @@ where
             stale: false,
             stats: Stats::default(),
         };
+        if !T::RESOLVES_ITSELF {
+            context.resolve(context.times).await?;
+        }
         answer(context, request.particulars).await
     })
     .await
@@ -262,6 +271,29 @@ impl SearchContext {
             .collect()
     }
 
+    /// The answer, or `None` if the scan fails or takes longer than `timeout`.
+    pub async fn try_scan(&self, request: ScanRequest, timeout: Duration) -> Option<RecordBatch> {
+        let mut options = self.options();
+        options.timeout = timeout.min(options.timeout / 2);
+        let table = self
+            .queries
+            .engine
+            .scan(&self.tenant, request, options)
+            .await
+            .ok()?
+            .value;
+        concat_batches(&table.schema, &table.batches).ok()
+    }
+
+    /// For an answer that takes long enough to work out that it would hold up other requests.
+    pub async fn respond_after(
+        self,
+        work: impl FnOnce(Self) -> Result<Response, Failure> + Send + 'static,
+    ) -> Result<Response, Failure> {
+        let done = tokio::task::spawn_blocking(move || work(self)).await;
+        done.map_err(|error| QueryError::Internal(error.to_string()))?
+    }
+
     fn options(&self) -> QueryOptions {
         QueryOptions {
             timeout: self.deadline.saturating_duration_since(Instant::now()),
@@ -289,6 +321,14 @@ impl SearchContext {
     }
 
     pub fn respond(&self, particulars: impl Serialize) -> Result<Response, Failure> {
+        let short = |sql: String| match sql.len() > SQL_BYTES_MAX {
+            true => "/* This search's relations concern too many traces to list. */".to_owned(),
+            false => sql,
+        };
+        let sql = match self.search.stats() {
+            Some(stats) => self.search.groups(stats, self.times, self.now).to_string(),
+            None => self.search.plain_sql(self.times),
+        };
         self.queries.replies.respond(&SearchReply {
             particulars,
             snapshot: self.snapshot,
@@ -298,8 +338,8 @@ impl SearchContext {
             stats: (&self.stats).into(),
             from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),
             to: self.times.max.checked_add(1).map(format_time),
-            predicate: self.search.predicate().to_string(),
-            sql: self.search.plain_sql(self.times),
+            predicate: short(self.search.predicate().to_string()),
+            sql: short(sql),
             trace_id: self.search.trace_id().map(|id| id.to_string()),
         })
     }
@@ -310,6 +350,6 @@ pub fn cast_to(column: &ArrayRef, data_type: DataType) -> Result<ArrayRef, Failu
     cast(column, &data_type).map_err(unreadable)
 }
 
-fn unreadable(error: ArrowError) -> Failure {
+pub fn unreadable(error: ArrowError) -> Failure {
     QueryError::Internal(error.to_string()).into()
 }

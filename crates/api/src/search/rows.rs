@@ -15,12 +15,14 @@ use stratum_query::QueryError;
 use stratum_search::{Cursor, Order, TailCursor};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::context::{Particulars, SearchContext, about, handle};
+use super::context::{Particulars, SearchContext, about, handle, unreadable};
 use crate::{
     Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody, sql::Cells,
 };
 
 const ROWS_MAX: usize = 10_000;
+/// Of a search with `sort` or `limit`, whose every page reads those before it again.
+const SORTED_ROWS_MAX: usize = 100_000;
 /// Proxies commonly give up on a quiet request after a minute.
 const WAIT_MAX: Duration = Duration::from_secs(30);
 /// Between a tail's looks. A busy catalog has many versions a second, and each look is a query.
@@ -35,7 +37,9 @@ struct PageRequest {
     cursor: Option<String>,
 }
 
-impl Particulars for PageRequest {}
+impl Particulars for PageRequest {
+    const RESOLVES_ITSELF: bool = true;
+}
 
 #[derive(Deserialize, JsonSchema)]
 struct TailRequest {
@@ -51,6 +55,8 @@ struct TailRequest {
 }
 
 impl Particulars for TailRequest {
+    const RESOLVES_ITSELF: bool = true;
+
     fn wait(&self) -> Duration {
         Duration::from_millis(self.wait_ms.unwrap_or(10_000)).min(WAIT_MAX)
     }
@@ -96,11 +102,13 @@ pub async fn page(
                 .map(|cursor| cursor.parse())
                 .transpose()
                 .map_err(Failure::invalid)?;
-            let (limit, order) = (
-                request.limit.unwrap_or(100),
-                request.order.unwrap_or_default(),
-            );
-            let (rows, next) = read_page(&mut context, cursor, order, limit).await?;
+            if context.search.stats().is_some() {
+                return Err(Failure::invalid(
+                    "a query with `stats` goes to /api/v1/search/table",
+                ));
+            }
+            let order = request.order.unwrap_or_default();
+            let (rows, next) = read_page(&mut context, cursor, order, request.limit, 100).await?;
             let next = next.map(|next| next.to_string());
             context.respond(RowsReply {
                 rows: Cells(&StructArray::from(rows)),
@@ -124,8 +132,13 @@ pub async fn tail(
         tenant,
         body,
         async |mut context: SearchContext, request: TailRequest| {
+            let search = &context.search;
+            if !search.is_by_time() || search.stats().is_some() || search.unresolved().is_some() {
+                let message = "a tail cannot have sort, limit, stats, in_trace: or under:";
+                return Err(Failure::invalid(message));
+            }
             let wait_until = Instant::now() + request.wait();
-            let (mut changes, limit) = (context.catalog.changes(), request.limit.unwrap_or(1000));
+            let mut changes = context.catalog.changes();
             let mut cursor = match (request.cursor, request.after) {
                 (Some(cursor), _) => cursor.parse().map_err(Failure::invalid)?,
                 (None, Some(after)) => TailCursor {
@@ -150,8 +163,14 @@ pub async fn tail(
                 (context.times, context.snapshot, context.arrived_after) =
                     (TimeRange::ALL, None, Some(cursor.after));
                 changes.mark_unchanged();
-                let (rows, within) =
-                    read_page(&mut context, cursor.within, Order::Oldest, limit).await?;
+                let (rows, within) = read_page(
+                    &mut context,
+                    cursor.within,
+                    Order::Oldest,
+                    request.limit,
+                    1000,
+                )
+                .await?;
                 let finished = context.snapshot.filter(|_| within.is_none());
                 cursor = TailCursor {
                     after: finished.unwrap_or(cursor.after),
@@ -177,13 +196,18 @@ pub async fn tail(
     .await
 }
 
-/// Also returns the place after the page, if any row is there.
-async fn read_page(
+/// Also returns the place after the page, if any row is there. A page has as many rows as were
+/// `asked` for, or as the search's `limit` step says, or else the `usual`.
+pub(super) async fn read_page(
     context: &mut SearchContext,
     cursor: Option<Cursor>,
     order: Order,
-    limit: usize,
+    asked: Option<usize>,
+    usual: usize,
 ) -> Result<(RecordBatch, Option<Cursor>), Failure> {
+    let limit = asked
+        .or(context.search.limit().map(|it| it.min(ROWS_MAX)))
+        .unwrap_or(usual);
     if !(1..=ROWS_MAX).contains(&limit) {
         return Err(Failure::invalid(format!(
             "`limit` is from 1 to {ROWS_MAX}; follow `next` for more"
@@ -193,9 +217,16 @@ async fn read_page(
         (context.snapshot, context.times) = (Some(cursor.snapshot), cursor.times);
     }
     let (times, skip) = (context.times, cursor.map_or(0, |cursor| cursor.skip));
-    let found = context
-        .scan(context.search.page(times, order, skip as usize + limit + 1))
-        .await?;
+    let is_by_time = context.search.is_by_time();
+    if !is_by_time && skip as usize >= SORTED_ROWS_MAX {
+        let message =
+            format!("a search with `sort` or `limit` gives its first {SORTED_ROWS_MAX} rows only");
+        return Err(Failure::invalid(message));
+    }
+    context.resolve(times).await?;
+    let wanted = (skip as usize + limit + 1).min(context.search.limit().unwrap_or(usize::MAX));
+    let (request, columns) = context.search.page(times, order, wanted);
+    let found = context.scan(request).await?;
     let skipped = found.num_rows().min(skip as usize);
     let found = found.slice(skipped, found.num_rows() - skipped);
     let rows = found.slice(0, found.num_rows().min(limit));
@@ -203,17 +234,35 @@ async fn read_page(
         .snapshot
         .filter(|_| found.num_rows() > limit && !context.is_preview())
         .map(|snapshot| {
-            Cursor {
-                snapshot,
-                times,
-                skip,
+            let (cursor, times) = (
+                Cursor {
+                    snapshot,
+                    times,
+                    skip,
+                },
+                rows.column(0),
+            );
+            match is_by_time {
+                true => cursor.after(
+                    times.as_primitive::<TimestampNanosecondType>().values(),
+                    order,
+                ),
+                false => Cursor {
+                    skip: skip + limit as u32,
+                    ..cursor
+                },
             }
-            .after(
-                rows.column(0)
-                    .as_primitive::<TimestampNanosecondType>()
-                    .values(),
-                order,
-            )
         });
-    Ok((rows, next))
+    Ok((shown(&rows, columns)?, next))
+}
+
+/// These columns of a scan's answer, under these names.
+pub(super) fn shown(
+    table: &RecordBatch,
+    columns: Vec<(String, usize)>,
+) -> Result<RecordBatch, Failure> {
+    let columns = columns
+        .into_iter()
+        .map(|(name, place)| (name, table.column(place).clone()));
+    RecordBatch::try_from_iter(columns).map_err(unreadable)
 }

@@ -36,15 +36,31 @@ struct FieldsRequest {}
 
 impl Particulars for FieldsRequest {}
 
+/// What the request's range, the selection, is compared with.
 #[derive(Deserialize, JsonSchema)]
-struct DifferenceRequest {
+pub(super) struct Baseline {
     /// With `around_to`, the range of the baseline. The default reaches three times the selection
     /// to each side.
     around_from: Option<String>,
     around_to: Option<String>,
 }
 
-impl Particulars for DifferenceRequest {}
+impl Particulars for Baseline {
+    const RESOLVES_ITSELF: bool = true;
+}
+
+impl Baseline {
+    /// The baseline is what of this is not selected.
+    pub(super) fn around(&self, context: &SearchContext) -> Result<TimeRange, Failure> {
+        let TimeRange { min, max } = context.times;
+        let reach = (max - min + 1).saturating_mul(REACH_DEFAULT);
+        let around = TimeRange {
+            min: (min - reach).max(0),
+            max: max.saturating_add(reach),
+        };
+        context.other_range(&self.around_from, &self.around_to, around)
+    }
+}
 
 #[derive(Serialize, JsonSchema)]
 struct FieldsReply<'t> {
@@ -78,7 +94,7 @@ pub fn about_fields(it: &mut Operation) {
 
 pub fn about_difference(it: &mut Operation) {
     let summary = "The values that are commoner in the range than around it, by samples";
-    about::<DifferenceRequest, DifferenceReply>(it, summary, json!({ "from": "now-5m" }));
+    about::<Baseline, DifferenceReply>(it, summary, json!({ "from": "now-5m" }));
 }
 
 pub async fn fields(
@@ -118,15 +134,11 @@ pub async fn difference(
         node,
         tenant,
         body,
-        async |mut context: SearchContext, request: DifferenceRequest| {
+        async |mut context: SearchContext, request: Baseline| {
             context.end_now_unless_told();
             let (selected, signal) = (context.times, context.search.signal());
-            let reach = (selected.max - selected.min + 1).saturating_mul(REACH_DEFAULT);
-            let around = TimeRange {
-                min: (selected.min - reach).max(0),
-                max: selected.max.saturating_add(reach),
-            };
-            let around = context.other_range(&request.around_from, &request.around_to, around)?;
+            let around = request.around(&context)?;
+            context.resolve(around.hull(selected)).await?;
             let sides = [
                 TimeRange::until(selected.min - 1),
                 TimeRange::since(selected.max + 1),
@@ -185,61 +197,107 @@ async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<(Samp
 }
 
 /// Rows, as the texts that a [`Tally`] borrows.
-struct Sample {
+pub(super) struct Sample {
     rows: usize,
-    columns: Vec<(String, ArrayRef)>,
-    maps: Vec<(Source, [ArrayRef; 2])>,
+    /// Each with the place of its first row in the sample.
+    columns: Vec<(usize, String, ArrayRef)>,
+    maps: Vec<(usize, Source, Entries)>,
+}
+
+/// The entries of some maps.
+struct Entries {
+    /// Where those of each row start.
+    offsets: Vec<usize>,
+    keys: ArrayRef,
+    values: ArrayRef,
 }
 
 impl Sample {
-    fn of(tables: &[RecordBatch]) -> Result<Self, Failure> {
+    pub(super) fn of(tables: &[RecordBatch]) -> Result<Self, Failure> {
         let mut sample = Self {
             rows: 0,
             columns: Vec::new(),
             maps: Vec::new(),
         };
         for table in tables {
+            let first = sample.rows;
             sample.rows += table.num_rows();
             for (field, column) in table.schema_ref().fields().iter().zip(table.columns()) {
                 match field.name().as_str() {
                     "time" => {}
-                    "attributes" => sample
-                        .maps
-                        .push((Source::Attributes, keys_and_values(column.as_map())?)),
-                    "resource" => sample
-                        .maps
-                        .push((Source::Resource, keys_and_values(column.as_map())?)),
-                    name => sample
-                        .columns
-                        .push((name.to_owned(), cast_to(column, DataType::Utf8View)?)),
+                    "attributes" => {
+                        sample
+                            .maps
+                            .push((first, Source::Attributes, Entries::of(column.as_map())?))
+                    }
+                    "resource" => {
+                        sample
+                            .maps
+                            .push((first, Source::Resource, Entries::of(column.as_map())?))
+                    }
+                    name => sample.columns.push((
+                        first,
+                        name.to_owned(),
+                        cast_to(column, DataType::Utf8View)?,
+                    )),
                 }
             }
         }
         Ok(sample)
     }
 
-    fn tally(&self, signal: Signal) -> Tally<'_> {
-        let mut tally = Tally::new(signal, self.rows);
-        for (name, values) in &self.columns {
-            values
-                .as_string_view()
+    pub(super) fn tally(&self, signal: Signal) -> Tally<'_> {
+        let column = |wanted: &'static str| {
+            let parts = self
+                .columns
                 .iter()
-                .flatten()
-                .for_each(|value| tally.add(Source::Column, name, value));
+                .filter(move |(_, name, _)| name == wanted);
+            parts.flat_map(|(_, _, values)| values.as_string_view())
+        };
+        let services = column("service").map(Option::unwrap_or_default);
+        let mut tally = Tally::new(signal, services.zip(column("trace_id")).collect());
+        for (first, name, values) in &self.columns {
+            for (row, value) in (*first..).zip(values.as_string_view()) {
+                value
+                    .into_iter()
+                    .for_each(|value| tally.add(row, Source::Column, name, value));
+            }
         }
-        for (source, [keys, values]) in &self.maps {
-            let entries = keys.as_string_view().iter().zip(values.as_string_view());
-            entries
-                .filter_map(|(key, value)| key.zip(value))
-                .for_each(|(key, value)| tally.add(*source, key, value));
+        for (
+            first,
+            source,
+            Entries {
+                offsets,
+                keys,
+                values,
+            },
+        ) in &self.maps
+        {
+            let (keys, values) = (keys.as_string_view(), values.as_string_view());
+            for (row, bounds) in (*first..).zip(offsets.windows(2)) {
+                for entry in (bounds[0]..bounds[1]).filter(|&entry| values.is_valid(entry)) {
+                    tally.add(row, *source, keys.value(entry), values.value(entry));
+                }
+            }
         }
         tally
     }
 }
 
-fn keys_and_values(maps: &MapArray) -> Result<[ArrayRef; 2], Failure> {
-    // A slice of maps still holds the entries of the rows around it.
-    let [start, end] = [0, maps.len()].map(|row| maps.value_offsets()[row] as usize);
-    let texts = |all: &ArrayRef| cast_to(&all.slice(start, end - start), DataType::Utf8View);
-    Ok([texts(maps.keys())?, texts(maps.values())?])
+impl Entries {
+    fn of(maps: &MapArray) -> Result<Self, Failure> {
+        // A slice of maps still holds the entries of the rows around it.
+        let [start, end] = [0, maps.len()].map(|row| maps.value_offsets()[row] as usize);
+        let texts = |all: &ArrayRef| cast_to(&all.slice(start, end - start), DataType::Utf8View);
+        let offsets = maps
+            .value_offsets()
+            .iter()
+            .map(|&offset| offset as usize - start)
+            .collect();
+        Ok(Self {
+            offsets,
+            keys: texts(maps.keys())?,
+            values: texts(maps.values())?,
+        })
+    }
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 use stratum_model::Version;
 use stratum_query::{Answer, QueryOptions, Stats, Table};
 
-pub use self::cells::Cells;
+pub use self::cells::{Cells, Rows, type_name};
 use crate::{
     Node, access::Caller, body::read_json, failure::Failure, openapi::Operation,
     progressive::QueryBody,

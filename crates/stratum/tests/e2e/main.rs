@@ -8,6 +8,7 @@ mod bad_input;
 mod balancer;
 mod bed;
 mod bench;
+mod causes;
 mod cli;
 mod compaction;
 mod demo;

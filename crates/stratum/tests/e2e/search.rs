@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::bed::{Bed, eventually, forgetful_node, node};
 use crate::records::*;
 
-async fn post(bed: &Bed, node: usize, route: &str, request: Value) -> (u16, Value) {
+pub async fn post(bed: &Bed, node: usize, route: &str, request: Value) -> (u16, Value) {
     let response = bed
         .client(node)
         .post(&format!("/api/v1/search{route}"))
@@ -20,19 +20,19 @@ async fn post(bed: &Bed, node: usize, route: &str, request: Value) -> (u16, Valu
     (response.status().as_u16(), response.json().await.unwrap())
 }
 
-async fn ask(bed: &Bed, route: &str, request: Value) -> Value {
+pub async fn ask(bed: &Bed, route: &str, request: Value) -> Value {
     let (status, answer) = post(bed, 0, route, request.clone()).await;
     assert_eq!(status, 200, "{request}: {answer}");
     answer
 }
 
-fn cells(answer: &Value, pointer: &str) -> Vec<String> {
+pub fn cells(answer: &Value, pointer: &str) -> Vec<String> {
     let rows = answer["rows"].as_array().unwrap().iter();
     rows.map(|row| row.pointer(pointer).unwrap().as_str().unwrap().to_owned())
         .collect()
 }
 
-fn line(time: u64, level: &str, body: &str, pairs: &[(&str, &str)]) -> LogRecord {
+pub fn line(time: u64, level: &str, body: &str, pairs: &[(&str, &str)]) -> LogRecord {
     LogRecord {
         severity_text: level.into(),
         attributes: attributes(pairs),

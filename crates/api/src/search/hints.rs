@@ -1,0 +1,167 @@
+//! `/hints`: why a search finds nothing, and the searches that would find something.
+//!
+//! `stratum-search` guesses at slips in the text. To those come the other signal and the times
+//! outside the range. Each is tried by a scan for one row, all at once, and is offered only if it
+//! finds one. A try that takes too long is dropped, since a hint is not worth a wait.
+
+use std::time::Duration;
+
+use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
+use axum::{extract::State, response::Response};
+use futures::future::join_all;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use stratum_model::{Signal, TimeRange};
+use stratum_plan::{Fixed, Output, SortKey};
+use stratum_search::{Search, Vocabulary, format_time};
+
+use super::{
+    context::{Particulars, SearchContext, about, handle},
+    samples::Sample,
+};
+use crate::{Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody};
+
+const TRY_TIMEOUT: Duration = Duration::from_secs(8);
+/// Whose fields a misspelt one is compared with.
+const VOCABULARY_ROWS: usize = 1000;
+const SERVICES_MAX: usize = 10_000;
+const HINTS_MAX: usize = 3;
+
+#[derive(Deserialize, JsonSchema)]
+struct HintsRequest {}
+
+impl Particulars for HintsRequest {
+    const RESOLVES_ITSELF: bool = true;
+}
+
+#[derive(Serialize, JsonSchema)]
+struct HintsReply {
+    /// The likeliest first.
+    hints: Vec<Hint>,
+}
+
+/// A search that finds something.
+#[derive(Serialize, JsonSchema)]
+struct Hint {
+    reason: String,
+    query: String,
+    signal: &'static str,
+    /// Only if its matches are outside the range: the time of the nearest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<String>,
+}
+
+pub fn about_hints(it: &mut Operation) {
+    let summary = "For a search that finds nothing: similar searches that find something";
+    about::<HintsRequest, HintsReply>(it, summary, json!({ "query": "servce:checkout" }));
+}
+
+pub async fn hints(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    body: QueryBody,
+) -> Result<Response, Failure> {
+    handle(
+        node,
+        tenant,
+        body,
+        async |mut context: SearchContext, HintsRequest {}| {
+            let (signal, times) = (context.search.signal(), context.times);
+            let everything = Search::everything(signal);
+            let rows = context
+                .scan(everything.sample(times, 1.0, VOCABULARY_ROWS))
+                .await?;
+            let fields = Sample::of(&[rows])?
+                .tally(signal)
+                .summaries()
+                .into_iter()
+                .map(|it| it.name)
+                .collect::<Vec<_>>();
+            let services = context
+                .scan(everything.values(times, "service", "", SERVICES_MAX))
+                .await?;
+            let services: Vec<_> = services
+                .column(0)
+                .as_string_view()
+                .iter()
+                .flatten()
+                .collect();
+
+            let (text, rows) = (context.search.text(), signal.name());
+            let guesses = context.search.guesses(Vocabulary {
+                fields: &fields,
+                services: &services,
+            });
+            let (slips, loosened): (Vec<_>, Vec<_>) =
+                guesses.into_iter().partition(|it| !it.loosens);
+            let guess = |it: stratum_search::Guess| (it.reason, it.query, signal, times);
+            let other = if signal == Signal::Logs {
+                Signal::Spans
+            } else {
+                Signal::Logs
+            };
+            let [before, after] = TimeRange::since(0).without(times);
+            let elsewhere = [
+                (
+                    format!("There are matching {rows} before this range."),
+                    text.to_owned(),
+                    signal,
+                    before,
+                ),
+                (
+                    format!("There are matching {rows} after this range."),
+                    text.to_owned(),
+                    signal,
+                    after,
+                ),
+                (
+                    format!("No {rows} match, but {} do.", other.name()),
+                    text.to_owned(),
+                    other,
+                    times,
+                ),
+            ];
+            let tries = slips
+                .into_iter()
+                .map(guess)
+                .chain(elsewhere)
+                .chain(loosened.into_iter().map(guess));
+            let context = &context;
+            let tries = tries.map(|(reason, query, signal, within)| async move {
+                // A relation would take several scans for each try.
+                let search = Search::compile(signal, &query)
+                    .ok()
+                    .filter(|it| it.unresolved().is_none())?;
+                let nearest = SortKey {
+                    column: 0,
+                    descending: within != after,
+                };
+                let request = search.request(within, Output::Rows(vec![Fixed::Time.into()]));
+                let request = Some(request.ordered_by([nearest]).limited_to(1))
+                    .filter(|_| !within.is_empty())?;
+                let found = context.try_scan(request, TRY_TIMEOUT).await?;
+                let time = *found
+                    .column(0)
+                    .as_primitive::<TimestampNanosecondType>()
+                    .values()
+                    .first()?;
+                let time = (within != times).then(|| format_time(time));
+                Some(Hint {
+                    reason,
+                    query,
+                    signal: signal.name(),
+                    time,
+                })
+            });
+            let hints = join_all(tries)
+                .await
+                .into_iter()
+                .flatten()
+                .take(HINTS_MAX)
+                .collect();
+            context.respond(HintsReply { hints })
+        },
+    )
+    .await
+}

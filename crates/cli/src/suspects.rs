@@ -1,0 +1,101 @@
+//! `stratum suspects`.
+
+use std::io::Write;
+
+use console::style;
+use serde::Deserialize;
+use serde_json::{json, value::RawValue};
+
+use crate::{
+    client::Stats,
+    failure::{Failure, Result},
+    output::{self, inert},
+    scope::{Scope, moment, search_command},
+};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The start of the time to compare with [default: three times the range, before it]
+    #[arg(long, value_name = "WHEN", value_parser = moment)]
+    around_since: Option<String>,
+    /// Its end [default: as much after it]
+    #[arg(long, value_name = "WHEN", value_parser = moment)]
+    around_until: Option<String>,
+    #[command(flatten)]
+    scope: Scope,
+}
+
+#[derive(Deserialize)]
+struct Answer {
+    suspects: Vec<Box<RawValue>>,
+    selection: Compared,
+    baseline: Compared,
+    sampled: bool,
+    from: String,
+    to: String,
+    stale: bool,
+    stats: Stats,
+}
+
+#[derive(Deserialize)]
+struct Compared {
+    traces: u64,
+}
+
+#[derive(Deserialize)]
+struct Suspect {
+    service: String,
+    reason: String,
+    query: String,
+    signal: String,
+    trace_id: Option<String>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (client, mut request) = (args.scope.connection.open()?, args.scope.request());
+    (request["around_from"], request["around_to"]) =
+        (json!(args.around_since), json!(args.around_until));
+    let answer: Answer = client
+        .post("/api/v1/search/suspects", &request, *args.scope.timeout)
+        .await?;
+    output::warn_if_stale(answer.stale);
+    let compared = format!(
+        "{}{} against {}",
+        if answer.sampled { "a sample of " } else { "" },
+        output::counted(answer.selection.traces, "trace"),
+        answer.baseline.traces
+    );
+    if answer.suspects.is_empty() {
+        return Err(Failure::NothingFound(format!(
+            "nothing stands out, in {compared}"
+        )));
+    }
+    let mut out = output::stdout();
+    for (rank, raw) in (1..).zip(&answer.suspects) {
+        if args.scope.json {
+            writeln!(out, "{raw}")?;
+            continue;
+        }
+        let suspect: Suspect = serde_json::from_str(raw.get()).map_err(std::io::Error::from)?;
+        writeln!(
+            out,
+            "{rank}. {}\n   {}",
+            style(inert(&suspect.service)).cyan().bold(),
+            inert(&suspect.reason)
+        )?;
+        let search = search_command(&suspect.query, &suspect.signal);
+        let search = format!("{search} -s {:.19}Z -u {:.19}Z", answer.from, answer.to);
+        for command in suspect
+            .trace_id
+            .map(|id| format!("stratum trace {id}"))
+            .into_iter()
+            .chain([search])
+        {
+            writeln!(out, "   {}", style(inert(&command)).dim())?;
+        }
+    }
+    out.flush()?;
+    output::footnote(&format!("Compared {compared}"), &answer.stats);
+    Ok(())
+}

@@ -1,0 +1,226 @@
+//! Takes a text out of a stored value at query time: a field of a JSON or logfmt line, a group of
+//! a regular expression, a message's pattern.
+//!
+//! An [`Extraction`] says what to take, and is part of a scan's request. An [`Extractor`] does it
+//! to a column. SQL has a function for each, under [`Extraction::name`], which uses the same code.
+//!
+//! Invariant: none fails on a row. What is not there is NULL. Each costs time in proportion to the
+//! value, and gives a text that is not much longer.
+
+mod json;
+mod logfmt;
+
+use std::{borrow::Cow, sync::Arc};
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, MapArray, StringViewArray, StringViewBuilder},
+    compute::cast,
+    datatypes::DataType,
+};
+use regex::{Regex, RegexBuilder};
+
+/// Of a compiled regular expression.
+const REGEX_BYTES_MAX: usize = 1 << 20;
+/// A regular expression sees only the start of a text, since one match cannot be interrupted.
+const REGEX_TEXT_BYTES_MAX: usize = 64 << 10;
+
+/// What to take out of a value, which is a text for all but [`Self::Values`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Extraction {
+    /// The text with its values masked, as `stratum_patterns` does it.
+    Pattern,
+    /// A field of the JSON object in the text. Dots lead into objects and arrays, or are part of a
+    /// key.
+    Json(String),
+    /// The value of `key=value` or `key="a value"`.
+    Logfmt(String),
+    /// What the first match of a regular expression has in its first group.
+    Regex(String),
+    /// Of a span's events: the type, message and stack of each exception, on lines of their own.
+    Exceptions,
+    /// Of an attribute map: its values, on lines of their own.
+    Values,
+}
+
+stratum_wire::oneof!(Extraction {
+    1 Pattern,
+    2 Json(path),
+    3 Logfmt(key),
+    4 Regex(regex),
+    5 Exceptions,
+    6 Values,
+});
+
+impl Extraction {
+    /// The functions that SQL lacks otherwise, and how many constant texts follow the value.
+    pub const FUNCTIONS: [(&str, usize); 5] = [
+        ("log_pattern", 0),
+        ("json_field", 1),
+        ("logfmt_field", 1),
+        ("exceptions", 0),
+        ("values_text", 0),
+    ];
+
+    /// From what [`Self::name`] and [`Self::arguments`] give.
+    pub fn named(name: &str, arguments: &[&str]) -> Option<Self> {
+        Some(match (name, arguments) {
+            ("log_pattern", []) => Self::Pattern,
+            ("json_field", &[path]) => Self::Json(path.into()),
+            ("logfmt_field", &[key]) => Self::Logfmt(key.into()),
+            ("regexp_match", &[regex]) => Self::Regex(regex.into()),
+            ("exceptions", []) => Self::Exceptions,
+            ("values_text", []) => Self::Values,
+            _ => return None,
+        })
+    }
+
+    /// Of its function in SQL.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Pattern => "log_pattern",
+            Self::Json(_) => "json_field",
+            Self::Logfmt(_) => "logfmt_field",
+            Self::Regex(_) => "regexp_match",
+            Self::Exceptions => "exceptions",
+            Self::Values => "values_text",
+        }
+    }
+
+    /// Those of its function, after the value.
+    pub fn arguments(&self) -> Vec<&str> {
+        match self {
+            Self::Pattern | Self::Exceptions | Self::Values => Vec::new(),
+            Self::Json(text) | Self::Logfmt(text) | Self::Regex(text) => vec![text],
+        }
+    }
+}
+
+/// An [`Extraction`] that is ready to run.
+#[derive(Clone, Debug)]
+pub struct Extractor {
+    extraction: Extraction,
+    regex: Option<Regex>,
+}
+
+impl Extractor {
+    /// Only a regular expression can be invalid.
+    pub fn new(extraction: &Extraction) -> Result<Self, regex::Error> {
+        let regex = match extraction {
+            Extraction::Regex(regex) => Some(
+                RegexBuilder::new(regex)
+                    .size_limit(REGEX_BYTES_MAX)
+                    .build()?,
+            ),
+            _ => None,
+        };
+        Ok(Self {
+            extraction: extraction.clone(),
+            regex,
+        })
+    }
+
+    /// Whether one row can take so long that a caller should apply it to a few at a time, and look
+    /// at its deadline in between.
+    pub fn is_slow(&self) -> bool {
+        self.regex.is_some()
+    }
+
+    /// Takes string views, or for [`Extraction::Values`] maps of texts, and gives string views.
+    pub fn apply(&self, values: &ArrayRef) -> ArrayRef {
+        if let Some(maps) = values.as_map_opt() {
+            return Arc::new(values_of(maps));
+        }
+        let (mut found, mut scratch) = (
+            StringViewBuilder::with_capacity(values.len()),
+            String::new(),
+        );
+        let mut locations = self.regex.as_ref().map(Regex::capture_locations);
+        for text in values.as_string_view() {
+            found.append_option(text.and_then(|text| match &self.extraction {
+                Extraction::Pattern => {
+                    stratum_patterns::mask(text, &mut scratch);
+                    Some(Cow::Borrowed(scratch.as_str()))
+                }
+                Extraction::Json(path) => json::field(text, path).map(Cow::Owned),
+                Extraction::Logfmt(key) => logfmt::field(text, key),
+                Extraction::Regex(_) => {
+                    let (regex, locations) = self.regex.as_ref().zip(locations.as_mut())?;
+                    regex.captures_read(
+                        locations,
+                        &text[..text.floor_char_boundary(REGEX_TEXT_BYTES_MAX)],
+                    )?;
+                    locations
+                        .get(1)
+                        .map(|(start, end)| Cow::Borrowed(&text[start..end]))
+                }
+                Extraction::Exceptions => json::exceptions(text).map(Cow::Owned),
+                Extraction::Values => None,
+            }));
+        }
+        Arc::new(found.finish())
+    }
+}
+
+fn values_of(maps: &MapArray) -> StringViewArray {
+    let values = cast(maps.values(), &DataType::Utf8View).expect("an attribute is text");
+    let (values, offsets) = (values.as_string_view(), maps.value_offsets());
+    let (mut all, mut text) = (StringViewBuilder::with_capacity(maps.len()), String::new());
+    for row in 0..maps.len() {
+        text.clear();
+        let entries =
+            (offsets[row] as usize..offsets[row + 1] as usize).filter(|&it| values.is_valid(it));
+        entries.for_each(|entry| text.extend([values.value(entry), "\n"]));
+        all.append_option(maps.is_valid(row).then_some(&text));
+    }
+    all.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[track_caller]
+    fn check(name: &str, arguments: &[&str], text: &str, expected: Option<&str>) {
+        let extraction = Extraction::named(name, arguments).unwrap();
+        assert_eq!(
+            (extraction.name(), &*extraction.arguments()),
+            (name, arguments)
+        );
+        let texts: ArrayRef = Arc::new(StringViewArray::from(vec![Some(text), None]));
+        let found = Extractor::new(&extraction).unwrap().apply(&texts);
+        assert_eq!(Vec::from_iter(found.as_string_view()), [expected, None]);
+    }
+
+    #[test]
+    fn json() {
+        let line = r#"12:00 paid {"order": {"total": 12.50, "items": ["a\"", 2]}, "http.status": 200, "no": null} ok"#;
+        check("json_field", &["order.total"], line, Some("12.50"));
+        check("json_field", &["order.items.0"], line, Some("a\""));
+        check("json_field", &["order.items"], line, Some(r#"["a\"", 2]"#));
+        check("json_field", &["http.status"], line, Some("200"));
+        check("json_field", &["no"], line, None);
+        check("json_field", &["total"], line, None);
+        check("json_field", &["a"], r#"{"a": 1"#, None);
+    }
+
+    #[test]
+    fn logfmt() {
+        let line = r#"at 12:00 msg="a \"b\" took=1" subtook=2 took=3ms, empty= last=é"#;
+        check("logfmt_field", &["msg"], line, Some(r#"a "b" took=1"#));
+        check("logfmt_field", &["took"], line, Some("3ms"));
+        check("logfmt_field", &["empty"], line, Some(""));
+        check("logfmt_field", &["last"], line, Some("é"));
+        check("logfmt_field", &["at"], line, None);
+    }
+
+    #[test]
+    fn the_others() {
+        check("regexp_match", &[r"\w+ (\d+)"], "it took 12 ms", Some("12"));
+        check("regexp_match", &[r"(\d+)"], "it hung", None);
+        check("log_pattern", &[], "it took 12 ms", Some("it took <*> ms"));
+        let events = r#"[{"name":"retry","attributes":{"why":"busy"}},
+            {"name":"exception","attributes":{"exception.type":"Oops","exception.stacktrace":"a\n\tb"}}]"#;
+        check("exceptions", &[], events, Some("Oops\na\n\tb\n"));
+        check("exceptions", &[], "[]", None);
+    }
+}

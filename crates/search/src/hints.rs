@@ -1,0 +1,158 @@
+//! Guesses at what somebody meant whose search found nothing.
+//!
+//! Each guess is the search with one edit. They are cheap to make and often wrong, so the caller
+//! tries each, and offers only those that find something.
+
+use std::ops::Range;
+
+use crate::{
+    field::{Field, Names},
+    spell::{quote, spell_value},
+    syntax::{Comparison, Form, Query, Term},
+};
+
+/// Each costs a scan.
+const GUESSES_MAX: usize = 8;
+
+/// A search that might have been meant, and why.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Guess {
+    pub reason: String,
+    pub query: String,
+    /// It asks for less, and so finds something even if the search had no slip.
+    pub loosens: bool,
+}
+
+/// What the range is known to hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Vocabulary<'a> {
+    /// As they are typed.
+    pub fields: &'a [String],
+    pub services: &'a [&'a str],
+}
+
+/// The likeliest first.
+pub(crate) fn guesses(text: &str, filter: &Query, names: &Names, known: Vocabulary) -> Vec<Guess> {
+    let characters: Vec<char> = text.chars().collect();
+    let typed = |at: Range<usize>| String::from_iter(&characters[at]);
+    let edit = |reason: String, edits: &[(Range<usize>, &str)]| {
+        let mut query = characters.clone();
+        edits
+            .iter()
+            .rev()
+            .for_each(|(at, new)| drop(query.splice(at.clone(), new.chars())));
+        Guess {
+            reason,
+            query: String::from_iter(query).trim().to_owned(),
+            loosens: false,
+        }
+    };
+    let (terms, mut found) = (filter.terms(), Vec::new());
+    let keyword = |term: &&Term| {
+        let is_word = term.form == Form::Word && (term.field.is_none() || term.name_at.is_none());
+        let is_it = |it: &&str| is_word && it.eq_ignore_ascii_case(&term.value);
+        Some((
+            term.at.clone(),
+            ["AND", "OR", "NOT"].into_iter().find(is_it)?,
+        ))
+    };
+    let keywords: Vec<_> = terms.iter().filter_map(keyword).collect();
+    if let Some((at, capitals)) = keywords.first() {
+        let reason = format!(
+            "`{}` was looked for as a word. The operator is {capitals}.",
+            typed(at.clone())
+        );
+        found.push(edit(reason, &keywords));
+    }
+    for term in &terms {
+        let (Some(name), Some(name_at)) = (&term.field, &term.name_at) else {
+            continue;
+        };
+        let field = names.field(name);
+        if matches!(field, Field::Either(_)) && !known.fields.contains(name) {
+            let near = nearest(name, known.fields.iter().map(String::as_str));
+            found.extend(near.map(|near| {
+                edit(
+                    format!("There is a field `{near}`, and none was seen named `{name}`."),
+                    &[(name_at.clone(), near)],
+                )
+            }));
+        } else if field == names.field("service") && !known.services.contains(&term.value.as_str())
+        {
+            found.extend(
+                nearest(&term.value, known.services.iter().copied()).map(|near| {
+                    let reason = format!(
+                        "There is a service `{near}`, and none named `{}`.",
+                        term.value
+                    );
+                    edit(reason, &[(term.at.clone(), &spell_value(near))])
+                }),
+            );
+        }
+        if term.form == Form::Word && term.pasted.is_none() && term.comparison == Comparison::Is {
+            let whole = typed(term.whole());
+            let reason =
+                format!("`{whole}` was read as a field and its value. In quotes it is text.");
+            found.push(edit(reason, &[(term.whole(), &quote(&whole))]));
+        }
+    }
+    let slips = found.len();
+    let is_plain = |term: &&&Term| {
+        term.field.is_none() && term.form == Form::Word && !term.value.contains('*')
+    };
+    for term in terms
+        .iter()
+        .filter(is_plain)
+        .filter(|it| keyword(it).is_none())
+    {
+        let reason = format!(
+            "A word matches only whole, and `{}` occurs within longer ones.",
+            term.value
+        );
+        found.push(edit(
+            reason,
+            &[(term.at.clone(), &format!("*{}*", term.value))],
+        ));
+    }
+    if let Query::All(parts) = filter {
+        for part in parts {
+            if let Query::Term(term) = part {
+                let reason = format!(
+                    "Nothing that matches the rest has `{}`.",
+                    typed(term.whole())
+                );
+                let spaces = characters[term.at.end..]
+                    .iter()
+                    .take_while(|it| it.is_whitespace())
+                    .count();
+                found.push(edit(
+                    reason,
+                    &[(term.whole().start..term.at.end + spaces, "")],
+                ));
+            }
+        }
+    }
+    found[slips..].iter_mut().for_each(|it| it.loosens = true);
+    found.truncate(GUESSES_MAX);
+    found
+}
+
+/// One that is a slip or two away, or else the shortest that has `typed` in it.
+fn nearest<'a>(typed: &str, known: impl Iterator<Item = &'a str> + Clone) -> Option<&'a str> {
+    let typed = typed.to_lowercase();
+    let slips_max = (typed.chars().count() / 3).clamp(1, 2);
+    let is_comparable = |it: &&str| it.len().abs_diff(typed.len()) <= 4 * slips_max;
+    let slips = |it: &'a str| (strsim::osa_distance(&typed, &it.to_lowercase()), it);
+    let near = known
+        .clone()
+        .filter(is_comparable)
+        .map(slips)
+        .min()
+        .filter(|it| it.0 <= slips_max);
+    let longer = || {
+        known
+            .filter(|it| it.to_lowercase().contains(&typed))
+            .min_by_key(|it| (it.len(), *it))
+    };
+    near.map(|it| it.1).or_else(longer)
+}

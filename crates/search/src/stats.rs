@@ -1,0 +1,402 @@
+//! A `stats` step, and the steps that follow it.
+//!
+//! The scan makes the groups. They are few beside the rows, so the node that was asked filters,
+//! sorts and cuts them in memory. The common `sort -count | limit 10` goes into the scan as well,
+//! and so works however many groups there are.
+
+use std::cmp::Ordering;
+
+use itertools::Itertools;
+use regex::Regex;
+use stratum_model::{Nanos, SECOND, TimeRange};
+use stratum_plan::{Fixed, Measure, Output, Scalar, ScanRequest, SortKey};
+
+use crate::{
+    compile,
+    field::Names,
+    mistake::{Mistake, Result},
+    quantity,
+    syntax::{Call, Comparison, Form, Name, Query, Step, StepKind, Term},
+    time::Steps,
+};
+
+/// The most groups that are held for the steps after `stats`.
+pub const GROUPS_MAX: usize = 100_000;
+/// For `time()`, which names no length.
+const TIME_STEPS_MAX: usize = 120;
+
+/// One value of a group.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Cell<'a> {
+    Null,
+    Text(&'a str),
+    /// A time is its nanoseconds.
+    Integer(i64),
+    Float(f64),
+}
+
+/// The groups and measures of a query, and what it then does with them.
+#[derive(Clone, Debug)]
+pub struct Stats {
+    keys: Vec<Key>,
+    measures: Vec<Measure>,
+    /// Of the keys, then of the measures.
+    names: Vec<String>,
+    /// Which of those are left to be shown.
+    shown: Vec<usize>,
+    steps: Vec<GroupStep>,
+}
+
+#[derive(Clone, Debug)]
+enum Key {
+    Value(Scalar),
+    /// With no length, one that suits the range.
+    Time(Option<Nanos>),
+}
+
+#[derive(Clone, Debug)]
+enum GroupStep {
+    Where(Test),
+    Sort(Vec<SortKey>),
+    Limit(usize),
+}
+
+/// A filter of groups.
+#[derive(Clone, Debug)]
+enum Test {
+    All(Vec<Test>),
+    Any(Vec<Test>),
+    Not(Box<Test>),
+    Number(usize, Comparison, f64),
+    Text(usize, Regex),
+}
+
+impl Stats {
+    pub(crate) fn new(names: &Names, measures: &[Call], groups: &[Call]) -> Result<Self> {
+        let name = |call: &Call| match (&call.alias, &call.argument) {
+            (Some(alias), _) => alias.text.clone(),
+            (None, Some(of)) if call.name.text != "time" => {
+                format!("{}({})", call.name.text, of.text)
+            }
+            (None, _) => call.name.text.clone(),
+        };
+        Ok(Self {
+            keys: groups.iter().map(|call| key(names, call)).try_collect()?,
+            measures: measures
+                .iter()
+                .map(|call| measure(names, call))
+                .try_collect()?,
+            names: groups.iter().chain(measures).map(name).collect(),
+            shown: (0..groups.len() + measures.len()).collect(),
+            steps: Vec::new(),
+        })
+    }
+
+    pub(crate) fn then(&mut self, step: &Step) -> Result<()> {
+        match &step.kind {
+            StepKind::Where(filter) => self.steps.push(GroupStep::Where(self.test(filter, step)?)),
+            StepKind::Sort(keys) => {
+                let key = |(name, descending): &(Name, bool)| {
+                    Ok(SortKey {
+                        column: self.column(name)?,
+                        descending: *descending,
+                    })
+                };
+                self.steps.push(GroupStep::Sort(
+                    keys.iter().map(key).collect::<Result<_>>()?,
+                ));
+            }
+            StepKind::Limit(rows) => self.steps.push(GroupStep::Limit(*rows)),
+            StepKind::Fields(names) => {
+                self.shown = names.iter().map(|it| self.column(it)).try_collect()?
+            }
+            _ => {
+                let message =
+                    "only where, sort, limit and fields can follow `stats`; SQL can do more";
+                return Err(Mistake::new(step.at.clone(), message));
+            }
+        }
+        Ok(())
+    }
+
+    /// The name of each column that is shown, and its place in the scan's answer.
+    pub fn columns(&self) -> Vec<(String, usize)> {
+        self.shown
+            .iter()
+            .map(|&it| (self.names[it].clone(), it))
+            .collect()
+    }
+
+    /// How many of the first columns that are shown are not measures.
+    pub fn group_columns(&self) -> usize {
+        self.shown
+            .iter()
+            .take_while(|&&it| it < self.keys.len())
+            .count()
+    }
+
+    pub(crate) fn output(&self, times: TimeRange) -> Output {
+        let scalar = |key: &Key| match key {
+            Key::Value(value) => value.clone(),
+            Key::Time(width) => Scalar::TimeBucket {
+                width: width.unwrap_or_else(|| Steps::covering(times, TIME_STEPS_MAX).length),
+                origin: 0,
+            },
+        };
+        Output::Groups {
+            keys: self.keys.iter().map(scalar).collect(),
+            measures: self.measures.clone(),
+        }
+    }
+
+    /// Has the scan drop the groups that the steps would, or else all beyond [`GROUPS_MAX`] + 1.
+    pub(crate) fn bounded(&self, request: ScanRequest) -> ScanRequest {
+        let (order, limit) = match &self.steps[..] {
+            [GroupStep::Limit(limit), ..] => (self.default_order(), *limit),
+            [GroupStep::Sort(order), GroupStep::Limit(limit), ..] => (order.clone(), *limit),
+            _ => (Vec::new(), usize::MAX),
+        };
+        // A scan puts NULL first in a descending order, and texts in the order of their bytes.
+        let is_count = |key: &SortKey| {
+            let measure = key
+                .column
+                .checked_sub(self.keys.len())
+                .map(|it| &self.measures[it]);
+            matches!(
+                measure,
+                Some(Measure::CountRows | Measure::Count(_) | Measure::CountDistinct(_))
+            )
+        };
+        if limit <= GROUPS_MAX && order.iter().all(is_count) {
+            let ties = (0..self.keys.len()).map(SortKey::ascending);
+            request
+                .ordered_by(order.into_iter().chain(ties))
+                .limited_to(limit)
+        } else {
+            request.limited_to(GROUPS_MAX + 1)
+        }
+    }
+
+    /// The groups that are left after the steps, in their order. `columns` are the scan's answer.
+    pub fn finish(&self, columns: &[Vec<Cell>]) -> Vec<usize> {
+        let mut rows = (0..columns[0].len()).collect_vec();
+        let sort = |rows: &mut Vec<usize>, order: &[SortKey]| {
+            rows.sort_by(|&a, &b| {
+                let by = |key: &SortKey| {
+                    columns[key.column][a].order(&columns[key.column][b], key.descending)
+                };
+                order
+                    .iter()
+                    .map(by)
+                    .find(|it| it.is_ne())
+                    .unwrap_or(Ordering::Equal)
+            });
+        };
+        let ties = (0..self.keys.len()).map(SortKey::ascending);
+        sort(
+            &mut rows,
+            &self.default_order().into_iter().chain(ties).collect_vec(),
+        );
+        for step in &self.steps {
+            match step {
+                GroupStep::Where(test) => rows.retain(|&row| test.passes(columns, row)),
+                GroupStep::Sort(order) => sort(&mut rows, order),
+                GroupStep::Limit(limit) => rows.truncate(*limit),
+            }
+        }
+        rows
+    }
+
+    /// By time if the groups have one, and the largest first measure first.
+    fn default_order(&self) -> Vec<SortKey> {
+        let time = self.keys.iter().position(|key| matches!(key, Key::Time(_)));
+        time.map(SortKey::ascending)
+            .into_iter()
+            .chain([SortKey::descending(self.keys.len())])
+            .collect()
+    }
+
+    /// `p99` will do for `p99(duration)`, unless there are two.
+    fn column(&self, name: &Name) -> Result<usize> {
+        let text = name.text.trim_end_matches("()").trim_end_matches("(*)");
+        let is_short = |it: &String| it.split_once('(').is_some_and(|(short, _)| short == text);
+        let exact = self.names.iter().position(|it| it == text);
+        exact
+            .or_else(|| self.names.iter().positions(is_short).exactly_one().ok())
+            .ok_or_else(|| {
+                let names = self.names.join(", ");
+                Mistake::new(
+                    name.at.clone(),
+                    format!("after `stats` there are only {names}"),
+                )
+            })
+    }
+
+    fn test(&self, filter: &Query, step: &Step) -> Result<Test> {
+        let each = |parts: &[Query]| parts.iter().map(|it| self.test(it, step)).try_collect();
+        Ok(match filter {
+            Query::All(parts) => Test::All(each(parts)?),
+            Query::Any(parts) => Test::Any(each(parts)?),
+            Query::Not(part) => Test::Not(self.test(part, step)?.into()),
+            Query::Term(
+                term @ Term {
+                    field: Some(name), ..
+                },
+            ) => {
+                let column = self.column(&Name {
+                    text: name.clone(),
+                    at: term.whole(),
+                })?;
+                let number = quantity::number(&term.value);
+                let number = number.or_else(|| Some(quantity::duration(&term.value)? as f64));
+                let is_text = column < self.keys.len() && term.comparison == Comparison::Is;
+                match number.filter(|_| !is_text) {
+                    Some(number) => Test::Number(column, term.comparison, number),
+                    None if is_text => Test::Text(column, self.text_regex(column, term)?),
+                    None => {
+                        return Err(Mistake::new(
+                            term.at.clone(),
+                            "expected a number or a duration",
+                        ));
+                    }
+                }
+            }
+            _ => {
+                let message = "after `stats`, a filter names a column, as in `where count>10`";
+                return Err(Mistake::new(step.at.clone(), message));
+            }
+        })
+    }
+
+    fn text_regex(&self, column: usize, term: &Term) -> Result<Regex> {
+        // Levels, kinds and statuses are stored in capitals, and typed in any case.
+        let is_label = matches!(&self.keys[column], Key::Value(value)
+            if [Fixed::Level, Fixed::Kind, Fixed::Status].into_iter().any(|it| value.is(it)));
+        let flags = if is_label { "(?si)" } else { "(?s)" };
+        let text = match term.form {
+            Form::Regex => term.value.clone(),
+            Form::Quoted => format!("{flags}^{}$", regex::escape(&term.value)),
+            Form::Word => format!(
+                "{flags}^{}$",
+                term.value.split('*').map(regex::escape).join(".*")
+            ),
+        };
+        compile::compile_regex(&text, term.at.clone())
+    }
+}
+
+fn key(names: &Names, call: &Call) -> Result<Key> {
+    match (call.name.text.as_str(), &call.argument) {
+        ("time", None) => Ok(Key::Time(None)),
+        ("time", Some(length)) => match quantity::duration(&length.text) {
+            Some(length) if length >= SECOND / 1000 => Ok(Key::Time(Some(length))),
+            _ => Err(Mistake::new(
+                length.at.clone(),
+                "expected a length of time, such as 1m",
+            )),
+        },
+        (name, _) if !call.has_brackets => Ok(Key::Value(names.value(name))),
+        _ => Err(Mistake::new(
+            call.name.at.clone(),
+            "group by a field, or by such as time(1m)",
+        )),
+    }
+}
+
+fn measure(names: &Names, call: &Call) -> Result<Measure> {
+    let wrong = |message: &str| Mistake::new(call.name.at.clone(), message);
+    let function = call.name.text.as_str();
+    let percentile = function.strip_prefix('p').and_then(quantity::number);
+    let percentile = percentile.filter(|it| (0.0..=100.0).contains(it));
+    if percentile.is_none()
+        && !["count", "distinct", "sum", "avg", "min", "max"].contains(&function)
+    {
+        return Err(wrong(
+            "the measures are count, distinct, sum, avg, min, max, and p50 and its like",
+        ));
+    }
+    let Some(value) = call.argument.as_ref().map(|name| names.value(&name.text)) else {
+        let needs_field = || {
+            wrong(&format!(
+                "{function} needs a field, as in {function}(duration)"
+            ))
+        };
+        return (function == "count")
+            .then_some(Measure::CountRows)
+            .ok_or_else(needs_field);
+    };
+    let is_time = value.is(Fixed::Time);
+    let float = match value.is(Fixed::Duration) {
+        true => Scalar::Float(value.clone().into()),
+        // A text that reads as NaN would spoil a sum.
+        false => Scalar::Number(value.clone().into()),
+    };
+    let number = if is_time || value.is(Fixed::Duration) {
+        value.clone()
+    } else {
+        float.clone()
+    };
+    Ok(match function {
+        "count" => Measure::Count(value),
+        "distinct" => Measure::CountDistinct(value),
+        "min" => Measure::Min(number),
+        "max" => Measure::Max(number),
+        _ if is_time => return Err(wrong("a time has only a count, a min and a max")),
+        "sum" => Measure::Sum(number),
+        _ => percentile.map_or(Measure::Average(float.clone()), |it| {
+            Measure::Percentile(float, it / 100.0)
+        }),
+    })
+}
+
+impl Test {
+    fn passes(&self, columns: &[Vec<Cell>], row: usize) -> bool {
+        match self {
+            Self::All(parts) => parts.iter().all(|it| it.passes(columns, row)),
+            Self::Any(parts) => parts.iter().any(|it| it.passes(columns, row)),
+            Self::Not(part) => !part.passes(columns, row),
+            Self::Number(column, comparison, bound) => {
+                let ordering = columns[*column][row]
+                    .number()
+                    .and_then(|it| it.partial_cmp(bound));
+                ordering.is_some_and(|it| comparison.typed().holds(it))
+            }
+            Self::Text(column, regex) => match columns[*column][row] {
+                Cell::Text(text) => regex.is_match(text),
+                Cell::Integer(number) => regex.is_match(&number.to_string()),
+                Cell::Null | Cell::Float(_) => false,
+            },
+        }
+    }
+}
+
+impl Cell<'_> {
+    fn number(&self) -> Option<f64> {
+        match *self {
+            Self::Null => None,
+            Self::Text(text) => quantity::number(text),
+            Self::Integer(number) => Some(number as f64),
+            Self::Float(number) => Some(number),
+        }
+    }
+
+    /// Numbers, even in a text, then other texts. NULL is last in either direction.
+    fn order(&self, other: &Self, descending: bool) -> Ordering {
+        let by_value = match (self, other) {
+            (Self::Null, _) | (_, Self::Null) => {
+                return (*self == Self::Null).cmp(&(*other == Self::Null));
+            }
+            (Self::Integer(a), Self::Integer(b)) => a.cmp(b),
+            _ => match (self.number(), other.number(), self, other) {
+                (Some(a), Some(b), ..) => a.total_cmp(&b),
+                (None, None, Self::Text(a), Self::Text(b)) => a.cmp(b),
+                (a, b, ..) => a.is_none().cmp(&b.is_none()),
+            },
+        };
+        if descending {
+            by_value.reverse()
+        } else {
+            by_value
+        }
+    }
+}

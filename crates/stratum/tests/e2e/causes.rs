@@ -1,0 +1,505 @@
+//! The search routes that lead from a symptom to its cause: pasted text, hints, steps, patterns,
+//! relations and suspects.
+
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use opentelemetry_proto::tonic::trace::v1::{Span, Status, span::Event};
+use serde_json::{Value, json};
+
+use crate::bed::{BINARY, Bed, eventually};
+use crate::records::*;
+use crate::search::{ask, cells, line, post};
+
+const MS: u64 = SECOND / 1000;
+
+fn child(trace: u128, id: u64, parent: u64, name: &str, start: u64, lasts: u64) -> Span {
+    Span {
+        parent_span_id: if parent == 0 {
+            Vec::new()
+        } else {
+            parent.to_be_bytes().into()
+        },
+        end_time_unix_nano: start + lasts,
+        ..span(trace, id, name, start)
+    }
+}
+
+fn within(trace: u128, span: u64, record: LogRecord) -> LogRecord {
+    LogRecord {
+        trace_id: trace.to_be_bytes().into(),
+        span_id: span.to_be_bytes().into(),
+        ..record
+    }
+}
+
+/// The bodies or names of what a search finds, oldest first. Its SQL must find as many.
+async fn found(bed: &Bed, signal: &str, query: &str) -> Vec<String> {
+    let answer = ask(
+        bed,
+        "",
+        json!({ "query": query, "signal": signal, "order": "oldest" }),
+    )
+    .await;
+    let texts = cells(&answer, if signal == "logs" { "/body" } else { "/name" });
+    let by_sql = bed.rows(answer["sql"].as_str().unwrap()).await;
+    assert_eq!(
+        by_sql.as_array().unwrap().len(),
+        texts.len(),
+        "{}",
+        answer["sql"]
+    );
+    texts
+}
+
+/// What the command prints to a pipe.
+async fn command(bed: &Bed, arguments: &[&str]) -> String {
+    let mut command = tokio::process::Command::new(BINARY);
+    let output = command
+        .args(arguments)
+        .env("STRATUM_URL", bed.client(0).url())
+        .output()
+        .await
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn what_is_pasted_is_found_and_an_empty_result_says_why() {
+    let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
+    let bodies = [
+        "open proxy.example.edu:5070 ok",
+        "failure; rhost=203.0.113.4 shard=3",
+        "paid",
+    ];
+    let logs = [
+        line(time, "info", bodies[0], &[]),
+        line(time + 1, "warn", bodies[1], &[]),
+        line(
+            time + 2,
+            "info",
+            bodies[2],
+            &[("payment", "id pay_8f3a77c1"), ("shard", "3")],
+        ),
+        line(time - DAY, "info", "yesterday", &[]),
+    ];
+    bed.store(&logs_of("checkout", logs)).await;
+    let stack = [(
+        "exception.stacktrace",
+        "it broke\njava.io.EOFException: closed",
+    )];
+    let events = vec![Event {
+        name: "exception".into(),
+        attributes: attributes(&stack),
+        ..Event::default()
+    }];
+    let ordered = Span {
+        attributes: attributes(&[("order", "ord_77aa01")]),
+        ..span(1, 2, "pack", time)
+    };
+    bed.store(&spans_of(
+        "checkout",
+        [
+            Span {
+                events,
+                ..span(1, 1, "read", time)
+            },
+            ordered,
+        ],
+    ))
+    .await;
+    for _ in ["as flushed", "as indexed"] {
+        assert_eq!(
+            found(&bed, "logs", "proxy.example.edu:5070").await,
+            bodies[..1]
+        );
+        assert_eq!(found(&bed, "logs", "rhost=203.0.113.4").await, bodies[1..2]);
+        assert_eq!(found(&bed, "logs", "shard=3").await, bodies[1..]);
+        assert_eq!(found(&bed, "logs", "pay_8f3a77c1").await, bodies[2..]);
+        assert_eq!(found(&bed, "spans", "java.io.EOFException").await, ["read"]);
+        assert_eq!(found(&bed, "spans", "ord_77aa01").await, ["pack"]);
+        assert_eq!(found(&bed, "spans", "stacktrace").await, [""; 0]);
+        let backlog = async || bed.client(0).status().await.unwrap().compaction_backlog;
+        eventually("the files are indexed", backlog, |backlog| *backlog == 0).await;
+    }
+
+    let hint = async |query: &str| {
+        ask(&bed, "/hints", json!({ "query": query })).await["hints"][0].clone()
+    };
+    assert_eq!(hint("open and ok").await["query"], "open AND ok");
+    assert_eq!(hint("sahrd:3").await["query"], "shard:3");
+    assert_eq!(hint("service:chekout").await["query"], "service:checkout");
+    assert_eq!(hint("fail").await["query"], "*fail*");
+    assert_eq!(hint("paid level:error").await["query"], "paid");
+    assert_eq!(hint("pack").await["signal"], "spans");
+    assert_eq!(hint("yesterday").await["time"], rfc3339(time - DAY));
+    assert_eq!(hint("unheard").await, Value::Null);
+}
+
+#[tokio::test]
+async fn steps_parse_filter_group_and_sort() {
+    let (bed, time) = (
+        Bed::single().await,
+        (now() - 300 * SECOND) / (60 * SECOND) * 60 * SECOND,
+    );
+    let bodies = [
+        "GET /a took 900 ms",
+        "GET /a took 1200 ms",
+        "GET /b took 80 ms",
+        "GET /c took 600 ms",
+        r#"{"state": "paid", "order": {"total": 2.5}}"#,
+        r#"{"state": "paid", "order": {"total": 4}}"#,
+        r#"user=al msg="log in""#,
+    ];
+    let logs = (0..)
+        .zip(bodies)
+        .map(|(at, body)| line(time + at * 10 * SECOND, "info", body, &[]));
+    bed.store(&logs_of("web", logs)).await;
+    let check = async |query: &str, columns: &[&str], rows: Value| {
+        let answer = ask(&bed, "/table", json!({ "query": query })).await;
+        assert_eq!(
+            (&answer["columns"], &answer["rows"]),
+            (&json!(columns), &rows),
+            "{query}"
+        );
+        bed.rows(answer["sql"].as_str().unwrap()).await;
+    };
+    let took = r#"| parse "GET * took * ms" as path, took"#;
+    let slow = format!("{took} | where took>500 | stats max(took) by path");
+    check(
+        &slow,
+        &["path", "max(took)"],
+        json!([["/a", 1200.0], ["/c", 600.0]]),
+    )
+    .await;
+    check(
+        &format!("{took} | stats count(), avg(took) as mean by path | where mean<1000 | sort mean | fields path"),
+        &["path"],
+        json!([["/b"], ["/c"]]),
+    )
+    .await;
+    check(
+        &format!("{took} | sort -took | limit 2 | fields took"),
+        &["took"],
+        json!([["1200"], ["900"]]),
+    )
+    .await;
+    check(
+        "paid | parse json | stats sum(order.total), distinct(order.total) by state",
+        &["state", "sum(order.total)", "distinct(order.total)"],
+        json!([["paid", 6.5, 2]]),
+    )
+    .await;
+    check(
+        "| parse logfmt | where user:al | fields msg",
+        &["msg"],
+        json!([["log in"]]),
+    )
+    .await;
+    check(
+        r"| parse /(?<n>\d+) ms/ | stats min(n), count(n)",
+        &["min(n)", "count(n)"],
+        json!([[80.0, 4]]),
+    )
+    .await;
+    let minutes = json!([[rfc3339(time), 6], [rfc3339(time + 60 * SECOND), 1]]);
+    check("| stats count() by time(1m)", &["time", "count"], minutes).await;
+    check(
+        "| stats count() by level | where level:info count()>6",
+        &["level", "count"],
+        json!([["INFO", 7]]),
+    )
+    .await;
+    assert_eq!(
+        command(&bed, &["search", &slow]).await,
+        "/a\t1200.0\n/c\t600.0\n"
+    );
+
+    let (mut request, mut pages) = (
+        json!({ "query": format!("{took} | sort took | limit 3"), "limit": 2 }),
+        Vec::new(),
+    );
+    while pages.is_empty() || !request["cursor"].is_null() {
+        let page = ask(&bed, "", request.clone()).await;
+        pages.push(cells(&page, "/took").join(" "));
+        request["cursor"] = page["next"].clone();
+    }
+    assert_eq!(pages, ["80 600", "900"]);
+    assert_eq!(post(&bed, 0, "", json!({ "query": slow })).await.0, 400);
+}
+
+#[tokio::test]
+async fn each_pattern_finds_exactly_the_rows_that_it_counts() {
+    let (bed, time) = (Bed::single().await, now() - 600 * SECOND);
+    let body = |number: u64| match number % 5 {
+        0 => format!(
+            "user {} logged in from 10.0.0.{number}",
+            ["al", "bo", "cy"][number as usize % 3]
+        ),
+        1 | 2 => format!(r#"GET "/orders/{number}" C:\tmp  took={number}ms"#),
+        3 if number >= 300 => format!("Oops: fd {number}\n\tat a.B.read(B.java:{number})"),
+        _ => String::new(),
+    };
+    let level = |number| {
+        if body(number).starts_with("Oops") {
+            "error"
+        } else {
+            "info"
+        }
+    };
+    let logs =
+        (0..600).map(|number| line(time + number * SECOND, level(number), &body(number), &[]));
+    bed.store(&logs_of(
+        "web",
+        logs.chain([LogRecord {
+            body: None,
+            ..log(time, "")
+        }]),
+    ))
+    .await;
+    let answer = ask(
+        &bed,
+        "/patterns",
+        json!({ "query": "service:web OR service:other", "from": rfc3339(time) }),
+    )
+    .await;
+    let patterns = answer["patterns"].as_array().unwrap();
+    let summary = |it: &Value| json!([it["pattern"], it["count"], it["errors"], it["change"]]);
+    let expected = json!([
+        [r#"GET "<*>" C:\tmp took=<*>"#, 240, 0, null],
+        ["", 181, 0, null],
+        ["user <_> logged in from <*>", 120, 0, null],
+        ["Oops: fd <*>\nat a.B.read(<*>)", 60, 60, "new"],
+    ]);
+    assert_eq!(
+        (
+            Value::from_iter(patterns.iter().map(summary)),
+            &answer["total"]
+        ),
+        (expected, &json!(601))
+    );
+    for pattern in patterns {
+        let total = async |query: Value| {
+            ask(&bed, "/histogram", json!({ "query": query })).await["total"].clone()
+        };
+        assert_eq!(
+            total(pattern["query"].clone()).await,
+            pattern["count"],
+            "{pattern}"
+        );
+        let hidden = total(format!("-{}", pattern["term"].as_str().unwrap()).into()).await;
+        assert_eq!(hidden, 601 - pattern["count"].as_u64().unwrap());
+    }
+    assert_eq!(
+        found(&bed, "logs", patterns[3]["query"].as_str().unwrap())
+            .await
+            .len(),
+        60
+    );
+    assert_eq!(
+        command(&bed, &["patterns", "user"]).await,
+        "120\tuser <_> logged in from <*>\n"
+    );
+}
+
+#[tokio::test]
+async fn rows_are_found_by_the_structure_of_their_traces() {
+    let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
+    // Each trace is `order` above `pay` above `db`, with `mail` beside `pay`. They share span ids.
+    let (mut spans, mut logs) = (Vec::new(), vec![log(time, "no trace")]);
+    for (trace, pay_fails, db_ms) in [(1, true, 5), (2, false, 2000), (3, false, 5)] {
+        for (id, parent, name) in [(1, 0, "order"), (2, 1, "pay"), (3, 2, "db"), (4, 1, "mail")] {
+            let (start, text) = (time + trace as u64 * SECOND + id, format!("{name} {trace}"));
+            let status = (pay_fails && name == "pay").then(|| Status {
+                code: 2,
+                ..Status::default()
+            });
+            let lasts = if name == "db" { db_ms * MS } else { MS };
+            spans.push(Span {
+                status,
+                ..child(trace, id, parent, &text, start, lasts)
+            });
+            logs.push(within(trace, id, log(start, &text)));
+        }
+    }
+    bed.store(&spans_of("shop", spans)).await;
+    bed.store(&logs_of("shop", logs)).await;
+    let check = async |signal, query, expected: &[&str]| {
+        assert_eq!(found(&bed, signal, query).await, expected, "{query}")
+    };
+    check("spans", "order in_trace:(db duration>1s)", &["order 2"]).await;
+    check(
+        "spans",
+        "order -in_trace:(status:error) -in_trace:(duration>1s)",
+        &["order 3"],
+    )
+    .await;
+    check("spans", "under:(status:error)", &["db 1"]).await;
+    check(
+        "spans",
+        "db under:(order in_trace:(duration>1s))",
+        &["db 2"],
+    )
+    .await;
+    check("logs", "under:(pay status:error)", &["pay 1", "db 1"]).await;
+    check("logs", "-in_trace:(order)", &["no trace"]).await;
+    check("logs", "in_trace:(unheard) OR under:(unheard)", &[]).await;
+    let table = ask(
+        &bed,
+        "/table",
+        json!({ "query": "| where -under:(status:error) | stats count()" }),
+    )
+    .await;
+    assert_eq!(table["rows"], json!([[11]]));
+
+    // Too many matching spans to start from, and then too many on both sides.
+    let many = (100..30_100).map(|trace| child(trace, 1, 0, "ping", time, MS));
+    bed.store(&spans_of("probe", many)).await;
+    check("logs", "order in_trace:(ping OR duration>1s)", &["order 2"]).await;
+    let both = ask(
+        &bed,
+        "/histogram",
+        json!({ "signal": "spans", "query": "in_trace:(ping OR duration>1s)" }),
+    )
+    .await;
+    assert_eq!(both["total"], 30_004);
+}
+
+#[tokio::test]
+async fn a_slow_dependency_is_the_suspect_and_its_evidence_shows_it() {
+    let (bed, start) = (
+        Bed::single().await,
+        (now() - 1300 * SECOND) / SECOND * SECOND,
+    );
+    let (mut web, mut db, mut logs) = (Vec::new(), Vec::new(), Vec::new());
+    for second in 0..1200 {
+        let (trace, time) = (u128::from(second) + 1, start + second * SECOND);
+        let is_slow = (600..720).contains(&second);
+        let lasts = (if is_slow { 800 } else { 5 } + second % 3) * MS;
+        web.push(child(trace, 1, 0, "GET /", time, lasts + 4 * MS));
+        web.push(child(trace, 2, 1, "call", time + MS, lasts + 2 * MS));
+        db.push(child(trace, 3, 2, "SELECT", time + 2 * MS, lasts));
+        let (level, body) = if is_slow {
+            ("error", "gave up")
+        } else {
+            ("info", "served")
+        };
+        logs.push(within(trace, 1, line(time + lasts, level, body, &[])));
+    }
+    let exports = [
+        spans_of("web", web),
+        spans_of("db", db),
+        logs_of("web", logs),
+    ];
+    futures::future::join_all(exports.iter().map(|export| bed.store(export))).await;
+    let range = |from: u64, to: u64| [from, to].map(|second| rfc3339(start + second * SECOND));
+    let [from, to] = range(600, 720);
+    let answer = ask(
+        &bed,
+        "/suspects",
+        json!({ "query": "level:error", "from": from, "to": to }),
+    )
+    .await;
+    let first = &answer["suspects"][0];
+    assert_eq!(
+        (&first["service"], &first["kind"]),
+        (&json!("db"), &json!("slow_operation")),
+        "{answer}"
+    );
+    let sizes = json!([
+        answer["selection"]["traces"],
+        answer["baseline"]["traces"],
+        answer["sampled"]
+    ]);
+    assert_eq!(sizes, json!([120, 720, false]));
+    let evidence = json!({ "query": first["query"], "signal": first["signal"] });
+    assert_eq!(ask(&bed, "/histogram", evidence).await["total"], 120);
+    let printed = command(&bed, &["suspects", "--since", &from, "--until", &to]).await;
+    assert!(
+        printed.starts_with("1. db\n   SELECT in db itself takes about 801 ms"),
+        "{printed}"
+    );
+
+    let [from, to] = range(100, 200);
+    assert_eq!(
+        ask(&bed, "/suspects", json!({ "from": from, "to": to })).await["suspects"],
+        json!([])
+    );
+}
+
+/// With the parameters that Jaeger's UI sends.
+#[tokio::test]
+async fn jaegers_ui_can_search_and_dependencies_are_estimated_when_large() {
+    let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
+    let failed = Some(Status {
+        code: 2,
+        ..Status::default()
+    });
+    let tagged = Span {
+        attributes: attributes(&[("tier", "gold")]),
+        ..child(1, 1, 0, "GET /", time, 9 * MS)
+    };
+    bed.store(&spans_of(
+        "web",
+        [tagged, child(2, 1, 0, "GET /", time, MS)],
+    ))
+    .await;
+    let below = [
+        Span {
+            status: failed,
+            ..child(1, 2, 1, "read", time + MS, 20 * MS)
+        },
+        child(1, 3, 9, "lost", time + 1, 1),
+    ];
+    bed.store(&spans_of("db", below)).await;
+    let get = async |path: &str| {
+        let response = reqwest::get(format!("{}{path}", bed.client(0).url()))
+            .await
+            .unwrap();
+        let is_sampled = response.headers().contains_key("stratum-sampled");
+        (response.json::<Value>().await.unwrap(), is_sampled)
+    };
+    let search = async |attributes: &str| {
+        let times = "query.startTimeMin=2020-01-01T00:00:00.000Z&query.startTimeMax=2200-01-01T00:00:00.000Z";
+        let rest =
+            format!("query.serviceName=web&query.searchDepth=20&query.attributes={attributes}");
+        get(&format!("/api/v3/trace-summaries?{times}&{rest}"))
+            .await
+            .0
+    };
+    let expected = json!({
+        "traceId": trace_id(1), "rootServiceName": "web", "rootOperationName": "GET /",
+        "minStartTimeUnixNano": time.to_string(), "maxEndTimeUnixNano": (time + 21 * MS).to_string(),
+        "spanCount": 3, "errorSpanCount": 1, "orphanSpanCount": 1,
+        "services": [
+            { "name": "db", "spanCount": 2, "errorSpanCount": 1 },
+            { "name": "web", "spanCount": 1, "errorSpanCount": 0 },
+        ],
+    });
+    assert_eq!(
+        search(r#"{"tier":"gold"}"#).await,
+        json!({ "summaries": [expected] })
+    );
+    assert_eq!(
+        search(r#"{"tier":"tin"}"#).await,
+        json!({ "summaries": [] })
+    );
+
+    let (exact, is_sampled) = get("/api/dependencies?details=true").await;
+    let link = json!({ "parent": "web", "child": "db", "callCount": 1, "errorCount": 1, "meanDurationNanos": 2e7 });
+    assert_eq!((&exact["data"], is_sampled), (&json!([link]), false));
+    for first in (100..300_100).step_by(50_000) {
+        let spans =
+            |id| (first..first + 50_000).map(move |trace| child(trace, id, id - 1, "x", time, MS));
+        futures::future::join(
+            bed.store(&spans_of("web", spans(1))),
+            bed.store(&spans_of("db", spans(2))),
+        )
+        .await;
+    }
+    let (estimate, is_sampled) = get("/api/dependencies").await;
+    let calls = estimate["data"][0]["callCount"].as_i64().unwrap();
+    assert!(
+        is_sampled && (297_000..303_000).contains(&calls),
+        "{estimate}"
+    );
+}

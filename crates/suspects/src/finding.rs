@@ -1,0 +1,157 @@
+//! What was found, and the sentences that say so.
+
+use std::fmt::{self, Display, Formatter};
+
+use stratum_model::Nanos;
+
+use crate::Span;
+
+/// Of a message that is quoted in a sentence.
+const QUOTE_CHARACTERS_MAX: usize = 160;
+
+/// A service, and the evidence against it.
+#[derive(Clone, Debug)]
+pub struct Suspect<'a> {
+    pub service: &'a str,
+    /// Comparable only with others of the same verdict.
+    pub score: f64,
+    /// The strongest first. Never empty.
+    pub findings: Vec<Finding<'a>>,
+}
+
+/// The spans of one name in one service. Log lines outside any span have an empty name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Operation<'a> {
+    pub service: &'a str,
+    pub name: &'a str,
+}
+
+/// One way in which the selection differs. Its `Display` is a sentence for a person.
+#[derive(Clone, Debug)]
+pub struct Finding<'a> {
+    pub operation: Operation<'a>,
+    pub change: Change<'a>,
+    /// The share of the operation's traces that are affected, in the selection and the baseline.
+    pub shares: [f64; 2],
+    pub cause: Option<Cause<'a>>,
+    /// A service that had usually gone wrong earlier in the same traces.
+    pub follows: Option<&'a str>,
+    /// A typical affected span. For a log line outside any span, only its origin is filled in.
+    pub example: Span<'a>,
+}
+
+/// What an operation does differently.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change<'a> {
+    /// More time passes between its client span and the callee's server span.
+    SlowCall {
+        callee: &'a str,
+        usual: Nanos,
+        now: Nanos,
+    },
+    /// It takes longer, not counting its children.
+    SlowWork { usual: Nanos, now: Nanos },
+    /// Its spans fail, although none of their children did.
+    Fails,
+    /// Its client spans have no server span. The callee is known if it has only ever had one.
+    Unanswered { callee: Option<&'a str> },
+    /// It logs this error, which is masked.
+    LogsError(&'a str),
+    /// It no longer logs this message, which is masked.
+    StopsLogging(&'a str),
+    /// It no longer makes this call.
+    StopsCalling(Operation<'a>),
+}
+
+/// What sets the affected traces apart from the service's others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause<'a> {
+    Release(&'a str),
+    Host(&'a str),
+}
+
+impl Display for Finding<'_> {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Operation { service, name } = self.operation;
+        let (subject, unit) = match name {
+            "" => (service.to_owned(), "lines"),
+            _ => (format!("{name} in {service}"), "traces"),
+        };
+        let [now, usual] = self.shares.map(percent);
+        let often = format!("in {now} of its {unit}, against {usual} usually");
+        match self.cause {
+            Some(Cause::Release(version)) => write!(f, "Only release {version} is affected: ")?,
+            Some(Cause::Host(host)) => write!(f, "Only host {host} is affected: ")?,
+            None => {}
+        }
+        match &self.change {
+            Change::SlowCall {
+                callee,
+                usual,
+                now: slow,
+            } => write!(
+                f,
+                "{now} of calls from {service} to {callee} lose about {} between client and \
+                 server, against {} usually",
+                duration(*slow),
+                duration(*usual)
+            ),
+            Change::SlowWork { usual, now: slow } => write!(
+                f,
+                "{subject} itself takes about {} in {now} of its traces, against {} usually",
+                duration(*slow),
+                duration(*usual)
+            ),
+            Change::Fails => write!(f, "{subject} fails {often}"),
+            Change::Unanswered { callee } => {
+                let callee = callee.unwrap_or("its callee");
+                write!(f, "{subject} does not reach {callee} {often}")
+            }
+            Change::LogsError(message) => write!(f, "{subject} logs “{}” {often}", quote(message)),
+            Change::StopsLogging(message) => {
+                write!(
+                    f,
+                    "{subject} does not get to log “{}” {often}",
+                    quote(message)
+                )
+            }
+            Change::StopsCalling(callee) if callee.service == service => {
+                write!(f, "{subject} does not run {} {often}", callee.name)
+            }
+            Change::StopsCalling(Operation { service, name }) => {
+                write!(f, "{subject} does not call {name} in {service} {often}")
+            }
+        }?;
+        match self.follows {
+            Some(earlier) => write!(f, ". This follows trouble in {earlier}."),
+            None => write!(f, "."),
+        }
+    }
+}
+
+fn percent(share: f64) -> String {
+    let decimals = usize::from(share > 0.0 && share < 0.095);
+    format!("{:.decimals$}%", share * 100.0)
+}
+
+fn duration(nanos: Nanos) -> String {
+    match nanos as f64 / 1e6 {
+        ms @ 1000.0.. => format!("{:.1} s", ms / 1000.0),
+        ms @ 10.0.. => format!("{ms:.0} ms"),
+        ms => format!("{ms:.1} ms"),
+    }
+}
+
+fn quote(message: &str) -> String {
+    let start = String::from_iter(
+        message
+            .chars()
+            .take_while(|&it| it != '\n')
+            .take(QUOTE_CHARACTERS_MAX),
+    );
+    if start.len() < message.len() {
+        start + "…"
+    } else {
+        start
+    }
+}

@@ -1,0 +1,86 @@
+//! Names the services that most likely caused what happened in a stretch of time.
+//!
+//! It is given whole traces with their logs, some from the *selection* and the rest from the
+//! *baseline* around it, and does no I/O.
+//!
+//! 1. `observe` measures each trace: every operation's self time, the time between each client
+//!    span and its server span, and what each operation did (calls, messages, failures). Unlike a
+//!    span's duration, none of these grows merely because something below it is sick.
+//! 2. `detect` compares each measure between selection and baseline. `series` has the tests, which
+//!    are built so that ordinary noise passes none of them.
+//! 3. `rank` gives each change to a service, discounts the changes that follow another service's
+//!    within the same traces, and says whether one release or host has all of it.
+
+mod detect;
+mod finding;
+mod observe;
+mod rank;
+mod series;
+#[cfg(test)]
+mod tests;
+
+pub use finding::{Cause, Change, Finding, Operation, Suspect};
+use stratum_model::{Nanos, TimeRange};
+
+/// Where and when a span or a log line was made.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Origin<'a> {
+    pub time: Nanos,
+    pub service: &'a str,
+    pub host: Option<&'a str>,
+    /// The resource's `service.version`.
+    pub version: Option<&'a str>,
+    pub trace_id: Option<&'a str>,
+    pub span_id: Option<&'a str>,
+}
+
+/// What the method needs of a span.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Span<'a> {
+    pub origin: Origin<'a>,
+    pub parent_span_id: Option<&'a str>,
+    pub name: &'a str,
+    pub duration: Nanos,
+    pub failed: bool,
+}
+
+/// What the method needs of a log line.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Line<'a> {
+    pub origin: Origin<'a>,
+    /// `None` if it has no level, and then the words of its body decide.
+    pub is_error: Option<bool>,
+    /// Its body, masked by `stratum_patterns`.
+    pub pattern: &'a str,
+}
+
+/// The outcome of a comparison.
+#[derive(Clone, Debug)]
+pub struct Verdict<'a> {
+    /// Best first. Empty if nothing stands out.
+    pub suspects: Vec<Suspect<'a>>,
+    /// How many traces were compared. A log line outside any trace counts as one.
+    pub selected: usize,
+    pub baseline: usize,
+}
+
+/// Compares the traces that start in `selection` with the others.
+///
+/// `read` are the times from which the spans were taken. A span that ends outside them may lack
+/// some of its children, and is not measured. If `focus` names services, only the traces that pass
+/// through one of them count.
+pub fn find<'a>(
+    spans: &[Span<'a>],
+    lines: &[Line<'a>],
+    read: &[TimeRange],
+    selection: TimeRange,
+    focus: &[&str],
+) -> Verdict<'a> {
+    let seen = observe::observe(spans, lines, read, selection, focus);
+    let suspects = rank::rank(&seen, detect::detect(&seen));
+    Verdict {
+        suspects,
+        selected: seen.selected,
+        baseline: seen.baseline,
+    }
+}

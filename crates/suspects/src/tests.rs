@@ -1,0 +1,270 @@
+//! A small shop with one fault at a time: `web` calls `pay`, which calls `bank`, and then `mail`.
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use stratum_model::{Nanos, SECOND, TimeRange};
+
+use crate::{Line, Origin, Span, find};
+
+const MS: Nanos = 1_000_000;
+/// One a second, of which these are selected.
+const ORDERS: i64 = 1200;
+const SELECTED: std::ops::Range<i64> = 600..840;
+
+/// How one order goes. The default is well.
+#[derive(Clone, Copy, Default)]
+struct Order {
+    network_ms: i64,
+    bank_work_ms: i64,
+    pay_version: Option<&'static str>,
+    pay_fails: bool,
+    bank_is_down: bool,
+    skips_mail: bool,
+}
+
+/// The suspects as sentences. `order` gets the second, and whether it is selected.
+fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
+    let (mut spans, mut lines, mut random) = (Vec::new(), Vec::new(), SmallRng::seed_from_u64(1));
+    let ids: Vec<_> = (0..ORDERS).map(|second| second.to_string()).collect();
+    for (second, id) in (0..).zip(&ids) {
+        let it = order(second, SELECTED.contains(&second));
+        let host = Some(["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"][second as usize % 10]);
+        let bank = (5 + it.bank_work_ms) * MS + random.random_range(0..4 * MS);
+        let call = bank + (2 + it.network_ms) * MS;
+        let failed = it.pay_fails || it.bank_is_down;
+        let mut add = |service, name, parent, start, duration, failed| {
+            let version = it.pay_version.filter(|_| service == "pay").or(Some("1"));
+            let (time, trace_id) = (second * SECOND + start, Some(id.as_str()));
+            let origin = Origin {
+                time,
+                service,
+                host,
+                version,
+                trace_id,
+                span_id: Some(name),
+            };
+            spans.push(Span {
+                origin,
+                parent_span_id: parent,
+                name,
+                duration,
+                failed,
+            });
+            origin
+        };
+        let web = add("web", "order", None, 0, call + 20 * MS, failed);
+        add("web", "call pay", Some("order"), MS, call + 6 * MS, failed);
+        let pay = add(
+            "pay",
+            "charge",
+            Some("call pay"),
+            2 * MS,
+            call + 4 * MS,
+            failed,
+        );
+        add(
+            "pay",
+            "call bank",
+            Some("charge"),
+            3 * MS,
+            call,
+            it.bank_is_down,
+        );
+        if !it.bank_is_down {
+            add("bank", "debit", Some("call bank"), 4 * MS, bank, false);
+        }
+        if !failed && !it.skips_mail {
+            add(
+                "web",
+                "call mail",
+                Some("order"),
+                call + 10 * MS,
+                5 * MS,
+                false,
+            );
+            add(
+                "mail",
+                "send",
+                Some("call mail"),
+                call + 11 * MS,
+                3 * MS,
+                false,
+            );
+        }
+        let pattern = if it.pay_fails {
+            "no key <*>"
+        } else {
+            "charged <*>"
+        };
+        lines.push(Line {
+            origin: pay,
+            is_error: Some(it.pay_fails),
+            pattern,
+        });
+        lines.extend(failed.then_some(Line {
+            origin: web,
+            is_error: None,
+            pattern: "ERROR lost it",
+        }));
+    }
+    let selection = TimeRange {
+        min: SELECTED.start * SECOND,
+        max: SELECTED.end * SECOND - 1,
+    };
+    let verdict = find(&spans, &lines, &[TimeRange::ALL], selection, &[]);
+    verdict
+        .suspects
+        .iter()
+        .map(|it| format!("{}: {}", it.service, it.findings[0]))
+        .collect()
+}
+
+#[track_caller]
+fn check_first(order: impl Fn(i64, bool) -> Order, start: &str) {
+    let suspects = suspects(order);
+    assert!(
+        suspects
+            .first()
+            .is_some_and(|first| first.starts_with(start)),
+        "{suspects:#?}"
+    );
+}
+
+fn when(is_sick: bool, order: Order) -> Order {
+    if is_sick { order } else { Order::default() }
+}
+
+#[test]
+fn a_slow_dependency_is_blamed_and_not_its_callers() {
+    let slow = Order {
+        bank_work_ms: 300,
+        ..Order::default()
+    };
+    assert_eq!(
+        suspects(|_, selected| when(selected, slow)),
+        [
+            "bank: debit in bank itself takes about 307 ms in 100% of its traces, against 7.0 ms usually."
+        ]
+    );
+    let far = Order {
+        network_ms: 200,
+        ..Order::default()
+    };
+    check_first(
+        |_, selected| when(selected, far),
+        "bank: 100% of calls from pay to bank lose about 202 ms",
+    );
+}
+
+#[test]
+fn an_error_is_blamed_on_where_it_began() {
+    let fails = Order {
+        pay_fails: true,
+        ..Order::default()
+    };
+    check_first(
+        |_, selected| when(selected, fails),
+        "pay: charge in pay logs “no key <*>” in 100%",
+    );
+    let down = Order {
+        bank_is_down: true,
+        ..Order::default()
+    };
+    check_first(
+        |_, selected| when(selected, down),
+        "bank: call bank in pay does not reach bank",
+    );
+    let skips = Order {
+        skips_mail: true,
+        ..Order::default()
+    };
+    check_first(
+        |_, selected| when(selected, skips),
+        "web: order in web does not call send in mail",
+    );
+}
+
+#[test]
+fn a_release_or_a_host_is_named_only_if_it_explains_more_than_its_service() {
+    let bad = Order {
+        pay_fails: true,
+        pay_version: Some("2"),
+        ..Order::default()
+    };
+    check_first(
+        |_, selected| when(selected, bad),
+        "pay: Only release 2 is affected",
+    );
+    check_first(
+        |second, selected| when(selected && second % 3 == 0, bad),
+        "pay: Only release 2",
+    );
+    let since = |start: i64| {
+        move |second, pay_fails| Order {
+            pay_fails,
+            ..when(second >= start, bad)
+        }
+    };
+    check_first(since(0), "pay: charge in pay logs");
+    check_first(since(300), "pay: charge in pay logs");
+    let slow = Order {
+        bank_work_ms: 300,
+        ..Order::default()
+    };
+    check_first(
+        |second, selected| when(selected && second % 10 == 3, slow),
+        "bank: Only host d",
+    );
+}
+
+#[test]
+fn noise_is_no_suspect() {
+    let (slow, fails) = (
+        Order {
+            bank_work_ms: 300,
+            ..Order::default()
+        },
+        Order {
+            pay_fails: true,
+            ..Order::default()
+        },
+    );
+    let check = |order: &dyn Fn(i64, bool) -> Order| assert_eq!(suspects(order), [""; 0]);
+    check(&|_, _| Order::default());
+    // One pause.
+    check(&|second, _| when((665..685).contains(&second), slow));
+    // Bursts like those of the baseline, only longer.
+    check(&|second, _| {
+        when(
+            [100..180, 700..800].iter().any(|it| it.contains(&second)),
+            fails,
+        )
+    });
+}
+
+#[test]
+fn logs_alone_are_enough() {
+    let line = |second: i64| {
+        let origin = Origin {
+            time: second * SECOND,
+            service: "cron",
+            ..Origin::default()
+        };
+        let is_error = SELECTED.contains(&second) && second % 4 == 0;
+        Line {
+            origin,
+            is_error: Some(is_error),
+            pattern: if is_error { "disk <*> is full" } else { "ok" },
+        }
+    };
+    let lines: Vec<_> = (0..ORDERS).map(line).collect();
+    let selection = TimeRange {
+        min: SELECTED.start * SECOND,
+        max: SELECTED.end * SECOND - 1,
+    };
+    let found = |focus: &[&str]| find(&[], &lines, &[TimeRange::ALL], selection, focus).suspects;
+    assert_eq!(
+        found(&[])[0].findings[0].to_string(),
+        "cron logs “disk <*> is full” in 25% of its lines, against 0% usually."
+    );
+    assert!(found(&["web"]).is_empty());
+}
