@@ -13,8 +13,7 @@ const QUIET_FLAGS = [
   "--disable-component-update",
 ];
 
-export function setUp(nodeFlags: string[] = []) {
-  const cluster = new Cluster(nodeFlags);
+export function setUp(nodeFlags: string[] = [], cluster = new Cluster(nodeFlags)) {
   let browser: Browser | undefined;
   beforeAll(async () => {
     const executablePath = execFileSync("sh", ["-c", 'command -v "${CHROMIUM:-chromium}"'], {

@@ -10,7 +10,7 @@ const BINARIES = fileURLToPath(new URL("../../target/release/", import.meta.url)
 const ANY_PORT = "127.0.0.1:0";
 
 export class Cluster {
-  private readonly children: ChildProcess[] = [];
+  protected readonly children: ChildProcess[] = [];
   private ingestUrl = "";
   pageUrl = "";
 
@@ -53,7 +53,7 @@ export class Cluster {
   }
 
   /** Starts a program, and gives its output once that matches `awaited`. */
-  private run(program: string, args: string[], variables: Record<string, string>, awaited: RegExp) {
+  protected run(program: string, args: string[], variables: Record<string, string>, awaited: RegExp) {
     const child = spawn(BINARIES + program, args, { env: variables });
     this.children.push(child);
     return new Promise<string>((resolve, reject) => {
@@ -67,5 +67,22 @@ export class Cluster {
       child.on("error", () => reject(new Error(`${program} cannot be started: run make build`)));
       child.on("exit", () => reject(new Error(`${program} ended:\n${output}`)));
     });
+  }
+}
+
+/** `make demo`, with two hours of history. */
+export class Demo extends Cluster {
+  /** Of the link that it prints. */
+  startPath = "";
+
+  override async start() {
+    const flags = ["demo", "--nodes", "1", "--records", "150k", "--any-ports", "--duration", "30m"];
+    const link = /(http:\S+?)(\/logs\?\S+)\s/;
+    [, this.pageUrl = "", this.startPath = ""] = link.exec(await this.run("stratum-lab", flags, {}, link))!;
+  }
+
+  /** Gently, so that it stops its node and deletes its data. */
+  override async stop() {
+    await Promise.all(this.children.filter((child) => child.kill("SIGTERM")).map((child) => once(child, "exit")));
   }
 }

@@ -1,6 +1,7 @@
 // `/api/v1/search` and the routes under it, as docs/interface.md describes them.
 
 import { requestJson, type Answer } from "./request";
+import type { Table } from "./sql";
 
 export type Signal = "logs" | "spans";
 
@@ -75,6 +76,40 @@ export interface Differences extends SearchAnswer {
   sampled: boolean;
 }
 
+export interface Evidence {
+  kind: "slow_call" | "slow_operation" | "error" | "stopped" | "release" | "host";
+  reason: string;
+  query: string;
+  signal: Signal;
+  trace_id: string | null;
+  span_id: string | null;
+}
+
+export interface SuspectList extends SearchAnswer {
+  suspects: (Evidence & { service: string; more: Evidence[] })[];
+  selection: { traces: number };
+  baseline: { traces: number };
+  sampled: boolean;
+  services: string[];
+}
+
+export interface Pattern {
+  pattern: string;
+  count: number;
+  errors: number;
+  query: string;
+  term: string;
+  counts: number[];
+  change: "new" | "vanished" | null;
+}
+
+export interface Hint {
+  reason: string;
+  query: string;
+  signal: Signal;
+  time?: string;
+}
+
 const route =
   <Extra, Reply>(path: string) =>
   (body: Scope & Extra, signal: AbortSignal) =>
@@ -88,6 +123,13 @@ export const values = route<
   SearchAnswer & { values: ValueCount[]; more: boolean }
 >("/values");
 export const difference = route<{ around_from?: string; around_to?: string }, Differences>("/difference");
+export const suspects = route<{ around_from?: string; around_to?: string }, SuspectList>("/suspects");
+export const patterns = route<
+  { limit: number },
+  SearchAnswer & { patterns: Pattern[]; total: number; distinct: number }
+>("/patterns");
+export const table = route<unknown, SearchAnswer & Table & { groups: number | null; more: boolean }>("/table");
+export const hints = route<unknown, SearchAnswer & { hints: Hint[] }>("/hints");
 export const tail = route<
   { after?: number; cursor?: string; limit: number },
   SearchAnswer & { rows: Row[]; next: string; behind: boolean }

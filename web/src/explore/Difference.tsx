@@ -1,9 +1,7 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
 import { errorsOf, sum } from "../overview/counts";
-import { setRange } from "../overview/RangeTools";
 import { term } from "../records/query";
-import { period, timeZone } from "../time/format";
 import { absolute, type Interval } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
 import { IconButton } from "../ui/Icon";
@@ -17,11 +15,9 @@ interface Props {
   counts?: api.Counts;
   spike: Interval;
   onNarrow(term: string): void;
-  onClose(): void;
 }
 
-export function Difference({ scope, counts, spike, onNarrow, onClose }: Props) {
-  const zone = timeZone.use();
+export function Difference({ scope, counts, spike, onNarrow }: Props) {
   const request = scope && { ...scope, ...absolute(spike), around_from: scope.from, around_to: scope.to };
   const { data, error } = useQuery({
     queryKey: ["difference", request],
@@ -29,15 +25,7 @@ export function Difference({ scope, counts, spike, onNarrow, onClose }: Props) {
   });
   const errors = sum(counts?.buckets.map(errorsOf) ?? []);
   return (
-    <aside className="side-panel difference" aria-label="What is different?">
-      <header className="bar">
-        <h2>What is different?</h2>
-        <span className="grow clip muted">{period(spike.fromMs, spike.toMs, zone)}</span>
-        <button className="small" onClick={() => setRange(absolute(spike))}>
-          Zoom in
-        </button>
-        <IconButton className="quiet small" icon="close" label="Close" shortcut="Esc" onClick={onClose} />
-      </header>
+    <>
       <div className="bar legend">
         <span>
           <Swatch color="--accent" /> Selection {data && whole(data.selection.total)}
@@ -79,7 +67,7 @@ export function Difference({ scope, counts, spike, onNarrow, onClose }: Props) {
           <Cost answers={[data]} />
         </footer>
       )}
-    </aside>
+    </>
   );
 }
 

@@ -1,16 +1,17 @@
 import "./explore.css";
 import { useMemo } from "react";
-import { ApiError } from "../api/request";
 import type { Signal } from "../api/search";
 import { useStatus } from "../api/status";
-import { findSpike } from "../overview/counts";
+import { findSpikes } from "../overview/counts";
 import { NoMatches, Welcome } from "../overview/Empty";
 import { Histogram, Legend } from "../overview/Histogram";
 import { RangeTools } from "../overview/RangeTools";
 import { withTerm } from "../records/query";
 import { findRow, rowKey } from "../records/row";
+import { rowsQuery, writeStats } from "../records/steps";
 import { duration } from "../time/format";
 import { absolute, rangeOf, resolve, type Interval } from "../time/range";
+import { Choice } from "../ui/Choice";
 import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
@@ -18,20 +19,39 @@ import { plural, whole } from "../ui/numbers";
 import { useShortcuts } from "../ui/shortcuts";
 import { amend, Link, navigate, update, useRoute } from "../url/navigation";
 import { asTraceId, refresh, traceRoute } from "../url/route";
-import { Difference } from "./Difference";
 import { FieldList } from "./FieldList";
+import { Hints } from "./Hints";
+import { Patterns } from "./Patterns";
+import { Refusal } from "./Refusal";
 import { useResults, type Results } from "./results";
 import { RowList } from "./RowList";
 import { RowPanel } from "./RowPanel";
+import { RowTools } from "./RowTools";
 import { SearchBox } from "./SearchBox";
+import { SpikePanel } from "./SpikePanel";
+import { StatsView } from "./StatsView";
+
+const FIRST_CHART = {
+  logs: { measure: "count", of: "", by: "service", time: "time()" },
+  spans: { measure: "p95", of: "duration", by: "", time: "time()" },
+};
 
 export function Explore({ signal }: { signal: Signal }) {
   const { params } = useRoute();
   const [query, range, isLive] = [params.q ?? "", rangeOf(params), Boolean(params.live)];
-  const scope = { signal, query, ...range, allow_partial: Boolean(params.partial) };
+  // All but the table is about the rows that go into it.
+  const scope = { signal, query: rowsQuery(query), ...range, allow_partial: Boolean(params.partial) };
   const results = useResults(scope, isLive);
   const { pages, pinned, rows, counts, histogram, answers } = results;
   const isStoreEmpty = useStatus()?.rows === 0;
+
+  const shown = scope.query !== query ? "chart" : params.as === "patterns" ? "patterns" : "rows";
+  const show = (next: typeof shown) =>
+    update({
+      q: next !== "chart" ? scope.query : shown === "chart" ? query : writeStats(query, FIRST_CHART[signal]),
+      as: next === "patterns" ? next : undefined,
+      row: undefined,
+    });
 
   const columns = useMemo(() => params.columns?.split("\t") ?? [], [params.columns]);
   const toggleColumn = (name: string) =>
@@ -52,10 +72,17 @@ export function Explore({ signal }: { signal: Signal }) {
     const interval = from && to && resolve({ from, to }, Date.now());
     return interval && interval.fromMs < interval.toMs ? interval : undefined;
   }, [params.spike]);
-  const compare = (interval?: Interval) =>
-    update({ spike: interval && Object.values(absolute(interval)).join("_"), live: undefined, row: undefined });
-  const suggestedSpike = counts && findSpike(counts);
-  const toggleDifference = () => compare(spike ? undefined : suggestedSpike);
+  const showsSuspects = Boolean(spike && params.why);
+  const compare = (interval?: Interval, asSuspects = showsSuspects || !spike) =>
+    update({
+      spike: interval && Object.values(absolute(interval)).join("_"),
+      why: interval && asSuspects ? "1" : undefined,
+      live: undefined,
+      row: undefined,
+    });
+  const suggestedSpike = counts && findSpikes(counts)[0];
+  const togglePanel = (asSuspects: boolean) =>
+    compare(spike && asSuspects === showsSuspects ? undefined : (spike ?? suggestedSpike), asSuspects);
   const toggleLive = () =>
     update(
       isLive
@@ -68,18 +95,19 @@ export function Explore({ signal }: { signal: Signal }) {
   useShortcuts({
     ...{ j: goDown, ArrowDown: goDown, k: goUp, ArrowUp: goUp },
     l: toggleLive,
-    d: toggleDifference,
+    c: () => togglePanel(true),
+    d: () => togglePanel(false),
+    p: () => show(shown === "patterns" ? "rows" : "patterns"),
     Escape: () => (params.row ? amend({ row: undefined }) : compare(undefined)),
   });
 
   const failure = pages.data ? null : pages.error;
-  const mistake = failure instanceof ApiError && failure.at && { message: failure.message, at: failure.at };
   const isReplacing = pages.isPlaceholderData;
   return (
     <>
       <div className="bar toolbar">
         <SearchBox
-          scope={scope}
+          scope={{ ...scope, query }}
           fields={results.fields.data?.fields ?? []}
           isBusy={pages.isFetching}
           onSubmit={submit}
@@ -92,10 +120,8 @@ export function Explore({ signal }: { signal: Signal }) {
         </RangeTools>
       </div>
       <Caveats answers={answers} />
-      {mistake ? (
-        <Mistake query={query} {...mistake} />
-      ) : failure ? (
-        <Failure error={failure} />
+      {failure ? (
+        <Refusal query={scope.query} error={failure} />
       ) : !pages.data ? (
         <Loading>Searching</Loading>
       ) : isStoreEmpty && rows.length === 0 ? (
@@ -116,14 +142,23 @@ export function Explore({ signal }: { signal: Signal }) {
                 {counts && <Legend signal={signal} counts={counts} onNarrow={narrow} />}
                 <span className="grow" />
                 <button
-                  className="small"
-                  aria-pressed={Boolean(spike)}
+                  className="quiet small wide-only"
+                  aria-pressed={Boolean(spike) && !showsSuspects}
                   disabled={!spike && !suggestedSpike}
-                  title="Compare the spike with the time around it (d)"
-                  onClick={toggleDifference}
+                  title="Compare the spike's fields with those of the time around it (d)"
+                  onClick={() => togglePanel(false)}
+                >
+                  What is different?
+                </button>
+                <button
+                  className={spike ? "small" : "primary small"}
+                  aria-pressed={showsSuspects}
+                  disabled={!spike && !suggestedSpike}
+                  title="Name the services that most likely caused the spike (c)"
+                  onClick={() => togglePanel(true)}
                 >
                   <Icon name="spike" />
-                  What is different?
+                  Find the cause
                 </button>
               </div>
               {histogram.error ? (
@@ -134,9 +169,37 @@ export function Explore({ signal }: { signal: Signal }) {
                 <Loading>Counting</Loading>
               )}
             </section>
+            <div className="bar result-tools result-tabs">
+              <Choice
+                label="Results as"
+                look="tabs"
+                value={shown}
+                options={[
+                  ["rows", "Rows"],
+                  ["patterns", "Patterns"],
+                  ["chart", "Chart"],
+                ]}
+                onChange={show}
+              />
+              <span className="grow" />
+              {shown === "rows" && rows.length > 0 && (
+                <RowTools signal={signal} query={query} rows={rows} isPartial={answers.some((it) => it?.partial)} />
+              )}
+            </div>
             <div className="pane" aria-busy={isReplacing}>
+              {" "}
               {rows.length === 0 && !isLive ? (
-                <NoMatches signal={signal} query={query} range={range} />
+                <NoMatches signal={signal} query={query} range={range}>
+                  <Hints scope={pinned} />
+                </NoMatches>
+              ) : shown === "patterns" ? (
+                <Patterns scope={pinned} onNarrow={narrow} />
+              ) : shown === "chart" ? (
+                <StatsView
+                  scope={pinned && { ...pinned, query }}
+                  query={query}
+                  fields={results.fields.data?.fields ?? []}
+                />
               ) : (
                 <RowList
                   key={JSON.stringify(pinned)}
@@ -144,6 +207,7 @@ export function Explore({ signal }: { signal: Signal }) {
                   query={query}
                   results={results}
                   columns={columns}
+                  wraps={Boolean(params.wrap) || matchMedia("(width < 720px)").matches}
                   selected={selected}
                   onSelect={select}
                 />
@@ -161,12 +225,13 @@ export function Explore({ signal }: { signal: Signal }) {
             />
           ) : (
             spike && (
-              <Difference
+              <SpikePanel
                 scope={pinned}
                 counts={counts}
                 spike={spike}
+                showsSuspects={showsSuspects}
                 onNarrow={narrow}
-                onClose={() => compare(undefined)}
+                onCompare={compare}
               />
             )
           )}
@@ -174,23 +239,6 @@ export function Explore({ signal }: { signal: Signal }) {
       )}
       <StatusBar results={results} isLive={isLive} isComparing={Boolean(spike)} />
     </>
-  );
-}
-
-function Mistake({ query, message, at }: { query: string; message: string; at: { start: number; end: number } }) {
-  const part = (start: number, end?: number) => [...query].slice(start, end).join("");
-  return (
-    <div className="mistake" role="alert">
-      <pre>
-        {part(0, at.start)}
-        <mark>{part(at.start, at.end) || " "}</mark>
-        {part(at.end)}
-      </pre>
-      <p className="bad">{message}</p>
-      <p className="muted">
-        Press <kbd>/</kbd> to correct it, or <kbd>?</kbd> for the syntax.
-      </p>
-    </div>
   );
 }
 

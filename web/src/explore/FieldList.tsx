@@ -8,6 +8,7 @@ import { Failure } from "../ui/Notice";
 import { compact, cssShare, percent, whole } from "../ui/numbers";
 
 const FIELDS_SHOWN_MAX = 100;
+const VALUES_AT_FIRST = 5;
 const EXACT_VALUES = 20;
 /** Nearly every row has its own value of these, or they repeat another field. */
 const UNHELPFUL = new Set(["body", "trace_id", "span_id", "parent_span_id", "duration", "duration_ns"]);
@@ -39,7 +40,9 @@ export function FieldList({ scope, fields, ...actions }: Props) {
           <FieldValues key={field.name} scope={scope} field={field} sample={data!} {...actions} />
         ))}
       </div>
-      {data?.sampled && <p className="muted">Shares are of the newest {whole(data.rows)} rows.</p>}
+      {data?.sampled && (
+        <p className="muted">Fields of the newest {whole(data.rows)} rows. Counts without a ~ are of all.</p>
+      )}
     </aside>
   );
 }
@@ -54,15 +57,15 @@ function FieldValues({
 }: FieldActions & { scope?: api.Scope; field: api.Field; sample: api.Fields }) {
   const { name } = field;
   const [isOpen, setOpen] = useState(OPEN_AT_FIRST.includes(name));
-  const [exactFor, setExactFor] = useState<api.Scope>();
-  const isExactWanted = scope !== undefined && exactFor === scope;
+  const [showsMore, setShowsMore] = useState(false);
+  // The newest rows may be nothing like the rest, so a field that is open is counted in full.
+  const request = isOpen && (sample.sampled || showsMore) && scope;
   const exact = useQuery({
-    queryKey: ["values", name, isExactWanted && scope],
-    queryFn: isExactWanted
-      ? ({ signal }) => api.values({ ...scope, field: name, limit: EXACT_VALUES }, signal)
-      : skipToken,
+    queryKey: ["values", name, request],
+    queryFn: request ? ({ signal }) => api.values({ ...request, field: name, limit: EXACT_VALUES }, signal) : skipToken,
   });
-  const values = exact.data?.values ?? field.values;
+  const all = exact.data?.values ?? field.values;
+  const values = showsMore ? all : all.slice(0, VALUES_AT_FIRST);
   const fullCount = exact.data ? (values[0]?.count ?? 1) : sample.rows;
   const isEstimate = sample.sampled && !exact.data;
   return (
@@ -92,7 +95,12 @@ function FieldValues({
             >
               <i style={{ width: cssShare(count / fullCount) }} />
               <span className="grow clip">{value || '""'}</span>
-              <span className="muted">{isEstimate ? percent(count / fullCount) : compact(count)}</span>
+              <span
+                className="muted"
+                title={isEstimate ? `Among the newest ${whole(sample.rows)} rows only` : whole(count)}
+              >
+                {isEstimate ? `~${percent(count / fullCount)}` : compact(count)}
+              </span>
             </button>
             <IconButton
               className="quiet small on-hover"
@@ -102,13 +110,19 @@ function FieldValues({
             />
           </div>
         ))}
-      {isOpen && !exact.data && (sample.sampled || field.distinct > values.length) && (
+      {isOpen && isEstimate && (
         <button
           className="quiet small more"
           title={exact.error?.message}
-          onClick={() => (exact.error ? exact.refetch() : setExactFor(scope))}
+          disabled={!exact.error}
+          onClick={() => exact.refetch()}
         >
-          {exact.isFetching ? "Counting…" : exact.error ? "Counting failed. Try again" : "Count all"}
+          {exact.error ? "Counting failed. Try again" : "Counting…"}
+        </button>
+      )}
+      {isOpen && !isEstimate && !showsMore && Math.max(field.distinct, all.length) > values.length && (
+        <button className="quiet small more" onClick={() => setShowsMore(true)}>
+          More
         </button>
       )}
     </section>

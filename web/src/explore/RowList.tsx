@@ -1,7 +1,7 @@
 import { memo, useMemo } from "react";
 import type { Row, Signal } from "../api/search";
 import { highlighter } from "../records/query";
-import { severityOf, valueOf } from "../records/row";
+import { parsedNames, severityOf, valueOf } from "../records/row";
 import { Severity } from "../records/Severity";
 import { clock, day, duration, timeZone, type Zone } from "../time/format";
 import { Failure } from "../ui/Notice";
@@ -17,13 +17,16 @@ interface Props {
   query: string;
   results: Results;
   columns: string[];
+  wraps: boolean;
   selected: number;
   onSelect(index: number): void;
 }
 
-export function RowList({ signal, query, results, columns, selected, onSelect }: Props) {
+export function RowList({ signal, query, results, columns: chosen, wraps, selected, onSelect }: Props) {
   const { rows, pages, tail, showsHistory } = results;
   const zone = timeZone.use();
+  const parsed = parsedNames(rows[0]).join("\t");
+  const columns = useMemo(() => [...new Set([...parsed.split("\t").filter(Boolean), ...chosen])], [parsed, chosen]);
   const highlight = useMemo(() => highlighter(query), [query]);
   const mayLoad = showsHistory && pages.hasNextPage && !pages.isFetching && !pages.error;
   const header = (
@@ -44,6 +47,7 @@ export function RowList({ signal, query, results, columns, selected, onSelect }:
     <VirtualList
       label="Results"
       count={rows.length}
+      wraps={wraps}
       header={header}
       footer={pages.error ? <Failure error={pages.error} /> : <p className="list-end">{ending(results)}</p>}
       active={{ key: rows[selected], index: selected }}
@@ -58,7 +62,7 @@ export function RowList({ signal, query, results, columns, selected, onSelect }:
           data-severity={severityOf(rows[index]!)}
           onClick={() => onSelect(index)}
         >
-          <Cells row={rows[index]!} zone={zone} columns={columns} highlight={highlight} />
+          <Cells row={rows[index]!} zone={zone} columns={columns} highlight={highlight} wraps={wraps} />
         </div>
       )}
     />
@@ -69,7 +73,7 @@ function ending({ rows, pages, showsHistory }: Results): string {
   if (!showsHistory) return `A live tail keeps the last ${whole(rows.length)} rows. Stop it to go further back.`;
   if (pages.hasNextPage) return "Loading more";
   if (pages.data?.pages.at(-1)?.next)
-    return `These are the newest ${whole(ROWS_MAX)}. Drag over the histogram to go further back.`;
+    return `These are the first ${whole(ROWS_MAX)}. Drag over the histogram to see others.`;
   return rows.length > 0 ? "That is all in this range." : "Waiting for records. They will appear here as they arrive.";
 }
 
@@ -78,14 +82,16 @@ const Cells = memo(function Cells(props: {
   zone: Zone;
   columns: string[];
   highlight(text: string): string[];
+  wraps: boolean;
 }) {
-  const { row, zone, columns, highlight } = props;
+  const { row, zone, columns, highlight, wraps } = props;
   const ms = Date.parse(row.time);
-  const parts = highlight((row.body ?? row.name ?? "").slice(0, TEXT_SHOWN_MAX));
+  const parts = highlight((row.body ?? row.name ?? "").slice(0, TEXT_SHOWN_MAX * (wraps ? 10 : 1)));
   return (
     <>
-      <span className="time muted">
-        {day(ms, zone)} {clock(ms, zone)}
+      <span className="time muted" data-year={day(ms, zone).includes(",") || undefined}>
+        <span className="wide-only">{day(ms, zone)} </span>
+        {clock(ms, zone)}
       </span>
       <Severity of={severityOf(row)} />
       <span className="service clip">{row.service}</span>
@@ -94,7 +100,8 @@ const Cells = memo(function Cells(props: {
           {valueOf(row, name)}
         </span>
       ))}
-      <span className="grow clip">
+      <span className="grow clip text">
+        {" "}
         {parts.map((part, index) => (index % 2 ? <mark key={index}>{part}</mark> : part))}
       </span>
       {row.duration_ns !== undefined && (

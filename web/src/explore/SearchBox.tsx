@@ -13,6 +13,37 @@ const EXAMPLES = {
   spans: "Search spans:  service:card-gateway status:error duration>200ms  or a trace id",
 };
 
+/** What can be typed in a step, what it inserts, and what that does. */
+const WORDS: Record<NonNullable<Draft["wants"]>, [insert: string, detail: string][]> = {
+  step: [
+    ["stats ", "count(), p99(duration) by host, time(1m)"],
+    ["parse ", 'json, logfmt, or "GET * took * ms" as path, took'],
+    ["where ", "took>500"],
+    ["sort ", "-count"],
+    ["limit ", "10"],
+    ["fields ", "time, host, body"],
+  ],
+  measure: [
+    ["count() ", "The number of rows"],
+    ["distinct(", "The number of different values"],
+    ...["sum", "avg", "min", "max", "p50", "p95", "p99"].map((name): [string, string] => [`${name}(`, "Of a number"]),
+  ],
+  group: [
+    ["time()", "In steps that suit the range"],
+    ["time(1m)", "By the minute"],
+    ["pattern", "By the message without its values"],
+  ],
+  name: [],
+  format: [
+    ["json ", "Every key becomes a field, as in order.total"],
+    ["logfmt ", "Every key=value becomes a field"],
+  ],
+};
+const RELATIONS: [string, string][] = [
+  ["in_trace:(", "Its trace has a span that matches"],
+  ["under:(", "A span above it matches"],
+];
+
 interface Suggestion {
   label: string;
   detail: string;
@@ -54,7 +85,7 @@ export function SearchBox({ scope, fields, isBusy, onSubmit }: Props) {
   const onKeyDown = (event: KeyboardEvent) => {
     if (event.nativeEvent.isComposing) return;
     const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
-    const isStarted = Boolean(draft?.prefix || draft?.field);
+    const isStarted = Boolean(draft?.prefix || draft?.field || draft?.wants);
     const suggestion = suggestions[event.key === "Tab" && isStarted && !event.shiftKey ? Math.max(chosen, 0) : chosen];
     if (step && suggestions.length > 0) setChosen(Math.max(-1, Math.min(chosen + step, suggestions.length - 1)));
     else if (suggestion && (event.key === "Tab" || event.key === "Enter")) accept(suggestion);
@@ -141,14 +172,18 @@ function useSuggestions(scope: api.Scope, fields: api.Field[], draft?: Draft): S
       insert: `${spellValue(value)} `,
     }));
   }
+  const words = (draft.wants ? WORDS[draft.wants] : prefix ? RELATIONS : [])
+    .filter(([insert]) => insert.startsWith(prefix))
+    .map(([insert, detail]) => ({ label: insert.trim(), detail, insert }));
+  if (draft.wants && !["group", "name"].includes(draft.wants)) return words;
   const place = ({ name }: api.Field) => name.toLowerCase().indexOf(prefix);
-  return fields
+  const names = fields
     .filter((field) => place(field) >= 0)
     .sort((a, b) => Math.sign(place(a)) - Math.sign(place(b)))
-    .slice(0, SUGGESTIONS_MAX)
     .map(({ name, values }) => ({
       label: name,
       detail: values.map(({ value }) => value).join(", "),
-      insert: `${name}:`,
+      insert: draft.wants ? name : `${name}:`,
     }));
+  return (draft.wants ? [...words, ...names] : [...names, ...words]).slice(0, SUGGESTIONS_MAX);
 }

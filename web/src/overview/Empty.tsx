@@ -1,3 +1,4 @@
+import type { ReactNode } from "react";
 import { apiKey } from "../api/request";
 import type { Signal } from "../api/search";
 import { timeZone } from "../time/format";
@@ -7,18 +8,15 @@ import { Notice } from "../ui/Notice";
 import { update } from "../url/navigation";
 import { setRange } from "./RangeTools";
 
-export function NoMatches({ signal, query, range }: { signal: Signal; query: string; range: Range }) {
+export function NoMatches(props: { signal: Signal; query: string; range: Range; children?: ReactNode }) {
+  const { signal, query, range, children } = props;
   const [zone, nowMs] = [timeZone.use(), Date.now()];
   const wider = ["24h", "7d", "30d"]
     .map((ago) => ({ from: `now-${ago}`, to: "now" }))
     .filter((other) => range.to !== "now" || resolve(other, nowMs).fromMs < resolve(range, nowMs).fromMs);
   return (
     <Notice title={query ? `No ${signal} match in this range` : `No ${signal} in this range`}>
-      {query && (
-        <p>
-          A word matches only whole: <code>time*</code> finds <code>timeout</code>, and <code>time</code> does not.
-        </p>
-      )}
+      {children}
       <div className="actions">
         {wider.map((other) => (
           <button key={other.from} onClick={() => setRange(other)}>

@@ -16,14 +16,21 @@ const DRAG_MIN_PX = 4;
 const LANE_PX = 22;
 const LANE_GAP_PX = 10;
 
+interface Mark {
+  ms: number;
+  label: string;
+}
+
 interface Props {
   counts: Counts;
   /** The stretch being compared. While there is one, a drag moves it and does not zoom. */
   marked?: Interval;
+  /** Moments to point out, such as releases. */
+  marks?: Mark[];
   onCompare?(interval: Interval): void;
 }
 
-export function Histogram({ counts, marked, onCompare }: Props) {
+export function Histogram({ counts, marked, marks = [], onCompare }: Props) {
   const zone = timeZone.use();
   const { buckets, step_ms: stepMs } = counts;
   const data = useMemo(
@@ -68,7 +75,7 @@ export function Histogram({ counts, marked, onCompare }: Props) {
     <Plot
       label="Histogram"
       data={data}
-      variant={JSON.stringify(marked)}
+      variant={JSON.stringify([marked, marks])}
       tip={tip}
       options={() => ({
         padding: [hasLane ? LANE_PX + LANE_GAP_PX : 8, 20, 0, 0],
@@ -78,7 +85,10 @@ export function Histogram({ counts, marked, onCompare }: Props) {
           y: { range: (_, _min, max) => [0, Math.max(max, 4)] },
         },
         cursor: { y: false, points: { show: false }, drag: { x: true, setScale: false } },
-        hooks: { draw: [(plot) => drawBars(plot, counts, hasLane, marked)], setSelect: [finishDrag] },
+        hooks: {
+          draw: [(plot) => drawBars(plot, counts, hasLane, marked), (plot) => drawMarks(plot, marks)],
+          setSelect: [finishDrag],
+        },
       })}
     />
   );
@@ -125,6 +135,23 @@ function drawBars(plot: uPlot, { buckets, step_ms: stepMs }: Counts, hasLane: bo
       canvas.fillRect(left, top, width, bottom - top);
       bottom = top;
     }
+  }
+  canvas.restore();
+}
+
+function drawMarks(plot: uPlot, marks: Mark[]) {
+  const { ctx: canvas, bbox } = plot;
+  canvas.save();
+  Object.assign(canvas, {
+    font: `600 ${11 * uPlot.pxRatio}px ${paint("--sans")}`,
+    textAlign: "right",
+    textBaseline: "top",
+  });
+  canvas.fillStyle = paint("--text");
+  for (const { ms, label } of marks) {
+    const x = Math.round(plot.valToPos(ms, "x", true));
+    canvas.fillRect(x, 0, uPlot.pxRatio, bbox.top + bbox.height);
+    canvas.fillText(label, x - 4 * uPlot.pxRatio, 0);
   }
   canvas.restore();
 }

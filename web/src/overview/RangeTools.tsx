@@ -7,7 +7,13 @@ import { href, refresh } from "../url/route";
 import { RangePicker } from "./RangePicker";
 
 export function setRange({ from, to }: Range) {
-  update({ from, to: to === "now" ? undefined : to, spike: undefined, ...(to !== "now" && { live: undefined }) });
+  update({
+    from,
+    to: to === "now" ? undefined : to,
+    spike: undefined,
+    why: undefined,
+    ...(to !== "now" && { live: undefined }),
+  });
 }
 
 interface Props {

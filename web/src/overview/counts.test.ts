@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import type { Counts, Row } from "../api/search";
-import { advance, findSpike, tally, totalOf } from "./counts";
+import { advance, findSpikes, tally, totalOf } from "./counts";
 
 const histogram = (info: number[], errors: number[]): Counts => ({
   step_ms: 1000,
@@ -16,7 +16,17 @@ test.each([
   ["a stray error does not", [900, 99, 99, 99, 99], [1, 1, 3, 1, 1], { fromMs: 0, toMs: 1000 }],
   ["a dip does not split a spike", [0, 0, 0, 0, 0, 0], [0, 200, 50, 200, 0, 0], { fromMs: 1000, toMs: 4000 }],
   ["a flat line has none", [5, 5], [0, 0], undefined],
-])("finding the spike: %s", (_, info, errors, spike) => expect(findSpike(histogram(info, errors))).toEqual(spike));
+])("finding the spike: %s", (_, info, errors, spike) => expect(findSpikes(histogram(info, errors))[0]).toEqual(spike));
+
+test("two incidents are two spikes", () => {
+  const errors = Array.from({ length: 60 }, (_, at) =>
+    at >= 20 && at < 27 ? 40 : at >= 40 && at < 47 ? 30 : 4 + (at % 3),
+  );
+  expect(findSpikes(histogram(errors, errors))).toEqual([
+    { fromMs: 20_000, toMs: 27_000 },
+    { fromMs: 40_000, toMs: 47_000 },
+  ]);
+});
 
 test("a tail's rows are added to their own buckets, and the window slides", () => {
   const rows = [500, 1500, 3100, 3200].map((ms) => ({ time: new Date(ms).toISOString(), level: "INFO" }) as Row);

@@ -18,20 +18,45 @@ export const sum = (values: number[]) => values.reduce((total, value) => total +
 export const totalOf = (bucket: Bucket) => sum(Object.values(bucket.counts));
 export const errorsOf = ({ counts }: Bucket) => (counts.ERROR ?? 0) + (counts.FATAL ?? 0);
 
-/** The stretch most above the average: in errors if that is more than chance, else in all records. */
-export function findSpike({ buckets, step_ms }: Counts): Interval | undefined {
-  const errors = highestRun(buckets.map(errorsOf));
-  const run = errors && errors.excess > 4 * Math.sqrt(errors.expected) ? errors : highestRun(buckets.map(totalOf));
-  return run && { fromMs: Date.parse(buckets[run.first]!.time), toMs: Date.parse(buckets[run.last]!.time) + step_ms };
+const SPIKES_MAX = 3;
+
+/**
+ * The stretches most above the usual level, the largest first: in errors if that is more than chance, else the one in
+ * all records.
+ */
+export function findSpikes({ buckets, step_ms }: Counts): Interval[] {
+  const [errors, runs] = [buckets.map(errorsOf), []] as [number[], Run[]];
+  while (runs.length < SPIKES_MAX) {
+    const run = highestRun(errors, runs);
+    // A lesser spike must be clearer, since the noise around any large one has a highest run too.
+    if (!run || run.excess <= (runs.length > 0 ? 7 : 4) * Math.sqrt(run.expected)) break;
+    runs.push(run);
+  }
+  const fallback = runs.length > 0 ? undefined : highestRun(buckets.map(totalOf), []);
+  return (fallback ? [fallback] : runs).map(({ first, last }) => ({
+    fromMs: Date.parse(buckets[first]!.time),
+    toMs: Date.parse(buckets[last]!.time) + step_ms,
+  }));
 }
 
-function highestRun(values: number[]) {
-  const mean = sum(values) / values.length;
-  let best: { first: number; last: number; excess: number; expected: number } | undefined;
-  let [first, excess] = [0, 0];
+interface Run {
+  first: number;
+  last: number;
+  excess: number;
+  expected: number;
+}
+
+/** Outside those that are `taken`. A run ends where the values stay low for a twentieth of the chart. */
+function highestRun(values: number[], taken: Run[]): Run | undefined {
+  const isFree = (at: number) => !taken.some(({ first, last }) => at >= first && at <= last);
+  const free = values.filter((_, at) => isFree(at));
+  const [mean, gapMax] = [sum(free) / free.length, Math.max(2, values.length / 20)];
+  let best: Run | undefined;
+  let [first, excess, peak, peakAt] = [0, 0, 0, 0];
   for (const [last, value] of values.entries()) {
-    if (excess <= 0) [first, excess] = [last, 0];
-    excess += value - mean;
+    if (excess <= 0 || last - peakAt > gapMax) [first, excess, peak] = [last, 0, 0];
+    excess = isFree(last) ? excess + value - mean : 0;
+    if (excess >= peak) [peak, peakAt] = [excess, last];
     if (excess > (best?.excess ?? 0)) best = { first, last, excess, expected: mean * (last - first + 1) };
   }
   return best;

@@ -1,24 +1,38 @@
 // Edits to the text of a search. Only the server parses it; this knows just where one term ends and the next begins.
 
-const REGEX = /^\/(?:\\.|[^/\\])+\/(?=[\s)]|$)/;
+const REGEX = /^\/(?:\\.|[^/\\])+\/(?=[\s)|]|$)/;
+const STEP = /^\|\s*(parse|where|stats|sort|limit|fields)(?![^\s(")])/;
+/** The server also looks for `db:5432` as text, unless the value is in quotes. */
+const PORT = /^(\d{4,5}|22|25|53|80|443)$/;
 const QUOTED = /^"(?:\\.|[^"\\])*"?/;
 const PLAIN_NAME = /^[\p{L}_@][\p{L}\p{N}_@./-]*$/u;
 const KEYWORD = /^(OR|AND|NOT)$/;
 
-/** The outermost terms and keywords. Quotes, brackets and regular expressions stay whole. */
-export function splitTerms(query: string): string[] {
-  const terms = [""];
+/** Cuts at the outermost characters that `isCut`. Quotes, brackets and regular expressions stay whole. */
+function split(query: string, isCut: (at: number) => boolean): string[] {
+  const parts = [""];
   for (let at = 0, depth = 0; at < query.length;) {
     const rest = query.slice(at);
     const mayBeRegex = /^$|[\s:(-]/.test(query[at - 1] ?? "");
     const piece = (QUOTED.exec(rest) ?? (mayBeRegex ? REGEX.exec(rest) : null))?.[0] ?? rest[0]!;
     depth += Number(piece === "(") - Number(piece === ")");
-    if (depth <= 0 && !piece.trim()) terms.push("");
-    else terms[terms.length - 1] += piece;
+    if (depth <= 0 && isCut(at)) parts.push("");
+    else parts[parts.length - 1] += piece;
     at += piece.length;
   }
-  return terms.filter(Boolean);
+  return parts;
 }
+
+/** The terms and keywords of a filter. */
+export const splitTerms = (filter: string) => split(filter, (at) => !filter[at]!.trim()).filter(Boolean);
+
+/** A `|` within a word is part of it, unless a step's name follows. */
+const cutSteps = (query: string) =>
+  split(query, (at) => STEP.test(query.slice(at)) || (/^\|(\s|$)/.test(query.slice(at)) && !query[at - 1]?.trim()));
+
+/** The filter, which may be empty, and then each step. */
+export const splitSteps = (query: string) => cutSteps(query).map((part) => part.trim());
+export const joinSteps = (parts: string[]) => parts.join(" | ").trim();
 
 const quote = (text: string) => `"${text.replace(/["\\]/g, "\\$&")}"`;
 
@@ -28,13 +42,18 @@ export const unquote = (text: string) =>
 export const spellName = (name: string) => (PLAIN_NAME.test(name) ? name : quote(name));
 
 export const spellValue = (value: string) =>
-  /^\w[\w.@-]*$/.test(value) && !KEYWORD.test(value) ? value : quote(value);
+  /^\w[\w.@-]*$/.test(value) && !KEYWORD.test(value) && !PORT.test(value) ? value : quote(value);
 
 /** `name` is already spelt as a search needs it. */
 export const term = (name: string, value: string) => `${name}:${spellValue(value)}`;
 
 /** A search for what `query` finds and `added` does too. A term that says the opposite gives way. */
 export function withTerm(query: string, added: string): string {
+  const [filter, ...steps] = splitSteps(query);
+  return joinSteps([filterWith(filter!, added), ...steps]);
+}
+
+function filterWith(query: string, added: string): string {
   const terms = splitTerms(query);
   if (terms.includes("OR")) return `(${query.trim()}) ${added}`;
   if (terms.some((it) => KEYWORD.test(it))) return `${query.trim()} ${added}`;
@@ -44,7 +63,7 @@ export function withTerm(query: string, added: string): string {
 
 /** Splits a text so that every odd part is a word or phrase that the search asked for. */
 export function highlighter(query: string): (text: string) => string[] {
-  const terms = splitTerms(query);
+  const terms = splitTerms(splitSteps(query)[0]!);
   const words = terms
     .filter((it, index) => terms[index - 1] !== "NOT" && !KEYWORD.test(it))
     .filter((it) => /^"(?:\\.|[^"\\])+"$/.test(it) || /^[^-/("][^:<>="]*$/.test(it))
@@ -57,6 +76,8 @@ export function highlighter(query: string): (text: string) => string[] {
 
 /** What is being typed at the caret: the value of `field` if there is one, else perhaps a field's name. */
 export interface Draft {
+  /** Within a step other than `where`. */
+  wants?: "step" | "measure" | "group" | "name" | "format";
   field?: string;
   prefix: string;
   /** The part of the text that a completion replaces. */
@@ -67,6 +88,29 @@ export interface Draft {
 }
 
 export function draftAt(text: string, caret: number): Draft | undefined {
+  const [filter, ...steps] = cutSteps(text.slice(0, caret));
+  const step = steps.at(-1);
+  if (step === undefined) return termDraftAt(cutSteps(text)[0]!, caret);
+  const offset = caret - step.length + (/^\s*where\s/.exec(step)?.[0].length ?? NaN);
+  if (offset) {
+    const draft = termDraftAt(text.slice(offset), caret - offset);
+    return draft && { ...draft, start: draft.start + offset, end: draft.end + offset, others: filter!.trim() };
+  }
+  const [, before, prefix] = /^\s*(.*?)((?:[\p{L}\p{N}_@][\p{L}\p{N}_@./-]*)?)$/su.exec(step)!;
+  const wants = WANTED.find(([pattern]) => pattern.test(before!))?.[1];
+  return wants && { wants, prefix: prefix!, start: caret - prefix!.length, end: caret, others: "" };
+}
+
+/** What may follow each start of a step. */
+const WANTED: [RegExp, Draft["wants"]][] = [
+  [/^$/, "step"],
+  [/^parse\s+$/, "format"],
+  [/^stats.*\sby\s+(.*,\s*)?$/, "group"],
+  [/^stats\s+(.*,\s*)?$/, "measure"],
+  [/^stats.*(?<!time)\($|^(sort|fields)\s+(.*,\s*)?-?$/, "name"],
+];
+
+function termDraftAt(text: string, caret: number): Draft | undefined {
   const before = text.slice(0, caret);
   const last = splitTerms(`${before}\0`).at(-1)!.slice(0, -1);
   const match =

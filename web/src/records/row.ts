@@ -36,13 +36,25 @@ export function propertiesOf(source: "attributes" | "resource", values: Record<s
     .sort((a, b) => a.key.localeCompare(b.key));
 }
 
+const STORED =
+  "time service host level body name kind status duration_ns trace_id span_id parent_span_id attributes resource".split(
+    " ",
+  );
+
+/** The fields that a `parse` step has given the row. */
+export const parsedNames = (row?: Row) => Object.keys(row ?? {}).filter((name) => !STORED.includes(name));
+
 export function valueOf(row: Row, spelt: string): string | undefined {
   const own = (values: object, key: string) =>
     Object.hasOwn(values, key) ? (values as Record<string, string>)[key] : undefined;
   const name = unquote(spelt);
   const [, source, key] = /^(attributes|resource)\.(.*)/s.exec(name) ?? [];
   if (source) return own(source === "resource" ? row.resource : row.attributes, key!);
-  return (RESERVED.has(name) ? own(row, name) : undefined) ?? own(row.attributes, name) ?? own(row.resource, name);
+  return (
+    (RESERVED.has(name) || !STORED.includes(name) ? own(row, name) : undefined) ??
+    own(row.attributes, name) ??
+    own(row.resource, name)
+  );
 }
 
 export const severityOf = (row: Row) => row.level ?? row.status ?? "NONE";

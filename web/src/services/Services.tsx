@@ -13,19 +13,24 @@ import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { compact, percent, plural, rate, whole } from "../ui/numbers";
+import { Sparkline } from "../ui/Sparkline";
 import { useShortcuts } from "../ui/shortcuts";
-import { amend, Link, update, useRoute } from "../url/navigation";
+import { amend, changed, Link, update, useRoute } from "../url/navigation";
 import { type Route } from "../url/route";
-import { rank, type Health, type Order, type Trend } from "./health";
+import { ERROR_SHARE_BAD, rank, type Health, type Order, type Trend } from "./health";
 import { useHealth, useTrends } from "./queries";
-import { Sparkline } from "./Sparkline";
+import { ServiceMap } from "./ServiceMap";
+import { ServicePage } from "./ServicePage";
 
 /** Only the services in view get sparklines, which bounds what is asked when there are thousands. */
 const PAGE_SERVICES = 40;
-/** Above this share of errors a service is shown in red. */
-const ERROR_SHARE_BAD = 0.05;
 
 export function Services() {
+  const { service } = useRoute().params;
+  return service ? <ServicePage service={service} /> : <AllServices />;
+}
+
+function AllServices() {
   const { params } = useRoute();
   const signal = params.of === "logs" ? "logs" : "spans";
   const [range, filter, page] = [rangeOf(params), params.find ?? "", Number(params.page) || 0];
@@ -36,7 +41,7 @@ export function Services() {
     const named = services?.filter(({ service }) => service.toLowerCase().includes(filter.toLowerCase()));
     return rank(named ?? [], order);
   }, [services, filter, order]);
-  const shown = matching.slice(page * PAGE_SERVICES, (page + 1) * PAGE_SERVICES);
+  const shown = params.map ? [] : matching.slice(page * PAGE_SERVICES, (page + 1) * PAGE_SERVICES);
   const trends = useTrends(
     health,
     shown.map(({ service }) => service),
@@ -70,6 +75,15 @@ export function Services() {
           onKeyDown={(event) => event.key === "Escape" && event.currentTarget.blur()}
         />
         <Choice
+          label="Show as"
+          value={params.map}
+          options={[
+            [undefined, "List"],
+            ["1", "Map"],
+          ]}
+          onChange={(map) => update({ map })}
+        />
+        <Choice
           label="Measure by"
           value={signal}
           options={[
@@ -100,35 +114,39 @@ export function Services() {
             </div>
             <Histogram counts={overview.data} />
           </section>
-          <div className="scrolls" key={page}>
-            <table className="services">
-              <thead>
-                <tr>
-                  {heading(order === "worst" ? "Service, worst first" : "Service", "name")}
-                  {heading("Rate", "rate")}
-                  {heading("Errors", "errors")}
-                  {signal === "spans" && heading("p95", "p95")}
-                  <th />
-                </tr>
-              </thead>
-              <tbody>
-                {shown.map((health) => (
-                  <ServiceRow
-                    key={health.service}
-                    health={health}
-                    trend={trends.lines?.get(health.service)}
-                    scope={scope!}
-                    range={range}
-                  />
-                ))}
-              </tbody>
-            </table>
-            {shown.length === 0 && (
-              <Notice title="No service matches">
-                <button onClick={() => amend({ find: undefined, page: undefined })}>Show all services</button>
-              </Notice>
-            )}
-          </div>
+          {params.map ? (
+            <ServiceMap scope={scope!} filter={filter} />
+          ) : (
+            <div className="scrolls" key={page}>
+              <table className="services">
+                <thead>
+                  <tr>
+                    {heading(order === "worst" ? "Service, worst first" : "Service", "name")}
+                    {heading("Rate", "rate")}
+                    {heading("Errors", "errors")}
+                    {signal === "spans" && heading("p95", "p95")}
+                    <th />
+                  </tr>
+                </thead>
+                <tbody>
+                  {shown.map((health) => (
+                    <ServiceRow
+                      key={health.service}
+                      health={health}
+                      trend={trends.lines?.get(health.service)}
+                      scope={scope!}
+                      range={range}
+                    />
+                  ))}
+                </tbody>
+              </table>
+              {shown.length === 0 && (
+                <Notice title="No service matches">
+                  <button onClick={() => amend({ find: undefined, page: undefined })}>Show all services</button>
+                </Notice>
+              )}{" "}
+            </div>
+          )}
         </>
       )}
       <footer className="bar status-bar">
@@ -177,7 +195,7 @@ function ServiceRow({
   return (
     <tr>
       <th className="clip" scope="row">
-        <Link to={explore(scope.signal)}>{service}</Link>
+        <Link to={scope.signal === "spans" ? changed({ service }) : explore("logs")}>{service}</Link>
       </th>
       <td>
         <Link to={explore(scope.signal)}>

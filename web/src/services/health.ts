@@ -4,6 +4,9 @@ import type { Scope } from "../api/search";
 import { sqlText } from "../api/sql";
 import type { Interval } from "../time/range";
 
+/** Above this share of errors a service or a call is shown in red. */
+export const ERROR_SHARE_BAD = 0.05;
+
 export interface Health {
   service: string;
   total: number;

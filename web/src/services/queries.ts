@@ -2,6 +2,7 @@
 
 import { keepPreviousData, skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
+import { fetchCalls } from "../api/calls";
 import { pause, TYPING_PAUSE_MS } from "../api/request";
 import { histogram, pin, type Scope } from "../api/search";
 import { runSql } from "../api/sql";
@@ -12,13 +13,28 @@ const BUCKETS = 130;
 /** A sparkline is small, and with a point for every bar it is all noise. */
 const BARS_PER_POINT = 2;
 
-/** Every service's figures for the whole range. */
-export function useHealth(asked: Scope) {
+/** The histogram, which fixes the snapshot and the range for all else. */
+export function useOverview(asked: Scope) {
   const overview = useQuery({
     queryKey: ["overview", asked, refreshes.use()],
     queryFn: ({ signal }) => histogram({ ...asked, buckets: BUCKETS }, signal),
   });
-  const scope = useMemo(() => overview.data && pin(asked, overview.data), [overview.data]);
+  return { overview, scope: useMemo(() => overview.data && pin(asked, overview.data), [overview.data]) };
+}
+
+/** The calls between all services, so that going from one service to the next asks nothing new. */
+export function useCalls(scope?: Scope) {
+  const interval = { fromMs: Date.parse(scope?.from ?? ""), toMs: Date.parse(scope?.to ?? "") };
+  const { data, error } = useQuery({
+    queryKey: ["calls", interval, refreshes.use()],
+    queryFn: scope ? ({ signal }) => fetchCalls(interval, signal) : skipToken,
+  });
+  return { data, error, lengthMs: interval.toMs - interval.fromMs };
+}
+
+/** Every service's figures for the whole range. */
+export function useHealth(asked: Scope) {
+  const { overview, scope } = useOverview(asked);
   const counts = useQuery(sqlQuery(scope, scope && healthSql(scope, "counts")));
   const p95s = useQuery(
     sqlQuery(scope, scope?.signal === "spans" && counts.data ? healthSql(scope, "p95") : undefined),

@@ -9,7 +9,9 @@ const KEYS = [
   ["Esc", "Close the panel"],
   ["t", "Choose the time"],
   ["[ ] -", "Earlier, later, zoom out"],
+  ["c", "Find the cause"],
   ["d", "What is different?"],
+  ["p", "Patterns or rows"],
   ["l", "Live tail"],
   ["e", "Next failed span"],
   ["← →", "Fold or unfold a span"],
@@ -30,6 +32,11 @@ const SYNTAX = [
   ["http.status_code>=500", "Compare numbers"],
   ["duration>200ms", "Slow spans"],
   ["(a OR b) c", "Either, and both"],
+  ["in_trace:(duration>1s)", "Its trace has such a span"],
+  ["under:(status:error)", "Such a span is above it"],
+  ["| stats p99(duration) by host", "Measures of groups"],
+  ['| parse "took * ms" as ms', "Or json, logfmt, /regex/"],
+  ["| where ms>500 | sort -ms", "Also limit and fields"],
   ["4bf92f35…0e0e4736", "A trace id opens the trace"],
 ] as const;
 

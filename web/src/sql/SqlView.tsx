@@ -1,7 +1,10 @@
 import "./sql.css";
 import { skipToken, useQuery } from "@tanstack/react-query";
 import { useEffect, useState } from "react";
-import { runSql, type Table } from "../api/sql";
+import { runSql } from "../api/sql";
+import { ExportButton } from "../table/ExportButton";
+import { ResultChart } from "../table/ResultChart";
+import { ResultTable } from "../table/ResultTable";
 import { Choice } from "../ui/Choice";
 import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
@@ -10,9 +13,6 @@ import { plural } from "../ui/numbers";
 import { amend, Link, update, useRoute } from "../url/navigation";
 import { refresh, refreshes } from "../url/route";
 import { Editor } from "./Editor";
-import { ResultChart } from "./ResultChart";
-import { ResultTable } from "./ResultTable";
-import { toCsv } from "./table";
 
 const LAST_HOUR = "time > now() - INTERVAL '1 hour'";
 const EXAMPLES = {
@@ -60,10 +60,7 @@ export default function SqlView() {
           ]}
           onChange={(as) => amend({ as })}
         />
-        <button disabled={!data} onClick={() => download(data!, data!.partial ? "stratum-partial.csv" : "stratum.csv")}>
-          <Icon name="download" />
-          CSV
-        </button>
+        <ExportButton table={data && (() => data)} isPartial={data?.partial} />
       </div>
       <Caveats answers={[data]} />
       {error ? (
@@ -103,10 +100,4 @@ function Examples() {
       </div>
     </Notice>
   );
-}
-
-function download(table: Table, name: string) {
-  const href = URL.createObjectURL(new Blob([toCsv(table)], { type: "text/csv" }));
-  Object.assign(document.createElement("a"), { href, download: name }).click();
-  URL.revokeObjectURL(href);
 }

@@ -13,9 +13,11 @@ export function fullTime(ms: number, zone: Zone): string {
   return new Date(ms - offsetMs).toISOString().slice(0, 23).replace("T", " ");
 }
 
+/** With its year, unless that is this one. */
 export function day(ms: number, zone: Zone): string {
   const text = fullTime(ms, zone);
-  return `${MONTHS[Number(text.slice(5, 7)) - 1]} ${text.slice(8, 10)}`;
+  const year = text.slice(0, 4) === fullTime(Date.now(), zone).slice(0, 4) ? "" : `, ${text.slice(0, 4)}`;
+  return `${MONTHS[Number(text.slice(5, 7)) - 1]} ${text.slice(8, 10)}${year}`;
 }
 
 /** The time of day, as finely as times `stepMs` apart need. */

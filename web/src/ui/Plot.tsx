@@ -12,10 +12,12 @@ interface Props {
   /** Called again whenever the data or the theme changes, and whenever `variant` does. */
   options(): Pick<uPlot.Options, "series" | "scales" | "hooks" | "cursor" | "padding">;
   variant?: string;
+  /** Of the values on the vertical axis. */
+  format?(value: number): string;
   tip(timeMs: number, nearestIndex: number): ReactNode;
 }
 
-export function Plot({ label, data, options, variant, tip }: Props) {
+export function Plot({ label, data, options, variant, format = compact, tip }: Props) {
   const box = useRef<HTMLDivElement>(null);
   const [theme, zone] = [useTheme(), timeZone.use()];
   const [pointer, setPointer] = useState<{ x: number; isLeft: boolean; timeMs: number; index: number }>();
@@ -56,7 +58,7 @@ export function Plot({ label, data, options, variant, tip }: Props) {
           size: 52,
           space: 28,
           grid: { stroke: paint("--line"), width: 1 },
-          values: (_, ticks) => ticks.map(compact),
+          values: (_, ticks) => ticks.map((tick) => format(tick)),
         },
       ],
       plugins: [{ hooks: { setCursor: follow } }],

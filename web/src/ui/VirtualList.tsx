@@ -9,6 +9,8 @@ interface Props {
   label: string;
   count: number;
   row(index: number): ReactNode;
+  /** Rows are as high as their text, and are measured as they come into view. */
+  wraps?: boolean;
   header: ReactNode;
   footer?: ReactNode;
   /** The row to bring into view whenever `key` changes; -1 for none. */
@@ -19,7 +21,7 @@ interface Props {
 }
 
 /** Draws only the rows in view. */
-export function VirtualList({ label, count, row, header, footer, active, prepended = 0, onNearEnd }: Props) {
+export function VirtualList({ label, count, row, wraps, header, footer, active, prepended = 0, onNearEnd }: Props) {
   const scroller = useRef<HTMLDivElement>(null);
   const list = useVirtualizer({
     count,
@@ -28,9 +30,11 @@ export function VirtualList({ label, count, row, header, footer, active, prepend
     overscan: 15,
   });
   const items = list.getVirtualItems();
+  useEffect(() => list.measure(), [wraps]);
 
   const activeIndex = active?.index ?? -1;
   const reveal = useEffectEvent(() => {
+    if (wraps) return list.scrollToIndex(activeIndex);
     const { scrollTop, clientHeight } = scroller.current!;
     const [top, room] = [activeIndex * ROW_PX, clientHeight - 3 * ROW_PX];
     const nearest = Math.min(top, Math.max(scrollTop, top - room));
@@ -59,7 +63,15 @@ export function VirtualList({ label, count, row, header, footer, active, prepend
         )}
       </div>
       <div style={{ height: list.getTotalSize(), paddingTop: items[0]?.start }}>
-        {items.map(({ index }) => row(index))}
+        {items.map(({ index }) =>
+          wraps ? (
+            <div key={index} className="wraps" data-index={index} ref={list.measureElement}>
+              {row(index)}
+            </div>
+          ) : (
+            row(index)
+          ),
+        )}
       </div>
       {footer}
     </div>

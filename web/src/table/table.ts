@@ -26,7 +26,7 @@ export function toCsv({ columns, types, rows }: Table): string {
 
 export type Chart =
   | { kind: "lines"; times: number[]; lines: { name: string; values: (number | null)[] }[]; omitted: number }
-  | { kind: "bars"; measure: string; bars: { name: string; value: number }[]; omitted: number };
+  | { kind: "bars"; measure: string; bars: { name: string; value: number; earlier?: number }[]; omitted: number };
 
 /** Numbers are drawn over the first time column if there is one, and the other columns name the lines or bars. */
 export function toChart({ columns, types, rows }: Table): Chart | undefined {
@@ -42,9 +42,12 @@ export function toChart({ columns, types, rows }: Table): Chart | undefined {
   const number = (cell: unknown) => (cell !== null && Number.isFinite(Number(cell)) ? Number(cell) : null);
 
   if (time < 0) {
-    const bars = rows
-      .slice(0, BARS_MAX)
-      .map((row) => ({ name: label(row).join(" · "), value: number(row[measures[0]!]) ?? 0 }));
+    const earlier = columns.indexOf(columns[measures[0]] + EARLIER);
+    const bars = rows.slice(0, BARS_MAX).map((row) => ({
+      name: label(row).join(" · "),
+      value: number(row[measures[0]!]) ?? 0,
+      earlier: number(row[earlier] ?? null) ?? undefined,
+    }));
     return { kind: "bars", measure: columns[measures[0]]!, bars, omitted: rows.length - bars.length };
   }
 
@@ -71,3 +74,24 @@ export function toChart({ columns, types, rows }: Table): Chart | undefined {
     .map(({ name, values }) => ({ name, values: times.map((ms) => values.get(ms) ?? null) }));
   return { kind: "lines", times, lines, omitted: points.size - lines.length };
 }
+
+/** Ends the name of a measure that `beside` has added. */
+export const EARLIER = " a week earlier";
+
+/** `now`, with the measures of `then` for the same groups. The first `groups` columns are those. */
+export function beside(now: Table, then: Table, groups: number, shiftMs: number): Table {
+  const key = (row: unknown[], shift: number) =>
+    JSON.stringify(
+      row.slice(0, groups).map((cell, at) => (now.types[at] === "timestamp" ? Date.parse(String(cell)) + shift : cell)),
+    );
+  const earlier = new Map(then.rows.map((row) => [key(row, shiftMs), row.slice(groups)]));
+  const measures = now.columns.slice(groups);
+  return {
+    columns: [...now.columns, ...measures.map((name) => name + EARLIER)],
+    types: [...now.types, ...now.types.slice(groups)],
+    rows: now.rows.map((row) => [...row, ...(earlier.get(key(row, 0)) ?? measures.map(() => null))]),
+  };
+}
+
+/** Such as `p99(duration)`, whose numbers are nanoseconds. */
+export const isDuration = (column: string) => /^(?!count|distinct)\w+\(duration(_ns)?\)/.test(column);

@@ -1,13 +1,14 @@
+import "./table.css";
 import { Fragment, useMemo } from "react";
 import type uPlot from "uplot";
 import type { Table } from "../api/sql";
 import { SEVERITIES, severityColor } from "../overview/counts";
-import { fullTime, timeZone } from "../time/format";
+import { duration, fullTime, timeZone } from "../time/format";
 import { paint, seriesColor } from "../ui/colors";
 import { Notice } from "../ui/Notice";
 import { cssShare, whole } from "../ui/numbers";
 import { Plot, Swatch } from "../ui/Plot";
-import { toChart, type Chart } from "./table";
+import { EARLIER, isDuration, isNumeric, toChart, type Chart } from "./table";
 
 export function ResultChart({ table }: { table: Table }) {
   const chart = useMemo(() => toChart(table), [table]);
@@ -20,14 +21,25 @@ export function ResultChart({ table }: { table: Table }) {
       </Notice>
     );
   }
-  return chart.kind === "lines" ? <LineChart chart={chart} /> : <BarChart chart={chart} />;
+  const areDurations = table.columns.every((name, at) => !isNumeric(table.types[at]) || isDuration(name));
+  const format = areDurations ? (nanos: number) => duration(nanos) : undefined;
+  return chart.kind === "lines" ? (
+    <LineChart chart={chart} format={format} />
+  ) : (
+    <BarChart chart={chart} format={format} />
+  );
 }
 
-function LineChart({ chart }: { chart: Chart & { kind: "lines" } }) {
+type Format = (value: number) => string;
+
+function LineChart({ chart, format }: { chart: Chart & { kind: "lines" }; format?: Format }) {
   const { times, lines, omitted } = chart;
   const zone = timeZone.use();
   const areSeverities = lines.every(({ name }) => SEVERITIES.includes(name));
-  const colors = lines.map(({ name }, index) => (areSeverities ? severityColor(name) : seriesColor(index)));
+  const kinds = [...new Set(lines.map(({ name }) => name.replace(EARLIER, "")))];
+  const colors = lines.map(({ name }) =>
+    areSeverities ? severityColor(name) : seriesColor(kinds.indexOf(name.replace(EARLIER, ""))),
+  );
   const data = useMemo((): uPlot.AlignedData => [times, ...lines.map(({ values }) => values)], [chart]);
   const tip = (_: number, at: number) => (
     <>
@@ -36,13 +48,13 @@ function LineChart({ chart }: { chart: Chart & { kind: "lines" } }) {
         <p key={name}>
           <Swatch color={colors[index]!} />
           {name}
-          <b>{values[at] == null ? "–" : whole(values[at])}</b>
+          <b>{values[at] == null ? "–" : (format ?? whole)(values[at])}</b>
         </p>
       ))}
     </>
   );
   return (
-    <div className="pane sql-chart">
+    <div className="pane result-chart">
       <div className="legend">
         {lines.map(({ name }, index) => (
           <span key={name}>
@@ -56,10 +68,12 @@ function LineChart({ chart }: { chart: Chart & { kind: "lines" } }) {
         label="Chart"
         data={data}
         tip={tip}
+        format={format}
         options={() => ({
           series: [
             {},
-            ...lines.map((_, index) => ({
+            ...lines.map(({ name }, index) => ({
+              dash: name.endsWith(EARLIER) ? [4, 4] : undefined,
               stroke: paint(colors[index]!),
               width: 1.5,
               spanGaps: true,
@@ -74,17 +88,23 @@ function LineChart({ chart }: { chart: Chart & { kind: "lines" } }) {
   );
 }
 
-function BarChart({ chart: { measure, bars, omitted } }: { chart: Chart & { kind: "bars" } }) {
-  const peak = Math.max(...bars.map(({ value }) => Math.abs(value))) || 1;
+function BarChart({ chart, format = whole }: { chart: Chart & { kind: "bars" }; format?: Format }) {
+  const { measure, bars, omitted } = chart;
+  const peak = Math.max(...bars.map(({ value, earlier = 0 }) => Math.max(Math.abs(value), earlier))) || 1;
   return (
-    <div className="scrolls sql-chart">
+    <div className="scrolls result-chart">
       <h3>{measure}</h3>
       <div className="bars">
-        {bars.map(({ name, value }, index) => (
+        {bars.map(({ name, value, earlier }, index) => (
           <Fragment key={index}>
             <span className="clip">{name}</span>
-            <b className="number">{whole(value)}</b>
-            <i style={{ width: cssShare(Math.abs(value) / peak) }} />
+            <b className="number">{format(value)}</b>
+            <span>
+              <i style={{ width: cssShare(Math.abs(value) / peak) }} />
+              {earlier !== undefined && (
+                <i className="earlier" title={format(earlier) + EARLIER} style={{ width: cssShare(earlier / peak) }} />
+              )}
+            </span>
           </Fragment>
         ))}
       </div>

@@ -1,10 +1,11 @@
+import "./table.css";
 import { useMemo } from "react";
 import type { Table } from "../api/sql";
-import { fullTime, timeZone } from "../time/format";
+import { duration, fullTime, timeZone } from "../time/format";
 import { VirtualList } from "../ui/VirtualList";
 import { Link } from "../url/navigation";
 import { asTraceId, traceRoute } from "../url/route";
-import { cellText, isNumeric } from "./table";
+import { cellText, isDuration, isNumeric } from "./table";
 
 const MEASURED_ROWS = 500;
 const COLUMN_CHARACTERS_MAX = 140;
@@ -27,11 +28,12 @@ export function ResultTable({ table }: { table: Table }) {
   );
   const show = (cell: unknown, text: string, index: number) => {
     if (cell === null) return <span className="muted">NULL</span>;
+    if (isDuration(columns[index]!) && typeof cell === "number") return duration(cell);
     if (types[index] === "timestamp" && Date.parse(text)) return fullTime(Date.parse(text), zone);
     return columns[index]!.endsWith("trace_id") && asTraceId(text) ? <Link to={traceRoute(text)}>{text}</Link> : text;
   };
   return (
-    <div className="pane sql-table mono">
+    <div className="pane result-table mono">
       <VirtualList
         label="Result"
         count={rows.length}

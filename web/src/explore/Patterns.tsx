@@ -1,0 +1,78 @@
+// The matching rows as patterns. A click keeps only a pattern's rows, or hides them.
+
+import { skipToken, useQuery } from "@tanstack/react-query";
+import { useState } from "react";
+import * as api from "../api/search";
+import { ExportButton } from "../table/ExportButton";
+import { Caveats } from "../ui/Cost";
+import { IconButton } from "../ui/Icon";
+import { Failure, Loading } from "../ui/Notice";
+import { percent, plural, whole } from "../ui/numbers";
+import { Sparkline } from "../ui/Sparkline";
+import { update } from "../url/navigation";
+
+const PATTERNS_MAX = 300;
+const FILTERS = {
+  All: () => true,
+  "New or vanished": (pattern: api.Pattern) => pattern.change !== null,
+  Errors: (pattern: api.Pattern) => pattern.errors > 0,
+};
+
+export function Patterns({ scope, onNarrow }: { scope?: api.Scope; onNarrow(term: string): void }) {
+  const { data, error } = useQuery({
+    queryKey: ["patterns", scope],
+    queryFn: scope ? ({ signal }) => api.patterns({ ...scope, limit: PATTERNS_MAX }, signal) : skipToken,
+  });
+  const [filter, setFilter] = useState<keyof typeof FILTERS>("All");
+  if (error) return <Failure error={error} />;
+  if (!data) return <Loading>Grouping</Loading>;
+  const rows = data.patterns.map(({ pattern, count, errors, change }) => [pattern, count, errors, change]);
+  const table = {
+    columns: ["pattern", "count", "errors", "change"],
+    types: ["text", "integer", "integer", "text"],
+    rows,
+  };
+  return (
+    <>
+      <Caveats answers={[data]} />
+      <div className="bar result-tools">
+        {Object.entries(FILTERS).map(([name, passes]) => (
+          <button
+            key={name}
+            className="quiet small"
+            aria-pressed={name === filter}
+            onClick={() => setFilter(name as typeof filter)}
+          >
+            {name} {whole(data.patterns.filter(passes).length)}
+          </button>
+        ))}
+        <span className="grow clip muted number">
+          {data.distinct > data.patterns.length && `of ${plural(data.distinct, "pattern")}`}
+        </span>
+        <ExportButton table={() => table} isPartial={data.partial} />
+      </div>
+      <div className="scrolls" role="list" aria-label="Patterns">
+        {data.patterns.filter(FILTERS[filter]).map(({ pattern, count, errors, counts, change, query, term }) => (
+          <div className="pattern" role="listitem" key={pattern}>
+            <button className="quiet grow" title="Show these rows" onClick={() => update({ q: query, as: undefined })}>
+              <b className="number">{whole(count)}</b>
+              <span className="number muted share">{percent(count / data.total)}</span>
+              <Sparkline values={counts} color={errors * 2 > count ? "--error" : "--series-0"} />
+              <span className="grow mono text">
+                {change && <span className="kind">{change}</span>}
+                {pattern.split(/(<[*_]>)/).map((part, index) => (index % 2 ? <var key={index}>{part}</var> : part))}
+                {!pattern && <var>(empty)</var>}
+              </span>
+            </button>
+            <IconButton
+              className="quiet small on-hover"
+              icon="minus"
+              label="Hide these rows"
+              onClick={() => onNarrow(`-${term}`)}
+            />
+          </div>
+        ))}
+      </div>
+    </>
+  );
+}

@@ -1,0 +1,135 @@
+// The table that a query's steps give, and controls that write a `stats` step for those who would rather click.
+
+import { skipToken, useQuery } from "@tanstack/react-query";
+import { useMemo } from "react";
+import * as api from "../api/search";
+import { readStats, writeStats, type SimpleStats } from "../records/steps";
+import { ExportButton } from "../table/ExportButton";
+import { ResultChart } from "../table/ResultChart";
+import { ResultTable } from "../table/ResultTable";
+import { beside } from "../table/table";
+import { absolute } from "../time/range";
+import { Choice } from "../ui/Choice";
+import { Caveats } from "../ui/Cost";
+import { Loading, Notice } from "../ui/Notice";
+import { whole } from "../ui/numbers";
+import { amend, update, useRoute } from "../url/navigation";
+import { Refusal } from "./Refusal";
+
+const WEEK_MS = 7 * 86_400_000;
+const MEASURES = ["count", "distinct", "sum", "avg", "min", "max", "p50", "p95", "p99"];
+
+/** `scope` has the whole query, with its steps. */
+export function StatsView({ scope, query, fields }: { scope?: api.Scope; query: string; fields: api.Field[] }) {
+  const { params } = useRoute();
+  const [fromMs, toMs] = [scope?.from, scope?.to].map((end) => Date.parse(end ?? "") - WEEK_MS) as [number, number];
+  const weekAgo = scope && params.week && toMs ? { ...scope, ...absolute({ fromMs, toMs }) } : undefined;
+  const [now, then] = [useTable(scope), useTable(weekAgo)];
+  const table = useMemo(
+    () => (now.data?.groups != null && then.data ? beside(now.data, then.data, now.data.groups, WEEK_MS) : now.data),
+    [now.data, then.data],
+  );
+  const isChart = !params.grid && now.data?.groups != null && now.data.groups > 0;
+  const [stats, error] = [readStats(query), now.error ?? then.error];
+  return (
+    <>
+      <Caveats answers={[now.data, then.data]} />
+      <div className="bar result-tools">
+        {stats && (
+          <Controls stats={stats} fields={fields} onChange={(next) => update({ q: writeStats(query, next) })} />
+        )}
+        <span className="grow muted">{now.data?.more && `The first ${whole(now.data.rows.length)} rows.`}</span>
+        <button
+          className="small"
+          aria-pressed={Boolean(params.week)}
+          onClick={() => amend({ week: params.week ? undefined : "1" })}
+        >
+          Beside last week
+        </button>
+        <Choice
+          label="Show as"
+          value={params.grid}
+          options={[
+            [undefined, "Graph"],
+            ["1", "Table"],
+          ]}
+          onChange={(grid) => amend({ grid })}
+        />
+        <ExportButton table={table && (() => table)} isPartial={now.data?.partial} />
+      </div>
+      {error ? (
+        <Refusal query={query} error={error} />
+      ) : !table ? (
+        <Loading>Counting</Loading>
+      ) : table.rows.length === 0 ? (
+        <Notice title="No group is left">Loosen a step.</Notice>
+      ) : isChart ? (
+        <ResultChart table={table} />
+      ) : (
+        <ResultTable table={table} />
+      )}
+    </>
+  );
+}
+
+function useTable(scope?: api.Scope) {
+  return useQuery({
+    queryKey: ["table", scope],
+    queryFn: scope ? ({ signal }) => api.table(scope, signal) : skipToken,
+  });
+}
+
+function Controls(props: { stats: SimpleStats; fields: api.Field[]; onChange(stats: SimpleStats): void }) {
+  const { stats, fields, onChange } = props;
+  const spelt = ({ name }: api.Field) => (name === "duration_ns" ? "duration" : name);
+  const isNumber = ({ values }: api.Field) =>
+    values.length > 0 && values.every(({ value }) => /^-?[\d.]+$/.test(value) && !isNaN(+value));
+  const [names, numbers] = [fields.map(spelt), fields.filter(isNumber).map(spelt)];
+  const choices = (measure: string) => (measure === "distinct" ? names : numbers);
+  const setMeasure = (measure: string) => {
+    const of = choices(measure).includes(stats.of) ? stats.of : (choices(measure)[0] ?? "duration");
+    onChange({ ...stats, measure, of: measure === "count" ? "" : of });
+  };
+  return (
+    <>
+      <Select label="Measure" value={stats.measure} options={MEASURES} onChange={setMeasure} />
+      {stats.of && (
+        <>
+          of
+          <Select
+            label="Of"
+            value={stats.of}
+            options={choices(stats.measure)}
+            onChange={(of) => onChange({ ...stats, of })}
+          />
+        </>
+      )}
+      by
+      <Select
+        label="By"
+        value={stats.by}
+        options={["", "pattern", ...names]}
+        onChange={(by) => onChange({ ...stats, by })}
+      />
+      <button
+        className="small"
+        aria-pressed={Boolean(stats.time)}
+        onClick={() => onChange({ ...stats, time: stats.time ? "" : "time()" })}
+      >
+        Over time
+      </button>
+    </>
+  );
+}
+
+function Select(props: { label: string; value: string; options: string[]; onChange(value: string): void }) {
+  return (
+    <select aria-label={props.label} value={props.value} onChange={({ target }) => props.onChange(target.value)}>
+      {[...new Set([...props.options, props.value])].map((option) => (
+        <option key={option} value={option}>
+          {option || "nothing"}
+        </option>
+      ))}
+    </select>
+  );
+}

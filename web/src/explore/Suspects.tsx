@@ -1,0 +1,112 @@
+// The likely causes of a spike, each with the way to its evidence.
+
+import { skipToken, useQuery } from "@tanstack/react-query";
+import * as api from "../api/search";
+import { absolute, type Interval } from "../time/range";
+import { Caveats, Cost } from "../ui/Cost";
+import { Icon } from "../ui/Icon";
+import { Failure, Loading, Notice } from "../ui/Notice";
+import { plural, whole } from "../ui/numbers";
+import { Link, update } from "../url/navigation";
+import { traceRoute } from "../url/route";
+
+const KINDS: Record<api.Evidence["kind"], string> = {
+  slow_call: "Slow calls",
+  slow_operation: "Slow operation",
+  error: "New error",
+  stopped: "Something stopped",
+  release: "Release",
+  host: "One host",
+};
+
+/** `scope` is the whole chart, which less the spike is the baseline. */
+export function Suspects({ scope, spike }: { scope?: api.Scope; spike: Interval }) {
+  const request = scope && { ...scope, ...absolute(spike), around_from: scope.from, around_to: scope.to };
+  const { data, error } = useQuery({
+    queryKey: ["suspects", request],
+    queryFn: request ? ({ signal }) => api.suspects(request, signal) : skipToken,
+  });
+  return (
+    <>
+      <Caveats answers={[data]} />
+      <div className="scrolls">
+        {error ? (
+          <Failure error={error} />
+        ) : !data || !scope ? (
+          <Loading>Comparing traces</Loading>
+        ) : data.suspects.length === 0 ? (
+          <NoSuspects answer={data} />
+        ) : (
+          <ol className="suspects">
+            {data.suspects.map((suspect, index) => (
+              <li key={suspect.service}>
+                <header>
+                  <span className="rank">{index + 1}</span>
+                  <h4 className="clip">{suspect.service}</h4>
+                  <span className="kind">{KINDS[suspect.kind]}</span>
+                </header>
+                <Evidence evidence={suspect} scope={scope} />
+                {suspect.more.length > 0 && (
+                  <details>
+                    <summary>{plural(suspect.more.length, "more sign")}</summary>
+                    {suspect.more.map((evidence) => (
+                      <Evidence key={evidence.reason} evidence={evidence} scope={scope} />
+                    ))}
+                  </details>
+                )}
+              </li>
+            ))}
+          </ol>
+        )}
+      </div>
+      {data && (
+        <footer className="aside">
+          <p>
+            {data.sampled && <b>Sampled: </b>}
+            {plural(data.selection.traces, "whole trace")} of the selection against {whole(data.baseline.traces)} around
+            it{data.services.length > 0 && `, through ${data.services.join(", ")}`}.
+          </p>
+          <Cost answers={[data]} />
+        </footer>
+      )}
+    </>
+  );
+}
+
+function Evidence({ evidence, scope }: { evidence: api.Evidence; scope: api.Scope }) {
+  const { reason, query, signal, trace_id, span_id } = evidence;
+  return (
+    <>
+      <p>{reason}</p>
+      <div className="actions">
+        {trace_id && (
+          <Link className="button small" to={traceRoute(trace_id, span_id)}>
+            <Icon name="trace" />
+            Example trace
+          </Link>
+        )}
+        <Link
+          className="button small"
+          title={query}
+          to={{ view: signal, params: { q: query, from: scope.from, to: scope.to } }}
+        >
+          <Icon name="lines" />
+          Show the {signal}
+        </Link>
+      </div>
+    </>
+  );
+}
+
+function NoSuspects({ answer }: { answer: api.SuspectList }) {
+  if (answer.selection.traces === 0)
+    return <Notice title="The selection is empty">Drag over some bars of the histogram.</Notice>;
+  if (answer.baseline.traces === 0)
+    return <Notice title="There is nothing to compare with">Zoom out, so that the chart has some healthy time.</Notice>;
+  return (
+    <Notice title="Nothing stands out">
+      <p>No call, operation or message is clearly worse here than around it. Try a tighter selection.</p>
+      <button onClick={() => update({ why: undefined })}>Compare the rows' fields instead</button>
+    </Notice>
+  );
+}

@@ -1,0 +1,36 @@
+import { expect, test } from "vitest";
+import { draftAt, splitSteps, withTerm } from "./query";
+import { readStats, rowsQuery, writeSort, writeStats } from "./steps";
+
+test("a pipe starts a step where the server says that it does", () => {
+  expect(splitSteps('a|b "c | limit" /d | sort/|stats count() | lim')).toEqual([
+    'a|b "c | limit" /d | sort/',
+    "stats count()",
+    "lim",
+  ]);
+  expect(rowsQuery("| parse json | stats count() | limit 1")).toBe("| parse json");
+  expect(withTerm("a OR b | limit 1", "c")).toBe("(a OR b) c | limit 1");
+});
+
+test("controls read back what they write", () => {
+  for (const [by, time] of [
+    ["", ""],
+    ["host", ""],
+    ["", "time()"],
+    ['"a b"', "time(1m)"],
+  ] as const) {
+    const stats = { measure: "p99", of: "duration", by, time };
+    expect(readStats(writeStats("a | sort time | stats count() | limit 3", stats))).toEqual(stats);
+  }
+  expect(readStats("| stats count(), max(a)")).toBeUndefined();
+  expect(writeSort("a | sort time | limit 5", "-duration")).toBe("a | sort -duration | limit 5");
+});
+
+test("what is completed depends on the step", () => {
+  const at = (text: string) => draftAt(text, text.length);
+  expect(at("a | st")).toMatchObject({ wants: "step", prefix: "st", start: 4 });
+  expect(at("| stats count(), p9")).toMatchObject({ wants: "measure", prefix: "p9" });
+  expect(at("| stats p99(dur")).toMatchObject({ wants: "name", prefix: "dur" });
+  expect(at("| stats count() by host, se")).toMatchObject({ wants: "group", prefix: "se" });
+  expect(at("a | where host:w")).toMatchObject({ field: "host", prefix: "w", start: 15, others: "a" });
+});

@@ -1,0 +1,53 @@
+// Reads and writes the steps of a search's text, for the controls that stand for them.
+
+import { joinSteps, splitSteps } from "./query";
+
+const keyword = (step: string) => /^\w*/.exec(step)![0];
+const isTableStep = (step: string, index: number) => index > 0 && ["stats", "fields"].includes(keyword(step));
+
+/** The start of the query that gives whole rows. It is shorter than the query if that gives a table. */
+export function rowsQuery(query: string): string {
+  const parts = splitSteps(query);
+  const end = parts.findIndex(isTableStep);
+  return end < 0 ? query : joinSteps(parts.slice(0, end));
+}
+
+/** One measure, by at most one field and perhaps by time. What is absent is empty. */
+export interface SimpleStats {
+  measure: string;
+  of: string;
+  by: string;
+  time: string;
+}
+
+const NAME = String.raw`"(?:\\.|[^"\\])*"|[^\s(),"]+`;
+const SIMPLE = new RegExp(String.raw`^stats (\w+)\((${NAME})?\)(?: by (?:(${NAME})(?:$|, ?))?(time\(\w*\))?)?$`);
+
+export function readStats(query: string): SimpleStats | undefined {
+  const [, measure, of = "", by = "", time = ""] = SIMPLE.exec(splitSteps(query).find(isTableStep) ?? "") ?? [];
+  return measure ? { measure, of, by, time } : undefined;
+}
+
+/** In place of any `stats` and what follows it. */
+export function writeStats(query: string, { measure, of, by, time }: SimpleStats): string {
+  const kept = splitSteps(rowsQuery(query)).filter((step, index) => index === 0 || !/^(sort|limit)\b/.test(step));
+  const groups = [by, time].filter(Boolean).join(", ");
+  return joinSteps([...kept, `stats ${measure}(${of})${groups && ` by ${groups}`}`]);
+}
+
+export function readSort(query: string): string {
+  const [, ...steps] = splitSteps(query);
+  return (
+    steps
+      .findLast((step) => keyword(step) === "sort")
+      ?.slice(4)
+      .trim() ?? ""
+  );
+}
+
+export function writeSort(query: string, order: string): string {
+  const [filter, ...steps] = splitSteps(query);
+  const only = (isLimit: boolean) =>
+    steps.filter((it) => keyword(it) !== "sort" && (keyword(it) === "limit") === isLimit);
+  return joinSteps([filter!, ...only(false), ...(order ? [`sort ${order}`] : []), ...only(true)]);
+}

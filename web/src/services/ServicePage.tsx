@@ -1,0 +1,185 @@
+// One service: its traffic and latency with its releases marked, its endpoints, and who it talks to.
+
+import { skipToken, useQuery } from "@tanstack/react-query";
+import type { Call } from "../api/calls";
+import * as api from "../api/search";
+import { NoMatches } from "../overview/Empty";
+import { Histogram, Legend } from "../overview/Histogram";
+import { RangeTools } from "../overview/RangeTools";
+import { term } from "../records/query";
+import { ResultChart } from "../table/ResultChart";
+import { duration } from "../time/format";
+import { rangeOf } from "../time/range";
+import { Caveats, Cost } from "../ui/Cost";
+import { Failure, Loading } from "../ui/Notice";
+import { percent, plural, rate } from "../ui/numbers";
+import { changed, Link, useRoute } from "../url/navigation";
+import type { Route } from "../url/route";
+import { ERROR_SHARE_BAD } from "./health";
+import { useCalls, useOverview } from "./queries";
+import { Estimate } from "./ServiceMap";
+
+const LINES_MAX = 15;
+/** Spans that only wait for another service, or are steps within this one, are no endpoints. */
+const ENDPOINTS = "-kind:(client OR producer OR internal)";
+
+interface Line {
+  name: string;
+  to: Route;
+  count: number;
+  errors: number;
+  nanos: number;
+}
+
+export function ServicePage({ service }: { service: string }) {
+  const { params } = useRoute();
+  const [range, query] = [rangeOf(params), term("service", service)];
+  const { overview, scope } = useOverview({ signal: "spans", query, ...range, allow_partial: Boolean(params.partial) });
+  const latency = useTable(scope, `${ENDPOINTS} | stats p50(duration), p95(duration) by time()`);
+  const endpoints = useTable(scope, `${ENDPOINTS} | stats count(), p95(duration) by name | limit ${LINES_MAX}`);
+  const failures = useTable(scope, `${ENDPOINTS} status:error | stats count() by name | limit 1000`);
+  const versions = useTable(
+    scope,
+    "resource.service.version:* | stats min(time) by resource.service.version | sort min | limit 20",
+  );
+  const { data: links, error: linksError, lengthMs } = useCalls(scope);
+
+  const answers = [overview.data, latency.data, endpoints.data, failures.data, versions.data];
+  const error = overview.error ?? latency.error ?? endpoints.error ?? failures.error ?? versions.error;
+  const seen = (versions.data?.rows ?? []) as [string, string][];
+  const releases = seen.map(([label, time]) => ({ label, ms: Date.parse(time) }));
+  // Those that are there when the traffic begins are not news.
+  const marks = releases.filter(({ ms }) => ms - releases[0]!.ms > 2 * (overview.data?.step_ms ?? 0));
+  const errors = new Map(failures.data?.rows as [string, number][]);
+  const explore = (view: api.Signal, also = ""): Route => ({
+    view,
+    params: { q: `${query} ${also}`.trim(), ...range },
+  });
+  const neighbours = (own: "parent" | "child", other: "parent" | "child") =>
+    links?.calls
+      .filter((call) => call[own] === service)
+      .map((call: Call) => ({
+        name: call[other],
+        to: changed({ service: call[other] }),
+        count: call.callCount,
+        errors: call.errorCount,
+        nanos: call.meanDurationNanos,
+      }));
+  const endpointLines =
+    failures.data &&
+    (endpoints.data?.rows as [string, number, number][] | undefined)?.map(([name, count, nanos]) => ({
+      name,
+      to: explore("spans", term("name", name)),
+      count,
+      errors: errors.get(name) ?? 0,
+      nanos,
+    }));
+  return (
+    <>
+      <div className="bar toolbar">
+        <Link to={changed({ service: undefined })}>All services</Link>
+        <h2 className="grow clip">{service}</h2>
+        <Link className="button" to={explore("logs")}>
+          Logs
+        </Link>
+        <Link className="button" to={explore("spans")}>
+          Spans
+        </Link>
+        <RangeTools range={range} resolved={scope} />
+      </div>
+      <Caveats answers={answers} />
+      {error ? (
+        <Failure error={error} />
+      ) : !overview.data ? (
+        <Loading>Counting</Loading>
+      ) : overview.data.total === 0 ? (
+        <NoMatches signal="spans" query="" range={range} />
+      ) : (
+        <div className="scrolls service-page">
+          <section className="overview">
+            <div className="bar">
+              <b>{plural(overview.data.total, "span")}</b>
+              <Legend signal="spans" counts={overview.data} />
+              <span className="grow clip number muted">
+                {seen.length > 0 && `Versions: ${seen.map(([it]) => it).join(", ")}`}
+              </span>
+            </div>
+            <Histogram counts={overview.data} marks={marks} />
+          </section>
+          <section className="overview">
+            {latency.data ? <ResultChart table={latency.data} /> : <Loading>Measuring</Loading>}
+          </section>
+          <div className="service-tables">
+            <Lines title="Endpoints" measure="p95" lines={endpointLines} lengthMs={lengthMs} />
+            {linksError ? (
+              <Failure error={linksError} />
+            ) : (
+              <>
+                <Lines title="Callers" measure="Mean" lines={neighbours("child", "parent")} lengthMs={lengthMs} />
+                <Lines title="Callees" measure="Mean" lines={neighbours("parent", "child")} lengthMs={lengthMs} />
+              </>
+            )}
+          </div>
+          {links?.share && (
+            <p className="aside">
+              Callers and callees: <Estimate share={links.share} />
+            </p>
+          )}
+        </div>
+      )}
+      <footer className="bar status-bar">
+        <span className="grow" />
+        <Cost answers={answers} />
+      </footer>
+    </>
+  );
+}
+
+function useTable(scope: api.Scope | undefined, rest: string) {
+  const request = scope && { ...scope, query: `${scope.query} ${rest}` };
+  return useQuery({
+    queryKey: ["table", request],
+    queryFn: request ? ({ signal }) => api.table(request, signal) : skipToken,
+  });
+}
+
+function Lines({
+  title,
+  measure,
+  lines,
+  lengthMs,
+}: {
+  title: string;
+  measure: string;
+  lines?: Line[];
+  lengthMs: number;
+}) {
+  if (!lines) return <Loading>{title}</Loading>;
+  return (
+    <table aria-label={title}>
+      <thead>
+        <tr>
+          <th>{lines.length > LINES_MAX ? `${title}: the ${LINES_MAX} busiest of ${lines.length}` : title}</th>
+          <td>Rate</td>
+          <td>Errors</td>
+          <td>{measure}</td>
+        </tr>
+      </thead>
+      <tbody>
+        {lines
+          .toSorted((a, b) => b.count - a.count)
+          .slice(0, LINES_MAX)
+          .map(({ name, to, count, errors, nanos }) => (
+            <tr key={name}>
+              <th className="clip" scope="row">
+                <Link to={to}>{name}</Link>
+              </th>
+              <td>{rate(count, lengthMs)}</td>
+              <td className={errors / count > ERROR_SHARE_BAD ? "bad" : undefined}>{percent(errors / count)}</td>
+              <td>{duration(nanos)}</td>
+            </tr>
+          ))}
+      </tbody>
+    </table>
+  );
+}
