@@ -7,7 +7,7 @@ fn main() {
         Path::new(&env::var("CARGO_MANIFEST_DIR").expect("Cargo sets it")).join("../../web/dist");
     println!("cargo::rerun-if-changed={}", dist.display());
 
-    let entries = fs::read_dir(dist.join("page")).into_iter().flatten();
+    let entries = fs::read_dir(dist.join("ui")).into_iter().flatten();
     let mut files: Vec<_> = entries
         .map(|entry| entry.expect("the built page can be listed"))
         .map(|entry| {
