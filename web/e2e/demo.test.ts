@@ -73,3 +73,15 @@ test("the map leads to a service's page, with its versions and its neighbours", 
     .poll(() => Promise.all(["Endpoints", "Callers", "Callees"].map(names)))
     .toEqual([["Charge"], ["checkout"], ["card-vault"]]);
 });
+
+test("a drag over a rise in latency names its cause", async () => {
+  const query = "service:storefront | stats p95(duration) by time()";
+  const page = await open(`${demo.startPath.replace("/logs", "/spans")}&q=${encodeURIComponent(query)}`);
+  const box = (await page.getByRole("img", { name: "Chart" }).locator(".u-over").boundingBox())!;
+  const point = (minute: number) => page.mouse.move(box.x + (box.width * minute) / 60, box.y + 20, { steps: 3 });
+  await point(43);
+  await page.mouse.down();
+  await point(50);
+  await page.mouse.up();
+  await expect.poll(() => firstSuspect(page).innerText()).toContain("ledger-db");
+});

@@ -37,26 +37,48 @@ export const TYPING_PAUSE_MS = 200;
 
 export const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
+const LINES = "application/x-ndjson";
+
+export type OnPreview<T> = (soFar: T & { progress: number }) => void;
+
 /** A GET, or with a body a POST. Any failure but cancellation is an `ApiError`. */
-export async function request(path: string, signal: AbortSignal, body?: object) {
+export async function request(path: string, signal: AbortSignal, body?: object, onPreview?: OnPreview<never>) {
   const headers = new Headers(body && { "content-type": "application/json" });
   if (apiKey.get()) headers.set("authorization", `Bearer ${apiKey.get()}`);
-  let response: Response, text: string;
+  if (onPreview) headers.set("accept", LINES);
+  let response: Response, status: number, text: string;
   try {
     response = await fetch(path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal });
-    text = await response.text();
+    const isInLines = onPreview && response.headers.get("content-type") === LINES;
+    [status, text] = isInLines ? await lastLine(response, onPreview) : [response.status, await response.text()];
   } catch {
     signal.throwIfAborted();
     throw new ApiError("The server did not answer.", 0, true);
   }
-  if (response.ok) return { text, headers: response.headers };
-  const error = failure(response.status, text);
+  if (status < 300) return { text, headers: response.headers };
+  const error = failure(status, text);
   if (error.status === 401) keyRefusal.set(error.message);
   throw error;
 }
 
-export async function requestJson<T>(path: string, signal: AbortSignal, body?: object): Promise<T> {
-  return JSON.parse((await request(path, signal, body)).text);
+/** The exact answer or the failure that ends a progressive answer, with its status. */
+async function lastLine(response: Response, onPreview: OnPreview<never>): Promise<[number, string]> {
+  const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
+  for (let rest = ""; ;) {
+    const { value, done } = await reader.read();
+    if (done) throw new Error("The answer was cut off.");
+    const lines = (rest + value).split("\n");
+    rest = lines.pop()!;
+    for (const line of lines) {
+      const answer = JSON.parse(line);
+      if (answer.error || answer.progress === 1) return [answer.error ? answer.status : 200, line];
+      onPreview(answer as never);
+    }
+  }
+}
+
+export async function requestJson<T>(path: string, signal: AbortSignal, body?: object, onPreview?: OnPreview<T>) {
+  return JSON.parse((await request(path, signal, body, onPreview)).text) as T;
 }
 
 function failure(status: number, text: string): ApiError {

@@ -1,6 +1,6 @@
 // `/api/v1/search` and the routes under it, as docs/interface.md describes them.
 
-import { requestJson, type Answer } from "./request";
+import { requestJson, type Answer, type OnPreview } from "./request";
 import type { Table } from "./sql";
 
 export type Signal = "logs" | "spans";
@@ -103,6 +103,9 @@ export interface Pattern {
   change: "new" | "vanished" | null;
 }
 
+export type PatternList = SearchAnswer & { patterns: Pattern[]; total: number; distinct: number };
+export type StatsTable = SearchAnswer & Table & { groups: number | null; more: boolean };
+
 export interface Hint {
   reason: string;
   query: string;
@@ -112,8 +115,8 @@ export interface Hint {
 
 const route =
   <Extra, Reply>(path: string) =>
-  (body: Scope & Extra, signal: AbortSignal) =>
-    requestJson<Reply>(`/api/v1/search${path}`, signal, body);
+  (body: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>) =>
+    requestJson<Reply>(`/api/v1/search${path}`, signal, body, onPreview);
 
 export const search = route<{ limit: number; order?: "newest" | "oldest"; cursor?: string }, Page>("");
 export const histogram = route<{ buckets: number }, Counts & SearchAnswer>("/histogram");
@@ -124,11 +127,8 @@ export const values = route<
 >("/values");
 export const difference = route<{ around_from?: string; around_to?: string }, Differences>("/difference");
 export const suspects = route<{ around_from?: string; around_to?: string }, SuspectList>("/suspects");
-export const patterns = route<
-  { limit: number },
-  SearchAnswer & { patterns: Pattern[]; total: number; distinct: number }
->("/patterns");
-export const table = route<unknown, SearchAnswer & Table & { groups: number | null; more: boolean }>("/table");
+export const patterns = route<{ limit: number }, PatternList>("/patterns");
+export const table = route<unknown, StatsTable>("/table");
 export const hints = route<unknown, SearchAnswer & { hints: Hint[] }>("/hints");
 export const tail = route<
   { after?: number; cursor?: string; limit: number },

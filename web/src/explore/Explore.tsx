@@ -12,7 +12,7 @@ import { rowsQuery, writeStats } from "../records/steps";
 import { duration } from "../time/format";
 import { absolute, rangeOf, resolve, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
-import { Caveats, Cost } from "../ui/Cost";
+import { Caveats, Cost, SoFar } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
 import { plural, whole } from "../ui/numbers";
@@ -136,9 +136,10 @@ export function Explore({ signal }: { signal: Signal }) {
             onToggleColumn={toggleColumn}
           />
           <div className="pane">
-            <section className="overview" aria-busy={histogram.isPlaceholderData}>
+            <section className="overview" aria-busy={histogram.isPlaceholderData && !results.preview}>
               <div className="bar">
                 <b data-testid="total">{counts && plural(counts.total, signal === "logs" ? "log" : "span")}</b>
+                <SoFar preview={results.preview} />
                 {counts && <Legend signal={signal} counts={counts} onNarrow={narrow} />}
                 <span className="grow" />
                 <button
@@ -187,7 +188,6 @@ export function Explore({ signal }: { signal: Signal }) {
               )}
             </div>
             <div className="pane" aria-busy={isReplacing}>
-              {" "}
               {rows.length === 0 && !isLive ? (
                 <NoMatches signal={signal} query={query} range={range}>
                   <Hints scope={pinned} />
@@ -199,6 +199,7 @@ export function Explore({ signal }: { signal: Signal }) {
                   scope={pinned && { ...pinned, query }}
                   query={query}
                   fields={results.fields.data?.fields ?? []}
+                  onCompare={compare}
                 />
               ) : (
                 <RowList

@@ -2,9 +2,10 @@
 
 import { skipToken, useQuery } from "@tanstack/react-query";
 import { useState } from "react";
+import { usePreview } from "../api/preview";
 import * as api from "../api/search";
 import { ExportButton } from "../table/ExportButton";
-import { Caveats } from "../ui/Cost";
+import { Caveats, SoFar } from "../ui/Cost";
 import { IconButton } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
 import { percent, plural, whole } from "../ui/numbers";
@@ -19,11 +20,13 @@ const FILTERS = {
 };
 
 export function Patterns({ scope, onNarrow }: { scope?: api.Scope; onNarrow(term: string): void }) {
-  const { data, error } = useQuery({
+  const [soFar, report] = usePreview<api.PatternList>(scope);
+  const { data: exact, error } = useQuery({
     queryKey: ["patterns", scope],
-    queryFn: scope ? ({ signal }) => api.patterns({ ...scope, limit: PATTERNS_MAX }, signal) : skipToken,
+    queryFn: scope ? ({ signal }) => api.patterns({ ...scope, limit: PATTERNS_MAX }, signal, report) : skipToken,
   });
   const [filter, setFilter] = useState<keyof typeof FILTERS>("All");
+  const data = exact ?? soFar;
   if (error) return <Failure error={error} />;
   if (!data) return <Loading>Grouping</Loading>;
   const rows = data.patterns.map(({ pattern, count, errors, change }) => [pattern, count, errors, change]);
@@ -34,7 +37,7 @@ export function Patterns({ scope, onNarrow }: { scope?: api.Scope; onNarrow(term
   };
   return (
     <>
-      <Caveats answers={[data]} />
+      <Caveats answers={[exact]} />
       <div className="bar result-tools">
         {Object.entries(FILTERS).map(([name, passes]) => (
           <button
@@ -46,10 +49,11 @@ export function Patterns({ scope, onNarrow }: { scope?: api.Scope; onNarrow(term
             {name} {whole(data.patterns.filter(passes).length)}
           </button>
         ))}
+        <SoFar preview={exact ? undefined : soFar} />
         <span className="grow clip muted number">
           {data.distinct > data.patterns.length && `of ${plural(data.distinct, "pattern")}`}
         </span>
-        <ExportButton table={() => table} isPartial={data.partial} />
+        <ExportButton table={exact && (() => table)} isPartial={data.partial} />
       </div>
       <div className="scrolls" role="list" aria-label="Patterns">
         {data.patterns.filter(FILTERS[filter]).map(({ pattern, count, errors, counts, change, query, term }) => (

@@ -101,7 +101,6 @@ const Cells = memo(function Cells(props: {
         </span>
       ))}
       <span className="grow clip text">
-        {" "}
         {parts.map((part, index) => (index % 2 ? <mark key={index}>{part}</mark> : part))}
       </span>
       {row.duration_ns !== undefined && (

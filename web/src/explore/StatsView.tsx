@@ -2,15 +2,16 @@
 
 import { skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
+import { usePreview } from "../api/preview";
 import * as api from "../api/search";
 import { readStats, writeStats, type SimpleStats } from "../records/steps";
 import { ExportButton } from "../table/ExportButton";
 import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
 import { beside } from "../table/table";
-import { absolute } from "../time/range";
+import { absolute, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
-import { Caveats } from "../ui/Cost";
+import { Caveats, SoFar } from "../ui/Cost";
 import { Loading, Notice } from "../ui/Notice";
 import { whole } from "../ui/numbers";
 import { amend, update, useRoute } from "../url/navigation";
@@ -19,17 +20,25 @@ import { Refusal } from "./Refusal";
 const WEEK_MS = 7 * 86_400_000;
 const MEASURES = ["count", "distinct", "sum", "avg", "min", "max", "p50", "p95", "p99"];
 
-/** `scope` has the whole query, with its steps. */
-export function StatsView({ scope, query, fields }: { scope?: api.Scope; query: string; fields: api.Field[] }) {
+interface Props {
+  /** With the whole query. Undefined until its snapshot is known. */
+  scope?: api.Scope;
+  query: string;
+  fields: api.Field[];
+  onCompare(interval: Interval): void;
+}
+
+export function StatsView({ scope, query, fields, onCompare }: Props) {
   const { params } = useRoute();
   const [fromMs, toMs] = [scope?.from, scope?.to].map((end) => Date.parse(end ?? "") - WEEK_MS) as [number, number];
   const weekAgo = scope && params.week && toMs ? { ...scope, ...absolute({ fromMs, toMs }) } : undefined;
   const [now, then] = [useTable(scope), useTable(weekAgo)];
+  const shown = now.data ?? now.preview;
   const table = useMemo(
-    () => (now.data?.groups != null && then.data ? beside(now.data, then.data, now.data.groups, WEEK_MS) : now.data),
-    [now.data, then.data],
+    () => (shown?.groups != null && then.data ? beside(shown, then.data, shown.groups, WEEK_MS) : shown),
+    [shown, then.data],
   );
-  const isChart = !params.grid && now.data?.groups != null && now.data.groups > 0;
+  const isChart = !params.grid && Boolean(shown?.groups);
   const [stats, error] = [readStats(query), now.error ?? then.error];
   return (
     <>
@@ -38,6 +47,7 @@ export function StatsView({ scope, query, fields }: { scope?: api.Scope; query: 
         {stats && (
           <Controls stats={stats} fields={fields} onChange={(next) => update({ q: writeStats(query, next) })} />
         )}
+        <SoFar preview={now.preview} />
         <span className="grow muted">{now.data?.more && `The first ${whole(now.data.rows.length)} rows.`}</span>
         <button
           className="small"
@@ -55,16 +65,16 @@ export function StatsView({ scope, query, fields }: { scope?: api.Scope; query: 
           ]}
           onChange={(grid) => amend({ grid })}
         />
-        <ExportButton table={table && (() => table)} isPartial={now.data?.partial} />
+        <ExportButton table={now.data && (() => table!)} isPartial={now.data?.partial} />
       </div>
       {error ? (
         <Refusal query={query} error={error} />
-      ) : !table ? (
+      ) : !table || (now.preview && table.rows.length === 0) ? (
         <Loading>Counting</Loading>
       ) : table.rows.length === 0 ? (
         <Notice title="No group is left">Loosen a step.</Notice>
       ) : isChart ? (
-        <ResultChart table={table} />
+        <ResultChart table={table} onSelect={onCompare} />
       ) : (
         <ResultTable table={table} />
       )}
@@ -73,10 +83,12 @@ export function StatsView({ scope, query, fields }: { scope?: api.Scope; query: 
 }
 
 function useTable(scope?: api.Scope) {
-  return useQuery({
+  const [soFar, report] = usePreview<api.StatsTable>(scope);
+  const { data, error } = useQuery({
     queryKey: ["table", scope],
-    queryFn: scope ? ({ signal }) => api.table(scope, signal) : skipToken,
+    queryFn: scope ? ({ signal }) => api.table(scope, signal, report) : skipToken,
   });
+  return { data, error, preview: data || error ? undefined : soFar };
 }
 
 function Controls(props: { stats: SimpleStats; fields: api.Field[]; onChange(stats: SimpleStats): void }) {

@@ -3,6 +3,7 @@
 
 import { keepPreviousData, skipToken, useInfiniteQuery, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
+import { usePreview } from "../api/preview";
 import * as api from "../api/search";
 import { advance } from "../overview/counts";
 import { refreshes } from "../url/route";
@@ -35,9 +36,10 @@ export function useResults(asked: api.Scope, isLive: boolean) {
   const first = pages.isPlaceholderData ? undefined : pages.data?.pages[0];
   const pinned = useMemo(() => first && api.pin(scope, first), [first]);
 
+  const [soFar, report] = usePreview<api.Counts>(pinned);
   const histogram = useQuery({
     queryKey: ["histogram", pinned],
-    queryFn: pinned ? ({ signal }) => api.histogram({ ...pinned, buckets: BUCKETS }, signal) : skipToken,
+    queryFn: pinned ? ({ signal }) => api.histogram({ ...pinned, buckets: BUCKETS }, signal, report) : skipToken,
     placeholderData: keepPreviousData,
   });
   const fields = useQuery({
@@ -50,9 +52,10 @@ export function useResults(asked: api.Scope, isLive: boolean) {
   const tail = useTail(isLive ? pinned : undefined, counted?.step_ms);
   // The browser's clock may be wrong, so it is trusted only for how much time has passed.
   const nowMs = Date.parse(counted?.to ?? "") + Date.now() - histogram.dataUpdatedAt;
+  const preview = histogram.isFetching ? soFar : undefined;
   const counts = useMemo(
-    () => (counted && tail.last ? advance(counted, tail.arrivals, nowMs) : histogram.data),
-    [histogram.data, tail.arrivals],
+    () => (counted && tail.last ? advance(counted, tail.arrivals, nowMs) : (preview ?? histogram.data)),
+    [histogram.data, preview, tail.arrivals],
   );
 
   // Once the tail has let rows go, the rows from before it would follow a gap.
@@ -64,5 +67,5 @@ export function useResults(asked: api.Scope, isLive: boolean) {
   const answers = first
     ? [...pages.data!.pages, counted, fields.isPlaceholderData ? undefined : fields.data, tail.last]
     : [];
-  return { pages, first, pinned, rows, showsHistory, histogram, counts, fields, tail, answers };
+  return { pages, first, pinned, rows, showsHistory, histogram, counts, preview, fields, tail, answers };
 }

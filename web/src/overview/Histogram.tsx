@@ -6,12 +6,10 @@ import { period, timeZone } from "../time/format";
 import { absolute, type Interval } from "../time/range";
 import { paint } from "../ui/colors";
 import { compact, whole } from "../ui/numbers";
-import { Plot, Swatch } from "../ui/Plot";
+import { DRAG_MIN_PX, Plot, Swatch } from "../ui/Plot";
 import { errorsOf, SEVERITIES, severityColor, sum, totalOf } from "./counts";
 import { setRange } from "./RangeTools";
 
-/** A shorter drag is taken for a click that slipped. */
-const DRAG_MIN_PX = 4;
 /** Errors are often 1% of a bar, where tripling cannot be seen. So they also get a lane above, on a scale of their own. */
 const LANE_PX = 22;
 const LANE_GAP_PX = 10;

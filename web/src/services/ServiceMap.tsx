@@ -28,7 +28,9 @@ export function ServiceMap({ scope, filter }: { scope: Scope; filter: string }) 
   );
   const size = { width: columns.length * COLUMN_PX, height: Math.max(...columns.map((it) => it.length)) * ROW_PX };
   const peak = Math.max(...calls.map(({ callCount }) => callCount));
-  const failing = calls.filter(({ errorCount, callCount }) => errorCount / callCount > ERROR_SHARE_BAD);
+  const failing = calls.filter(
+    ({ errorCount, callCount }) => errorCount > 1 && errorCount / callCount > ERROR_SHARE_BAD,
+  );
   return (
     <div className="scrolls">
       <p className="aside">

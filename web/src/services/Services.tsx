@@ -144,7 +144,7 @@ function AllServices() {
                 <Notice title="No service matches">
                   <button onClick={() => amend({ find: undefined, page: undefined })}>Show all services</button>
                 </Notice>
-              )}{" "}
+              )}
             </div>
           )}
         </>
@@ -161,7 +161,7 @@ function AllServices() {
             Previous
           </button>
         )}
-        {matching.length > (page + 1) * PAGE_SERVICES && (
+        {!params.map && matching.length > (page + 1) * PAGE_SERVICES && (
           <button className="quiet small" onClick={() => turnPage(1)}>
             Next
           </button>

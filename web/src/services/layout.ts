@@ -2,9 +2,12 @@
 
 import type { Call } from "../api/calls";
 
+/** One failure among so few calls is no harm. */
+const FEW_CALLS = 20;
+
 /** Failing calls first, as the list of services has it, and then the busiest. */
 export function mostTelling(calls: Call[], count: number): Call[] {
-  const harm = ({ errorCount, callCount }: Call) => (errorCount * errorCount) / callCount;
+  const harm = ({ errorCount, callCount }: Call) => (errorCount * errorCount) / (callCount + FEW_CALLS);
   return calls
     .toSorted((a, b) => Math.floor(harm(b)) - Math.floor(harm(a)) || b.callCount - a.callCount)
     .slice(0, count);

@@ -4,13 +4,17 @@ import type uPlot from "uplot";
 import type { Table } from "../api/sql";
 import { SEVERITIES, severityColor } from "../overview/counts";
 import { duration, fullTime, timeZone } from "../time/format";
+import type { Interval } from "../time/range";
 import { paint, seriesColor } from "../ui/colors";
 import { Notice } from "../ui/Notice";
 import { cssShare, whole } from "../ui/numbers";
-import { Plot, Swatch } from "../ui/Plot";
+import { DRAG_MIN_PX, Plot, Swatch } from "../ui/Plot";
 import { EARLIER, isDuration, isNumeric, toChart, type Chart } from "./table";
 
-export function ResultChart({ table }: { table: Table }) {
+type OnSelect = (interval: Interval) => void;
+
+/** With `onSelect`, a drag over lines selects their times and does not zoom. */
+export function ResultChart({ table, onSelect }: { table: Table; onSelect?: OnSelect }) {
   const chart = useMemo(() => toChart(table), [table]);
   if (!chart) {
     return (
@@ -24,7 +28,7 @@ export function ResultChart({ table }: { table: Table }) {
   const areDurations = table.columns.every((name, at) => !isNumeric(table.types[at]) || isDuration(name));
   const format = areDurations ? (nanos: number) => duration(nanos) : undefined;
   return chart.kind === "lines" ? (
-    <LineChart chart={chart} format={format} />
+    <LineChart chart={chart} format={format} onSelect={onSelect} />
   ) : (
     <BarChart chart={chart} format={format} />
   );
@@ -32,7 +36,13 @@ export function ResultChart({ table }: { table: Table }) {
 
 type Format = (value: number) => string;
 
-function LineChart({ chart, format }: { chart: Chart & { kind: "lines" }; format?: Format }) {
+function LineChart(props: { chart: Chart & { kind: "lines" }; format?: Format; onSelect?: OnSelect }) {
+  const { chart, format, onSelect } = props;
+  const finishDrag = (plot: uPlot) => {
+    const { left, width } = plot.select;
+    plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+    if (width > DRAG_MIN_PX) onSelect?.({ fromMs: plot.posToVal(left, "x"), toMs: plot.posToVal(left + width, "x") });
+  };
   const { times, lines, omitted } = chart;
   const zone = timeZone.use();
   const areSeverities = lines.every(({ name }) => SEVERITIES.includes(name));
@@ -62,6 +72,7 @@ function LineChart({ chart, format }: { chart: Chart & { kind: "lines" }; format
             {name}
           </span>
         ))}
+        {onSelect && <span className="muted wide-only">Drag over a rise to find its cause.</span>}
         {omitted > 0 && <b>{whole(omitted)} smaller lines are not drawn.</b>}
       </div>
       <Plot
@@ -81,7 +92,8 @@ function LineChart({ chart, format }: { chart: Chart & { kind: "lines" }; format
             })),
           ],
           scales: { y: { range: (_, min, max) => [Math.min(0, min), Math.max(0, max * 1.05) || 1] } },
-          cursor: { y: false },
+          cursor: { y: false, drag: { x: true, setScale: !onSelect } },
+          hooks: { setSelect: onSelect ? [finishDrag] : [] },
         })}
       />
     </div>

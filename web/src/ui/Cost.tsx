@@ -27,6 +27,17 @@ export function Cost({ answers }: Props) {
   );
 }
 
+/** Beside numbers that are still growing. */
+export function SoFar({ preview }: { preview?: { progress: number } }) {
+  return (
+    preview && (
+      <span className="so-far" role="status">
+        <span className="spinner" /> so far: {Math.floor(preview.progress * 100)}% searched
+      </span>
+    )
+  );
+}
+
 export function Caveats({ answers }: Props) {
   return (
     <>

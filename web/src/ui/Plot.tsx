@@ -6,6 +6,9 @@ import { clock, day, timeZone } from "../time/format";
 import { paint, useTheme } from "./colors";
 import { compact } from "./numbers";
 
+/** A shorter drag is taken for a click that slipped. */
+export const DRAG_MIN_PX = 4;
+
 interface Props {
   label: string;
   data: uPlot.AlignedData;
