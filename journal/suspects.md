@@ -49,7 +49,8 @@ selection. The score test looks better here, but with only the three nearest str
   happen: calls to one service took 60 times as long, or every run of an operation stopped short.
 - The baseline's length matters most. With one stretch of about 70 traces, TrainTicket's rarer operations have too few runs, and the
   script had 27 first. The web UI passes the whole chart.
-- Seven variants were compared on these faults, so others will score somewhat worse.
+- With every trace within half an hour as the baseline, most of it other faults and often the same one again, 29 are first.
+- Eight variants were compared on these faults, so others will score somewhat worse.
 
 `STRATUM_TEST_DATA=… cargo test --release -p stratum-suspects --test real_faults -- --nocapture` prints each verdict.
 
@@ -57,6 +58,9 @@ selection. The score test looks better here, but with only the three nearest str
 
 - That the odds ratio would be a good score, being independent of the sample's size. It put a service that merely got a different mix of
   requests above the front end that had changed the mix. The score is now the logarithm of the G statistic over its threshold.
+- That a baseline is healthy. Run through a real node, with all that lay within half an hour as the baseline, only 21 were first: an earlier
+  bout of the same fault counted as the baseline's usual swings. Evidence of three times the threshold now passes that gate. That gave 29,
+  and no further false alarm.
 - That a test of the mean is enough. One sick host in ten moves it by 0.3, so the share of slow traces is tested too. It changed nothing on
   these faults, whose services have one host each.
 

@@ -34,8 +34,14 @@ impl Windows {
     pub fn new(ranges: &[TimeRange], around: TimeRange, counts: &[RecordBatch]) -> Self {
         let mut steps = std::collections::BTreeMap::<Nanos, f64>::new();
         for table in counts {
-            let starts = table.column(0).as_primitive::<TimestampNanosecondType>().values();
-            for (&start, &rows) in starts.iter().zip(table.column(1).as_primitive::<Int64Type>().values()) {
+            let starts = table
+                .column(0)
+                .as_primitive::<TimestampNanosecondType>()
+                .values();
+            for (&start, &rows) in starts
+                .iter()
+                .zip(table.column(1).as_primitive::<Int64Type>().values())
+            {
                 *steps.entry(start).or_default() += rows as f64;
             }
         }
@@ -50,12 +56,19 @@ impl Windows {
                 let part = step.intersection(*range);
                 (!part.is_empty()).then(|| (part, rows * length(part) / length(step)))
             };
-            ranges.iter().flat_map(|range| steps.iter().filter_map(move |step| cut(step, range))).collect()
+            ranges
+                .iter()
+                .flat_map(|range| steps.iter().filter_map(move |step| cut(step, range)))
+                .collect()
         };
         let parts = within(ranges);
         let all: f64 = parts.iter().map(|it| it.1).sum();
         if all <= SCANNED_ROWS_MAX {
-            return Self { times: ranges.to_vec(), rows: all, share: 1.0 };
+            return Self {
+                times: ranges.to_vec(),
+                rows: all,
+                share: 1.0,
+            };
         }
         let time_of_row = |mut row: f64| {
             for &(part, rows) in &parts {
@@ -69,12 +82,22 @@ impl Windows {
         let windows = (0..WINDOWS).flat_map(|window| {
             let first = (all * (window as f64 + 0.5) - SCANNED_ROWS_MAX / 2.0) / WINDOWS as f64;
             let [min, max] = [first, first + SCANNED_ROWS_MAX / WINDOWS as f64].map(time_of_row);
-            let window = TimeRange { min, max: max.max(min + WINDOW_MIN) };
-            ranges.iter().map(move |range| range.intersection(window)).filter(|it| !it.is_empty())
+            let window = TimeRange {
+                min,
+                max: max.max(min + WINDOW_MIN),
+            };
+            ranges
+                .iter()
+                .map(move |range| range.intersection(window))
+                .filter(|it| !it.is_empty())
         });
         let times = joined(windows.collect());
         let rows: f64 = within(&times).iter().map(|it| it.1).sum();
-        Self { times, rows, share: rows / all }
+        Self {
+            times,
+            rows,
+            share: rows / all,
+        }
     }
 }
 
@@ -94,13 +117,20 @@ pub fn count(signal: Signal, around: TimeRange) -> ScanRequest {
     let width = step_length(around);
     let [first, last] = [around.min, around.max].map(|time| TimeRange::window(time, width));
     let keys = vec![Scalar::TimeBucket { width, origin: 0 }];
-    let output = Output::Groups { keys, measures: vec![Measure::CountRows] };
+    let output = Output::Groups {
+        keys,
+        measures: vec![Measure::CountRows],
+    };
     ScanRequest::new(signal, first.hull(last), Predicate::TRUE, output)
 }
 
 /// Whole minutes where the range allows, since those are far fewer cells of a rollup than seconds.
 fn step_length(around: TimeRange) -> Nanos {
-    let least = if around.max - around.min > 10 * MINUTE { MINUTE } else { 5 * SECOND };
+    let least = if around.max - around.min > 10 * MINUTE {
+        MINUTE
+    } else {
+        5 * SECOND
+    };
     Steps::covering(around, 1000).length.max(least)
 }
 
@@ -136,12 +166,17 @@ mod tests {
     use super::*;
 
     fn minutes(range: Range<i64>) -> TimeRange {
-        TimeRange { min: range.start * MINUTE, max: range.end * MINUTE - 1 }
+        TimeRange {
+            min: range.start * MINUTE,
+            max: range.end * MINUTE - 1,
+        }
     }
 
     /// Of an hour less five minutes, with so many rows a second in the `busy` minutes.
     fn windows(rate: f64, busy: Range<i64>) -> Windows {
-        let steps: Vec<_> = busy.map(|minute| (minutes(minute..minute + 1), rate * 60.0)).collect();
+        let steps: Vec<_> = busy
+            .map(|minute| (minutes(minute..minute + 1), rate * 60.0))
+            .collect();
         Windows::of(&[minutes(0..40), minutes(45..60)], &steps)
     }
 
@@ -149,7 +184,14 @@ mod tests {
     fn few_rows_are_all_scanned() {
         for rate in [0.0, 100.0] {
             let times = vec![minutes(0..40), minutes(45..60)];
-            assert_eq!(windows(rate, 0..60), Windows { times, rows: rate * 55.0 * 60.0, share: 1.0 });
+            assert_eq!(
+                windows(rate, 0..60),
+                Windows {
+                    times,
+                    rows: rate * 55.0 * 60.0,
+                    share: 1.0
+                }
+            );
         }
     }
 
@@ -158,7 +200,10 @@ mod tests {
         for rate in [3e3, 4e5, 1.9e6] {
             let Windows { times, rows, .. } = windows(rate, 0..60);
             let seconds = times.iter().map(|&it| length(it)).sum::<f64>() / 1e9;
-            assert!((seconds * rate / rows - 1.0).abs() < 1e-6 && rows <= 2.0 * SCANNED_ROWS_MAX, "{rate}");
+            assert!(
+                (seconds * rate / rows - 1.0).abs() < 1e-6 && rows <= 2.0 * SCANNED_ROWS_MAX,
+                "{rate}"
+            );
             assert!(!times.iter().any(|it| it.overlaps(minutes(40..45))));
         }
     }

@@ -9,6 +9,7 @@
 //! 2. **Chance.** It is significant after a Bonferroni correction for the number of measures.
 //! 3. **The baseline's own swings.** The baseline is cut into periods. A measure that varies
 //!    between them more than chance explains is held to that larger variance (quasi-likelihood).
+//!    Overwhelming evidence is let through: trouble that keeps coming back is still trouble.
 //! 4. **Duration.** It shows in more than one period of the selection.
 
 use itertools::Itertools;
@@ -19,6 +20,8 @@ const RISE_MIN: f64 = 1.0;
 const FALSE_ALARMS: f64 = 0.001;
 /// Three standard errors, squared.
 const SWINGS_MIN: f64 = 9.0;
+/// Times the threshold.
+const OVERWHELMING: f64 = 3.0;
 const BASELINE_PERIODS: usize = 12;
 const SELECTION_PERIODS: usize = 8;
 /// On each side, for a mean to be compared.
@@ -141,8 +144,10 @@ impl Threshold {
     pub fn share_rose(self, points: &[Point]) -> Option<f64> {
         let [now, usual] = Moments::split(points, Point::is_selected);
         let excess = now.excess_over(usual);
-        (excess > self.0 && excess > SWINGS_MIN * overdispersion(points) && lasts(points))
-            .then(|| (excess / self.0).ln_1p())
+        (excess > self.0
+            && (excess > SWINGS_MIN * overdispersion(points) || excess > OVERWHELMING * self.0)
+            && lasts(points))
+        .then(|| (excess / self.0).ln_1p())
     }
 
     /// If times have risen, in all traces or in some: by how much their mean did, and the same
@@ -168,9 +173,11 @@ impl Threshold {
         let t_squared =
             |variance: f64| rise * rise / (variance * (1.0 / now.count + 1.0 / usual.count));
         // The likelihood ratio, which unlike t² itself allows for a small sample.
+        let ratio = freedom * (t_squared(variance) / freedom).ln_1p();
+        let is_beyond_swings = t_squared(variance.max(variance_between_periods(points))) > self.0;
         let is_all_slow = rise > RISE_MIN
-            && freedom * (t_squared(variance) / freedom).ln_1p() > self.0
-            && t_squared(variance.max(variance_between_periods(points))) > self.0;
+            && ratio > self.0
+            && (is_beyond_swings || ratio > OVERWHELMING * self.0);
         let slow = match is_all_slow {
             true => above(RISE_MIN),
             false => above(RISE_MIN.max(2.0 * (usual.squares / (usual.count - 1.0)).sqrt())),

@@ -235,10 +235,20 @@ fn noise_is_no_suspect() {
     // Bursts like those of the baseline, only longer.
     check(&|second, _| {
         when(
-            [100..180, 700..800].iter().any(|it| it.contains(&second)),
+            [100..130, 700..735].iter().any(|it| it.contains(&second)),
             fails,
         )
     });
+}
+
+#[test]
+fn an_outage_is_named_although_the_baseline_has_one_like_it() {
+    let is_out = |second| [100..180, 700..800].iter().any(|it| it.contains(&second));
+    let fails = Order {
+        pay_fails: true,
+        ..Order::default()
+    };
+    check_first(|second, _| when(is_out(second), fails), "pay: ");
 }
 
 #[test]

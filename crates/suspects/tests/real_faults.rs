@@ -13,6 +13,15 @@ use stratum_suspects::{Line, Origin, Span, find};
 /// Fault-free traces further apart than this are of different stretches.
 const GAP: Nanos = 40 * SECOND;
 
+const NEARBY: Nanos = 1800 * SECOND;
+
+#[derive(Clone, Copy)]
+enum Baseline {
+    FaultFree,
+    /// All traces within [`NEARBY`]. Most are of other faults, and many of the same one.
+    Nearby,
+}
+
 fn read(path: &Path) -> Vec<StringRecord> {
     let Ok(file) = File::open(path) else {
         return Vec::new();
@@ -26,6 +35,8 @@ struct Score {
     faults: usize,
     first: usize,
     among_three: usize,
+    /// With [`Baseline::Nearby`].
+    first_among_faults: usize,
     quiet_windows: usize,
     false_alarms: usize,
 }
@@ -49,16 +60,25 @@ fn score_system(folder: &Path, system: &str, causes: &HashMap<String, String>, s
         .zip(&patterns)
         .map(|(row, it)| (&row[0], line(row, it)))
         .collect_vec();
-    let judge = |fault: &str, selection: TimeRange| {
-        let is_wanted = |label: &str| label == "0" || label == fault;
+    let starts: HashMap<_, _> = span_rows
+        .iter()
+        .map(|row| (&row[1], number(&row[8])))
+        .collect();
+    let judge = |fault: &str, selection: TimeRange, baseline: Baseline| {
+        let is_wanted = |label: &str, origin: &Origin| match baseline {
+            Baseline::FaultFree => label == "0" || label == fault,
+            Baseline::Nearby => starts
+                .get(origin.trace_id.unwrap())
+                .is_some_and(|it| (it - selection.min).abs() < NEARBY),
+        };
         let spans = spans
             .iter()
-            .filter(|it| is_wanted(it.0))
+            .filter(|it| is_wanted(it.0, &it.1.origin))
             .map(|it| it.1)
             .collect_vec();
         let lines = lines
             .iter()
-            .filter(|it| is_wanted(it.0))
+            .filter(|it| is_wanted(it.0, &it.1.origin))
             .map(|it| it.1)
             .collect_vec();
         let suspects = find(&spans, &lines, &[TimeRange::ALL], selection, &[]).suspects;
@@ -89,9 +109,11 @@ fn score_system(folder: &Path, system: &str, causes: &HashMap<String, String>, s
         }
     }
     for (fault, times) in windows {
-        let named = judge(fault, times);
+        let named = judge(fault, times, Baseline::FaultFree);
         if let Some(cause) = causes.get(fault) {
             score.faults += 1;
+            score.first_among_faults +=
+                usize::from(judge(fault, times, Baseline::Nearby).first() == Some(cause));
             score.first += usize::from(named.first() == Some(cause));
             score.among_three += usize::from(named.iter().take(3).contains(cause));
         } else {
@@ -155,12 +177,14 @@ fn names_the_true_service_and_is_quiet_otherwise() {
         faults,
         first,
         among_three,
+        first_among_faults,
         quiet_windows,
         false_alarms,
     } = score;
     println!("first in {first} and among three in {among_three} of {faults} faults");
+    println!("first in {first_among_faults} with other faults in the baseline");
     println!("a suspect in {false_alarms} of {quiet_windows} fault-free windows");
     assert_eq!((faults, quiet_windows), (46, 27));
     // As measured. Two of the five windows hold the start of the next fault, whose label is late.
-    assert!(first >= 38 && among_three >= 39 && false_alarms <= 5);
+    assert!(first >= 38 && among_three >= 39 && first_among_faults >= 29 && false_alarms <= 5);
 }

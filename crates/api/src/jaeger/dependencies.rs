@@ -57,10 +57,14 @@ pub async fn dependencies(
         };
         let counted = queries
             .engine
-            .scan(&tenant, trace_sample::count(Signal::Spans, past), QueryOptions::default())
+            .scan(
+                &tenant,
+                trace_sample::count(Signal::Spans, past),
+                QueryOptions::default(),
+            )
             .await?;
         let windows = Windows::new(&[past], past, &counted.value.batches);
-let of_traces = (SPANS_MAX / windows.rows).min(1.0);
+        let of_traces = (SPANS_MAX / windows.rows).min(1.0);
         let sql = sql(
             if windows.share < 1.0 {
                 &windows.times

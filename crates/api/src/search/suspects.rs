@@ -199,15 +199,23 @@ impl Sample {
         sides: &[Vec<TimeRange>; 2],
     ) -> Result<Self, Failure> {
         let Some(around) = sides.iter().flatten().copied().reduce(TimeRange::hull) else {
-            return Ok(Self { windows: Vec::new(), share: 1.0, is_partial: false });
+            return Ok(Self {
+                windows: Vec::new(),
+                share: 1.0,
+                is_partial: false,
+            });
         };
-        let counts = context.scan_all(Signal::ALL.map(|it| trace_sample::count(it, around)).into()).await?;
-        let [selection, baseline] = sides.each_ref().map(|side| Windows::new(side, around, &counts));
+        let counts = context
+            .scan_all(Signal::ALL.map(|it| trace_sample::count(it, around)).into())
+            .await?;
+        let [selection, baseline] = sides
+            .each_ref()
+            .map(|side| Windows::new(side, around, &counts));
         // A long baseline may cost three times the rows before it thins the selection.
         let share = (RETURNED_ROWS_MAX / selection.rows.max(baseline.rows / 3.0)).min(1.0);
         let is_partial = share.min(selection.share).min(baseline.share) < 1.0;
         let windows = trace_sample::joined([selection.times, baseline.times].concat());
-Ok(Self {
+        Ok(Self {
             windows,
             share,
             is_partial,
