@@ -30,6 +30,7 @@ export function findSpikes({ buckets, step_ms }: Counts): Interval[] {
     const run = highestRun(errors, runs);
     // A lesser spike must be clearer, since the noise around any large one has a highest run too.
     if (!run || run.excess <= (runs.length > 0 ? 7 : 4) * Math.sqrt(run.expected)) break;
+    if (runs[0] && run.excess < runs[0].excess / 8) break;
     runs.push(run);
   }
   const fallback = runs.length > 0 ? undefined : highestRun(buckets.map(totalOf), []);
