@@ -114,8 +114,15 @@ pub async fn retention(State(node): State<Node>, _: Caller) -> Result<Json<Reten
 pub async fn set_retention(
     State(node): State<Node>,
     caller: Caller,
+    uri: http::Uri,
     body: Body,
 ) -> Result<Json<Retention>, Failure> {
+    // Such as `?dry_run=true`, whose sender expects less to happen than would.
+    if let Some(query) = uri.query().filter(|query| !query.is_empty()) {
+        return Err(Failure::invalid(format!(
+            "this route takes no parameters: remove `?{query}`"
+        )));
+    }
     let request: Retention = read_json(body).await?;
     let retention = humantime::parse_duration(&request.retention).map_err(Failure::invalid)?;
     tracing::warn!(retention = request.retention, tenant = %caller.0, "asked to change the retention");

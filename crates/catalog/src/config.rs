@@ -25,6 +25,8 @@ pub struct Config {
     pub holds_files: bool,
     /// Used only if the store has no catalog yet.
     pub new_store: Settings,
+    /// Otherwise a place that holds no store is an error.
+    pub may_create_store: bool,
     /// What a leader may spend on ids. An hour of blocks takes about 9 bytes each. With less it
     /// forgets nothing, but late and retried blocks cost reads of the bucket.
     pub id_memory_bytes: usize,
@@ -42,6 +44,7 @@ impl Default for Config {
             may_lead: true,
             holds_files: true,
             new_store: Settings::default(),
+            may_create_store: true,
             id_memory_bytes: 256 << 20,
             backlog: Arc::new(|_, _, _| 0),
         }

@@ -2,29 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use stratum_catalog::{Catalog, CatalogError, Config};
-use stratum_store::{Store, StoreError};
+use stratum_store::Store;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 /// Long enough to wait out the lease of a leader that has died.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-
-/// A mistyped `--store` must not become a new, empty one.
-pub async fn open_existing(url: &str) -> anyhow::Result<Store> {
-    let store = Store::open(url)?;
-    let contents = store
-        .raw()
-        .list_with_delimiter(None)
-        .await
-        .map_err(StoreError::from)?;
-    ensure!(
-        !contents.common_prefixes.is_empty(),
-        "there is no store at {url}: pass the --store that the nodes have"
-    );
-    Ok(store)
-}
 
 /// Asks the leader if there is one, and otherwise leads meanwhile. No node can reach this process,
 /// so be brief.
@@ -32,8 +17,12 @@ pub async fn with_catalog<T>(
     store: &Store,
     errand: impl AsyncFnOnce(&Catalog) -> Result<T, CatalogError>,
 ) -> anyhow::Result<T> {
-    let catalog =
-        Catalog::start(store.clone(), Config::default(), CancellationToken::new()).await?;
+    // A mistyped `--store` must not become a new, empty one.
+    let config = Config {
+        may_create_store: false,
+        ..Config::default()
+    };
+    let catalog = Catalog::start(store.clone(), config, CancellationToken::new()).await?;
     let run = async {
         catalog.ready_or_unusable().await?;
         errand(&catalog).await

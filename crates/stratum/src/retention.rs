@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use chrono::{DateTime, Utc};
 use reqwest::Method;
 use serde_json::{Value, json};
+use stratum_store::Store;
 use tokio::time::timeout;
 
 use crate::{direct, flags::STORE_DEFAULT};
@@ -150,7 +151,7 @@ impl Way {
                 )?)
             }
             Self::Store { url } => {
-                let store = direct::open_existing(url).await?;
+                let store = Store::open(url)?;
                 direct::with_catalog(&store, async |catalog| Ok(catalog.settings().retention)).await
             }
         }
@@ -166,7 +167,7 @@ impl Way {
                     .map(drop)
             }
             Self::Store { url } => {
-                let store = direct::open_existing(url).await?;
+                let store = Store::open(url)?;
                 direct::with_catalog(&store, async |catalog| {
                     catalog.set_retention(retention).await
                 })

@@ -126,6 +126,7 @@ impl Server {
             .run_until_cancelled(running.catalog.ready_or_unusable())
             .await;
         if ready.transpose()?.is_some() {
+            warn_of_shorter_retention(flags, running.catalog.settings());
             tracing::info!("ready");
         }
         leaving.cancelled().await;
@@ -249,6 +250,7 @@ impl Server {
             advertise,
             roles: roles.map(Role::name).collect(),
             may_lead: flags.has(Role::Catalog),
+            may_create_store: true,
             holds_files: flags.roles.iter().any(|role| *role != Role::Ingest),
             new_store: Settings {
                 retention: flags.retention,
@@ -311,6 +313,17 @@ impl Server {
         };
         let _runtime = self.background.queries.enter();
         Ok(Engine::new(catalog.clone(), store, config))
+    }
+}
+
+/// Whoever raises the flag on an existing store may count on records that are about to expire.
+fn warn_of_shorter_retention(flags: &Flags, store: Settings) {
+    if store.retention < flags.retention {
+        tracing::warn!(
+            "this store's retention is {}, which `stratum retention` changes. --retention applies \
+             only to a new store",
+            humantime::format_duration(store.retention)
+        );
     }
 }
 

@@ -34,7 +34,7 @@ struct Damage {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let store = direct::open_existing(&args.store).await?;
+    let store = Store::open(&args.store)?;
     let current =
         async || direct::with_catalog(&store, async |catalog| catalog.snapshot(None).await).await;
     let snapshot = current().await?;

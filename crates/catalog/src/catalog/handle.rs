@@ -33,7 +33,8 @@ impl Catalog {
     /// `cancel` does what [`Catalog::shutdown`] does, so writers must have drained by then.
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
         let bucket = Arc::new(StoreBucket { store });
-        let (manifest, is_new_store) = ClusterManifest::load(&*bucket, config.new_store).await?;
+        let new_store = config.may_create_store.then_some(config.new_store);
+        let (manifest, is_new_store) = ClusterManifest::load(&*bucket, new_store).await?;
         let ClusterManifest {
             secret, settings, ..
         } = &manifest;

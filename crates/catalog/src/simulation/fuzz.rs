@@ -70,8 +70,8 @@ async fn story(universe: Arc<Universe>) {
         query_timeout_max: short,
         ..Settings::default()
     };
-    ClusterManifest::load(&bucket, settings).await.ok();
-    let Ok((manifest, _)) = ClusterManifest::load(&bucket, settings).await else {
+    ClusterManifest::load(&bucket, Some(settings)).await.ok();
+    let Ok((manifest, _)) = ClusterManifest::load(&bucket, Some(settings)).await else {
         return;
     };
     let cluster = Cluster::new(universe.clone(), manifest.settings);

@@ -190,6 +190,65 @@ fn a_lone_leader_stops_soon_after_the_bucket_ignores_conditions() {
     });
 }
 
+/// The simulated bucket fails the run if a node that wakes writes the lease or the ledger.
+async fn wake_while_conditions_are_ignored(cluster: &Cluster, node: usize) {
+    cluster.expect_service(INGEST, seconds(12)).await;
+    cluster.universe.stored.lock().ignores_conditions_since = Some(Instant::now());
+    sleep(seconds(3)).await;
+    cluster.member(node).process.resume(false);
+    sleep(seconds(1)).await;
+    cluster.member(INGEST).worker.ingest().await.ok();
+    cluster.universe.stored.lock().ignores_conditions_since = None;
+    cluster.expect_service(INGEST, seconds(12)).await;
+}
+
+#[test]
+fn a_deposed_leader_writes_nothing_though_conditions_are_ignored() {
+    check(20, |cluster| async move {
+        cluster.member(LEADER).process.pause();
+        wake_while_conditions_are_ignored(&cluster, LEADER).await;
+    });
+}
+
+#[test]
+fn nor_does_a_node_that_was_paused_on_its_way_to_leading() {
+    check(100, |cluster| async move {
+        let catalog = cluster.member(LEADER).worker.catalog;
+        cluster
+            .universe
+            .spawn(async move { catalog.shutdown().await });
+        sleep(cluster.universe.millis(100..900)).await;
+        cluster.member(STANDBY).process.pause();
+        sleep(seconds(2)).await;
+        cluster.start(LEADER, Role::All);
+        wake_while_conditions_are_ignored(&cluster, STANDBY).await;
+    });
+}
+
+#[test]
+fn an_older_catalog_is_not_served_though_no_file_is_newer() {
+    check(10, |cluster| async move {
+        let (universe, worker) = (&cluster.universe, cluster.member(INGEST).worker);
+        let older = universe.stored.lock().ledger.clone();
+        worker
+            .catalog
+            .set_retention(Duration::from_hours(9000))
+            .await
+            .unwrap();
+        sleep(seconds(1)).await;
+        for node in cluster.nodes() {
+            cluster.member(node).process.kill();
+        }
+        universe.stored.lock().ledger = older;
+        let catalog = cluster.start(LEADER, Role::All).worker.catalog;
+        let refusal = catalog.ready_or_unusable().await.unwrap_err();
+        assert!(
+            refusal.to_string().contains("catalog/ is older"),
+            "{refusal}"
+        );
+    });
+}
+
 #[test]
 fn five_hundred_idle_ingesters_ask_the_bucket_nothing() {
     check(1, |cluster| async move {

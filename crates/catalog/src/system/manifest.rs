@@ -34,8 +34,8 @@ pub struct ClusterManifest {
 }
 
 impl ClusterManifest {
-    /// Creates the store, with `settings`, if the place is empty. Also returns whether it did.
-    pub async fn load(bucket: &dyn Bucket, settings: Settings) -> Result<(Self, bool)> {
+    /// Creates the store if the place is empty and there are `settings`. Also returns whether it did.
+    pub async fn load(bucket: &dyn Bucket, settings: Option<Settings>) -> Result<(Self, bool)> {
         let mut attempts = 0;
         loop {
             attempts += 1;
@@ -47,7 +47,7 @@ impl ClusterManifest {
         }
     }
 
-    async fn try_load(bucket: &dyn Bucket, settings: Settings) -> Result<(Self, bool)> {
+    async fn try_load(bucket: &dyn Bucket, settings: Option<Settings>) -> Result<(Self, bool)> {
         let found = match Self::read(bucket, PATH).await? {
             Some(manifest) => Some(manifest),
             None => Self::find_copy(bucket).await?,
@@ -56,6 +56,11 @@ impl ClusterManifest {
             manifest.restore(bucket).await?;
             return Ok((manifest, false));
         }
+        let Some(settings) = settings else {
+            return Err(CatalogError::Unusable(
+                "there is no store there: pass the --store that the nodes have".into(),
+            ));
+        };
         let manifest = Self {
             format: FORMAT,
             id: format!("{:016x}", rand::random::<u64>()),

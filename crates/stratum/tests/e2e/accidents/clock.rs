@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 
-use super::{data_files, node_with_grace, stop, store_batch, until_logged};
+use super::{data_files, node_with_grace, stop, store_batch, under_load, until_logged};
 use crate::bed::{Bed, eventually, node, status_of};
 use crate::records::{CENSUS, DAY, census_of, log, logs_of, now, numbered};
 
@@ -110,4 +110,23 @@ async fn after_a_wrong_clock_outlasted_the_grace_writes_are_refused_and_not_drop
         status_of(bed.client(0).send(&numbered(now(), 10..20)).await),
         503
     );
+}
+
+#[tokio::test]
+async fn a_jump_under_a_running_leader_loses_nothing() {
+    let check = async |days_ahead: i32| {
+        let bed = Bed::start([node_with_grace("all", "1m")]).await;
+        let jump = async {
+            bed.bucket
+                .shift_clock(days_ahead * DAY_SECONDS)
+                .await
+                .unwrap();
+            until_logged(&bed, "the bucket's clock disagrees").await;
+            bed.bucket.shift_clock(0).await.unwrap();
+            until_logged(&bed, "agree again").await;
+        };
+        let count = under_load(bed.cluster.fleet("ingest"), jump).await;
+        assert_eq!(bed.rows(CENSUS).await, census_of(count));
+    };
+    tokio::join!(check(40), check(-40));
 }

@@ -2,7 +2,7 @@
 
 use stratum_lab::s3::Faults;
 
-use super::{data_files, node_with_grace, store_batch, until_logged};
+use super::{data_files, node_with_grace, store_batch, under_load, until_logged};
 use crate::bed::{Bed, eventually};
 use crate::records::{CENSUS, census_of, now, numbered};
 
@@ -75,9 +75,9 @@ async fn nobody_takes_over_from_a_paused_leader() {
     )
     .await
     .unwrap();
-    bed.cluster.nodes[leader].pause();
     let terms = bed.log(1 - leader).matches("leading the catalog").count();
     ignore(&bed, &["if-match", "if-none-match"]).await;
+    bed.cluster.nodes[leader].pause();
     until_logged(&bed, COMPLAINT).await;
     assert_eq!(
         bed.log(1 - leader).matches("leading the catalog").count(),
@@ -123,4 +123,51 @@ async fn a_deposed_leader_that_wakes_overwrites_nothing() {
     bed.cluster.start_stopped().await.unwrap();
     bed.store(&export).await;
     assert_eq!(bed.rows(CENSUS).await, census_of(60));
+}
+
+#[tokio::test]
+async fn under_load_with_leaders_paused_and_killed_each_record_is_stored_once() {
+    let mut bed = Bed::start(vec![node_with_grace("all", "1s"); 3]).await;
+    let fleet = bed.cluster.fleet("ingest");
+    let story = async {
+        for round in 1..=2 {
+            let stored = bed.count("logs").await;
+            eventually(
+                "writes flow",
+                async || bed.count("logs").await,
+                |it| *it > stored,
+            )
+            .await;
+            let leader = async || bed.cluster.leader().await;
+            let leader = eventually("one leads", leader, Option::is_some)
+                .await
+                .unwrap();
+            let other = (leader + 1) % 3;
+            let follows = async || {
+                bed.client(other)
+                    .status()
+                    .await
+                    .is_ok_and(|it| it.leader.is_some())
+            };
+            eventually("another follows it", follows, |follows| *follows).await;
+            let complaints = |bed: &Bed| bed.log(other).matches("cannot lead").count();
+            let before = complaints(&bed);
+            ignore(&bed, &["if-match", "if-none-match"]).await;
+            bed.cluster.nodes[leader].pause();
+            eventually(
+                "another probes",
+                async || complaints(&bed),
+                |now| *now > before,
+            )
+            .await;
+            bed.cluster.nodes[leader].resume();
+            if round == 2 {
+                bed.cluster.kill_all();
+            }
+            ignore(&bed, &[]).await;
+            bed.cluster.start_stopped().await.unwrap();
+        }
+    };
+    let count = under_load(fleet, story).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(count));
 }

@@ -180,6 +180,17 @@ async fn a_node_on_the_wrong_prefix_says_that_its_store_is_new_and_harms_no_othe
             url,
             ..right.clone()
         };
+        let mut idle = Cluster::new(BINARY, wrong.clone()).unwrap();
+        let verify = idle
+            .add(node("all"))
+            .unwrap()
+            .command("verify")
+            .output()
+            .unwrap();
+        assert!(
+            String::from_utf8_lossy(&verify.stderr).contains("there is no store"),
+            "{verify:?}"
+        );
         let stray = Cluster::start(BINARY, wrong, [node("all").flag("retention", "1s")])
             .await
             .unwrap();
@@ -192,4 +203,23 @@ async fn a_node_on_the_wrong_prefix_says_that_its_store_is_new_and_harms_no_othe
     store_batch(&bed, 1).await;
     assert_eq!(bed.rows(CENSUS).await, census_of(20));
     assert!(verify(&bed, &[]).await.0);
+}
+
+/// The leader has all that it needs in memory, and goes on writing after a gap in the log.
+#[tokio::test]
+async fn after_an_older_catalog_was_put_under_the_leader_the_next_one_does_not_serve() {
+    let mut bed = stopped_store(0..1).await;
+    let older = copy_of(&bed, "catalog/").await;
+    bed.cluster.start_stopped().await.unwrap();
+    store_batch(&bed, 1).await;
+    bed.cluster.nodes[0].pause();
+    lose_all(&bed, "catalog/").await;
+    put_all(&bed, &older).await;
+    bed.cluster.nodes[0].resume();
+    bed.client(0).send(&numbered(now(), 20..30)).await.ok();
+    bed.cluster.kill_all();
+
+    let files = data_files(&bed).await;
+    check_refusal(&mut bed, &["catalog/", "Nothing has been deleted"]).await;
+    assert_eq!(data_files(&bed).await, files);
 }

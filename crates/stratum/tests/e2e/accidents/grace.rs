@@ -7,11 +7,11 @@ use serde_json::{Value, json};
 use stratum_lab::cluster::Store;
 
 use super::{data_files, node_with_grace, store_batch, until_logged};
-use crate::bed::{Bed, eventually, status_of};
+use crate::bed::{Bed, eventually, node, status_of};
 use crate::records::{CENSUS, DAY, census_of, log, logs_of, now, span, spans_of, trace_id};
 
-async fn put_retention(bed: &Bed, body: Value) -> (u16, String) {
-    let url = format!("{}/api/v1/retention", bed.client(0).url());
+async fn put_retention(bed: &Bed, query: &str, body: Value) -> (u16, String) {
+    let url = format!("{}/api/v1/retention{query}", bed.client(0).url());
     let client = reqwest::Client::builder()
         .no_proxy()
         .tls_certs_only([])
@@ -22,7 +22,7 @@ async fn put_retention(bed: &Bed, body: Value) -> (u16, String) {
 }
 
 async fn set_retention(bed: &Bed, retention: &str) {
-    let put = async || put_retention(bed, json!({ "retention": retention })).await;
+    let put = async || put_retention(bed, "", json!({ "retention": retention })).await;
     eventually("the retention is set", put, |(status, _)| *status == 200).await;
 }
 
@@ -31,11 +31,14 @@ async fn an_unknown_field_changes_nothing() {
     let bed = Bed::single().await;
     bed.store(&logs_of("shop", [log(now() - 10 * DAY, "old")]))
         .await;
-    let (status, said) = put_retention(&bed, json!({ "retention": "3d", "level": "debug" })).await;
+    let (status, said) =
+        put_retention(&bed, "", json!({ "retention": "3d", "level": "debug" })).await;
     assert!(
         status == 400 && said.contains("unknown field `level`"),
         "{status} {said}"
     );
+    let (status, _) = put_retention(&bed, "?dry_run=true", json!({ "retention": "3d" })).await;
+    assert_eq!(status, 400);
     assert_eq!(bed.count("logs").await, 1);
 }
 
@@ -133,4 +136,13 @@ async fn an_unknown_object_waits_out_the_grace_from_when_it_is_found_whoever_lea
     )
     .await;
     assert_eq!(bed.rows(CENSUS).await, census_of(10));
+}
+
+#[tokio::test]
+async fn a_flag_that_cannot_raise_the_retention_is_warned_of() {
+    let mut bed = Bed::start([node("all").flag("retention", "7d")]).await;
+    bed.cluster.kill_all();
+    bed.cluster.nodes[0].spec = node("all").flag("retention", "90d");
+    bed.cluster.start_stopped().await.unwrap();
+    until_logged(&bed, "this store's retention is 7days").await;
 }

@@ -57,11 +57,9 @@ async fn the_leader_puts_back_both_copies_of_the_manifest() {
     let secret = bed.secret().await;
     lose_all(&bed, "catalog/store/").await;
     lose_all(&bed, "cluster/").await;
-    eventually(
-        "they are back",
-        async || copy_of(&bed, "catalog/store/").await.len(),
-        |copies| *copies == 1,
-    )
-    .await;
+    for folder in ["cluster/charter.json", "catalog/store/"] {
+        let copies = async || copy_of(&bed, folder).await.len();
+        eventually("it is back", copies, |copies| *copies == 1).await;
+    }
     assert_eq!(bed.secret().await, secret);
 }

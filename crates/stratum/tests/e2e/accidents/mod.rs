@@ -7,8 +7,9 @@ mod folder;
 mod grace;
 mod lifecycle;
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap};
 
+use stratum_lab::client::{Ack, Fleet};
 use stratum_lab::cluster::{NodeSpec, Store};
 use stratum_lab::s3::Family;
 
@@ -84,4 +85,25 @@ async fn until_logged(bed: &Bed, words: &str) {
             .collect::<String>()
     };
     eventually(words, logs, |logs| logs.contains(words)).await;
+}
+
+/// Writes batches without a pause, as a client that retries, until `story` ends. Each must be taken
+/// whole. Returns how many records that was.
+async fn under_load(fleet: Fleet, story: impl Future<Output = ()>) -> u64 {
+    let (count, is_over) = (Cell::new(0), Cell::new(false));
+    let write = async || {
+        while !is_over.get() {
+            let first = count.replace(count.get() + 10);
+            assert_eq!(
+                fleet.send(&numbered(now(), first..first + 10)).await,
+                Ok(Ack::default())
+            );
+        }
+    };
+    let story = async {
+        story.await;
+        is_over.set(true);
+    };
+    tokio::join!(write(), write(), write(), story);
+    count.get()
 }
