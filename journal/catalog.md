@@ -79,6 +79,8 @@ succeed after its sender has moved on. The simulation shows it in 1 run in 1,000
 
 ## Floors and the collector
 
+Expiry and the collector have since learnt to doubt the clock and the catalog: see [accidents.md](accidents.md).
+
 Ages are counted in *uptime*: the leaders' monotonic time, stored with each write and standing still between leaders. The bucket's clock
 would have been simpler, but one jump of it would delete files under running queries. Only retention uses it. A leader that had lost
 the bucket for ten minutes carried that clock on by its own, 3% fast, and expired rows early; the simulation found it, and now the

@@ -1,0 +1,143 @@
+# Accidents
+
+Commit 52141bb lost no record to crashes or partitions, but it believed three things without a second look: the bucket's clock, the
+catalog, and the bucket's conditional PUTs. Tried from outside, each destroyed data:
+
+| accident | what happened |
+|---|---|
+| `Last-Modified` 40 days ahead for five seconds | every record expired for good, and new ones were answered 200 and dropped |
+| an older `catalog/` put back, as our own message advised | the collector deleted the newer files, logged nothing, and `verify` found no damage |
+| `{"retention":"3d","level":"debug"}` | the whole store was shortened |
+| conditions ignored after the start | records lost and doubled |
+| `cluster/` deleted | a new secret, and two clusters |
+
+What they share is that one wrong input led straight to something final. So now a decision that destroys either waits for `--grace`, or has a
+second witness. Commit 35b1a09 has the cures, and [the guarantees](../docs/guarantees.md#no-accident-destroys-data) the promises. Of the
+options below only those in bold were built, unless it says otherwise; their costs are computed at S3's list prices.
+
+## The clock
+
+A clock that is a week ahead and a store that was off for a week look the same to a starting leader. One must expire nothing, and the other must
+take writes at once.
+
+| option | why not |
+|---|---|
+| refuse a reading that is far from the last one | a store that was off never starts |
+| let the nodes' wall clocks vote | on a folder they are the bucket's clock, and one NTP server moves them all |
+| let expiry gain a bounded amount on each reading or takeover | a crash loop ratchets it up, and records within the bound are still dropped |
+| take the least reading of the last grace period | one reading in the past stops expiry, and a shorter retention, for a day |
+| **keep two times, and let each decision take the one that keeps more** | chosen |
+
+The cluster's own time is its uptime plus an offset, and a new offset is adopted once every reading for a grace period has agreed with it. It needs
+no bound. The price is that expiry lags by however long nobody led in the last day, and that a laptop which runs Stratum for an hour a day
+catches up after 24 days.
+
+The same small type, `Delayed`, makes the second horizon. Queries hide rows before `expired_before`, which may fall again. Merges, the removal of
+entries and the forgetting of ids go by `dropped_before`, the least `expired_before` of the last grace period. So nothing has to be brought back:
+it never left. A trash folder would have needed a way to put files, indexes and rollups back together, and cannot hold the rows that a merge left out.
+At 30 days' retention this stores 3.4% more.
+
+Wrong guesses:
+
+- I carried the oldest acceptable time on by each node's own clock, as before. The simulation's ten-minute outage showed a node with a fast clock
+  turning away records that were still due. It now stands still between heartbeats.
+- I let a new store start from the earlier of the bucket's clock and the machine's. With the bucket's 40 days *behind*, 6 runs in 1,000 called
+  timely records too new. It now starts a day before both, which puts it in doubt either way.
+- I meant to give SlateDB the cluster's time as well. It dates its garbage by `Last-Modified`, so after a week off it would have kept a day of its log,
+  a million objects. From its source, a clock that is ahead only makes it collect sooner what its fences and watermarks already protect. That was read, not tested over hours.
+
+## An older catalog
+
+| witness | cost | misses |
+|---|---|---|
+| an object of its own, written each second | $13 a month | a restore that includes it |
+| **the version in the lease** | nothing: it is written anyway | the same |
+| **a standby's replica** | nothing | a cold start |
+| **the names of data files, on a cold start** | one listing | a copy after which no file was named |
+| a listing at every takeover | would double the time without acks | |
+
+A name holds the version that its writer had last seen, which may be the copy's own. So a cold leader always writes one version first, and a copy
+taken while no node ran is older than every later file.
+
+The listing reads the 64 folders of `data/` at once, beside the ledger. With an almost empty catalog and the stand-in's usual latency, on a busy machine,
+opening took 1.2 to 1.7 s with no files (four runs) and 4.0 to 4.9 s with 600,000 (three runs), for 2.5 to 3.1 s of CPU.
+
+A catalog can also be neither older nor whole. The head now holds the totals of the live entries, and a leader or follower whose entries do not add up to them
+does not use them.
+
+## What the collector knows
+
+It used to list the bucket and delete whatever no entry named, so a replaced file and the only copy of a day's logs looked alike. To tell them apart:
+
+| option | why not |
+|---|---|
+| let everything wait out the grace | each record is written three times, so that is two more days of storage, and of small files to list |
+| a tombstone row for each removed entry | doubles the writes of a swap |
+| the store's id in every name | tells a stranger from ours, but not a lost file from an orphan |
+| **keep a removed entry until its object has been deleted** | chosen: about a quarter more removed entries in memory |
+
+An unknown object's wait begins when it is found, since neither its name nor its date says when it arrived. That moment is kept in the bucket, or a
+cluster that is deployed daily would never collect an orphan.
+
+## Conditions
+
+The race at the start costs nine requests. The running probe is two PUTs that must be refused: $5 a month under load, and $1.70 idle. A rival sends it
+0.6 s before its wait is over, so a takeover after a crash is no longer; a handover is longer by one PUT.
+
+Probing before a takeover was not enough. The takeover may be sound, and the conditions stop afterwards, before the old leader wakes:
+
+- It renewed its lease without looking, which then succeeds. A lapsed lease is now read, and the bucket probed, first.
+- It was paused between winning and opening the ledger, and opened it after its successor. I had not thought of that; seeds 7836 and 8226 did, of 8,000.
+  Every conditional PUT of SlateDB's now waits for a valid lease.
+
+What is left is a PUT that was already on its way, and two rivals that both probed just before the conditions stopped. The second happened in 14 of 840
+simulated runs with ignored conditions. Those runs end there, so what the catalog does next is not tested by them.
+
+## The hunt
+
+| tried | found |
+|---|---|
+| the lease deleted | a rival took it at once, beside a holder that was still valid. It now waits as for a dead one |
+| `cluster/` deleted in a folder | two leaders, each with a lock on a file of that name. The folder is locked too |
+| `serve` on the parent of a store's prefix, or inside it | harmless, but silent. It now says that it created a store |
+| `verify` or `retention` on the parent | created a store there, and reported on that |
+| two stores copied over each other | served one, and would have collected the other. Each now has one object with a name of its own |
+| half a copy, without `catalog/` | the node created an empty ledger where the real one was to go, again at every attempt. It now looks first |
+| half a copy, without a data file | an error that names it, as before. Unknown objects are kept meanwhile |
+| deleted objects brought back from versions | nothing: no row is doubled, and they go again |
+| a full disk under a folder | nothing: 503, and every acknowledged record once |
+| `PUT /api/v1/retention?dry_run=true` | shortened it. Now a 400 |
+| `--retention 90d` on an existing store of 7 days | ignored silently. Now a warning |
+
+## Can the simulation fail?
+
+`simulation/accidents.rs` adds these accidents to the random faults, under load. Each bug was put in alone, and run on seeds 0 to 999 and the scenarios.
+None was committed.
+
+| bug | runs that failed |
+|---|---|
+| expire by the bucket's clock | 194 |
+| adopt a new time after an eighth of the grace | 62 |
+| accept records by the bucket's clock | 178 |
+| follow a clock that goes back | 106 |
+| a new store believes the bucket | 30 |
+| drop rows after half the grace | 996 |
+| remove an entry as soon as it expires | 538 |
+| merges drop expired rows | 435 |
+| ids are forgotten as soon as they expire | 55 |
+| delete an unknown object at once; never | 260; 981 |
+| ignore the lease's and the replica's version | 2, and a scenario |
+| ignore the names of files | 179 |
+| ignore the totals | 191 |
+| no probe before a takeover | 41, and a scenario |
+| no probe while leading | a scenario |
+| renew a lapsed lease without looking | 1, and two scenarios |
+| trust a probe from before a pause | 0, and a scenario |
+| open the ledger without a valid lease | 1, and a scenario |
+| an absent lease is free | 31 |
+
+Three of the scenarios were written after the random runs proved weak there. The manifest, the folder's lock and the mixed stores are outside the
+simulation; their end-to-end tests fail on 52141bb.
+
+The oracle had to change with the promise. It held that expired rows never come back; it now holds that of dropped rows, and that none is dropped within
+the grace. The story without accidents has a grace of 2 s, and the same limits as before.
