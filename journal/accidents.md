@@ -97,7 +97,7 @@ simulated runs with ignored conditions. Those runs end there, so what the catalo
 
 | tried | found |
 |---|---|
-| the lease deleted | a rival took it at once, beside a holder that was still valid. It now waits as for a dead one |
+| the lease deleted | a rival took it at once, beside a holder that was still valid. Waiting while it stayed absent was not enough: seeds 5839 and 12216, of 20,000, had a rival see it absent before and after a leader had it. A rival now writes a placeholder, and waits for that |
 | `cluster/` deleted in a folder | two leaders, each with a lock on a file of that name. The folder is locked too |
 | `serve` on the parent of a store's prefix, or inside it | harmless, but silent. It now says that it created a store |
 | `verify` or `retention` on the parent | created a store there, and reported on that |
@@ -134,10 +134,12 @@ None was committed.
 | renew a lapsed lease without looking | 1, and two scenarios |
 | trust a probe from before a pause | 0, and a scenario |
 | open the ledger without a valid lease | 1, and a scenario |
-| an absent lease is free | 31 |
+| an absent lease is free (before there were placeholders) | 31 |
 
 Three of the scenarios were written after the random runs proved weak there. The manifest, the folder's lock and the mixed stores are outside the
 simulation; their end-to-end tests fail on 52141bb.
 
 The oracle had to change with the promise. It held that expired rows never come back; it now holds that of dropped rows, and that none is dropped within
 the grace. The story without accidents has a grace of 2 s, and the same limits as before.
+
+With the placeholder, seeds 0 to 19,999 passed in both stories. Of the 2,004 runs with ignored conditions, 50 ended at a takeover just before a probe.

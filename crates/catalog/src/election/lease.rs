@@ -5,8 +5,10 @@
 //! Hence leaderships never overlap while monotonic clocks run within 8% of each other. If they do
 //! overlap, a read may be stale, but the ledger's fencing still keeps every commit.
 //!
-//! A lease that is absent may have been deleted under its holder, so it is waited for in the same
-//! way, and a holder whose leadership is still valid writes it again.
+//! A lease that is absent may have been deleted under its holder. Absence has no tag, so nobody can
+//! tell for how long it has lasted. A rival therefore writes a placeholder, and waits for that to
+//! stay unchanged; a holder whose leadership is still valid replaces it. Only the node that has just
+//! created the store takes an absent lease at once, before any rival can have waited.
 
 use std::time::Duration;
 
@@ -45,16 +47,19 @@ struct Content {
     serial: u64,
     /// The catalog has durably reached it.
     version: u64,
+    /// Whether it replaced no other, and so says nothing of who led before.
+    #[serde(default)]
+    was_absent: bool,
 }
 
 pub struct Lease {
     around: Surroundings,
     holder: u64,
     serial: u64,
-    /// The latest tag that this node knows, and since when. No tag if the lease was absent.
-    seen: Option<(Option<Tag>, Instant)>,
-    /// Whether this node has just created the store, so that an absent lease was never anyone's.
-    is_first: bool,
+    /// The latest tag that this node knows, and since when.
+    seen: Option<(Tag, Instant)>,
+    /// When this node created the store, if it did.
+    created_store: Option<Instant>,
     version: Version,
     probed: Option<(Result<()>, Instant)>,
 }
@@ -63,7 +68,7 @@ impl Lease {
     pub fn new(around: Surroundings) -> Self {
         Self {
             holder: around.host.random(),
-            is_first: around.is_new_store,
+            created_store: around.is_new_store.then(|| around.host.now()),
             around,
             serial: 0,
             seen: None,
@@ -74,24 +79,23 @@ impl Lease {
 
     async fn read(&mut self) -> Result<Option<Content>> {
         let read = self.around.bucket.read(PATH);
-        let (bytes, tag) = within(REQUEST_TIMEOUT, "reading the lease", read)
-            .await?
-            .unzip();
+        let Some((bytes, tag)) = within(REQUEST_TIMEOUT, "reading the lease", read).await? else {
+            self.seen = None;
+            return Ok(None);
+        };
         if self.seen.as_ref().is_none_or(|(seen, _)| *seen != tag) {
             self.seen = Some((tag, self.around.host.now()));
         }
-        let Some(bytes) = bytes else { return Ok(None) };
         let damaged =
             |error| CatalogError::Unusable(format!("{PATH} is damaged ({error}): delete it"));
         let content: Content = serde_json::from_slice(&bytes).map_err(damaged)?;
-        self.is_first = false;
+
         self.version = self.version.max(Version(content.version));
         Ok(Some(content))
     }
 
     /// Replaces what this node last saw. Returns whether that was still there.
     async fn write(&mut self, is_held: bool) -> Result<bool> {
-        self.is_first = false;
         self.serial += 1;
         self.version = self
             .version
@@ -101,25 +105,44 @@ impl Lease {
             holder: self.holder,
             serial: self.serial,
             version: self.version.0,
+            was_absent: self.seen.is_none(),
         };
         let bytes = serde_json::to_vec(&content).expect("plain data always encodes");
-        let tag = self.seen.as_ref().and_then(|(tag, _)| tag.clone());
+        let tag = self.seen.as_ref().map(|(tag, _)| tag.clone());
         let condition = tag.map_or(Condition::Absent, Condition::Unchanged);
         let write = self.around.bucket.write(PATH, bytes.into(), condition);
         let Some(tag) = within(REQUEST_TIMEOUT, "writing the lease", write).await? else {
             return Ok(false);
         };
-        self.seen = Some((Some(tag), self.around.host.now()));
+        self.seen = Some((tag, self.around.host.now()));
         Ok(true)
     }
 
+    /// Writes a lease where there is none: a placeholder, unless the store is new.
+    async fn create(&mut self) -> Result<Found> {
+        let probed = self.probe().await?;
+        self.check_recent(probed)?;
+        let (host, created) = (self.around.host.clone(), self.created_store);
+        let is_first = || created.is_some_and(|created| host.since(created) < VALIDITY);
+        let (sent, was_first) = (host.now(), is_first());
+        let is_won = self.write(was_first).await? && is_first();
+        Ok(if is_won {
+            self.won(sent)
+        } else {
+            Found::Nobody
+        })
+    }
+
+    fn won(&self, sent: Instant) -> Found {
+        let host = self.around.host.clone();
+        Found::Won(Leadership::new(host, Some(sent + VALIDITY), self.version))
+    }
+
     /// After a write that seemed to fail, since it may have been applied. Also learns the tag for
-    /// the next one. `None` if the lease is absent.
+    /// the next one. `None` if the lease has been absent since its last renewal.
     async fn is_ours(&mut self) -> Result<Option<bool>> {
-        Ok(self
-            .read()
-            .await?
-            .map(|content| content.holder == self.holder))
+        let content = self.read().await?.filter(|content| !content.was_absent);
+        Ok(content.map(|content| content.holder == self.holder))
     }
 
     /// Returns when the probe was sent.
@@ -172,15 +195,19 @@ impl Lease {
 #[async_trait]
 impl Elector for Lease {
     async fn look(&mut self, wanted: bool) -> Result<Found> {
-        let (is_free, rival) = match self.read().await? {
-            None => (self.is_first, None),
-            Some(content) if content.holder == self.holder => (true, None),
-            Some(content) => (content.address.is_none(), content.address),
-        };
         let host = self.around.host.clone();
-        let unchanged_for = self.seen.as_ref().map(|(_, since)| host.since(*since));
-        let wait = match unchanged_for {
-            Some(unchanged_for) if !is_free => TAKEOVER_WAIT.saturating_sub(unchanged_for),
+        let Some(content) = self.read().await? else {
+            return if wanted {
+                self.create().await
+            } else {
+                Ok(Found::Nobody)
+            };
+        };
+        let rival = content.address.filter(|_| content.holder != self.holder);
+        let wait = match &self.seen {
+            Some((_, since)) if rival.is_some() || content.was_absent => {
+                TAKEOVER_WAIT.saturating_sub(host.since(*since))
+            }
             _ => Duration::ZERO,
         };
         if wanted && wait <= PROBE_LEAD {
@@ -188,8 +215,7 @@ impl Elector for Lease {
             self.check_recent(probed)?;
             let sent = host.now();
             if wait.is_zero() && self.write(true).await? {
-                let leadership = Leadership::new(host, Some(sent + VALIDITY), self.version);
-                return Ok(Found::Won(leadership));
+                return Ok(self.won(sent));
             }
         }
         Ok(rival.map_or(Found::Nobody, Found::Holder))
@@ -217,7 +243,11 @@ impl Elector for Lease {
     async fn leave(&mut self) -> Result<()> {
         // A renewal that was cut short may land between the read and the write, but only once.
         for _ in 0..2 {
-            if self.is_ours().await? != Some(true) || self.write(false).await? {
+            let is_ours = self
+                .read()
+                .await?
+                .is_some_and(|it| it.holder == self.holder);
+            if !is_ours || self.write(false).await? {
                 break;
             }
         }

@@ -131,21 +131,27 @@ async fn watch_the_lease(cluster: &Cluster) {
         let Some(lease) = lease.filter(|_| !cluster.universe.oracle.lock().clocks_may_stop) else {
             continue;
         };
-        let holder = serde_json::from_slice::<serde_json::Value>(&lease).unwrap()["address"].take();
-        for node in cluster
-            .leaders()
-            .into_iter()
-            .filter(|node| holder.as_str() != Some(&node.to_string()))
-        {
-            let reply = cluster
-                .member(node)
-                .worker
-                .catalog
-                .link
-                .answer(Request::Heartbeat)
-                .now_or_never();
+        let lease = serde_json::from_slice::<serde_json::Value>(&lease).unwrap();
+        let mut answering = cluster.leaders();
+        answering.retain(|&node| {
+            let link = cluster.member(node).worker.catalog.link;
+            matches!(
+                link.answer(Request::Heartbeat).now_or_never(),
+                Some(Reply::Heartbeat(..))
+            )
+        });
+        assert!(answering.len() <= 1, "nodes {answering:?} all answer");
+        // What is written in place of a deleted lease gives nobody the lead.
+        let holder = &lease["address"];
+        let is_placeholder = lease["was_absent"] == true
+            && cluster.universe.seen.lock().contains("deleted lease")
+            && !cluster
+                .leaders()
+                .iter()
+                .any(|node| holder.as_str() == Some(&node.to_string()));
+        for node in answering.into_iter().filter(|_| !is_placeholder) {
             assert!(
-                !matches!(reply, Some(Reply::Heartbeat(..))),
+                holder.as_str() == Some(&node.to_string()),
                 "node {node} answers, but {holder} has the lease"
             );
         }

@@ -3,14 +3,18 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use tokio::time::{Instant, sleep};
 
 use super::{
+    accidents::LEASE,
     cluster::{Cluster, Role, simulate},
     universe::Place,
 };
-use crate::Settings;
+use crate::{
+    Settings,
+    protocol::{Reply, Request},
+};
 
 const LEADER: usize = 0;
 const STANDBY: usize = 1;
@@ -246,6 +250,32 @@ fn an_older_catalog_is_not_served_though_no_file_is_newer() {
             refusal.to_string().contains("catalog/ is older"),
             "{refusal}"
         );
+    });
+}
+
+/// The standby saw no lease long ago, and sees none now, but there was one in between.
+#[test]
+fn a_lease_that_is_deleted_twice_has_one_holder() {
+    check(20, |cluster| async move {
+        let delete = || cluster.universe.stored.lock().control.remove(LEASE);
+        let answers = |node| {
+            let link = cluster.member(node).worker.catalog.link;
+            matches!(
+                link.answer(Request::Heartbeat).now_or_never(),
+                Some(Reply::Heartbeat(..))
+            )
+        };
+        cluster.universe.network.lock().cuts = vec![(Place::Node(STANDBY), Place::Node(LEADER))];
+        for step in 0..1500 {
+            match step {
+                300 | 800 => drop(delete()),
+                325 => cluster.member(STANDBY).process.pause(),
+                801 => cluster.member(STANDBY).process.resume(false),
+                _ => {}
+            }
+            sleep(Duration::from_millis(10)).await;
+            assert!(!(answers(LEADER) && cluster.leaders().contains(&STANDBY)));
+        }
     });
 }
 
