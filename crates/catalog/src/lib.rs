@@ -34,6 +34,7 @@
 //! | `catalog` | the public handle |
 //! | `simulation` | a world of faults drawn from a seed, which checks the invariants |
 
+mod bulk;
 mod catalog;
 mod config;
 mod election;
@@ -51,6 +52,7 @@ mod system;
 mod watched;
 mod world;
 
+pub use bulk::bulk_load_ids;
 pub use catalog::{Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Status, SwapOutcome};
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
