@@ -158,15 +158,7 @@ try:
     leader()
     loaded_until = filled_until = time.time()
     if args.rate:
-        time.sleep(3)
-        kill(1), kill(2)
-        # Up to about when the load will end.
-        filled_until = int(time.time()) + 240
-        bulk = [args.stress, STORE, "bulk", args.rate, filled_until - 60 * args.minutes, filled_until]
-        finish("history", start(bulk, stdout=subprocess.PIPE, text=True))
-        time.sleep(max(0, filled_until - time.time()))
-        serve(1), serve(2), leader()
-        time.sleep(3)
+        finish("history", blocks(filled_until - 60 * args.minutes, filled_until))
     threading.Thread(target=send_logs, daemon=True).start()
     phase("steady")
     if args.rate:

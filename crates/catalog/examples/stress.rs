@@ -38,22 +38,6 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let arguments: Vec<_> = arguments.iter().map(String::as_str).collect();
     let (store, command) = arguments.split_first().ok_or("see the top of stress.rs")?;
-    if let ["bulk", rate, from, to] = command {
-        let (rate, from, to): (i64, i64, i64) = (rate.parse()?, from.parse()?, to.parse()?);
-        let memtable = move |second: i64| {
-            let batches: Vec<_> = (second * 25..(second + 9).min(to) * 25)
-                .map(|number| batch(number * (SECOND / 25), rate / 25))
-                .collect();
-            Ids::from_fn(|kind| batches.iter().flat_map(|ids| ids[kind].iter()).collect())
-        };
-        let memtables = stream::iter((from..to).step_by(9))
-            .map(|second| tokio::task::spawn_blocking(move || memtable(second)))
-            .buffered(3);
-        stratum_catalog::bulk_load_ids(Store::open(store)?, memtables.map(|ids| ids.unwrap()))
-            .await?;
-        println!("\nloaded");
-        return Ok(());
-    }
     let (began, config) = (
         Instant::now(),
         Config {

@@ -34,7 +34,6 @@
 //! | `catalog` | the public handle |
 //! | `simulation` | a world of faults drawn from a seed, which checks the invariants |
 
-mod bulk;
 mod catalog;
 mod config;
 mod election;
@@ -52,7 +51,6 @@ mod system;
 mod watched;
 mod world;
 
-pub use bulk::bulk_load_ids;
 pub use catalog::{Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Status, SwapOutcome};
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
