@@ -19,6 +19,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
 | [query-priority.md](query-priority.md) | keeping large queries out of the way of small ones |
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
+| [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
 | [compaction.md](compaction.md) | which files merge, and when |
 | [small-files.md](small-files.md) | 500 ingesters, and ten minutes without a compactor |
 | [cache.md](cache.md) | reading the bucket |

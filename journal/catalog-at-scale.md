@@ -61,6 +61,7 @@ is cut where large tables start, and four pieces are read at once. Five starts o
 It needs spare cores. A standby still takes over in half the time, so run two nodes with the catalog role.
 
 ## Request ids
+They have since left the ledger ([retries.md](retries.md)).
 Ids were written straight into the ledger, in order (commit "Add a program that bulk-loads request ids"), in a store with no made-up files.
 They take 52 bytes each. Then came 1,000 commits/s of ten ids each, a tenth of the ids late by up to the whole span of those stored.
 

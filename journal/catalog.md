@@ -63,6 +63,8 @@ A version is one group commit, not one file: about 15 a second under load rather
 
 ## Forgetting ids
 
+Ids have since left the ledger for objects of their own ([retries.md](retries.md)). This is how it was up to commit 52141bb.
+
 | option | why not |
 |---|---|
 | SlateDB's TTL | fixed at write time, so a change of retention would not apply |
