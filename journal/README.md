@@ -7,6 +7,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [catalog.md](catalog.md) | a leased leader on SlateDB, and what it was chosen over |
 | [accidents.md](accidents.md) | why a wrong clock, an older catalog or a mistyped retention destroys nothing |
 | [file-layout.md](file-layout.md) | what is in a data file |
+| [stripes.md](stripes.md) | narrow columns side by side, and what that costs a look-up |
 | [lineage.md](lineage.md) | finding the live files without the catalog |
 | [encodings.md](encodings.md), [open-files.md](open-files.md) | formats that can grow; times and attributes that other engines read rightly |
 | [query-engine.md](query-engine.md) | DataFusion above, our own scan below |

@@ -66,8 +66,8 @@ hosts are its own, so cutting between services repeats none.
 
 **Each row group has a bloom filter** of its words, or in a flushed file of its ids (see [newest-minutes.md](newest-minutes.md)).
 
-**Not built: laying chunks out column by column**, which Parquet's footer would allow. It saves a scan about half its bytes, and doubles
-the GETs of a trace search, which has the tightest budget (computed).
+**Laying chunks out column by column** was put off, since it doubles the GETs of a trace search (computed). It came later, for a few row
+groups at a time: [stripes.md](stripes.md). Attributes and times have changed too: [open-files.md](open-files.md).
 
 **zstd's contexts were 11% of a merge's CPU.** Parquet makes two for every chunk that it reads or writes, and making one executes `cpuid`,
 which a virtual machine traps. Pages are now decompressed with one context for each thread.

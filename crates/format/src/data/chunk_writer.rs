@@ -43,6 +43,8 @@ pub(super) struct EncodedChunk {
     pub bytes: Vec<u8>,
     /// Whether our footer lists it. It does not if the chunk tells nothing, as when all is NULL.
     pub is_read: bool,
+    /// Whether it has a few bytes a row at most, and queries filter or group by it.
+    pub is_narrow: bool,
     pub column_index: ColumnIndexMetaData,
     pub bloom_filter: Option<Sbbf>,
     column: ColumnDescPtr,
@@ -103,6 +105,7 @@ impl<'a> ChunkWriter<'a> {
         mut encode: impl FnMut(Range<usize>, &mut Vec<u8>),
     ) -> Result<()> {
         self.chunk.encoding = encoding;
+        self.chunk.is_narrow = encoding != Encoding::PLAIN;
         let (mut values, mut plain) = (0..0, Vec::new());
         for presence in self.presence.chunks(self.paging.rows_max) {
             let count: u32 = presence.iter().copied().map(u32::from).sum();
@@ -135,6 +138,7 @@ impl EncodedChunk {
         Self {
             bytes: Vec::new(),
             is_read: true,
+            is_narrow: false,
             column_index: ColumnIndexMetaData::NONE,
             bloom_filter: None,
             column,

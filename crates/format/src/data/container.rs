@@ -1,6 +1,16 @@
 //! Lays encoded column chunks out as a Parquet file, and ends it with Parquet's footer.
 //!
-//! That footer gives the place of each chunk, so they may lie in any order.
+//! That footer gives the place of each chunk, so they may lie in any order. Row groups are written
+//! a *stripe* at a time: first the narrow columns of them all, column by column, and then each
+//! group's bodies and ids.
+//!
+//! ```text
+//! time 1 2 3 | host 1 2 3 | level 1 2 3 | ... | body, ids 1 | body, ids 2 | body, ids 3
+//! ```
+//!
+//! So a scan of one narrow column gets a stripe of it in one request, with nothing in between. The
+//! price is paid by a reader of whole rows, who needs a second request and fetches the narrow
+//! columns of the whole stripe. journal/stripes.md has the numbers.
 
 use std::io::Write;
 
@@ -44,11 +54,29 @@ impl<'a> Container<'a> {
         })
     }
 
-    /// Writes a row group, given a chunk for each leaf. Returns those that Stratum reads.
-    pub fn write_group(&mut self, chunks: Vec<EncodedChunk>) -> Result<Vec<Chunk>> {
-        let extents = chunks.iter().map(|chunk| self.write(&chunk.bytes));
-        let extents = extents.collect::<Result<_>>()?;
-        self.describe_group(chunks, extents)
+    /// Writes row groups, given a chunk for each leaf. Returns those of each that Stratum reads.
+    pub fn write_stripe(&mut self, groups: Vec<Vec<EncodedChunk>>) -> Result<Vec<Vec<Chunk>>> {
+        let leaves = self.schema.parquet.num_columns();
+        let mut order: Vec<_> = (0..groups.len() * leaves)
+            .map(|at| (at / leaves, at % leaves))
+            .collect();
+        // Spark gives a row group to the task that has its middle, reckoned from its first leaf.
+        // That is `time`, which comes first here too, so the middle is always within the file.
+        order.sort_by_key(|&(group, leaf)| {
+            if groups[group][leaf].is_narrow {
+                leaf
+            } else {
+                leaves
+            }
+        });
+        let mut extents = vec![vec![Extent::default(); leaves]; groups.len()];
+        for (group, leaf) in order {
+            extents[group][leaf] = self.write(&groups[group][leaf].bytes)?;
+        }
+        let groups = groups.into_iter().zip(extents);
+        groups
+            .map(|(chunks, extents)| self.describe_group(chunks, extents))
+            .collect()
     }
 
     fn describe_group(

@@ -279,10 +279,11 @@ impl FixedBuilder {
             FixedValues::Integers(times) if column.storage() == Storage::Time => {
                 let split = |time: &i64| (time.div_euclid(1000), time.rem_euclid(1000));
                 let (micros, nanos): (Vec<_>, Vec<_>) = times.iter().map(split).unzip();
-                write_deltas(&micros, leaf, presence, chunks)?;
+                write_deltas(&micros, leaf, presence, chunks)?.is_narrow = column == Fixed::Time;
                 let write = |chunk: &mut ChunkWriter| chunk.write_deltas(&nanos);
                 let chunk = chunks.write(layout.nanos(column), presence, write)?;
                 chunk.is_read = nanos.iter().any(|&nanos| nanos != 0);
+                chunk.is_narrow = column == Fixed::Time;
             }
             // Byte planes would be smaller, but Trino and DuckDB read none of integers.
             FixedValues::Integers(durations) if column == Fixed::Duration => {
@@ -311,17 +312,17 @@ impl FixedBuilder {
 }
 
 /// With bounds, unless some rows are NULL.
-fn write_deltas(
+fn write_deltas<'a>(
     integers: &[i64],
     leaf: Option<Leaf>,
     presence: &mut Presence,
-    chunks: &mut GroupChunks,
-) -> Result<()> {
+    chunks: &'a mut GroupChunks,
+) -> Result<&'a mut EncodedChunk> {
     let chunk = chunks.write(leaf, presence, |chunk| chunk.write_deltas(integers))?;
     if integers.len() == chunk.rows() {
         chunk.add_bounds(|rows| bounds(&integers[rows]))?;
     }
-    Ok(())
+    Ok(chunk)
 }
 
 /// The least and the greatest.

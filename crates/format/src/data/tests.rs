@@ -354,6 +354,44 @@ fn a_resource_is_one_code_but_for_keys_that_differ_from_row_to_row() {
 }
 
 #[test]
+fn a_narrow_column_of_one_service_lies_in_one_piece() {
+    let mut builder = RowsBuilder::new(Signal::Logs);
+    for (service, groups) in [("a", 1), ("b", 1), ("c", 6)] {
+        let resource = vec![("service.name".into(), service.into())];
+        builder.set_origin(&Origin {
+            resource,
+            ..Origin::default()
+        });
+        for row in 0..groups * Group::ROWS_MAX as i64 {
+            let (body, attributes) = (
+                text(row.to_string()),
+                vec![("code".into(), Value::Int(row % 7))],
+            );
+            builder.push_log(&Log {
+                time: row,
+                body,
+                attributes,
+                ..Log::default()
+            });
+        }
+    }
+    let (entry, bytes) = stored(&encode_file(&[builder.finish()]).unwrap());
+    let footer = Footer::decode(&entry, slice(&bytes, entry.footer)).unwrap();
+    let pieces = |column: Column| {
+        let extents: Vec<_> = (0..8)
+            .flat_map(|group| footer.extents(group, [&column]))
+            .collect();
+        let pieces = extents.chunk_by(|a, b| a.range().end == b.offset);
+        pieces.map(<[_]>::len).collect::<Vec<_>>()
+    };
+    assert_eq!(
+        pieces(Column::attribute(AttributeMap::Attributes, "code")),
+        [1, 1, 2, 4]
+    );
+    assert_eq!(pieces(Column::Fixed(Fixed::Body)), [1; 8]);
+}
+
+#[test]
 fn every_nanosecond_is_kept() {
     let times = [Nanos::MIN, -1001, -1000, -1, 0, 999, 1000, Nanos::MAX];
     for times in [&times[..], &[1000, 2000]] {

@@ -31,6 +31,10 @@ const SPAN_GROUP_ROWS_MAX: usize = 8192;
 const LOG_PAGE_ROWS_MAX: usize = 4096;
 /// Spans are mostly random ids, so small pages cost them little.
 const SPAN_PAGE_ROWS_MAX: usize = 1024;
+/// Stripes start at multiples of this, as do the row groups that a scan fetches together.
+const LOG_STRIPE_GROUPS_MAX: usize = 4;
+/// A trace is a few whole rows from each of many row groups, and pays for every stripe.
+const SPAN_STRIPE_GROUPS_MAX: usize = 2;
 /// The footer lists the keys of the residuals, so that a query for another need not read them.
 const LISTED_KEYS_MAX: usize = 512;
 
@@ -214,8 +218,12 @@ impl FileWriter {
         // Room that is never touched costs nothing, and each chunk is freed once it is copied.
         let mut bytes = Vec::with_capacity(self.chunk_bytes as usize * 5 / 4);
         let mut file = Container::new(&self.schema, &mut bytes)?;
-        for (group, chunks) in self.groups.iter_mut().zip(self.chunks) {
-            group.chunks = file.write_group(chunks)?;
+        let mut encoded = self.chunks.into_iter();
+        for stripe in stripes(self.schema.layout.signal, &mut self.groups) {
+            let placed = file.write_stripe(encoded.by_ref().take(stripe.len()).collect())?;
+            for (group, chunks) in stripe.iter_mut().zip(placed) {
+                group.chunks = chunks;
+            }
         }
         for (group, bloom) in self.groups.iter_mut().zip(self.blooms) {
             group.filter = bloom.map(|bloom| file.write(&bloom)).transpose()?;
@@ -245,6 +253,18 @@ impl FileWriter {
             are_all_listed,
         }
     }
+}
+
+/// A stripe is of one service. A scan of a service that has one row group would gain nothing by it.
+fn stripes(signal: Signal, groups: &mut [Group]) -> impl Iterator<Item = &mut [Group]> {
+    let is_same_service = |first: &Group, next: &Group| {
+        next.segments.last().map(|last| last.service) == Some(first.segments[0].service)
+    };
+    let blocks = groups.chunks_mut(match signal {
+        Signal::Logs => LOG_STRIPE_GROUPS_MAX,
+        Signal::Spans => SPAN_STRIPE_GROUPS_MAX,
+    });
+    blocks.flat_map(move |block| block.chunk_by_mut(is_same_service))
 }
 
 fn describe(group: &GroupBuilder, mut segments: Vec<StoredSegment>) -> Group {
