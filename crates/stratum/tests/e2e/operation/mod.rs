@@ -1,6 +1,7 @@
 //! What operators rely on.
 
 mod alerts;
+mod lineage;
 mod logs;
 mod samples;
 pub mod starting;
