@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
-use crate::client::{self, Client, Export};
+use crate::client::{self, Export, Fleet};
 use crate::cluster::{Cluster, NodeSpec, Store};
 use crate::kestrel::{self, PARTS, Signal, Stream};
 use crate::load::parse_count;
@@ -44,8 +44,12 @@ pub struct Args {
     /// Keep the store in a new folder inside this one, and not in the S3 stand-in.
     #[arg(long)]
     folder: Option<PathBuf>,
+    /// Nodes with every role.
     #[arg(long, default_value_t = 2)]
     nodes: usize,
+    /// Add this many small nodes that only ingest, and send to those alone.
+    #[arg(long, default_value_t = 0)]
+    ingesters: usize,
     /// Any other flag for the nodes, like flush-interval=1s. May be repeated.
     #[arg(long = "flag")]
     flags: Vec<String>,
@@ -72,21 +76,20 @@ pub async fn run(args: Args) -> Result<()> {
         || Store::s3(bucket.endpoint()),
         |folder| Store::folder(folder.path()),
     );
-    let mut spec = NodeSpec::new("all").flag("memory", "4GiB");
-    for flag in &args.flags {
-        let (name, value) = flag.split_once('=').context("write a flag as name=value")?;
-        spec = spec.flag(name, value);
-    }
-    let cluster = Cluster::start(&args.binary, store, vec![spec; args.nodes]).await?;
-    let nodes = cluster.fleet("ingest");
+    let cluster = Cluster::start(&args.binary, store, specs(&args)?).await?;
+    let first_sent_to = if args.ingesters > 0 { args.nodes } else { 0 };
+    let nodes = cluster.nodes[first_sent_to..]
+        .iter()
+        .map(|node| Fleet::new([node.client().clone()]));
+    let nodes: Vec<_> = nodes.collect();
 
     let start = Instant::now() + args.warm_up;
     let end = start + args.duration;
     let sending = async {
         if args.lone {
-            closed_loop(nodes.pick(), end).await
+            closed_loop(&nodes[0], end).await
         } else {
-            open_loop(nodes.clients(), &args, end).await
+            open_loop(&nodes, &args, end).await
         }
     };
     let counting = async {
@@ -98,7 +101,8 @@ pub async fn run(args: Args) -> Result<()> {
     let (mut samples, counters) = tokio::try_join!(sending, counting)?;
 
     let acked: u64 = samples.iter().map(|sample| sample.records).sum();
-    let stored = nodes
+    let stored = cluster
+        .fleet("query")
         .sql("SELECT (SELECT count(*) FROM logs) + (SELECT count(*) FROM spans)")
         .await?;
     ensure!(
@@ -115,7 +119,23 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn closed_loop(node: &Client, end: Instant) -> Result<Vec<Sample>> {
+fn specs(args: &Args) -> Result<Vec<NodeSpec>> {
+    let mut specs = vec![NodeSpec::new("all").flag("memory", "4GiB"); args.nodes];
+    specs.extend(vec![
+        NodeSpec::new("ingest").flag("memory", "512MiB");
+        args.ingesters
+    ]);
+    for flag in &args.flags {
+        let (name, value) = flag.split_once('=').context("write a flag as name=value")?;
+        specs = specs
+            .into_iter()
+            .map(|spec| spec.flag(name, value))
+            .collect();
+    }
+    Ok(specs)
+}
+
+async fn closed_loop(node: &Fleet, end: Instant) -> Result<Vec<Sample>> {
     let mut samples = Vec::new();
     while Instant::now() < end {
         let now = kestrel::now();
@@ -130,7 +150,7 @@ async fn closed_loop(node: &Client, end: Instant) -> Result<Vec<Sample>> {
     Ok(samples)
 }
 
-async fn open_loop(nodes: &[Client], args: &Args, end: Instant) -> Result<Vec<Sample>> {
+async fn open_loop(nodes: &[Fleet], args: &Args, end: Instant) -> Result<Vec<Sample>> {
     if args.requests == 0 {
         return Ok(Vec::new());
     }
@@ -159,7 +179,8 @@ async fn open_loop(nodes: &[Client], args: &Args, end: Instant) -> Result<Vec<Sa
     requests.join_all().await.into_iter().collect()
 }
 
-async fn send(node: &Client, batch: kestrel::Batch) -> Result<Sample> {
+/// The wait includes any retries, which go to the same node.
+async fn send(node: &Fleet, batch: kestrel::Batch) -> Result<Sample> {
     let signal = if batch.signal == Signal::Logs {
         client::Signal::Logs
     } else {
