@@ -21,6 +21,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [query-priority.md](query-priority.md) | keeping large queries out of the way of small ones |
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
+| [acks.md](acks.md) | flushing at once while a budget of PUTs lasts |
 | [compaction.md](compaction.md) | which files merge, and when |
 | [small-files.md](small-files.md) | 500 ingesters, and ten minutes without a compactor |
 | [cache.md](cache.md) | reading the bucket |

@@ -26,7 +26,31 @@ We chose the one that kept every line, and document the processor for those who 
   each batch left just after it was filled. The second run changed only the timer, to 170 ms, and lost 5%.
 - **Our zeros are partly luck too.** A kill in the middle of a poll rereads lines, which no store can recognise. The test of a restart therefore
   waits for the poll to end, and the guide says so.
-- The doubling is kept as a test. It proves the warning, and that the other tests can see a double.
+- The doubling has since been cured, by ids for blocks. The next section has the runs.
+
+## The same clients at their defaults
+
+Those tests passed because we had chosen the Collector's settings. With nobody's settings changed, the same server (52141bb) lost and doubled records.
+The first five rows are tests, which we saw fail before the cure. The last is `bench/clients.py`, the worst of three runs.
+
+| | before | now |
+|---|---|---|
+| Node logs one line 20 times | 4 stored | 20 |
+| six replicas in Node log the same 12 lines | 36 stored | 72 |
+| an agent and a gateway, with the replies to 6,000 lines lost between them | 6,000 doubled | 0 |
+| a queue on disk with exporter batching, and `kill -9` with 12,000 lines unacknowledged | 12,000 doubled | 0 |
+| the same with SIGTERM | 12,000 doubled | 0 |
+| that Collector at 5,000 lines a second, killed 15 times | 43,600 of 200,000 doubled by retries | 0 |
+
+- **One thing got worse.** A single line that Node's SDK retries used to be stored once, by the rule that also threw its repeated lines away. It is now
+  stored twice, and a test says so.
+- **We had expected SIGTERM to be clean.** One run doubled 100 lines all the same. Counting lines by their time as well showed that the copies of later runs
+  had new observed times: `file_log` can read part of a poll again after a graceful stop too. No store can recognise those.
+- The SDKs' tests raise one setting, the exporter's timeout of 10 s, since a busy machine can take that long to restart a node. What overflows
+  a client's queue is a matter of timing too, so it is measured ([acks.md](acks.md)) and not tested.
+
+`stratum ingest` had the same fault: `echo backup failed | stratum ingest`, run three times, stored one line, since a request's key was a hash of its text.
+A pipe's requests now have random keys. The price is that an interrupted `xzcat FILE | stratum ingest` cannot be resumed.
 
 ## Jaeger: the same fields, but not the same answers
 

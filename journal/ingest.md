@@ -55,6 +55,8 @@ refused commit and a rebuilt file. At 200,000 records/s, with every fourth reque
 
 ## The flush interval
 
+It has since become the longest wait, and no longer the usual one: see [acks.md](acks.md).
+
 At 50,000 records/s; at 400,000 a batch fills first. 500 ms is the longest that keeps p99 clear of 1.5 s.
 
 | interval | ack p50 / p99 | files in 16 s |
