@@ -16,6 +16,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [sql-answers.md](sql-answers.md) | where DataFusion answers wrongly, and how DuckDB showed it |
 | [id-index.md](id-index.md) | finding a trace or an id anywhere in history |
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
+| [summaries.md](summaries.md) | exact counts of words, phrases and fields, without reading rows |
 | [newest-minutes.md](newest-minutes.md) | the files that no index covers yet |
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
 | [query-priority.md](query-priority.md) | keeping large queries out of the way of small ones |

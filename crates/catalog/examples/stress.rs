@@ -93,6 +93,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
         part: Part::WHOLE,
         merges: u8::MAX,
         covered: true,
+        summarized: false,
         footer: Default::default(),
     })
 }
@@ -121,6 +122,7 @@ async fn fill(catalog: &Catalog, entries: i64, spared: Vec<u32>) -> Result<()> {
                 times: times.into(),
                 part,
                 covered: false,
+                summarized: false,
                 ..entry(catalog, 0)?
             })
         };

@@ -14,8 +14,9 @@ use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
 use stratum_format::{
     EncodedFile, FormatError, MergeOptions, merge_files, merge_indexes, merge_rollups, sample_times,
 };
-use stratum_model::{Entry, Kind, Nanos, ObjectName};
+use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, SECOND, TimeRange};
 use stratum_store::{Store, StoreError};
+use stratum_summary::{merge_and_summarize, merge_summaries};
 use tokio::sync::Semaphore;
 
 use crate::policy::{Cuts, Job, Limits, Step, should_cut};
@@ -108,11 +109,12 @@ impl Merger {
             return Ok(());
         };
         let inputs = self.get(job).await?;
+        let rate = self.rows_per_second(job).await?;
         let (limits, owned_job) = (self.limits, job.clone());
         wants_core.store(true, Relaxed);
         let core = self.cores.acquire().await;
         let outputs = in_background(job.step, move || {
-            rewrite(&owned_job, &inputs, keep_since, limits)
+            rewrite(&owned_job, &inputs, keep_since, rate, limits)
         })
         .await??;
         drop(core);
@@ -158,6 +160,21 @@ impl Merger {
         Ok(())
     }
 
+    /// How fast the store has taken rows on the days of a job that summarizes. A job of late rows
+    /// could not tell from its own how dense their neighbours are.
+    async fn rows_per_second(&self, job: &Job) -> Result<f64, CatalogError> {
+        if !job.summarizes() {
+            return Ok(0.0);
+        }
+        let (first, snapshot) = (&job.inputs[0], self.catalog.snapshot(None).await?);
+        let day = TimeRange::window(first.times.hull().min, DAY);
+        let (mut rows, mut times) = (0, TimeRange::EMPTY);
+        for file in snapshot.entries(&first.object.tenant, first.signal, Kind::Data, day) {
+            (rows, times) = (rows + file.rows, times.hull(file.times.hull()));
+        }
+        Ok(rows as f64 / (times.max.abs_diff(times.min) as f64 / SECOND as f64).max(1.0))
+    }
+
     async fn get(&self, job: &Job) -> Result<Vec<(Arc<Entry>, Bytes)>, StoreError> {
         let get = |input: Arc<Entry>| async move {
             let bytes = self.store.get(&input.object, input.bytes).await?;
@@ -191,6 +208,7 @@ impl Merger {
             Ok(Entry {
                 merges,
                 covered: output.kind == Kind::Data,
+                summarized: output.kind == Kind::Data && job.summarizes(),
                 ..output.entry(object)
             })
         };
@@ -211,23 +229,26 @@ fn rewrite(
     job: &Job,
     inputs: &[(Arc<Entry>, Bytes)],
     keep_since: Nanos,
+    rows_per_second: f64,
     limits: Limits,
 ) -> Result<Vec<EncodedFile>, FormatError> {
     match job.inputs[0].object.kind {
         Kind::Index => return merge_indexes(inputs, should_cut(job, limits)),
         Kind::Rollup => return merge_rollups(inputs, should_cut(job, limits)),
+        Kind::Summary => return merge_summaries(inputs, should_cut(job, limits)),
         Kind::Data => {}
     }
     let cuts = Cuts::new(job, sample_times(inputs, TIMES_SAMPLED)?, limits);
     let window_of = &|time| cuts.window_of(time);
-    merge_files(
-        inputs,
-        &MergeOptions {
-            keep_since,
-            window_of,
-            file_bytes_max: cuts.file_bytes_max,
-        },
-    )
+    let options = &MergeOptions {
+        keep_since,
+        window_of,
+        file_bytes_max: cuts.file_bytes_max,
+    };
+    match job.summarizes() {
+        true => merge_and_summarize(inputs, options, rows_per_second),
+        false => merge_files(inputs, options),
+    }
 }
 
 /// The last defence against a merge that loses or repeats rows.

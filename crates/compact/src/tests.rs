@@ -290,6 +290,7 @@ async fn the_backlog_is_counted_by_the_compactors_memory_and_not_the_counters() 
         times: TimeRange::at(cluster.noon).into(),
         merges: 1,
         covered: true,
+        summarized: false,
         ..crate::policy::made_up_file(0, 30 << 20)
     };
     cluster

@@ -14,7 +14,7 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-pub(crate) fn compress(plain: &[u8]) -> Vec<u8> {
+pub fn compress(plain: &[u8]) -> Vec<u8> {
     compress_at(1, plain)
 }
 
@@ -29,7 +29,7 @@ pub(crate) fn compress_at(level: i32, plain: &[u8]) -> Vec<u8> {
 }
 
 /// `bytes_max` keeps damaged bytes from asking for all the memory.
-pub(crate) fn decompress(compressed: &[u8], bytes_max: u64) -> Result<Vec<u8>, Damage> {
+pub fn decompress(compressed: &[u8], bytes_max: u64) -> Result<Vec<u8>, Damage> {
     let length = zstd::zstd_safe::get_frame_content_size(compressed)
         .ok()
         .flatten();

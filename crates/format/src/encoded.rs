@@ -31,17 +31,18 @@ impl EncodedFile {
             part: self.part,
             merges: 0,
             covered: false,
+            summarized: false,
             footer: self.footer,
         }
     }
 }
 
-/// An index or a rollup being written: blocks, then a footer of them.
+/// A derived object being written: blocks, then a footer of them.
 #[derive(Default)]
-pub(crate) struct Blocks(Vec<u8>);
+pub struct Blocks(Vec<u8>);
 
 /// What the catalog is to know of one.
-pub(crate) struct Description {
+pub struct Description {
     pub kind: Kind,
     pub signal: Signal,
     /// Postings or cells.
@@ -80,11 +81,7 @@ impl Blocks {
 }
 
 /// One extent of a whole object.
-pub(crate) fn verified(
-    object: &ObjectName,
-    whole: &Bytes,
-    extent: Extent,
-) -> Result<Bytes, FormatError> {
+pub fn verified(object: &ObjectName, whole: &Bytes, extent: Extent) -> Result<Bytes, FormatError> {
     let range = extent.range();
     let bytes = whole
         .get(range.start as usize..range.end as usize)

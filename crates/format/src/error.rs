@@ -24,7 +24,7 @@ impl From<parquet::errors::ParquetError> for FormatError {
 
 /// Why stored bytes make no sense, before it is known whose they are.
 #[derive(Debug)]
-pub(crate) enum Damage {
+pub enum Damage {
     Real(String),
     /// They are sound, but this part of them is of a later release.
     TooNew(String),

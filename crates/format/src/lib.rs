@@ -11,6 +11,7 @@ mod bloom;
 mod column;
 mod compression;
 mod data;
+pub mod derived;
 mod encoded;
 mod error;
 mod index;
@@ -20,20 +21,18 @@ mod rollup;
 mod rows;
 mod sealed;
 mod severity;
-mod tokens;
-mod verify;
+pub mod tokens;
 
 pub use bloom::Bloom;
 pub use column::{AttributeMap, Column, Fixed, Storage};
 pub use data::{
     Described, Footer, Group, GroupReader, MergeOptions, Segment, describe, encode_file,
-    encode_flush, merge_files, sample_times,
+    encode_flush, merge_files, merge_files_and_visit, sample_times,
 };
 pub use encoded::EncodedFile;
 pub use error::FormatError;
 pub use index::{IndexFooter, IndexHit, merge_indexes};
 pub use keys::{Key, KeyClass};
 pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, merge_rollups};
-pub use rows::{Rows, RowsBuilder};
+pub use rows::{Row, Rows, RowsBuilder};
 pub use severity::{Severities, Severity};
-pub use verify::verify;

@@ -17,6 +17,7 @@ fn version_of(kind: Kind) -> u8 {
         Kind::Data => 3,
         Kind::Index => 3,
         Kind::Rollup => 3,
+        Kind::Summary => 1,
     }
 }
 
@@ -29,7 +30,7 @@ pub(crate) fn seal(kind: Kind, footer: &impl Message) -> Vec<u8> {
     [&[version_of(kind)][..], &compress(footer)].concat()
 }
 
-pub(crate) fn open<T: Message>(entry: &Entry, sealed: &[u8]) -> Result<T, FormatError> {
+pub fn open<T: Message>(entry: &Entry, sealed: &[u8]) -> Result<T, FormatError> {
     open_unlisted(&entry.object, entry.rows, sealed)
 }
 
@@ -61,7 +62,7 @@ pub(crate) fn decompress<T: Message>(compressed: &[u8], rows: u64) -> Result<T, 
     decode(&compression::decompress(compressed, bytes_max)?)
 }
 
-pub(crate) fn decode<T: Message>(bytes: &[u8]) -> Result<T, Damage> {
+pub fn decode<T: Message>(bytes: &[u8]) -> Result<T, Damage> {
     stratum_wire::decode(bytes).map_err(|error| match error {
         stratum_wire::Error::Malformed(reason) => Damage::new(reason),
         stratum_wire::Error::TooNew(what) => Damage::TooNew(format!("its {what}")),
@@ -73,7 +74,7 @@ pub(crate) fn decode<T: Message>(bytes: &[u8]) -> Result<T, Damage> {
 ///
 /// The low bytes are often random and the high ones nearly constant. Apart, each costs about its
 /// entropy.
-pub(crate) struct Packed {
+pub struct Packed {
     planes: Vec<Bytes>,
 }
 message!(Packed { 1 planes });

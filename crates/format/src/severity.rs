@@ -3,7 +3,7 @@
 use stratum_model::{Level, Signal, SpanStatus};
 use stratum_wire::newtype;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Severity(u8);
 newtype!(Severity(u8));
 
@@ -38,7 +38,16 @@ impl Severity {
         })
     }
 
-    pub(crate) fn name(self) -> Option<&'static str> {
+    /// Its place in [`Self::NAMES`].
+    pub fn number(self) -> u8 {
+        self.0
+    }
+
+    pub fn from_number(number: u8) -> Option<Self> {
+        (usize::from(number) < Self::NAMES.len()).then_some(Self(number))
+    }
+
+    pub fn name(self) -> Option<&'static str> {
         Self::NAMES.get(self.0 as usize).copied().flatten()
     }
 

@@ -8,7 +8,7 @@ use stratum_model::token::is_token_byte;
 const WINDOW: usize = 64;
 
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Token {
+pub struct Token {
     pub range: Range<usize>,
     pub has_digit: bool,
     pub has_letter: bool,
@@ -16,7 +16,7 @@ pub(crate) struct Token {
 
 /// Sets of a window's tokens. Each has the bit after its last byte.
 #[derive(Clone, Copy)]
-pub(crate) struct Ends {
+pub struct Ends {
     pub with_digit: u64,
     pub with_letter: u64,
     /// Of eight bytes or more.
@@ -25,11 +25,7 @@ pub(crate) struct Ends {
 
 /// Visits, in order, the tokens that `choose` picks.
 #[inline(always)]
-pub(crate) fn for_each_token(
-    text: &[u8],
-    choose: impl Fn(Ends) -> u64,
-    mut visit: impl FnMut(Token),
-) {
+pub fn for_each_token(text: &[u8], choose: impl Fn(Ends) -> u64, mut visit: impl FnMut(Token)) {
     let mut start = 0;
     while start < text.len() {
         let (tokens, digits) = classify(&text[start..]);

@@ -397,6 +397,7 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         part: Part::WHOLE,
         merges: 0,
         covered: false,
+        summarized: false,
         footer: Default::default(),
     };
     cluster

@@ -11,18 +11,20 @@ pub struct Entry {
     pub object: ObjectName,
     pub signal: Signal,
     pub bytes: u64,
-    /// For an index its postings, and for a rollup its cells.
+    /// For an index its postings, for a rollup its cells, and for a summary its cells and text.
     pub rows: u64,
     pub times: TimeRanges,
     /// For data.
     pub services: ServiceRange,
-    /// For an index or a rollup.
+    /// For all but data.
     pub part: Part,
     /// How many merges lie behind it: 0 for a file that an ingester flushed.
     pub merges: u8,
     /// For data: whether its rows are in the indexes and rollups of the same snapshot. Those hold
     /// no other rows.
     pub covered: bool,
+    /// For covered data: whether its rows are in the summaries too, which hold no other rows.
+    pub summarized: bool,
     /// Where the object's table of contents is.
     pub footer: Extent,
 }
@@ -37,6 +39,7 @@ message!(Entry {
     8 merges,
     9 covered,
     10 footer,
+    11 summarized,
 });
 
 impl Entry {

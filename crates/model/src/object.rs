@@ -12,11 +12,12 @@ pub enum Kind {
     Data,
     Index,
     Rollup,
+    Summary,
 }
-enumeration!(Kind { 0 Data, 1 Index, 2 Rollup });
+enumeration!(Kind { 0 Data, 1 Index, 2 Rollup, 3 Summary });
 
 impl Kind {
-    pub const ALL: [Kind; 3] = [Kind::Data, Kind::Index, Kind::Rollup];
+    pub const ALL: [Kind; 4] = [Kind::Data, Kind::Index, Kind::Rollup, Kind::Summary];
 
     /// The top-level folder of such objects.
     pub fn folder(self) -> &'static str {
@@ -24,13 +25,19 @@ impl Kind {
             Kind::Data => "data",
             Kind::Index => "index",
             Kind::Rollup => "rollup",
+            Kind::Summary => "summary",
         }
+    }
+
+    /// Whether a large one is cut into parts by the hashes of its keys.
+    pub fn is_cut_by_hash(self) -> bool {
+        matches!(self, Kind::Index | Kind::Summary)
     }
 
     fn extension(self) -> &'static str {
         match self {
             Kind::Data => "parquet",
-            Kind::Index | Kind::Rollup => self.folder(),
+            Kind::Index | Kind::Rollup | Kind::Summary => self.folder(),
         }
     }
 }

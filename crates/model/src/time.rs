@@ -65,6 +65,26 @@ impl TimeRange {
         }
     }
 
+    /// The whole windows of this length within it.
+    pub fn whole_windows(self, length: Nanos) -> Self {
+        let (first, last) = (
+            Self::window(self.min, length),
+            Self::window(self.max, length),
+        );
+        Self {
+            min: if first.min == self.min {
+                first.min
+            } else {
+                first.max.saturating_add(1)
+            },
+            max: if last.max == self.max {
+                last.max
+            } else {
+                last.min.saturating_sub(1)
+            },
+        }
+    }
+
     pub fn is_empty(self) -> bool {
         self.min > self.max
     }

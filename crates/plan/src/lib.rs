@@ -11,7 +11,7 @@
 //!
 //! Two things are decided here, as functions of the request:
 //!
-//! - [`Sources`]: which part of the answer comes from rollups, and which from rows.
+//! - [`Sources`]: which part of the answer comes from rollups or summaries, and which from rows.
 //! - [`Condition`]: what a matching row must have, by which indexes and footers rule rows out.
 
 mod condition;
@@ -22,6 +22,7 @@ mod request;
 mod scalar;
 mod sources;
 mod sql_text;
+pub mod summaries;
 pub mod table;
 mod wire;
 
@@ -31,6 +32,6 @@ pub use postings::Postings;
 pub use predicate::{Comparison, Literal, Pattern, Predicate, looks_like_id};
 pub use request::{InvalidRequest, Measure, Output, ScanRequest, SortKey};
 pub use scalar::Scalar;
-pub use sources::{RollupPlan, Share, Sources};
+pub use sources::{Counter, RollupPlan, Share, Sources};
 pub use stratum_extract::{Extraction, Extractor};
 pub use stratum_format::{AttributeMap, Column, Fixed};

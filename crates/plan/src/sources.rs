@@ -1,17 +1,21 @@
-//! The one place that decides where an answer comes from: rollups, or rows.
+//! The one place that decides where an answer comes from: rollups, summaries or rows.
+//!
+//! Rollups are the smallest, and answer if they can:
 //!
 //! 1. The measures must take weights, since a rollup's cell stands for many rows.
 //! 2. Every scalar must be a column that rollups count by. The time buckets among them set the
 //!    coarsest grain that will do.
 //! 3. The range of times is tiled with whole periods, each as coarse as it can be.
 //!
-//! Invariant: each row is counted once. Rollups answer for the rows of covered files within the
-//! tiles, and rows are read for all else: the edges, and the files that are not covered.
+//! Otherwise summaries may, likewise ([`crate::summaries`]).
+//!
+//! Invariant: each row is counted once. Either answers for the rows that it has within its tiles,
+//! and rows are read for all else: the edges, and the files that it does not have.
 
 use stratum_format::{Column, Counts, Fixed, Grain, Severities};
-use stratum_model::TimeRange;
+use stratum_model::{Entry, TimeRange};
 
-use crate::{Measure, Output, Scalar, ScanRequest};
+use crate::{Measure, Output, Scalar, ScanRequest, summaries::SummaryPlan};
 
 /// This many cells are less to read than one more request.
 const THIN_CELLS_MAX: f64 = 50_000.0;
@@ -23,6 +27,8 @@ const CELLS_PER_ERROR: f64 = 20.0;
 pub struct Sources {
     /// `None` if rollups can answer no part of it.
     pub rollups: Option<RollupPlan>,
+    /// `None` if rollups answer, or summaries cannot.
+    pub summaries: Option<SummaryPlan>,
     /// The rows that must be read.
     pub rows: Share,
 }
@@ -40,14 +46,31 @@ pub struct RollupPlan {
     pub dense_tiles: Vec<(Grain, TimeRange)>,
 }
 
-/// Which rows a scan is responsible for, when rollups answer for others.
+/// Which rows a scan is responsible for, when rollups or summaries answer for others.
 #[derive(Clone, Copy, Debug)]
 pub enum Share {
     All,
-    /// All but the rows of covered files in these times.
-    Besides(TimeRange),
-    /// Exactly those, for when the rollups cannot be read after all.
-    Instead(TimeRange),
+    /// All but the rows that it counts in these times.
+    Besides(Counter, TimeRange),
+    /// Exactly those, for when it cannot answer after all.
+    Instead(Counter, TimeRange),
+}
+
+/// What has counted the rows of some files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Counter {
+    Rollups,
+    Summaries,
+}
+
+impl Counter {
+    /// Whether it has the rows of a data file.
+    pub fn counts(self, file: &Entry) -> bool {
+        match self {
+            Self::Rollups => file.covered,
+            Self::Summaries => file.summarized,
+        }
+    }
 }
 
 impl Sources {
@@ -59,11 +82,19 @@ impl Sources {
         cells_in: impl Fn(TimeRange) -> f64,
     ) -> Self {
         let rollups = RollupPlan::new(request, severities, cells_in);
+        let summaries = rollups
+            .is_none()
+            .then(|| SummaryPlan::new(request))
+            .flatten();
+        let rows = match (&rollups, &summaries) {
+            (Some(plan), _) => Share::Besides(Counter::Rollups, plan.counted),
+            (_, Some(plan)) => Share::Besides(Counter::Summaries, plan.counted),
+            _ => Share::All,
+        };
         Self {
-            rows: rollups
-                .as_ref()
-                .map_or(Share::All, |it| Share::Besides(it.counted)),
             rollups,
+            summaries,
+            rows,
         }
     }
 }
@@ -92,14 +123,24 @@ impl RollupPlan {
 }
 
 impl Share {
-    /// The parts of `times` that are wanted of a file that is covered, or is not. Either may be
-    /// empty.
-    pub fn windows(self, times: TimeRange, is_covered: bool) -> [TimeRange; 2] {
-        match (self, is_covered) {
-            (Self::All, _) | (Self::Besides(_), false) => [times, TimeRange::EMPTY],
-            (Self::Besides(counted), true) => times.without(counted),
-            (Self::Instead(counted), true) => [times.intersection(counted), TimeRange::EMPTY],
-            (Self::Instead(_), false) => [TimeRange::EMPTY; 2],
+    /// The parts of `times` that are wanted of a file. Either may be empty.
+    pub fn windows(self, times: TimeRange, file: &Entry) -> [TimeRange; 2] {
+        match self {
+            Self::Besides(by, counted) if by.counts(file) => times.without(counted),
+            Self::All | Self::Besides(..) => [times, TimeRange::EMPTY],
+            Self::Instead(by, counted) if by.counts(file) => {
+                [times.intersection(counted), TimeRange::EMPTY]
+            }
+            Self::Instead(..) => [TimeRange::EMPTY; 2],
+        }
+    }
+
+    /// The parts that may be wanted of any covered file.
+    pub fn windows_of_covered(self, times: TimeRange) -> [TimeRange; 2] {
+        match self {
+            Self::Besides(Counter::Rollups, counted) => times.without(counted),
+            Self::All | Self::Besides(Counter::Summaries, _) => [times, TimeRange::EMPTY],
+            Self::Instead(_, counted) => [times.intersection(counted), TimeRange::EMPTY],
         }
     }
 }

@@ -84,6 +84,7 @@ async fn open(resources: Arc<Resources>, entry: Arc<Entry>) -> Result<()> {
     match entry.object.kind {
         Kind::Index => drop(footers.index(&entry, reads).await?),
         Kind::Rollup => drop(footers.rollup(&entry, reads).await?),
+        Kind::Summary => drop(footers.summary(&entry, reads).await?),
         Kind::Data => {
             let footer = footers.data(&entry, reads).await?;
             // Every look-up reads the filters of files that no index covers. Only the cache can

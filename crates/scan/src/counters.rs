@@ -29,6 +29,9 @@ macro_rules! counters {
 counters! {
     rollup_blocks_read,
     rollup_cells_used,
+    summary_blocks_read,
+    summary_cells_used,
+    summary_periods_scanned,
     traces_from_join,
     index_blocks_read,
     index_hits,

@@ -11,6 +11,7 @@ use foyer::{Cache, CacheBuilder, CacheProperties, Hint};
 use stratum_format::{Bloom, Footer, FormatError, IndexFooter, Key, KeyClass, RollupFooter};
 use stratum_model::{Entry, Extent, Kind, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
+use stratum_summary::SummaryFooter;
 
 use crate::error::Result;
 
@@ -111,6 +112,17 @@ impl FooterCache {
             reads,
             RollupFooter::decode,
             RollupFooter::memory_bytes,
+        )
+        .await
+    }
+
+    pub async fn summary(&self, entry: &Entry, reads: &Reads) -> Result<Arc<SummaryFooter>> {
+        self.open(
+            entry,
+            entry.footer,
+            reads,
+            SummaryFooter::decode,
+            SummaryFooter::memory_bytes,
         )
         .await
     }

@@ -31,9 +31,12 @@ pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
     let search = |entry: Arc<Entry>| async move { (in_object(scan, &entry, keys).await, entry) };
     let positions: Vec<_> = keys.iter().map(|key| key.position()).collect();
     let (mut entries, bounds) = (
-        scan.query
-            .snapshot
-            .indexes_at(&scan.query.tenant, scan.filter.signal, &positions),
+        scan.query.snapshot.parts_at(
+            &scan.query.tenant,
+            scan.filter.signal,
+            stratum_model::Kind::Index,
+            &positions,
+        ),
         scan.filter.bounds(),
     );
     entries.retain(|entry| entry.times.overlaps(bounds));

@@ -174,7 +174,8 @@ impl Pruner {
         join_overlaps(&mut possible);
         let wanted = self
             .scan
-            .windows(true)
+            .share
+            .windows_of_covered(self.scan.filter.window)
             .map(|window| window.intersection(self.scan.filter.bounds()));
         let join = |a: TimeRange, b: TimeRange| {
             if b.min.saturating_sub(a.max) < NEAR {
@@ -190,7 +191,7 @@ impl Pruner {
     }
 
     fn may_match(&self, file: &Entry) -> bool {
-        let windows = self.scan.windows(file.covered);
+        let windows = self.scan.windows(file);
         let is_wanted_in = |ranges: &[TimeRange]| {
             let mut times = windows.iter().cartesian_product(file.times.ranges());
             times.any(|(window, &times)| {
@@ -321,7 +322,7 @@ impl Pruner {
                 }),
             ),
         };
-        let windows = self.scan.windows(file.covered);
+        let windows = self.scan.windows(file);
         let mut segments: Vec<(usize, Segment, &[TimeRange])> = segments
             .filter(|((_, segment), _)| windows.iter().any(|window| window.overlaps(segment.times)))
             .filter(|((_, segment), ranges)| overlaps(ranges, segment.times))

@@ -12,7 +12,7 @@ use stratum_plan::{Output, ScanRequest, Share, Sources};
 
 use crate::{
     Compiler, Counters, Execution, Result,
-    aggregate::{Aggregation, RollupScan, cells_in},
+    aggregate::{Aggregation, RollupScan, SummaryScan, cells_in},
     filter::Filter,
     projection::Projection,
     reducer::{Batcher, WholeSpans},
@@ -77,10 +77,13 @@ impl Scan {
         let cells_in = |times| cells_in(self, times);
         let sources = Sources::choose(&self.request, self.filter.severities, cells_in);
         let from_rows = self.read_share(sources.rows);
-        match (sources.rollups, &*self.batcher) {
-            (Some(plan), Batcher::Groups(aggregation)) => {
+        match (sources.rollups, sources.summaries, &*self.batcher) {
+            (Some(plan), _, Batcher::Groups(aggregation)) => {
                 let from_rollups = RollupScan::new(self, aggregation, plan).run();
                 stream::select(from_rollups, from_rows).boxed()
+            }
+            (_, Some(plan), Batcher::Groups(aggregation)) => {
+                stream::select(SummaryScan::run(self, aggregation, plan), from_rows).boxed()
             }
             _ => from_rows,
         }
@@ -116,8 +119,8 @@ impl Scan {
         snapshot.entries(tenant, self.filter.signal, kind, self.filter.bounds())
     }
 
-    /// The times that are wanted of a file that is covered, or is not. Either may be empty.
-    pub(crate) fn windows(&self, is_covered: bool) -> [TimeRange; 2] {
-        self.share.windows(self.filter.window, is_covered)
+    /// The times that are wanted of a file. Either may be empty.
+    pub(crate) fn windows(&self, file: &Entry) -> [TimeRange; 2] {
+        self.share.windows(self.filter.window, file)
     }
 }

@@ -6,9 +6,10 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_catalog::Snapshot;
-use stratum_format::FormatError;
+use stratum_format::{Footer, FormatError, IndexFooter, RollupFooter, derived::verified};
 use stratum_model::{Entry, Kind, Signal, TimeRange};
 use stratum_store::{Store, StoreError};
+use stratum_summary::SummaryFooter;
 use tokio::sync::Semaphore;
 
 use crate::{direct, flags::STORE_DEFAULT};
@@ -41,10 +42,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let files = live_files(&snapshot);
     let mut damages = find_damage(&store, &files).await?;
     let bytes = ByteSize(files.iter().map(|file| file.bytes).sum());
-    let [data, indexes, rollups] =
+    let [data, indexes, rollups, summaries] =
         Kind::ALL.map(|kind| files.iter().filter(|file| file.object.kind == kind).count());
     println!(
-        "Snapshot {}: {data} data files, {indexes} indexes and {rollups} rollups, {bytes}.",
+        "Snapshot {}: {data} data files, {indexes} indexes and {rollups} rollups, with {summaries} summaries: {bytes}.",
         snapshot.version()
     );
 
@@ -111,7 +112,7 @@ async fn find_damage(store: &Store, files: &[Arc<Entry>]) -> anyhow::Result<Vec<
         let problem = match store
             .get(&file.object, file.bytes)
             .await
-            .map(|bytes| stratum_format::verify(file, &bytes))
+            .map(|bytes| check_object(file, &bytes))
         {
             Ok(Ok(())) => return anyhow::Ok(None),
             Ok(Err(FormatError::Damaged { object, reason })) => {
@@ -133,4 +134,23 @@ async fn find_damage(store: &Store, files: &[Arc<Entry>]) -> anyhow::Result<Vec<
         .try_filter_map(async |damage| Ok(damage))
         .try_collect()
         .await
+}
+
+/// Every byte that Stratum reads is under a checksum. Parquet's footer, which is there for other
+/// readers, is not.
+fn check_object(entry: &Entry, whole: &bytes::Bytes) -> Result<(), FormatError> {
+    let footer = verified(&entry.object, whole, entry.footer)?;
+    let extents: Vec<_> = match entry.object.kind {
+        Kind::Data => Footer::decode(entry, &footer)?.all_extents().collect(),
+        Kind::Index => IndexFooter::decode(entry, &footer)?.all_extents().collect(),
+        Kind::Rollup => RollupFooter::decode(entry, &footer)?
+            .blocks()
+            .iter()
+            .map(|block| block.extent)
+            .collect(),
+        Kind::Summary => SummaryFooter::decode(entry, &footer)?.extents().collect(),
+    };
+    extents
+        .into_iter()
+        .try_for_each(|extent| verified(&entry.object, whole, extent).map(drop))
 }

@@ -43,6 +43,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         part: Part::WHOLE,
         merges: 0,
         covered: false,
+        summarized: false,
         footer: Default::default(),
     }
 }

@@ -1,4 +1,4 @@
-//! Has a day's indexes and rollups rebuilt, by dropping them and marking its files as not covered.
+//! Has a day's derived objects rebuilt, by dropping them and marking its files as not covered.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use crate::{Catalog, Result, SwapOutcome};
 const ATTEMPTS_MAX: usize = 10;
 
 impl Catalog {
-    /// Does nothing unless `damaged`, an index or a rollup, is live.
+    /// Does nothing unless `damaged`, a derived object, is live.
     ///
     /// Merged indexes no longer say which files they came from, so the smallest thing that can be
     /// rebuilt is all that covers one day of one signal. Queries scan that day until the compactors
@@ -28,6 +28,7 @@ impl Catalog {
                 .iter()
                 .map(|file| Entry {
                     covered: false,
+                    summarized: false,
                     ..Entry::clone(file)
                 })
                 .collect();
@@ -35,6 +36,7 @@ impl Catalog {
                 .into_iter()
                 .chain(of_day(Kind::Index))
                 .chain(of_day(Kind::Rollup))
+                .chain(of_day(Kind::Summary))
                 .collect();
             if self.swap(all, uncovered).await? == SwapOutcome::Swapped {
                 tracing::warn!(object = %damaged.object, "it is missing or damaged, so its day will be indexed again");

@@ -284,6 +284,7 @@ impl Worker {
             part: Part::WHOLE,
             merges,
             covered: merges > 0,
+            summarized: false,
             footer: Default::default(),
         };
         self.dawdle().await;

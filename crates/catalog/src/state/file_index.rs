@@ -212,7 +212,7 @@ impl EntrySet {
             Some(day) => self.days.entry(day).or_default().count(added, 1),
             None => drop(self.uncovered.insert(added, entry.clone())),
         }
-        if entry.object.kind == Kind::Index {
+        if entry.object.kind.is_cut_by_hash() {
             self.parts.insert(added, entry);
         }
     }
@@ -233,7 +233,7 @@ impl EntrySet {
             }
             None => drop(self.uncovered.remove(&added)),
         }
-        if entry.object.kind == Kind::Index {
+        if entry.object.kind.is_cut_by_hash() {
             self.parts.remove(added, entry);
         }
         true

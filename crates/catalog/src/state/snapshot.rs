@@ -138,14 +138,15 @@ impl Snapshot {
         files.map(|(_, file)| file.clone())
     }
 
-    /// The indexes, of all times, whose parts contain any of `positions`. Those must be in order.
-    pub fn indexes_at(
+    /// The indexes or summaries, of all times, whose parts contain any of `positions`. Those must be in order.
+    pub fn parts_at(
         &self,
         tenant: &Tenant,
         signal: Signal,
+        kind: Kind,
         positions: &[u32],
     ) -> Vec<Arc<Entry>> {
-        let entry_set = self.file_index.get(tenant, signal, Kind::Index);
+        let entry_set = self.file_index.get(tenant, signal, kind);
         entry_set
             .map(|entry_set| entry_set.parts.containing(positions))
             .unwrap_or_default()

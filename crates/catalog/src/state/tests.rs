@@ -34,6 +34,7 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
         part: Part::WHOLE,
         merges: 0,
         covered: false,
+        summarized: false,
         footer: Default::default(),
     })
 }
@@ -78,7 +79,7 @@ proptest! {
         positions.extend(kept.iter().take(6).flat_map(|entry| [entry.part.min, entry.part.max]));
         positions.sort_unstable();
         let has_position = |it: &Entry| it.object.kind == Kind::Index && positions.iter().any(|at| it.part.contains(*at));
-        prop_assert_eq!(uniques(left.indexes_at(tenant, signal, &positions)), kept_if(&has_position));
+        prop_assert_eq!(uniques(left.parts_at(tenant, signal, Kind::Index, &positions)), kept_if(&has_position));
 
         let uncovered = || left.uncovered(tenant, signal, TimeRange::ALL);
         prop_assert_eq!(uniques(uncovered()), kept_if(&|entry| entry.object.kind == Kind::Data && !entry.covered));

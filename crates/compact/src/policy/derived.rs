@@ -1,4 +1,4 @@
-//! Which indexes and rollups to merge.
+//! Which indexes, rollups and summaries to merge.
 //!
 //! A look-up reads every object whose times it spans, and rewriting one costs a twentieth of what
 //! rewriting its rows does. So they merge eagerly, up to a whole day. One that grows too large is
@@ -8,7 +8,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use itertools::Itertools;
-use stratum_model::{DAY, Entry, Kind, Nanos, Part};
+use stratum_model::{DAY, Entry, Nanos, Part};
 
 use super::{
     job::{Files, Job, Step},
@@ -55,10 +55,10 @@ pub(super) fn plan(
         let (taken, free): (Files, Files) = entry_set
             .into_iter()
             .partition(|object| observer.is_taken(object));
-        let are_index_parts = kind == Kind::Index && peers > 1;
+        let are_hash_parts = kind.is_cut_by_hash() && peers > 1;
         // Nothing comes to a part between two cuts of the one above it, however much is still to
         // come today.
-        let quiet_wait = (!are_index_parts || day < now.div_euclid(DAY)).then_some(wait);
+        let quiet_wait = (!are_hash_parts || day < now.div_euclid(DAY)).then_some(wait);
         let pools = free
             .into_iter()
             .into_group_map_by(|object| object.part)
@@ -66,7 +66,7 @@ pub(super) fn plan(
         let due = pools
             .filter_map(|pool| plan_pool(pool, limits.derived_rows(kind), quiet_wait, observer));
         let running = taken.iter().map(|object| object.part).unique().count();
-        let room = if are_index_parts {
+        let room = if are_hash_parts {
             PARTS_AT_ONCE_MAX.saturating_sub(running)
         } else {
             usize::MAX
@@ -91,7 +91,7 @@ fn plan_pool(
     // Only the ends of a range are read at the fine grains, so one object for all of a day would
     // gain nothing.
     pool.retain(|object| {
-        object.object.kind == Kind::Index || object.part == Part::WHOLE || object.rows <= full
+        object.object.kind.is_cut_by_hash() || object.part == Part::WHOLE || object.rows <= full
     });
     if pool.len() < 2 {
         return None;
@@ -120,7 +120,7 @@ fn plan_pool(
 /// Whether the job's output is too large to merge with another like it.
 pub(crate) fn should_cut(job: &Job, limits: Limits) -> bool {
     let Entry { object, part, .. } = &*job.inputs[0];
-    let can_be_cut = if object.kind == Kind::Index {
+    let can_be_cut = if object.kind.is_cut_by_hash() {
         part.peers() < INDEX_PARTS_MAX
     } else {
         *part == Part::WHOLE
@@ -133,7 +133,7 @@ mod tests {
     use std::collections::HashSet;
 
     use rand::{Rng, SeedableRng, rngs::SmallRng};
-    use stratum_model::{HOUR, SECOND, TimeRange};
+    use stratum_model::{HOUR, Kind, SECOND, TimeRange};
 
     use super::*;
     use crate::policy::made_up_file;

@@ -8,13 +8,17 @@ use super::limits;
 
 pub(super) type Files<'a> = Vec<&'a Arc<Entry>>;
 
+/// Fewer are scanned in about the time of a look-up in a summary, and repeat too little to make a
+/// small one.
+const ROWS_TO_SUMMARIZE: u64 = 100_000;
+
 /// Why files are merged, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Step {
     /// Of files that are not covered, as those are that ingesters flushed. It indexes their rows
     /// and rolls them up.
     First,
-    /// Of indexes, or of rollups.
+    /// Of indexes, of rollups or of summaries.
     Derived,
     /// In a pool that is still growing. A later merge will read the outputs.
     Grow,
@@ -54,6 +58,14 @@ impl Job {
 
     pub fn rows(&self) -> u64 {
         self.inputs.iter().map(|input| input.rows).sum()
+    }
+
+    /// Whether its rows are to be summarized. A few rows are quicker scanned, and are left for a
+    /// later merge; but a file is summarized whole or not at all.
+    pub fn summarizes(&self) -> bool {
+        self.step != Step::Derived
+            && (self.rows() >= ROWS_TO_SUMMARIZE
+                || self.inputs.iter().any(|input| input.summarized))
     }
 
     pub fn memory_bytes(&self) -> u64 {

@@ -10,11 +10,15 @@ const FILE_BYTES_MAX: u64 = 256 << 20;
 /// Either takes a few seconds to merge.
 const POSTINGS_MAX: u64 = 48_000_000;
 const CELLS_MAX: u64 = 12_000_000;
+const SUMMARY_WEIGHT_MAX: u64 = 32_000_000;
 /// An index is merged a block at a time, and a rollup all at once.
 const MEMORY_PER_POSTING: u64 = 12;
 const MEMORY_PER_CELL: u64 = 64;
+/// A summary is merged a block at a time, but holds one service's shapes of one window.
+const MEMORY_PER_SUMMARY_WEIGHT: u64 = 16;
 /// For the postings and cells of a row, while its first merge runs.
 const MEMORY_TO_COVER_A_ROW: u64 = 96;
+const MEMORY_TO_SUMMARIZE_A_ROW: u64 = 128;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -45,6 +49,9 @@ impl Limits {
     pub fn derived_rows(self, kind: Kind) -> u64 {
         match kind {
             Kind::Index => POSTINGS_MAX.min(self.job_memory_bytes / MEMORY_PER_POSTING),
+            Kind::Summary => {
+                SUMMARY_WEIGHT_MAX.min(self.job_memory_bytes / MEMORY_PER_SUMMARY_WEIGHT)
+            }
             Kind::Rollup | Kind::Data => CELLS_MAX.min(self.job_memory_bytes / MEMORY_PER_CELL),
         }
     }
@@ -82,13 +89,15 @@ pub(super) fn memory_to_merge(file: &Entry) -> u64 {
     match file.object.kind {
         Kind::Index => file.rows * MEMORY_PER_POSTING,
         Kind::Rollup => file.rows * MEMORY_PER_CELL,
+        Kind::Summary => file.rows * MEMORY_PER_SUMMARY_WEIGHT,
         Kind::Data => {
             let to_cover = if file.covered {
                 0
             } else {
                 file.rows * MEMORY_TO_COVER_A_ROW
             };
-            2 * file.bytes + row_group_memory(file.rows) + to_cover
+            let to_summarize = u64::from(!file.summarized) * file.rows * MEMORY_TO_SUMMARIZE_A_ROW;
+            2 * file.bytes + row_group_memory(file.rows) + to_cover + to_summarize
         }
     }
 }

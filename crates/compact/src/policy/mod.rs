@@ -179,6 +179,7 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         part: Part::WHOLE,
         merges: 0,
         covered: false,
+        summarized: false,
         footer: Default::default(),
     }
 }

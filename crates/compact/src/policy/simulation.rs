@@ -125,6 +125,7 @@ impl World {
                 &name(services().max().unwrap()),
             ),
             covered: merges > 0,
+            summarized: merges > 0,
             merges,
             ..made_up_file(unique, rows * ROW_BYTES)
         };

@@ -28,6 +28,7 @@ fn merged(file: &Stored) -> Result<Vec<EncodedFile>, FormatError> {
         Kind::Data => merge_files(inputs, &hourly(0, u64::MAX)),
         Kind::Index => merge_indexes(inputs, false),
         Kind::Rollup => merge_rollups(inputs, false),
+        Kind::Summary => unreachable!("its own crate tests it"),
     }
 }
 
@@ -133,10 +134,13 @@ fn an_object_of_another_version_is_never_called_damaged() {
             let other = with_footer(&file, |version, _| {
                 *version = version.wrapping_add_signed(step)
             });
-            for error in [
-                verify(&other.0, &other.1).unwrap_err(),
-                merged(&other).unwrap_err(),
-            ] {
+            let footer = verified(&other.0.object, &other.1, other.0.footer).unwrap();
+            let opened = match other.0.object.kind {
+                Kind::Data => Footer::decode(&other.0, &footer).map(drop),
+                Kind::Index => IndexFooter::decode(&other.0, &footer).map(drop),
+                _ => RollupFooter::decode(&other.0, &footer).map(drop),
+            };
+            for error in [opened.unwrap_err(), merged(&other).unwrap_err()] {
                 assert!(!matches!(error, FormatError::Damaged { .. }));
                 assert!(error.to_string().contains(cure), "{error}");
             }

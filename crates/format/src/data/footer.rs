@@ -317,7 +317,7 @@ impl Footer {
         extents
     }
 
-    pub(crate) fn all_extents(&self) -> impl Iterator<Item = Extent> {
+    pub fn all_extents(&self) -> impl Iterator<Item = Extent> {
         self.groups()
             .iter()
             .flat_map(Group::extents)

@@ -43,6 +43,15 @@ pub fn merge_files(
     inputs: &[(Arc<Entry>, Bytes)],
     options: &MergeOptions,
 ) -> Result<Vec<EncodedFile>, FormatError> {
+    merge_files_and_visit(inputs, options, &mut |_, _| ())
+}
+
+/// As [`merge_files`], and shows each row group of each input to `visit` while it is decoded.
+pub fn merge_files_and_visit(
+    inputs: &[(Arc<Entry>, Bytes)],
+    options: &MergeOptions,
+    visit: &mut dyn FnMut(&Entry, &Rows),
+) -> Result<Vec<EncodedFile>, FormatError> {
     let Some((first, _)) = inputs.first() else {
         return Ok(Vec::new());
     };
@@ -73,7 +82,7 @@ pub fn merge_files(
     };
     let mut cursors = Vec::new();
     for file in &files {
-        cursors.extend(Cursor::at(file, 0, layout)?);
+        cursors.extend(Cursor::at(file, 0, layout, visit)?);
     }
     // Whatever is still unread sorts after the end of some cursor's row group, so all up to the
     // earliest end is final.
@@ -91,7 +100,7 @@ pub fn merge_files(
             sorted(&ready),
         )?;
         for (cursor, end) in std::mem::take(&mut cursors).into_iter().zip(ends) {
-            cursors.extend(cursor.advance(end, layout)?);
+            cursors.extend(cursor.advance(end, layout, visit)?);
         }
     }
     outputs.finish()
@@ -127,14 +136,16 @@ pub fn sample_times(inputs: &[(Arc<Entry>, Bytes)], count: u64) -> Result<Vec<Na
 
 /// A data file that is wholly in memory.
 struct WholeFile<'a> {
+    entry: &'a Entry,
     footer: Arc<Footer>,
     bytes: &'a Bytes,
 }
 
 impl<'a> WholeFile<'a> {
-    fn open(entry: &Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
+    fn open(entry: &'a Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
         let footer = verified(&entry.object, bytes, entry.footer)?;
         Ok(Self {
+            entry,
             footer: Footer::decode_for_merging(entry, &footer)?.into(),
             bytes,
         })
@@ -168,16 +179,21 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn at(file: &'a WholeFile, group: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
+    fn at(
+        file: &'a WholeFile,
+        group: usize,
+        layout: &Layout,
+        visit: &mut dyn FnMut(&Entry, &Rows),
+    ) -> Result<Option<Self>, FormatError> {
         if group == file.footer.groups().len() {
             return Ok(None);
         }
+        let rows = file.rows(group)?;
+        visit(file.entry, &rows);
         Ok(Some(Self {
             file,
             group,
-            source: Source::new(file.rows(group)?, |attribute_map, key| {
-                layout.slot(attribute_map, key)
-            }),
+            source: Source::new(rows, |attribute_map, key| layout.slot(attribute_map, key)),
             row: 0,
         }))
     }
@@ -195,11 +211,16 @@ impl<'a> Cursor<'a> {
         first_where(self.row..table.len(), |row| SortKey::of(table, row) > bound)
     }
 
-    fn advance(self, row: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
+    fn advance(
+        self,
+        row: usize,
+        layout: &Layout,
+        visit: &mut dyn FnMut(&Entry, &Rows),
+    ) -> Result<Option<Self>, FormatError> {
         if row < self.source.table().len() {
             return Ok(Some(Self { row, ..self }));
         }
-        Self::at(self.file, self.group + 1, layout)
+        Self::at(self.file, self.group + 1, layout, visit)
     }
 }
 

@@ -75,7 +75,7 @@ impl IndexFooter {
         self.contents.blocks[block].1
     }
 
-    pub(crate) fn all_extents(&self) -> impl Iterator<Item = Extent> {
+    pub fn all_extents(&self) -> impl Iterator<Item = Extent> {
         self.contents.extents()
     }
 

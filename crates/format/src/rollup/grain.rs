@@ -31,22 +31,7 @@ impl Grain {
 
     /// The whole periods within `times`.
     pub fn within(self, times: TimeRange) -> TimeRange {
-        let (first, last) = (
-            TimeRange::window(times.min, self.length()),
-            TimeRange::window(times.max, self.length()),
-        );
-        TimeRange {
-            min: if first.min == times.min {
-                first.min
-            } else {
-                first.max.saturating_add(1)
-            },
-            max: if last.max == times.max {
-                last.max
-            } else {
-                last.min.saturating_sub(1)
-            },
-        }
+        times.whole_windows(self.length())
     }
 
     /// Disjoint ranges that together make up `finest.within(times)`, each as coarse as it can be,

@@ -5,12 +5,14 @@ mod builder;
 mod details;
 mod order;
 mod restore;
+mod row;
 mod select;
 mod source;
 mod table;
 
 pub use builder::RowsBuilder;
 pub(crate) use order::{RowRef, SortKey, sorted};
+pub use row::Row;
 pub(crate) use source::Source;
 pub use table::Rows;
 pub(crate) use table::{Cell, Pair, Pairs, Table, Values, id_to_number};

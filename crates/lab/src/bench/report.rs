@@ -151,7 +151,10 @@ pub struct CostReport {
 }
 
 fn holds_records(family: Family) -> bool {
-    matches!(family, Family::Data | Family::Index | Family::Rollup)
+    matches!(
+        family,
+        Family::Data | Family::Index | Family::Rollup | Family::Summary
+    )
 }
 
 pub fn bytes_written(counters: &Counters) -> u64 {

@@ -249,7 +249,7 @@ pub struct Verification {
     pub output: String,
     /// The bucket's data files, indexes and rollups: how many, and how many of those the checker
     /// put back.
-    pub objects: [(u64, u64); 3],
+    pub objects: [(u64, u64); 4],
 }
 
 #[derive(Clone)]

@@ -21,6 +21,7 @@ use stratum_format::{
 use stratum_model::*;
 use stratum_sql::HasToken;
 use stratum_store::{CacheConfig, Store};
+use stratum_summary::{merge_and_summarize, merge_summaries};
 
 use super::records::{Record, record};
 use crate::{Answer, Config, Engine, QueryError, SqlRequest, Table};
@@ -35,6 +36,8 @@ pub struct Fixture {
     pub records: Vec<Record>,
     /// How the next files are flushed.
     pub is_degraded: bool,
+    /// Whether merges summarize their rows even if no input is summarized.
+    pub summarizes: bool,
 }
 
 pub fn config() -> Config {
@@ -62,6 +65,7 @@ impl Fixture {
             random: SmallRng::seed_from_u64(seed),
             records: Vec::new(),
             is_degraded: false,
+            summarizes: false,
             catalog,
             store,
         }
@@ -137,8 +141,19 @@ impl Fixture {
                 self.store.get(&input.object, input.bytes).await.unwrap(),
             ));
         }
+        let summarizes = self.summarizes || inputs.iter().any(|input| input.summarized);
         let window_of = &|time| TimeRange::window(time, if cut { HOUR } else { DAY });
         let outputs = match inputs[0].object.kind {
+            // At one of the rates that keep different resolutions.
+            Kind::Data if summarizes => {
+                let options = MergeOptions {
+                    keep_since: 0,
+                    window_of,
+                    file_bytes_max: u64::MAX,
+                };
+                merge_and_summarize(&whole, &options, [1e6, 1e6, 1e3, 20.0][inputs.len() % 4])
+            }
+            Kind::Summary => merge_summaries(&whole, cut),
             Kind::Data => merge_files(
                 &whole,
                 &MergeOptions {
@@ -160,6 +175,7 @@ impl Fixture {
             entries.push(Entry {
                 merges: 1,
                 covered: output.kind == Kind::Data,
+                summarized: output.kind == Kind::Data && summarizes,
                 ..output.entry(object)
             });
         }

@@ -14,5 +14,6 @@ mod random;
 mod records;
 mod requests;
 mod shortcuts;
+mod summaries;
 mod tiny_files;
 mod traces;

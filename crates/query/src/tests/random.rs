@@ -232,6 +232,7 @@ async fn disturb(fixture: &mut Fixture) {
         Kind::Data,
         Kind::Index,
         Kind::Rollup,
+        Kind::Summary,
     ]
     .choose(&mut fixture.random)
     .unwrap();
@@ -258,6 +259,7 @@ async fn disturb(fixture: &mut Fixture) {
     };
     entries.retain(|entry| *entry == chosen || is_alike(entry) && fixture.random.random_bool(0.5));
     let cut = fixture.random.random_bool(0.4) && chosen.part == Part::WHOLE;
+    fixture.summarizes = fixture.random.random_bool(0.7);
     fixture.merge(entries, cut).await;
 }
 

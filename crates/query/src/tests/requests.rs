@@ -23,6 +23,7 @@ async fn fixture(seed: u64) -> Fixture {
                 .flush(signal, 4000, file * 20..file * 20 + 30, 500)
                 .await;
             if file % 3 > 0 {
+                fixture.summarizes = file > 1;
                 fixture.merge(vec![flushed.into()], false).await;
             }
         }

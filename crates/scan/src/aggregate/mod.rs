@@ -2,7 +2,7 @@
 //!
 //! It yields partial states, which the second half adds up. They come from three places:
 //!
-//! - `rollups`, for the periods that the plan gives them;
+//! - `rollups` or `summaries`, for the periods that the plan gives them;
 //! - `cache`, for a morsel that a request of the same shape has aggregated before;
 //! - `partial`, which aggregates a morsel's rows: by their dictionary codes where it can
 //!   (`weighted`), and else by DataFusion's operator (`operators`).
@@ -14,6 +14,7 @@ mod operators;
 mod partial;
 mod percentile;
 mod rollups;
+mod summaries;
 mod weighted;
 
 pub use self::{cache::AggregateCache, operators::state_schema, percentile::percentile_function};
@@ -21,4 +22,5 @@ pub(crate) use self::{
     operators::Operators,
     partial::Aggregation,
     rollups::{RollupScan, cells_in},
+    summaries::SummaryScan,
 };

@@ -11,7 +11,7 @@ use futures::{
 };
 use stratum_format::{Column, Counts, Fixed, Grain, RollupBlock, RollupFooter, Severities};
 use stratum_model::{Entry, Kind, TimeRange};
-use stratum_plan::{RollupPlan, Share};
+use stratum_plan::{Counter, RollupPlan, Share};
 use tokio::sync::mpsc;
 
 use super::{Aggregation, weighted::Weighted};
@@ -65,7 +65,9 @@ impl RollupScan {
                 }
                 Err(_) => {
                     self.scan.query.count_as_ruled_out(rows);
-                    let mut states = self.scan.read_share(Share::Instead(self.plan.counted));
+                    let mut states = self
+                        .scan
+                        .read_share(Share::Instead(Counter::Rollups, self.plan.counted));
                     while let Some(states) = states.try_next().await?
                         && results.send(states).await.is_ok()
                     {}

@@ -25,6 +25,13 @@ pub(super) struct Weighted {
 }
 
 impl Weighted {
+    pub fn new(columns: Vec<(Column, ArrayRef)>, weights: impl IntoIterator<Item = i64>) -> Self {
+        Self {
+            columns,
+            weights: Arc::new(Int64Array::from_iter_values(weights)),
+        }
+    }
+
     pub fn of_rollup(counts: &Counts, columns: &[Fixed]) -> Self {
         let columns = columns
             .iter()

@@ -99,7 +99,7 @@ async fn counts_are_exact_while_files_are_merged_and_deleted() {
     assert_eq!(bed.rows(CENSUS).await, census_of(acked.get() * BATCH));
     let held_and_live = async || {
         let objects = bed
-            .objects(&[Family::Data, Family::Index, Family::Rollup])
+            .objects(&[Family::Data, Family::Index, Family::Rollup, Family::Summary])
             .await;
         (
             objects.iter().map(|object| object.size).sum::<u64>(),

@@ -198,12 +198,13 @@ fn leader_medians(samples: &[&Sample], parts: usize) -> Vec<u64> {
 /// It fetched each live object by its name, so equal numbers mean that the bucket has those names
 /// and no others.
 fn is_verified(verification: &Verification) -> bool {
-    let summary = Regex::new(r"(\d+) data files?, (\d+) index(?:es)? and (\d+) rollups?")
-        .expect("it is valid");
+    let summary =
+        Regex::new(r"(\d+) data files?, (\d+) index(?:es)? and (\d+) rollups?, with (\d+) summar")
+            .expect("it is valid");
     let Some(found) = summary.captures(&verification.output) else {
         return false;
     };
-    let mut counts = found.extract::<3>().1.into_iter().zip(verification.objects);
+    let mut counts = found.extract::<4>().1.into_iter().zip(verification.objects);
     verification.succeeded
         && counts.all(|(live, (listed, restored))| {
             live.parse()

@@ -882,7 +882,7 @@ fn memory_is_level_and_the_disk_holds_only_what_it_should() {
     check(&over(10), &[]);
     check(&over(11), &[CacheBound]);
 
-    let output = "Snapshot 2: 5 data files, 2 indexes and 1 rollups, 3.4 KiB.";
+    let output = "Snapshot 2: 5 data files, 2 indexes and 1 rollups, with 1 summaries: 3.4 KiB.";
     let verified = |succeeded, objects| {
         [Event::Verified(Verification {
             succeeded,
@@ -890,9 +890,15 @@ fn memory_is_level_and_the_disk_holds_only_what_it_should() {
             objects,
         })]
     };
-    check(&verified(true, [(6, 1), (2, 1), (1, 0)]), &[]);
-    check(&verified(true, [(5, 0), (3, 0), (1, 0)]), &[Verified]);
-    check(&verified(false, [(5, 0), (2, 0), (1, 0)]), &[Verified]);
+    check(&verified(true, [(6, 1), (2, 1), (1, 0), (1, 0)]), &[]);
+    check(
+        &verified(true, [(5, 0), (3, 0), (1, 0), (1, 0)]),
+        &[Verified],
+    );
+    check(
+        &verified(false, [(5, 0), (2, 0), (1, 0), (1, 0)]),
+        &[Verified],
+    );
 }
 
 #[test]

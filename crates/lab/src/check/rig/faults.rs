@@ -427,7 +427,7 @@ impl Strike<'_> {
             .list(if is_data {
                 &["data"]
             } else {
-                &["index", "rollup"]
+                &["index", "rollup", "summary"]
             })
             .await?;
         // The bucket does not say which are live, but one that has outlasted the collection delay

@@ -37,7 +37,7 @@ const ROTTING: usize = 1;
 /// Apart from the rest, so that they can be paused alone.
 const COMPACTORS: [usize; 2] = [3, 4];
 const NODES: usize = SERVERS + COMPACTORS.len();
-const FOLDERS: [&str; 3] = ["data", "index", "rollup"];
+const FOLDERS: [&str; 4] = ["data", "index", "rollup", "summary"];
 /// Far beyond the download of any run's store.
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -216,7 +216,7 @@ impl Rig {
         let before = load.status_of_all_tenants().await;
         let (data, derived) = (
             self.bucket.list(&["data"]).await?,
-            self.bucket.list(&["index", "rollup"]).await?,
+            self.bucket.list(&["index", "rollup", "summary"]).await?,
         );
         let Some((before, status)) = before.zip(load.status_of_all_tenants().await) else {
             return Ok(None);
@@ -241,7 +241,7 @@ impl Rig {
         load: &Load,
         before: &Inventory,
     ) -> anyhow::Result<Option<Verification>> {
-        let mut objects = [(0, 0); 3];
+        let mut objects = [(0, 0); 4];
         for (counts, folder) in objects.iter_mut().zip(FOLDERS) {
             let listed = self.bucket.list(&[folder]).await?;
             let restored = listed

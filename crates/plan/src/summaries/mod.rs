@@ -1,0 +1,274 @@
+//! Whether summaries can answer a request for groups, and how.
+//!
+//! 1. The measures must take weights, and every column must be one that summaries count by. The
+//!    body may only be searched for words and phrases.
+//! 2. The times are tiled with whole periods, each as coarse as the request's buckets allow.
+//! 3. In each tile the counts of the request's terms come first. They settle one term, and tell
+//!    which services have the others (`terms`).
+//! 4. What is left is put to those services' shapes, in no more detail than it needs.
+//! 5. What even they cannot tell is scanned, for those services and periods alone (`pending`).
+//!
+//! Steps 3 and 4 know only something of the rows, so the predicate is judged in a logic that has
+//! room for "maybe" (`test`).
+
+mod pending;
+mod terms;
+mod test;
+
+use stratum_format::{Column, Fixed};
+use stratum_model::{DAY, Signal, TimeRange};
+use stratum_summary::{Detail, Field, Phrase, Resolution, Term};
+
+pub use self::{
+    pending::{Pending, Periods, Tile},
+    test::{Leaf, LeafKind, Test},
+};
+use crate::{
+    Comparison, Condition, Literal, Measure, Output, Pattern, Predicate, Scalar, ScanRequest,
+};
+
+/// Each is a look-up or two in every object. Further tests are left to shapes.
+const TERMS_MAX: usize = 8;
+
+/// How summaries answer a request.
+#[derive(Clone, Debug)]
+pub struct SummaryPlan {
+    /// The times that they answer for, in summarized files.
+    pub counted: TimeRange,
+    /// The predicate, over `leaves`.
+    pub test: Test,
+    pub leaves: Vec<Leaf>,
+    /// What the leaves search bodies for.
+    pub phrases: Vec<Phrase>,
+    /// What the leaves are, or imply. The totals come last, if they are needed.
+    pub terms: Vec<Term>,
+    /// Each field that the request reads, as a column and as summaries know it.
+    pub columns: Vec<Column>,
+    pub fields: Vec<Field>,
+    /// The numbers of those that the output reads.
+    pub output_fields: Vec<usize>,
+    /// Whether the output reads durations, which shapes have only by bucket.
+    pub outputs_durations: bool,
+    signal: Signal,
+    coarsest: Resolution,
+    has_totals: bool,
+}
+
+impl SummaryPlan {
+    /// `None` if summaries can answer no part of it.
+    pub(crate) fn new(request: &ScanRequest) -> Option<Self> {
+        let Output::Groups { keys, measures } = &request.output else {
+            return None;
+        };
+        let mut plan = Self {
+            counted: request.times.whole_windows(Resolution::TenSeconds.length()),
+            test: Test::And(Vec::new()),
+            leaves: Vec::new(),
+            phrases: Vec::new(),
+            terms: Vec::new(),
+            columns: Vec::new(),
+            fields: Vec::new(),
+            output_fields: Vec::new(),
+            outputs_durations: false,
+            signal: request.signal,
+            coarsest: Resolution::Hour,
+            has_totals: false,
+        };
+        keys.iter().try_for_each(|key| plan.add_output(key))?;
+        for measure in measures {
+            match (measure, measure.argument()) {
+                _ if !measure.takes_weights() => return None,
+                (Measure::Percentile(Scalar::Float(of), _), _) if of.is(Fixed::Duration) => {
+                    plan.outputs_durations = true
+                }
+                (_, argument) => argument
+                    .into_iter()
+                    .try_for_each(|it| plan.add_output(it))?,
+            }
+        }
+        plan.test = plan.add_test(&request.predicate)?;
+        plan.has_totals = plan.terms.is_empty() || plan.passes_without_terms();
+        plan.terms.extend(plan.has_totals.then(Term::totals));
+        // The id index leads straight to an id's few rows. Long words are in it too, but may be many.
+        let seeks_id =
+            |leaf: &Leaf| Condition::of(&leaf.predicate).names_ids() && !plan.is_exact_phrase(leaf);
+        let is_for_index =
+            Condition::of(&request.predicate).names_ids() && plan.leaves.iter().any(seeks_id);
+        (!plan.counted.is_empty() && !is_for_index).then_some(plan)
+    }
+
+    /// They make up `counted` within a day, newest first.
+    pub fn tiles(&self, day: TimeRange) -> Vec<Tile> {
+        debug_assert_eq!(day, TimeRange::window(day.min, DAY));
+        let (mut tiles, mut rest) = (Vec::new(), vec![self.counted.intersection(day)]);
+        for resolution in Resolution::ALL
+            .into_iter()
+            .rev()
+            .filter(|&it| it <= self.coarsest)
+        {
+            for range in std::mem::take(&mut rest)
+                .into_iter()
+                .filter(|range| !range.is_empty())
+            {
+                let whole = range.whole_windows(resolution.length());
+                tiles.extend(Tile::cut(resolution, whole));
+                rest.extend(range.without(whole));
+            }
+        }
+        tiles.sort_unstable_by_key(|tile| std::cmp::Reverse(tile.times));
+        tiles
+    }
+
+    /// Whether the counts of terms are worth a round trip. Without them, a request that names no
+    /// service would not know which there are.
+    pub fn starts_with_terms(&self, names_services: bool) -> bool {
+        let is_term_or_label = |leaf: &Leaf| leaf.term.is_some() || leaf.is_of_label();
+        let has_phrase = self
+            .leaves
+            .iter()
+            .any(|leaf| leaf.term.is_some() && matches!(leaf.kind, LeafKind::Phrase(_)));
+        !names_services
+            || self.outputs_only_labels() && self.leaves.iter().all(is_term_or_label)
+            || has_phrase && !self.has_totals
+    }
+
+    /// The first list of shapes to read.
+    ///
+    /// A search does not say whether a field is the row's or its resource's. Lists by stream are
+    /// much larger, so the smallest list is asked first, which tells.
+    pub fn first_detail(&self) -> Detail {
+        let reads = |column| self.columns.contains(&Column::Fixed(column));
+        let stream = reads(Fixed::Host);
+        let is_in_doubt = !stream && self.fields.iter().any(Field::is_of_stream);
+        let content = self.needs_content() && !is_in_doubt;
+        Detail {
+            content,
+            stream,
+            attributes: reads(Fixed::Name) || reads(Fixed::Kind),
+        }
+        .kept(self.signal)
+    }
+
+    /// The list to read for what `last` left open, if there is a better. `present` says which kinds
+    /// of the request's fields those rows have.
+    pub fn next_detail(&self, last: Detail, present: Detail) -> Option<Detail> {
+        let (content, stream) = (self.needs_content(), last.stream || present.stream);
+        let next = Detail {
+            content,
+            stream,
+            attributes: present.attributes,
+        }
+        .kept(self.signal);
+        let adds = next.content && !last.content || next.stream && !last.stream;
+        (adds && (next.attributes || !present.attributes)).then_some(next)
+    }
+
+    fn needs_content(&self) -> bool {
+        self.outputs_durations
+            || self
+                .leaves
+                .iter()
+                .any(|leaf| !matches!(leaf.kind, LeafKind::Fields(_)))
+    }
+
+    /// Whether the service, the severity and the period are all that the output reads.
+    fn outputs_only_labels(&self) -> bool {
+        self.output_fields.is_empty() && !self.outputs_durations
+    }
+
+    fn is_exact_phrase(&self, leaf: &Leaf) -> bool {
+        matches!(leaf.kind, LeafKind::Phrase(_))
+            && leaf.term.is_some_and(|term| self.terms[term].is_exact())
+    }
+
+    fn add_output(&mut self, scalar: &Scalar) -> Option<()> {
+        for leaf in scalar.leaves() {
+            match *leaf {
+                Scalar::TimeBucket { width, origin } => {
+                    let divides =
+                        |it: &Resolution| width % it.length() == 0 && origin % it.length() == 0;
+                    self.coarsest = self
+                        .coarsest
+                        .min(Resolution::ALL.into_iter().rfind(divides)?);
+                }
+                _ => {
+                    let field = self.add_column(leaf.as_column()?)?;
+                    self.output_fields.extend(field);
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Its number among the fields, unless every count has it. `None` if summaries lack it.
+    fn add_column(&mut self, column: &Column) -> Option<Option<usize>> {
+        if [Fixed::Service, Fixed::severity(self.signal)]
+            .map(Column::Fixed)
+            .contains(column)
+        {
+            return Some(None);
+        }
+        if !self.columns.contains(column) {
+            self.fields.push(Field::of(column)?);
+            self.columns.push(column.clone());
+        }
+        Some(self.columns.iter().position(|it| it == column))
+    }
+
+    fn add_test(&mut self, predicate: &Predicate) -> Option<Test> {
+        let mut each = |parts: &[Predicate]| {
+            parts
+                .iter()
+                .map(|it| self.add_test(it))
+                .collect::<Option<_>>()
+        };
+        let (kind, term) = match predicate {
+            Predicate::And(parts) => return each(parts).map(Test::And),
+            Predicate::Or(parts) => return each(parts).map(Test::Or),
+            Predicate::Not(part) => return Some(Test::Not(self.add_test(part)?.into())),
+            Predicate::NotTrue(part) => return Some(Test::NotTrue(self.add_test(part)?.into())),
+            Predicate::Matches(text, Pattern::Tokens(needle)) if text.is(Fixed::Body) => {
+                let phrase = Phrase::new(needle)?;
+                let term = phrase.term().cloned();
+                self.phrases.push(phrase);
+                (LeafKind::Phrase(self.phrases.len() - 1), term)
+            }
+            &Predicate::Compare(ref value, comparison, Literal::Integer(bound))
+                if value.is(Fixed::Duration) =>
+            {
+                (LeafKind::Duration(comparison, bound), None)
+            }
+            _ => {
+                let columns: Option<Vec<_>> =
+                    predicate.columns().map(|it| self.add_column(&it)).collect();
+                let fields: Vec<_> = columns?.into_iter().flatten().collect();
+                let term = match (predicate, &fields[..]) {
+                    (
+                        Predicate::Compare(
+                            Scalar::Column(_),
+                            Comparison::Equal,
+                            Literal::Text(value),
+                        ),
+                        &[field],
+                    ) => Term::value(&self.fields[field], value),
+                    _ => None,
+                };
+                (LeafKind::Fields(fields), term)
+            }
+        };
+        let term = term.and_then(|term| self.add_term(term));
+        self.leaves.push(Leaf {
+            predicate: predicate.clone(),
+            kind,
+            term,
+        });
+        Some(Test::Leaf(self.leaves.len() - 1))
+    }
+
+    fn add_term(&mut self, term: Term) -> Option<usize> {
+        if !self.terms.contains(&term) && self.terms.len() < TERMS_MAX {
+            self.terms.push(term.clone());
+        }
+        self.terms.iter().position(|it| *it == term)
+    }
+}

@@ -1,0 +1,75 @@
+//! A predicate as a tree over tests that a summary can judge one by one.
+
+use std::ops::RangeInclusive;
+
+use stratum_summary::Truth;
+
+use crate::{Comparison, Predicate, Scalar};
+
+/// The logic of a predicate.
+#[derive(Clone, Debug)]
+pub enum Test {
+    And(Vec<Test>),
+    Or(Vec<Test>),
+    Not(Box<Test>),
+    NotTrue(Box<Test>),
+    /// By its number.
+    Leaf(usize),
+}
+
+/// A test that has no logic in it.
+#[derive(Clone, Debug)]
+pub struct Leaf {
+    pub predicate: Predicate,
+    pub kind: LeafKind,
+    /// The number of a term that every row has which passes.
+    pub term: Option<usize>,
+}
+
+/// What it takes to judge a leaf.
+#[derive(Clone, Debug)]
+pub enum LeafKind {
+    /// The values of the fields with these numbers, and perhaps the service and the severity.
+    Fields(Vec<usize>),
+    /// Whether the body has the phrase with this number.
+    Phrase(usize),
+    Duration(Comparison, i64),
+}
+
+impl Test {
+    /// What it may give, from what each leaf may.
+    pub fn truth(&self, of_leaf: &impl Fn(usize) -> Truth) -> Truth {
+        match self {
+            Self::And(parts) => parts
+                .iter()
+                .fold(Truth::TRUE, |all, it| all.and(it.truth(of_leaf))),
+            Self::Or(parts) => parts
+                .iter()
+                .fold(Truth::FALSE, |any, it| any.or(it.truth(of_leaf))),
+            Self::Not(part) => part.truth(of_leaf).negated(),
+            Self::NotTrue(part) => part.truth(of_leaf).not_true(),
+            Self::Leaf(number) => of_leaf(*number),
+        }
+    }
+}
+
+impl Leaf {
+    /// Whether the service and the severity are enough.
+    pub fn is_of_label(&self) -> bool {
+        matches!(&self.kind, LeafKind::Fields(fields) if fields.is_empty())
+    }
+
+    /// Whether it only asks if a field is there, which is known even of a hidden value.
+    pub fn ignores_values(&self) -> bool {
+        matches!(self.predicate, Predicate::Exists(Scalar::Column(_)))
+    }
+}
+
+impl Comparison {
+    /// What it may give for values in a range.
+    pub fn truth_within(self, values: RangeInclusive<i64>, bound: i64) -> Truth {
+        let (low, high) = values.into_inner();
+        let at = |value: i64| Truth::from(Some(self.holds(value.cmp(&bound))));
+        at(low) | at(bound.max(low).min(high)) | at(high)
+    }
+}

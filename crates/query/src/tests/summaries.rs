@@ -1,0 +1,263 @@
+//! Counts that summaries answer: that they are right, and what they read.
+
+use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
+use stratum_model::{DAY, HOUR, Kind, MINUTE, Nanos, SECOND, Signal};
+
+use super::{
+    fixture::{Fixture, lines},
+    records::{SERVICES, WORDS, id_text},
+};
+
+fn pick(random: &mut SmallRng, options: &[&str]) -> String {
+    (*options.choose(random).unwrap()).to_owned()
+}
+
+/// As the search box writes it.
+fn field(key: &str, value: &str) -> String {
+    format!("(attributes['{key}'] = '{value}' OR resource['{key}'] = '{value}')")
+}
+
+fn test(random: &mut SmallRng, signal: Signal, depth: u32) -> String {
+    if depth > 0 && random.random_bool(0.7) {
+        let [one, other] = [(); 2].map(|()| test(random, signal, depth - 1));
+        let (and, or) = (
+            format!("({one} AND {other})"),
+            format!("({one} OR {other})"),
+        );
+        return pick(
+            random,
+            &[
+                &and,
+                &and,
+                &or,
+                &format!("NOT ({one})"),
+                &format!("({one}) IS NOT TRUE"),
+            ],
+        );
+    }
+    let (service, word, other) = (
+        pick(random, &SERVICES),
+        pick(random, &WORDS),
+        pick(random, &WORDS),
+    );
+    let comparison = pick(random, &["<", "<=", ">", ">=", "=", "<>"]);
+    let mut tests = vec![
+        format!("service = '{service}'"),
+        format!("host = '{service}-1'"),
+        "host IS NULL".to_owned(),
+        field("code", &pick(random, &["404", "n/a", "absent"])),
+        field("version", "1.1"),
+        format!("TRY_CAST(attributes['code'] AS INT) {comparison} 404"),
+        "attributes['ref'] IS NOT NULL".to_owned(),
+        format!("attributes['ref'] {comparison} 'pay'"),
+        format!(
+            "attributes['rare.{}'] = 'true'",
+            random.random_range(0..300)
+        ),
+    ];
+    tests.extend(match signal {
+        Signal::Logs => vec![
+            format!("level {comparison} 'INFO'"),
+            format!("has_token(body, '{word}')"),
+            format!("has_token(body, '{word}')"),
+            format!("has_token(body, '{word} {other}')"),
+            format!("has_token(body, '{word} {other} id')"),
+            format!(
+                "has_token(body, '{}')",
+                pick(random, &["10", "80", "2", "1.10", "id=pay", "absent", "ab"])
+            ),
+            format!(
+                "has_token(body, '{}')",
+                &id_text(random.random_range(0..100))[..4]
+            ),
+        ],
+        Signal::Spans => vec![
+            format!("status {comparison} 'ERROR'"),
+            format!(
+                "duration_ns {comparison} {}",
+                pick(random, &["64", "1024", "1030", "250000000"])
+            ),
+            format!("duration_ns {comparison} 1000000"),
+            "name = 'charge' AND kind = 'CLIENT'".to_owned(),
+            "has_token(name, 'get')".to_owned(),
+        ],
+    });
+    tests.choose(random).unwrap().clone()
+}
+
+fn query(fixture: &mut Fixture) -> String {
+    let mut time = |from: Nanos| {
+        let unit = *[1, 10 * SECOND, MINUTE, HOUR]
+            .choose(&mut fixture.random)
+            .unwrap();
+        let offset = (from + fixture.random.random_range(0..2 * HOUR)) / unit * unit;
+        fixture.time(offset)
+    };
+    let (from, to) = (time(-HOUR), time(HOUR));
+    let random = &mut fixture.random;
+    let signal = *[Signal::Logs, Signal::Logs, Signal::Spans]
+        .choose(random)
+        .unwrap();
+    let mut filter = test(random, signal, 2);
+    if random.random_bool(0.3) {
+        filter = format!("service = '{}' AND {filter}", pick(random, &SERVICES));
+    }
+    let bin = format!(
+        "date_bin(INTERVAL '{}', time)",
+        pick(random, &["30 seconds", "2 minutes", "30 minutes", "1 day"])
+    );
+    let severity = if signal == Signal::Logs {
+        "level"
+    } else {
+        "status"
+    };
+    let keys = [
+        "service",
+        "service",
+        &bin,
+        &bin,
+        severity,
+        "host",
+        "attributes['ref']",
+        "coalesce(attributes['code'], resource['code'])",
+        "resource['version']",
+    ];
+    let (one, other) = (pick(random, &keys), pick(random, &keys[..5]));
+    let measure = pick(
+        random,
+        &[
+            "count(*)",
+            "count(*)",
+            "count(*)",
+            "count(host)",
+            "max(attributes['code'])",
+        ],
+    );
+    let rows = format!(
+        "{} WHERE time >= {from} AND time < {to} AND {filter}",
+        signal.name()
+    );
+    match random.random_bool(0.2) {
+        true => format!("SELECT {measure} FROM {rows}"),
+        false => format!(
+            "SELECT {one} AS a, {other} AS b, {measure} FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2"
+        ),
+    }
+}
+
+/// Late rows, midnight, files that are not summarized, and summaries that are merged, cut or lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn summaries_answer_as_rows_do() {
+    let seeds = std::env::var("STRATUM_QUERY_SEEDS").map_or(2, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut fixture = Fixture::new(seed).await;
+        for (signal, file) in itertools::iproduct!(Signal::ALL, 0..9) {
+            let start = fixture.random.random_range(-60..150);
+            let flushed = fixture
+                .flush(
+                    signal,
+                    [5, 6_000, 2_000][file % 3],
+                    start..start + 45,
+                    1_000,
+                )
+                .await;
+            fixture.summarizes = file > 1;
+            if file > 0 {
+                fixture.merge(vec![flushed.into()], file % 2 == 0).await;
+            }
+        }
+        let (plain, mut from_summaries) = (fixture.plain(), 0);
+        for round in 0..400 {
+            if round % 20 == 19 {
+                let kind = if round % 100 == 59 {
+                    Kind::Data
+                } else {
+                    Kind::Summary
+                };
+                let mut alike = fixture.entries(Signal::ALL[round / 20 % 2], kind).await;
+                let chosen = alike.choose(&mut fixture.random).unwrap().clone();
+                let day = |entry: &stratum_model::Entry| entry.times.hull().min.div_euclid(DAY);
+                alike.retain(|it| {
+                    (day(it), it.part, it.covered) == (day(&chosen), chosen.part, chosen.covered)
+                });
+                alike.truncate(4);
+                match round {
+                    379 => fixture
+                        .store
+                        .delete(std::slice::from_ref(&chosen.object))
+                        .await
+                        .unwrap(),
+                    ..379 => _ = fixture.merge(alike, round % 60 == 19).await,
+                    _ => {}
+                }
+            }
+            let sql = query(&mut fixture);
+            let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+            assert!(fixture.lines(&sql).await == expected, "seed {seed}: {sql}");
+            let explained = fixture
+                .lines(&format!("EXPLAIN ANALYZE {sql}"))
+                .await
+                .concat();
+            from_summaries += usize::from(
+                explained.contains("summary_cells_used=")
+                    && !explained.contains("summary_cells_used=0"),
+            );
+        }
+        assert!(
+            from_summaries > 150,
+            "summaries answered only {from_summaries}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn everyday_counts_open_no_data_file() {
+    let mut fixture = Fixture::new(1).await;
+    fixture.summarizes = true;
+    for signal in Signal::ALL {
+        let flushed = fixture.flush(signal, 40_000, 0..120, 1_000).await;
+        fixture.merge(vec![flushed.into()], false).await;
+    }
+    let (from, to) = (
+        fixture.time(7 * MINUTE + 10 * SECOND),
+        fixture.time(113 * MINUTE),
+    );
+    let (code, version) = (field("code", "404"), field("version", "1.1"));
+    let bars = "date_bin(INTERVAL '2 minutes', time)";
+    for (key, rows) in [
+        (bars, "logs WHERE has_token(body, 'timeout')"),
+        (
+            "service",
+            "logs WHERE has_token(body, 'card declined') IS NOT TRUE",
+        ),
+        ("level", "logs WHERE NOT has_token(body, '42')"),
+        ("service", &format!("logs WHERE {code} AND level = 'ERROR'")),
+        (
+            bars,
+            "logs WHERE has_token(body, 'card') AND has_token(body, 'declined')",
+        ),
+        (
+            "host",
+            &format!("logs WHERE service = 'api' AND has_token(body, 'card') AND {code}"),
+        ),
+        (
+            bars,
+            &format!("logs WHERE service = 'api' AND {version} IS NOT TRUE"),
+        ),
+        (
+            "name",
+            "spans WHERE service = 'api' AND duration_ns > 250000000",
+        ),
+        (
+            "host",
+            "spans WHERE service = 'api' AND name = 'charge' AND duration_ns >= 1000000",
+        ),
+    ] {
+        let sql = format!(
+            "SELECT {key}, count(*) FROM {rows} AND time >= {from} AND time < {to} GROUP BY 1"
+        );
+        let answer = fixture.sql(&sql).await.unwrap();
+        assert_eq!(answer.stats.files_read, 0, "{sql}");
+        assert!(!fixture.lines(&sql).await.is_empty(), "{sql}");
+    }
+}

@@ -1,0 +1,161 @@
+//! Counts rows, and writes their summaries.
+//!
+//! 1. As rows come, each is reduced to a few numbers: its template, its attributes, its stream and
+//!    its period (`service`).
+//! 2. At the end, it is known which resolutions are worth keeping, and which of a service's fields
+//!    have few values (`fields`).
+//! 3. Each service's rows are added up into its lists of shapes (`shapes`). Its terms are worked
+//!    out once for each template, and take the template's counts (`terms`).
+//! 4. Each list is written at the resolutions at which it is worth its size (`worth`, `draft`).
+
+mod draft;
+mod fields;
+mod service;
+mod shapes;
+mod terms;
+mod worth;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use stratum_format::{EncodedFile, FormatError, MergeOptions, Rows, merge_files_and_visit};
+use stratum_model::{DAY, Entry, Nanos, Part, Signal, TimeRanges};
+
+use self::{
+    draft::Draft,
+    service::{Scratch, ServiceRows},
+    terms::Terms,
+};
+use crate::{Gap, Resolution, table::Writer};
+
+/// By resolution: a store that takes this many rows a second keeps it, whatever that costs, since
+/// scanning the ranges that need it would be too slow.
+const ROWS_PER_SECOND_TO_KEEP: [f64; 4] = [2_000.0, 1_000.0, 300.0, 20.0];
+/// A thinner store keeps a resolution if a service has this many rows in a period, on average. With
+/// fewer, the counts would be nearly as large as the rows.
+const ROWS_PER_PERIOD_TO_KEEP: usize = 200;
+
+/// Merges data files as [`stratum_format::merge_files`] does. The outputs include a summary of the
+/// rows of those inputs that are not summarized yet, so every data file among them is.
+///
+/// `rows_per_second` is how fast the store takes rows of the same times, if that is known.
+pub fn merge_and_summarize(
+    inputs: &[(Arc<Entry>, Bytes)],
+    options: &MergeOptions,
+    rows_per_second: f64,
+) -> Result<Vec<EncodedFile>, FormatError> {
+    let Some((first, _)) = inputs.first() else {
+        return Ok(Vec::new());
+    };
+    let mut summarizer = Summarizer::new(first.signal);
+    let mut outputs = merge_files_and_visit(inputs, options, &mut |input, rows| {
+        if !input.summarized {
+            summarizer.add(rows, options.keep_since);
+        }
+    })?;
+    outputs.extend(summarizer.finish(rows_per_second));
+    Ok(outputs)
+}
+
+/// Makes one summary for each UTC day that its rows fall in.
+struct Summarizer {
+    signal: Signal,
+    /// By the start of the day.
+    days: BTreeMap<Nanos, BTreeMap<String, ServiceRows>>,
+    scratch: Scratch,
+}
+
+impl Summarizer {
+    fn new(signal: Signal) -> Self {
+        Self {
+            signal,
+            days: BTreeMap::new(),
+            scratch: Scratch::default(),
+        }
+    }
+
+    /// Counts those that are not older than `since`. It is quickest if a service's are together.
+    fn add(&mut self, rows: &Rows, since: Nanos) {
+        let place = |row: stratum_format::Row<'_>| row.time().div_euclid(DAY) * DAY;
+        let mut rows = rows.iter().filter(|row| row.time() >= since).peekable();
+        while let Some(&first) = rows.peek() {
+            let (day, service) = (place(first), first.service());
+            let counted = self
+                .days
+                .entry(day)
+                .or_default()
+                .entry(service.to_owned())
+                .or_default();
+            let same = || rows.next_if(|&row| row.service() == service && place(row) == day);
+            counted.add(self.signal, std::iter::from_fn(same), &mut self.scratch);
+        }
+    }
+
+    fn finish(self, rows_per_second: f64) -> Vec<EncodedFile> {
+        let finest = self.finest_resolution(rows_per_second);
+        let days = self.days.into_iter();
+        days.flat_map(|(day, services)| summarize(self.signal, day, services, finest))
+            .collect()
+    }
+
+    /// It is one for all the rows, so that a few strays do not leave gaps among dense periods.
+    fn finest_resolution(&self, rows_per_second: f64) -> Option<Resolution> {
+        let services = || self.days.values().flat_map(BTreeMap::values);
+        let rows: usize = services().map(|service| service.rows.len()).sum();
+        let rows_per_second =
+            rows_per_second.max(services().map(ServiceRows::rows_per_second).sum());
+        Resolution::ALL.into_iter().find(|&resolution| {
+            let periods = services().map(|service| service.periods(resolution).count());
+            rows_per_second >= ROWS_PER_SECOND_TO_KEEP[resolution as usize]
+                || rows >= periods.sum::<usize>() * ROWS_PER_PERIOD_TO_KEEP
+        })
+    }
+}
+
+fn summarize(
+    signal: Signal,
+    day: Nanos,
+    services: BTreeMap<String, ServiceRows>,
+    finest: Option<Resolution>,
+) -> Vec<EncodedFile> {
+    // Rows are moved to the starts of their periods, so a gap must reach back to those.
+    let kept_by = finest.unwrap_or(Resolution::TenSeconds);
+    let times_of = |service: &ServiceRows| {
+        TimeRanges::covering(
+            service
+                .periods(kept_by)
+                .map(|period| kept_by.times_of(day, period)),
+        )
+    };
+    let times: Vec<_> = services.values().map(times_of).collect();
+    let all_times = TimeRanges::covering(times.iter().flat_map(TimeRanges::ranges).copied());
+    let (kept, left_out): (Vec<_>, Vec<_>) = Resolution::ALL
+        .into_iter()
+        .partition(|&it| finest.is_some_and(|finest| it >= finest));
+    let mut gaps = Vec::new();
+    let mut leave_gaps =
+        |resolutions: &[Resolution], service: Option<&String>, times: &TimeRanges| {
+            for &resolution in resolutions {
+                gaps.extend(times.ranges().iter().map(|&times| Gap {
+                    resolution,
+                    service: service.cloned(),
+                    times,
+                }));
+            }
+        };
+    leave_gaps(&left_out, None, &all_times);
+
+    let (mut draft, mut terms) = (Draft::default(), Terms::default());
+    if let Some(finest) = finest {
+        for ((name, mut service), times) in services.into_iter().zip(&times) {
+            service.coarsen(finest);
+            let values = fields::choose(&service);
+            let templates = shapes::add(signal, &name, &service, &values, &kept, &mut draft);
+            if !terms.add(&name, &service, &values, &templates, &mut draft) {
+                leave_gaps(&kept, Some(&name), times);
+            }
+        }
+    }
+    terms.finish(&kept, &mut draft);
+    draft.write(Writer::new(signal, all_times, gaps, vec![Part::WHOLE]))
+}

@@ -1,0 +1,253 @@
+//! One service's rows of one day, each reduced to a few numbers.
+
+use std::collections::HashMap;
+
+use ahash::RandomState;
+use stratum_format::{AttributeMap, Column, Fixed, Row};
+use stratum_model::{Nanos, SECOND, Signal};
+
+use super::fields::{FieldValues, Pair};
+use crate::{
+    DurationBucket, Field, Resolution,
+    interner::{Arena, Interner},
+    key,
+    read::NO_BODY,
+    text::{Masker, ShortToken, TermFinder},
+};
+
+const TICKS_PER_DAY: usize = 8_640;
+
+#[derive(Default)]
+pub(super) struct ServiceRows {
+    pub rows: Vec<RowCode>,
+    pub fields: Vec<FieldValues>,
+    field_numbers: HashMap<Field, u32, RandomState>,
+    /// The distinct sets of the rows' own fields, and of their resources'.
+    pub attributes: Interner<Pair>,
+    pub streams: Interner<Pair>,
+    /// As the tails of their keys.
+    pub templates: Interner<u8>,
+    /// By template.
+    pub stamps: Arena<u32>,
+    /// By template: the short tokens that it shows, in order.
+    shown: Arena<ShortToken>,
+    /// How many rows have a short token only in a slot, by severity and tick.
+    pub masked_tokens: HashMap<(ShortToken, u8, u16), i64, RandomState>,
+    /// A bit for each tick that has a row.
+    ticks: Vec<u64>,
+    /// How many rows each second has.
+    seconds: HashMap<Nanos, u32, RandomState>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct RowCode {
+    pub template: u32,
+    pub attributes: u32,
+    pub stream: u32,
+    pub bucket: DurationBucket,
+    /// Its ten seconds of the day.
+    pub tick: u16,
+    /// With `NO_BODY`, if it is a log without one.
+    pub severity: u8,
+}
+
+#[derive(Default)]
+pub(super) struct Scratch {
+    masker: Masker,
+    finder: TermFinder,
+    tail: Vec<u8>,
+    pairs: Vec<Pair>,
+    /// These two hold for one call of `add`. Rows of one resource share its text, so its addresses
+    /// tell its stream without a look at the text.
+    addresses: Vec<usize>,
+    resources: Interner<usize>,
+}
+
+/// The number of each field that one batch of rows has, by the batch's own number for its key.
+type FieldNumbers = Vec<Option<Option<u32>>>;
+
+impl ServiceRows {
+    /// The rows are of one batch.
+    pub fn add<'a>(
+        &mut self,
+        signal: Signal,
+        rows: impl Iterator<Item = Row<'a>>,
+        scratch: &mut Scratch,
+    ) {
+        let own_columns = if signal == Signal::Spans {
+            &Field::SPAN_COLUMNS[..]
+        } else {
+            &[]
+        };
+        let mut column = |&it: &Fixed| {
+            (
+                it,
+                self.number(Field::of(&Column::Fixed(it)).expect("it is counted")),
+            )
+        };
+        let (host, own_columns) = (
+            [column(&Fixed::Host)],
+            Vec::from_iter(own_columns.iter().map(column)),
+        );
+        let (mut own_keys, mut resource_keys, mut streams) = (Vec::new(), Vec::new(), Vec::new());
+        scratch.resources.clear();
+        self.ticks.resize(TICKS_PER_DAY.div_ceil(64), 0);
+        for row in rows {
+            let address = |text: &str| [text.as_ptr().addr(), text.len()];
+            scratch.addresses.clear();
+            scratch
+                .addresses
+                .extend(row.text(Fixed::Host).map_or([0; 2], address));
+            for (key, value) in row.attributes(AttributeMap::Resource) {
+                scratch.addresses.push(key);
+                scratch.addresses.extend(address(value));
+            }
+            let resource = scratch.resources.intern(&scratch.addresses) as usize;
+            if resource == streams.len() {
+                self.read_pairs(
+                    row,
+                    AttributeMap::Resource,
+                    &host,
+                    &mut resource_keys,
+                    &mut scratch.pairs,
+                );
+                streams.push(self.streams.intern(&scratch.pairs));
+            }
+            self.read_pairs(
+                row,
+                AttributeMap::Attributes,
+                &own_columns,
+                &mut own_keys,
+                &mut scratch.pairs,
+            );
+            let mut code = RowCode {
+                template: 0,
+                attributes: self.attributes.intern(&scratch.pairs),
+                stream: streams[resource],
+                bucket: DurationBucket::default(),
+                tick: Resolution::TenSeconds.period_of(row.time()),
+                severity: row.severity().number(),
+            };
+            match signal {
+                Signal::Logs => self.read_body(row.text(Fixed::Body), &mut code, scratch),
+                Signal::Spans => {
+                    code.bucket = DurationBucket::of(row.integer(Fixed::Duration).unwrap_or(0))
+                }
+            }
+            self.ticks[usize::from(code.tick / 64)] |= 1 << (code.tick % 64);
+            *self.seconds.entry(row.time() / SECOND).or_default() += 1;
+            self.rows.push(code);
+        }
+    }
+
+    fn read_pairs(
+        &mut self,
+        row: Row,
+        map: AttributeMap,
+        columns: &[(Fixed, u32)],
+        numbers: &mut FieldNumbers,
+        pairs: &mut Vec<Pair>,
+    ) {
+        pairs.clear();
+        for &(column, field) in columns {
+            let pair = |value: &str| match column {
+                Fixed::Events => Pair::hidden(field),
+                _ => self.fields[field as usize].add(field, value),
+            };
+            pairs.extend(row.text(column).map(pair));
+        }
+        for (key, value) in row.attributes(map) {
+            numbers.resize(numbers.len().max(key + 1), None);
+            let number =
+                || Field::attribute(map, row.key(map, key)).map(|field| self.number(field));
+            if let Some(field) = *numbers[key].get_or_insert_with(number) {
+                pairs.push(self.fields[field as usize].add(field, value));
+            }
+        }
+        pairs.sort_unstable();
+    }
+
+    fn number(&mut self, field: Field) -> u32 {
+        *self.field_numbers.entry(field).or_insert_with_key(|field| {
+            self.fields.push(FieldValues::new(field.clone()));
+            self.fields.len() as u32 - 1
+        })
+    }
+
+    fn read_body(&mut self, body: Option<&str>, code: &mut RowCode, scratch: &mut Scratch) {
+        let Scratch {
+            masker,
+            finder,
+            tail,
+            ..
+        } = scratch;
+        masker.mask(body.unwrap_or_default().as_bytes());
+        tail.clear();
+        match body {
+            Some(_) => {
+                tail.push(key::TEMPLATE);
+                tail.extend(&masker.template);
+            }
+            None => {
+                tail.extend(key::NO_TEMPLATE);
+                code.severity |= NO_BODY;
+            }
+        }
+        code.template = self.templates.intern(tail);
+        if code.template == self.stamps.len() {
+            self.stamps.push(&masker.stamps);
+            finder.read(&masker.template);
+            let mut shown = Vec::from_iter(finder.words().filter_map(ShortToken::of));
+            shown.sort_unstable();
+            self.shown.push(&shown);
+        }
+        let stamps = self.stamps.get_mut(code.template).iter_mut();
+        stamps
+            .zip(&masker.stamps)
+            .for_each(|(all, more)| *all |= more);
+
+        masker.short_tokens.sort_unstable();
+        masker.short_tokens.dedup();
+        let shown = self.shown.get(code.template);
+        for &token in masker
+            .short_tokens
+            .iter()
+            .filter(|it| shown.binary_search(it).is_err())
+        {
+            *self
+                .masked_tokens
+                .entry((token, code.severity, code.tick))
+                .or_default() += 1;
+        }
+    }
+
+    /// The rate that the average row finds around it, which a few strays hardly lower.
+    pub fn rows_per_second(&self) -> f64 {
+        let squares = self.seconds.values().map(|&rows| f64::from(rows).powi(2));
+        // A row always finds itself.
+        (squares.sum::<f64>() / self.rows.len() as f64 - 1.0).max(0.001)
+    }
+
+    /// Those that have rows, in order.
+    pub fn periods(&self, resolution: Resolution) -> impl Iterator<Item = u16> {
+        let words = (0u16..).zip(&self.ticks).filter(|(_, bits)| **bits != 0);
+        let ticks = words.flat_map(|(word, bits)| {
+            (0..64)
+                .filter(move |bit| bits >> bit & 1 == 1)
+                .map(move |bit| word * 64 + bit)
+        });
+        let mut last = None;
+        ticks
+            .map(move |tick| tick / resolution.ticks())
+            .filter(move |&period| last.replace(period) != Some(period))
+    }
+
+    /// Moves each row to the start of its period, so that fewer cells are made and then added up.
+    pub fn coarsen(&mut self, resolution: Resolution) {
+        if resolution != Resolution::TenSeconds {
+            self.rows
+                .iter_mut()
+                .for_each(|row| row.tick -= row.tick % resolution.ticks());
+        }
+    }
+}

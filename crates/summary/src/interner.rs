@@ -1,0 +1,132 @@
+//! Gives numbers to sequences, so that each is held, compared and hashed only once.
+
+use std::hash::Hash;
+
+use ahash::RandomState;
+use hashbrown::{HashTable, hash_table::Entry};
+
+/// Sequences, numbered from 0 in the order in which they were pushed.
+#[derive(Clone, Debug)]
+pub(crate) struct Arena<T> {
+    items: Vec<T>,
+    /// One more than there are sequences.
+    starts: Vec<usize>,
+}
+
+impl<T> Default for Arena<T> {
+    fn default() -> Self {
+        Self {
+            items: Vec::new(),
+            starts: vec![0],
+        }
+    }
+}
+
+impl<T: Copy> Arena<T> {
+    /// `items`, cut into sequences of these lengths. `None` unless they add up.
+    pub fn cut(items: Vec<T>, lengths: &[u64]) -> Option<Self> {
+        let (mut starts, mut end) = (vec![0], 0usize);
+        starts.extend(lengths.iter().map(|&length| {
+            end = end.saturating_add(length as usize);
+            end
+        }));
+        (end == items.len()).then_some(Self { items, starts })
+    }
+
+    /// All the sequences, end to end.
+    pub fn items(&self) -> &[T] {
+        &self.items
+    }
+
+    pub fn push(&mut self, sequence: &[T]) -> u32 {
+        self.items.extend_from_slice(sequence);
+        self.starts.push(self.items.len());
+        self.len() - 1
+    }
+
+    pub fn len(&self) -> u32 {
+        self.starts.len() as u32 - 1
+    }
+
+    #[inline]
+    pub fn get(&self, number: u32) -> &[T] {
+        &self.items[self.starts[number as usize]..self.starts[number as usize + 1]]
+    }
+
+    pub fn get_mut(&mut self, number: u32) -> &mut [T] {
+        &mut self.items[self.starts[number as usize]..self.starts[number as usize + 1]]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &[T]> {
+        (0..self.len()).map(|number| self.get(number))
+    }
+
+    pub fn clear(&mut self) {
+        self.items.clear();
+        self.starts.truncate(1);
+    }
+}
+
+/// An [`Arena`] without repeats.
+#[derive(Debug)]
+pub(crate) struct Interner<T> {
+    arena: Arena<T>,
+    /// Each number is beside half of its hash, so that growing reads no sequence.
+    numbers: HashTable<(u32, u32)>,
+    hasher: RandomState,
+}
+
+impl<T> Default for Interner<T> {
+    fn default() -> Self {
+        Self {
+            arena: Arena::default(),
+            numbers: HashTable::new(),
+            hasher: RandomState::new(),
+        }
+    }
+}
+
+impl<T: Copy + Ord + Hash> Interner<T> {
+    #[inline]
+    pub fn intern(&mut self, sequence: &[T]) -> u32 {
+        let spread = |half: u32| u64::from(half) << 32 | u64::from(half);
+        let half = self.hasher.hash_one(sequence) as u32;
+        let is_same = |&(other, number): &_| other == half && self.arena.get(number) == sequence;
+        match self
+            .numbers
+            .entry(spread(half), is_same, |&(half, _)| spread(half))
+        {
+            Entry::Occupied(known) => known.get().1,
+            Entry::Vacant(new) => new.insert((half, self.arena.push(sequence))).get().1,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.arena.clear();
+        self.numbers.clear();
+    }
+
+    /// The numbers, in the order of their sequences.
+    pub fn sorted(&self) -> Vec<u32> {
+        let mut numbers = Vec::from_iter(0..self.len());
+        numbers.sort_unstable_by_key(|&number| self.get(number));
+        numbers
+    }
+}
+
+impl<T> std::ops::Deref for Interner<T> {
+    type Target = Arena<T>;
+
+    fn deref(&self) -> &Arena<T> {
+        &self.arena
+    }
+}
+
+/// Where each number stands in `order`.
+pub(crate) fn ranks(order: &[u32]) -> Vec<u32> {
+    let mut ranks = vec![0; order.len()];
+    (0..)
+        .zip(order)
+        .for_each(|(rank, &number)| ranks[number as usize] = rank);
+    ranks
+}

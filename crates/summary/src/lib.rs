@@ -1,0 +1,56 @@
+//! Summaries: exact counts of rows by what people search for and group by, so that the cost of a
+//! count follows the variety of the data and not its volume.
+//!
+//! A summary is a sorted table of counts for one UTC day. It holds two kinds of [`List`], each at
+//! four [`Resolution`]s of time:
+//!
+//! - **By term.** For each word, phrase and field value: how many rows have it, by service and
+//!   severity. One look-up answers `"timed out"` for every service.
+//! - **By service.** How many rows have each *shape*: a severity, the fields that have few values
+//!   and, in some lists, the body's template, the stream or the duration. Any filter within a
+//!   service can be put to its shapes.
+//!
+//! A *template* is a body with its numbers and ids masked. A *stream* is a resource's attributes:
+//! a host, a pod, a version.
+//!
+//! ```text
+//! body       call to 10.2.0.17 timed out, status 503
+//! template   call to <*> timed out, status 503
+//! terms      call  to  timed  out  status  503  10  2  0  17
+//!            "call to"  "timed out, status 503"  "out, status 503"  "status 503"
+//! ```
+//!
+//! `text` makes templates and terms, and `build` counts rows by them. `table` stores and merges the
+//! counts, and `read` turns blocks of them into what a query needs. There is no I/O here.
+//!
+//! Invariants:
+//!
+//! 1. Every count is a sum over rows, so summaries of different rows merge by adding.
+//! 2. A sum is never silently short. Whatever is left out to bound the size leaves a mark: a masked
+//!    token, a hidden value, a cut phrase, an omitted period or a [`Gap`]. A query that meets a mark
+//!    reads the rows of that service and period.
+
+#![warn(missing_docs)]
+
+mod build;
+mod duration;
+mod field;
+mod interner;
+mod key;
+mod read;
+mod resolution;
+mod table;
+#[cfg(test)]
+mod tests;
+mod text;
+mod truth;
+
+pub use build::merge_and_summarize;
+pub use duration::DurationBucket;
+pub use field::{Field, FieldValue};
+pub use key::{Detail, List, Lookup};
+pub use read::{Shape, ShapeQuery, Shapes, Term, TermCell, TermCounts, TermLabel};
+pub use resolution::Resolution;
+pub use table::{Block, Gap, SummaryFooter, merge_summaries};
+pub use text::Phrase;
+pub use truth::Truth;

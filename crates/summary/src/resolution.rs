@@ -1,0 +1,73 @@
+//! The lengths of time that summaries count by.
+
+use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange};
+
+/// The length of a *period*, for which there is one count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum Resolution {
+    TenSeconds,
+    Minute,
+    TenMinutes,
+    Hour,
+}
+
+stratum_wire::enumeration!(Resolution { 0 TenSeconds, 1 Minute, 2 TenMinutes, 3 Hour });
+
+impl Resolution {
+    /// Finest first. Each divides the next.
+    pub const ALL: [Self; 4] = [Self::TenSeconds, Self::Minute, Self::TenMinutes, Self::Hour];
+
+    /// Of one period.
+    pub fn length(self) -> Nanos {
+        [10 * SECOND, MINUTE, 10 * MINUTE, HOUR][self as usize]
+    }
+
+    /// The number, within its day, of the period that holds `time`.
+    pub(crate) fn period_of(self, time: Nanos) -> u16 {
+        (time.rem_euclid(DAY) / self.length()) as u16
+    }
+
+    /// The times of a period of the day that starts at `day`.
+    pub(crate) fn times_of(self, day: Nanos, period: u16) -> TimeRange {
+        let start = day.saturating_add(Nanos::from(period) * self.length());
+        TimeRange::window(start, self.length())
+    }
+
+    /// How many periods of the finest resolution make one of these.
+    pub(crate) fn ticks(self) -> u16 {
+        [1, 6, 60, 360][self as usize]
+    }
+}
+
+/// Where in a list a count is stored.
+///
+/// Adding up over longer periods gains nothing for a key that is rare, and most keys are. So such a
+/// count is stored once, by ten seconds, and a query adds those to the counts of its resolution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Level {
+    At(Resolution),
+    Sparse,
+}
+
+impl Level {
+    pub fn number(self) -> u8 {
+        match self {
+            Self::At(resolution) => resolution as u8,
+            Self::Sparse => 4,
+        }
+    }
+
+    pub fn resolution(self) -> Resolution {
+        match self {
+            Self::At(resolution) => resolution,
+            Self::Sparse => Resolution::TenSeconds,
+        }
+    }
+
+    /// A key's counts are stored a window at a time, so that a query reads little more than the
+    /// periods that it wants: a minute, ten, an hour and a day, and an hour of the sparse counts.
+    pub fn window_of(self, period: u16) -> u16 {
+        period / [6, 10, 6, 24, 360][usize::from(self.number())]
+    }
+}

@@ -1,0 +1,118 @@
+//! A summary's table of contents, and what it says is missing.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use stratum_format::{
+    FormatError,
+    derived::{self, Damage},
+};
+use stratum_model::{Entry, Extent, MINUTE, Nanos, ObjectName, TimeRange};
+
+use super::Block;
+use crate::{Lookup, Resolution};
+
+/// Gaps that are this near become one, so that a day has few.
+const GAPS_JOINED_WITHIN: Nanos = 10 * MINUTE;
+
+/// The footer of a summary.
+#[derive(Debug)]
+pub struct SummaryFooter {
+    object: ObjectName,
+    contents: Contents,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Contents {
+    pub blocks: Vec<BlockEntry>,
+    pub gaps: Vec<Gap>,
+}
+
+#[derive(Debug)]
+pub(super) struct BlockEntry {
+    pub first_head: Bytes,
+    pub last_head: Bytes,
+    pub extent: Extent,
+}
+
+/// Times in which some rows were not counted, because that would have cost too much.
+///
+/// Every part of a summary lists all its gaps, so any look-up learns of them.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Gap {
+    /// The counts that lack the rows.
+    pub resolution: Resolution,
+    /// With a service, only the terms lack them, and only its rows. Without, every list does.
+    pub service: Option<String>,
+    /// They hold the rows' times.
+    pub times: TimeRange,
+}
+
+stratum_wire::message!(Contents { 1 blocks, 2 gaps });
+stratum_wire::message!(BlockEntry { 1 first_head, 2 last_head, 3 extent });
+stratum_wire::message!(Gap { 1 resolution, 2 service, 3 times });
+
+impl Gap {
+    pub(super) fn join(gaps: &mut Vec<Self>) {
+        gaps.sort_unstable();
+        gaps.dedup_by(|next, last| {
+            let is_near = (next.resolution, &next.service) == (last.resolution, &last.service)
+                && next.times.min <= last.times.max.saturating_add(GAPS_JOINED_WITHIN);
+            if is_near {
+                last.times = last.times.hull(next.times);
+            }
+            is_near
+        });
+    }
+}
+
+impl SummaryFooter {
+    /// `bytes` are those at `entry.footer`.
+    pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
+        let contents: Contents = derived::open(entry, bytes)?;
+        let is_sound = entry.holds(contents.blocks.iter().map(|block| block.extent));
+        Damage::check(is_sound, "a block lies beyond its end")
+            .map_err(|it| it.of(&entry.object))?;
+        Ok(Self {
+            object: entry.object.clone(),
+            contents,
+        })
+    }
+
+    /// What its counts lack.
+    pub fn gaps(&self) -> &[Gap] {
+        &self.contents.gaps
+    }
+
+    /// The numbers of the blocks that may have what a look-up wants.
+    pub fn blocks_for(&self, lookup: &Lookup) -> Range<usize> {
+        let blocks = &self.contents.blocks;
+        blocks.partition_point(|block| *block.last_head < **lookup.heads.start())
+            ..blocks.partition_point(|block| *block.first_head <= **lookup.heads.end())
+    }
+
+    /// Of each block, in order.
+    pub fn extents(&self) -> impl ExactSizeIterator<Item = Extent> {
+        self.contents.blocks.iter().map(|block| block.extent)
+    }
+
+    /// Where a block is.
+    pub fn extent(&self, block: usize) -> Extent {
+        self.contents.blocks[block].extent
+    }
+
+    /// `bytes` are those at one of its extents.
+    pub fn block(&self, bytes: &[u8]) -> Result<Block, FormatError> {
+        Block::decode(bytes).map_err(|damage| self.damaged(damage))
+    }
+
+    /// The error for something in it that makes no sense.
+    pub fn damaged(&self, damage: Damage) -> FormatError {
+        damage.of(&self.object)
+    }
+
+    /// About what it takes in a cache.
+    pub fn memory_bytes(&self) -> usize {
+        256 + self.contents.blocks.len() * 192 + self.contents.gaps.len() * 96
+    }
+}

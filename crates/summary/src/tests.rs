@@ -1,0 +1,394 @@
+//! Summaries against a search of every row.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use stratum_format::{EncodedFile, MergeOptions, RowsBuilder, derived, encode_file};
+use stratum_model::{token::Needle, *};
+
+use crate::{text::Masker, *};
+
+type Stored = (Arc<Entry>, Bytes);
+
+const START: Nanos = 20_000 * DAY;
+const HOURS: TimeRange = TimeRange {
+    min: START,
+    max: START + 2 * HOUR - 1,
+};
+
+/// Few, and all near some rule, so that they meet in every order.
+const TOKENS: [&str; 22] = [
+    "timed",
+    "Out",
+    "status",
+    "code",
+    "HTTP",
+    "get",
+    "1",
+    "1",
+    "503",
+    "5030",
+    "v2",
+    "ab",
+    "abc",
+    "dead",
+    "deadbeef",
+    "8f3a77c1",
+    "x9z",
+    "ошибка",
+    "支",
+    "\x1b[1m",
+    "\x04",
+    "aaaaaaaaaaaaaaaaaaaaazzzzzzzzzzzzzzzzzzzzz",
+];
+const SEPARATORS: [&str; 12] = [
+    " ",
+    " ",
+    " ",
+    " ",
+    "/",
+    ".",
+    "-",
+    ":",
+    "\" ",
+    " — ",
+    "\0",
+    " ----------- ",
+];
+
+fn text(random: &mut SmallRng, tokens: usize) -> String {
+    let mut part = |choices: &[&'static str]| *choices.choose(random).unwrap();
+    (0..tokens)
+        .flat_map(|_| [part(&TOKENS), part(&SEPARATORS)])
+        .collect()
+}
+
+/// A few characters of a body, or tokens at random.
+fn needle(random: &mut SmallRng, bodies: &[String]) -> String {
+    let (from, length) = (random.random_range(0..12), random.random_range(1..24));
+    match random.random() {
+        true => bodies
+            .choose(random)
+            .unwrap()
+            .chars()
+            .skip(from)
+            .take(length)
+            .collect(),
+        false => text(random, 1 + length % 3),
+    }
+}
+
+fn stored(file: EncodedFile) -> Stored {
+    let object = ObjectName {
+        tenant: Tenant::default(),
+        kind: file.kind,
+        began: Version(1),
+        unique: 1,
+    };
+    (Arc::new(file.entry(object)), file.bytes)
+}
+
+/// The bodies are of one service, and spread evenly over `times`.
+fn summarize(bodies: &[String], times: TimeRange) -> Stored {
+    let mut rows = RowsBuilder::new(Signal::Logs);
+    rows.set_origin(&Origin {
+        resource: vec![("service.name".into(), "shop".into())],
+        ..Origin::default()
+    });
+    for (number, body) in (0..).zip(bodies) {
+        let time = times.min + (times.max - times.min) / bodies.len() as Nanos * number;
+        rows.push_log(&Log {
+            time,
+            body: body.as_str().into(),
+            ..Log::default()
+        });
+    }
+    let options = MergeOptions {
+        keep_since: 0,
+        window_of: &|time| TimeRange::window(time, DAY),
+        file_bytes_max: u64::MAX,
+    };
+    let file = stored(encode_file(&[rows.finish()]).unwrap());
+    let outputs = merge_and_summarize(&[file], &options, 1e6).unwrap();
+    stored(
+        outputs
+            .into_iter()
+            .find(|output| output.kind == Kind::Summary)
+            .unwrap(),
+    )
+}
+
+fn footer((entry, bytes): &Stored) -> SummaryFooter {
+    SummaryFooter::decode(
+        entry,
+        &derived::verified(&entry.object, bytes, entry.footer).unwrap(),
+    )
+    .unwrap()
+}
+
+fn blocks(summaries: &[Stored], lookup: &Lookup) -> Vec<Block> {
+    let mut blocks = Vec::new();
+    for summary in summaries
+        .iter()
+        .filter(|it| it.0.part.contains(lookup.position()))
+    {
+        let footer = footer(summary);
+        let bytes =
+            |block| derived::verified(&summary.0.object, &summary.1, footer.extent(block)).unwrap();
+        blocks.extend(
+            footer
+                .blocks_for(lookup)
+                .map(|block| footer.block(&bytes(block)).unwrap()),
+        );
+    }
+    blocks
+}
+
+/// How many rows surely have it, and whether others may.
+fn count(summaries: &[Stored], term: &Term, resolution: Resolution) -> (i64, bool) {
+    let mut counts = TermCounts::new(vec![term.clone()], resolution, HOURS);
+    for lookup in term.lookups(resolution, HOURS) {
+        blocks(summaries, &lookup)
+            .iter()
+            .for_each(|block| counts.add(0, &lookup, block).unwrap());
+    }
+    let cells = (0..counts.labels().len()).flat_map(|label| counts.periods(label));
+    cells.fold((0, false), |sum, cell| {
+        (sum.0 + cell[0].rows, sum.1 || cell[0].is_unsure)
+    })
+}
+
+fn matches(bodies: &[String], needle: &str) -> i64 {
+    let (needle, scratch) = (Needle::new(needle).unwrap(), &mut Vec::new());
+    bodies
+        .iter()
+        .filter(|body| needle.is_in(body, scratch))
+        .count() as i64
+}
+
+#[test]
+fn a_template_never_contradicts_its_body() {
+    let (random, mut masker, mut decided) =
+        (&mut SmallRng::seed_from_u64(1), Masker::default(), [0; 2]);
+    for _ in 0..200_000 {
+        let body = [text(random, 6)];
+        let needle = needle(random, &body);
+        let Some(phrase) = Phrase::new(&needle) else {
+            continue;
+        };
+        masker.mask(body[0].as_bytes());
+        let (truth, is_in) = (
+            phrase.is_in(&masker.template, &masker.stamps),
+            matches(&body, &needle) == 1,
+        );
+        assert_eq!(truth | Some(is_in).into(), truth, "{needle:?} in {body:?}");
+        decided[usize::from(is_in)] += usize::from(truth.is_decided());
+    }
+    assert!(decided.iter().all(|&count| count > 10_000), "{decided:?}");
+}
+
+#[test]
+fn terms_count_each_row_once_however_summaries_are_merged_and_cut() {
+    let random = &mut SmallRng::seed_from_u64(2);
+    let bodies: Vec<_> = (0..1_200)
+        .map(|number| text(random, 1 + number % 12))
+        .collect();
+    let apart: Vec<_> = bodies
+        .chunks(200)
+        .map(|bodies| summarize(bodies, HOURS))
+        .collect();
+    let merged = |inputs: &[Stored], cut| {
+        Vec::from_iter(
+            merge_summaries(inputs, cut)
+                .unwrap()
+                .into_iter()
+                .map(stored),
+        )
+    };
+    let summaries = [
+        merged(&apart[..3], false),
+        merged(&merged(&apart[3..5], false), true),
+        apart[5..].to_vec(),
+    ]
+    .concat();
+    let mut exact = 0;
+    for round in 0..600 {
+        let needle = needle(random, &bodies);
+        let Some(term) = Phrase::new(&needle).and_then(|it| it.term().cloned()) else {
+            continue;
+        };
+        let (rows, is_unsure) = count(&summaries, &term, Resolution::ALL[round % 4]);
+        assert!(
+            is_unsure || rows == matches(&bodies, &needle),
+            "{needle:?}: {rows}"
+        );
+        assert!(!is_unsure || !term.is_exact(), "{needle:?}");
+        exact += usize::from(term.is_exact() && rows > 0);
+    }
+    assert!(exact > 60, "{exact}");
+}
+
+#[test]
+fn what_people_type_is_one_term() {
+    let is_term = |needle| {
+        Phrase::new(needle)
+            .unwrap()
+            .term()
+            .is_some_and(Term::is_exact)
+    };
+    for needle in [
+        "timeout",
+        "503",
+        "v2",
+        "dead",
+        "timed out",
+        "status 503",
+        "HTTP/1.1\" 503",
+        "could not be read",
+    ] {
+        assert!(is_term(needle), "{needle}");
+    }
+    for needle in [
+        "len: 752",
+        "10.2.0.17",
+        "5030",
+        "it could not be read",
+        "dead end",
+    ] {
+        assert!(!is_term(needle), "{needle}");
+    }
+}
+
+fn random_word(random: &mut SmallRng) -> String {
+    (0..7).map(|_| random.random_range('g'..='z')).collect()
+}
+
+#[test]
+fn an_access_log_loses_only_its_rare_phrases_and_its_templates() {
+    let random = &mut SmallRng::seed_from_u64(3);
+    let words: Vec<_> = (0..400).map(|_| random_word(random)).collect();
+    let mut line = |number: usize| {
+        let path = [(); 6]
+            .map(|()| words.choose(random).unwrap().as_str())
+            .join("/");
+        let path = if number.is_multiple_of(3) {
+            "api/cart"
+        } else {
+            &path
+        };
+        format!(
+            "\"GET /{path} HTTP/1.1\" {} 17",
+            if number.is_multiple_of(9_000) {
+                503
+            } else {
+                200
+            }
+        )
+    };
+    let bodies: Vec<_> = (0..200_000).map(&mut line).collect();
+    let summary = [summarize(&bodies, TimeRange::window(START, MINUTE))];
+    let check = |needle: &str, is_known: bool| {
+        let (rows, is_unsure) = count(
+            &summary,
+            Phrase::new(needle).unwrap().term().unwrap(),
+            Resolution::Minute,
+        );
+        assert_eq!(is_unsure, !is_known, "{needle}");
+        assert!(
+            is_unsure || rows == matches(&bodies, needle),
+            "{needle}: {rows}"
+        );
+    };
+    for needle in [
+        "HTTP/1.1\" 503",
+        "GET /api/cart",
+        "timed out",
+        &words[0],
+        &format!("GET /{}", words[0]),
+    ] {
+        check(needle, true);
+    }
+    check(&format!("{}/{}", words[0], words[1]), false);
+
+    let omitted = |content| {
+        let list = List::Shapes(Detail {
+            content,
+            stream: false,
+            attributes: true,
+        });
+        let lookup = Lookup::all(list, b"shop", Resolution::Minute, HOURS)
+            .next()
+            .unwrap();
+        let query = ShapeQuery {
+            phrases: &[],
+            has_templates: content,
+            fields: &[],
+            is_wanted: &|_| true,
+        };
+        let blocks = blocks(&summary, &lookup);
+        Vec::from_iter(
+            blocks
+                .iter()
+                .flat_map(|block| Shapes::read(block, &lookup, &query).unwrap().omitted),
+        )
+    };
+    assert_eq!((omitted(true), omitted(false)), (vec![START], vec![]));
+}
+
+#[test]
+fn random_words_leave_a_gap_and_cost_little() {
+    let random = &mut SmallRng::seed_from_u64(4);
+    let bodies: Vec<_> = (0..120_000)
+        .map(|_| [(); 6].map(|()| random_word(random)).join(" "))
+        .collect();
+    let summary = summarize(&bodies, TimeRange::window(START, MINUTE));
+    assert!(summary.1.len() < 10_000, "{} bytes", summary.1.len());
+    let services: Vec<_> = footer(&summary)
+        .gaps()
+        .iter()
+        .map(|gap| gap.service.clone())
+        .collect();
+    assert_eq!(services, vec![Some("shop".to_owned()); 4]);
+}
+
+/// Blocks that are damaged behind their checksums, as by a bug in a writer.
+#[test]
+fn fuzz_blocks() {
+    let random = &mut SmallRng::seed_from_u64(5);
+    let summary = summarize(&[(); 20].map(|()| text(random, 5)), HOURS);
+    let footer = footer(&summary);
+    let sound = derived::verified(&summary.0.object, &summary.1, footer.extent(0)).unwrap();
+    let phrases = [
+        Phrase::new("status 503").unwrap(),
+        Phrase::new("timed 5030").unwrap(),
+    ];
+    let fields = [Field::of(&stratum_format::Column::Fixed(stratum_format::Fixed::Host)).unwrap()];
+    stratum_fuzz::run(3_000, 512 << 20, |random| {
+        let mut bytes = sound.to_vec();
+        stratum_fuzz::mutate(&mut bytes, random);
+        let Ok(block) = footer.block(&bytes) else {
+            return false;
+        };
+        let lookup = Lookup::all(
+            List::Shapes(Detail::FULL),
+            b"shop",
+            Resolution::Minute,
+            HOURS,
+        )
+        .last()
+        .unwrap();
+        let query = ShapeQuery {
+            phrases: &phrases,
+            has_templates: true,
+            fields: &fields,
+            is_wanted: &|_| true,
+        };
+        let mut counts = TermCounts::new(vec![Term::totals()], Resolution::Hour, HOURS);
+        let totals = Term::totals()
+            .lookups(Resolution::Hour, HOURS)
+            .next()
+            .unwrap();
+        Shapes::read(&block, &lookup, &query).is_ok() & counts.add(0, &totals, &block).is_ok()
+    });
+}

@@ -1,0 +1,110 @@
+//! A word or a phrase that is searched for, and what terms and templates can tell of it.
+
+use stratum_model::token::{Needle, is_token_byte};
+
+use super::{
+    END, Masker, ShortToken, TermFinder,
+    template::{NOT_A_SLOT, SLOT, joined_token, leading_token, stamp_of},
+};
+use crate::{Term, Truth};
+
+/// The needle of a `has_token(body, …)`.
+#[derive(Clone, Debug)]
+pub struct Phrase {
+    needle: Needle,
+    /// Whether a slot could hide part of it.
+    may_be_masked: bool,
+    term: Option<Term>,
+}
+
+impl Phrase {
+    /// `None` if it has no token, or a byte that templates use for themselves.
+    pub fn new(text: &str) -> Option<Self> {
+        let needle = Needle::new(text).ok()?;
+        let text = needle.as_bytes();
+        if text.contains(&SLOT) || text.contains(&NOT_A_SLOT) {
+            return None;
+        }
+        let tokens = text.split(|&byte| !is_token_byte(byte));
+        let may_be_masked = tokens.map(stamp_of).any(|stamp| stamp != 0);
+        Some(Self {
+            term: best_term(text),
+            may_be_masked,
+            needle,
+        })
+    }
+
+    /// The term that it is, or failing that the longest that every matching row has.
+    pub fn term(&self) -> Option<&Term> {
+        self.term.as_ref()
+    }
+
+    /// Whether the rows of a template hold it.
+    pub(crate) fn is_in(&self, template: &[u8], stamps: &[u32]) -> Truth {
+        if self.needle.is_in_lower_case(template) {
+            return Truth::TRUE;
+        }
+        let (needle, mut slots) = (self.needle.as_bytes(), 0);
+        let may_start_at = |at: usize| {
+            let stamps = stamps.get(slots..).unwrap_or_default();
+            slots += usize::from(template[at] == SLOT);
+            (template[at] == SLOT || template[at] == needle[0])
+                && (at == 0 || !is_token_byte(template[at - 1]))
+                && may_start_with(&template[at..], stamps, needle)
+        };
+        match self.may_be_masked && (0..template.len()).any(may_start_at) {
+            true => Truth::TRUE | Truth::FALSE,
+            false => Truth::FALSE,
+        }
+    }
+}
+
+/// Whether some filling of the template's slots, as their stamps allow, starts with the needle.
+///
+/// A slot takes every token that could have joined it, so there is nothing to try in two ways.
+fn may_start_with(template: &[u8], stamps: &[u32], mut needle: &[u8]) -> bool {
+    let mut stamps = stamps.iter();
+    for &byte in template {
+        match needle {
+            [] => return !is_token_byte(byte),
+            _ if byte == SLOT => {
+                let (stamp, mut token) =
+                    (stamps.next().unwrap_or(&u32::MAX), leading_token(needle));
+                loop {
+                    if stamp & stamp_of(token) == 0 {
+                        return false;
+                    }
+                    needle = &needle[token.len()..];
+                    let Some(next) = joined_token(needle) else {
+                        break;
+                    };
+                    (token, needle) = (next, &needle[1..]);
+                }
+            }
+            [first, rest @ ..] if *first == byte => needle = rest,
+            _ => return false,
+        }
+    }
+    needle.is_empty()
+}
+
+/// Only a term that is counted wherever it occurs will do: a word that is never masked, a short
+/// token, or a run that starts with such a word and that masking leaves whole.
+fn best_term(needle: &[u8]) -> Option<Term> {
+    let (mut masker, mut finder) = (Masker::default(), TermFinder::default());
+    masker.mask_normal(needle);
+    finder.read(needle);
+    let is_counted = |word: &&[u8]| stamp_of(word) == 0 || ShortToken::of(word).is_some();
+    let word = finder
+        .words()
+        .filter(is_counted)
+        .max_by_key(|word| word.len());
+    let word = word.map(|word| Term::word(word, word == needle));
+    finder.read(&masker.template);
+    let run = finder
+        .runs()
+        .max_by_key(ExactSizeIterator::len)
+        .map(|run| finder.key(run));
+    let is_whole = |key: &[u8]| key.iter().filter(|&&byte| byte != END).eq(needle);
+    run.map(|key| Term::phrase(key, is_whole(key))).or(word)
+}

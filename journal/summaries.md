@@ -1,0 +1,64 @@
+# Summaries: counting words, phrases and fields without reading rows
+
+**The problem.** Only id look-ups and counts by service and level cost the same at any size. On `dense` at a quarter of its size, commit 52141bb
+failed 106 of 544 counts of one term, and read 71 MB and 591 GETs for each of the rest ([docs/benchmarks.md](../docs/benchmarks.md)).
+
+The idea is an inverted index whose postings are counts: by term for all services, and by template within one. `crates/summary/src/lib.rs` says
+how it works. This page has the choices that were made on the way. Sizes are from `dense`'s generator at its true rate, summarized 250,000 rows
+at a time and then merged: 4 to 5M logs and over 1M spans, which are seven minutes. The long periods are far from full by then, so a day costs less.
+
+## Which rows a summary has
+
+| option | |
+|---|---|
+| Every first merge summarizes, as it indexes | A few hundred rows repeat nothing, so their summary is larger than they are. Leaving them out needs a mark, and the mark spoils the period when dense rows arrive beside them |
+| Build every 20 s, from exactly the commits between two versions | Summaries always equal some snapshot. It needs a job of its own, which reads the rows again, and first merges must not cross its cuts. Not built |
+| **A flag on each data file.** Any merge of 100,000 rows summarizes those that are not yet | Chosen. A query adds summaries to a scan of the other files, as it does with rollups, so any snapshot is exact. The rows are decoded already |
+
+The price is that a merge at Kestrel's full rate sees about a second of rows, which repeat less than twenty seconds would.
+
+## Levels
+
+A key's counts are kept by 10 s, a minute, ten minutes and an hour. The first build wrote every key at all four, and bounded a service by the size of
+its record: over 1 MB and over a byte a row, it was dropped.
+
+| | logs: bytes a row, as built; merged | spans | merging, µs a log |
+|---|--:|--:|--:|
+| every key at four levels, capped by size | 66.6; 13.2 | 17.5; 20.0 | 3.3 |
+| **rare keys once, and lists chosen by rate** | **17.8; 8.2** | **3.2; 3.3** | **1.3** |
+
+Both were wrong guesses of the first build:
+
+- **Most keys are rare,** and adding a count of 1 up over an hour gains nothing. Their text was stored eight times. Now such a count is stored once, by ten
+  seconds, and a query reads those beside its own level. Late rows and quiet services go the same way.
+- **A size says little about a record that is not yet whole.** Ten seconds of an hour have a poor ratio, so the cap dropped the templates of all four
+  services at ten minutes and above, where they are most wanted. Now the builder predicts a whole period's cells from the service's rate and its
+  shapes' shares (`build/worth.rs`), and merges decide nothing.
+
+The first build was never committed.
+
+## What is left out, and how a query knows
+
+| left out | its mark | the query |
+|---|---|---|
+| numbers and ids in a body | the slot's stamp: their classes and lengths | scans the periods with a template that could hide its needle |
+| an id's or a measurement's values | the field is listed as hidden | scans where it needs the value; `IS NOT NULL` needs none |
+| an access log's rare phrases | a count under their common start | is exact for that start and for other phrases, and scans beyond it |
+| a list with too many cells | its periods are marked omitted | scans that service's periods |
+| fine levels of a thin store; terms that are random words | a gap in the footer | scans those times |
+
+A predicate is judged over sets of true, false and NULL, so all of these are one case: it may be either, so the service and period stay open.
+
+## Smaller choices
+
+- **One table for every list:** sorted keys, cells of two labels, a dictionary of labels in each block. So there is one writer, one merge and one reader,
+  and the index's merge policy serves unchanged.
+- **A service's templates are read whole.** Word filters on their blocks would spare most of that, for one more round trip. Not built yet, and it is
+  the weakest point: rare templates are about a byte a row, so a day of a median service is hundreds of megabytes.
+- **Codes stay in a template after a fixed list of words,** such as `status`. Counting every pair of a word and a short number was not built.
+- **Rollups stay for now.** They count by the second and keep the exact times of errors, which summaries do not.
+- **A summary that is out of reach is an error,** and only a damaged one becomes a scan. A scan would ask far more of a bucket that is already failing.
+- Fields enter a shape most frequent first. Fewest values first let 300 flags that few rows had crowd out the status code.
+
+**A wrong answer that the random comparison caught.** A thin store moves its rows to the start of the hour, and leaves a gap at finer levels. The gap
+covered only the rows' true times, so a count by minutes found their sparse counts at the start of the hour as well, and counted them twice.
