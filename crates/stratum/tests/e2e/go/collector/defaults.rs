@@ -2,11 +2,14 @@
 //!
 //! In most of these it regroups what it sends again, so no request comes twice.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use super::{Collector, INGESTERS, NUMBERED, Rig, WAVE};
 use crate::balancer::Balancer;
 use crate::bed::eventually;
+use crate::records::{log, logs_of, now};
 
 fn batch_processor() -> Value {
     json!({
@@ -143,14 +146,22 @@ async fn an_agent_and_a_gateway_that_both_batch() {
     between.lose_replies();
     rig.write_wave();
     rig.stored(WAVE - 1).await;
-    // The gateway has passed the wave on, and will put its retry in a batch with newer lines.
-    between.heal();
+    // The gateway has passed the wave on. Another client keeps it busy, so that the retry does not
+    // get a batch to itself, which would be the same request as before.
+    let (other_client, mut markers) = (gateway.receiver(), 0);
     let taken_twice = async || {
-        rig.write_lines(30);
-        gateway.received().await > Some(rig.lines)
+        for _ in 0..20 {
+            let marker = logs_of("other", [log(now(), "marker")]);
+            other_client.send(&marker).await.unwrap();
+            markers += 1;
+            between.heal();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        gateway.received().await > Some(rig.lines + markers)
     };
     eventually("the agent has sent lines again", taken_twice, |&yes| yes).await;
 
+    rig.write_wave();
     rig.drain().await;
     let holds = async || (gateway.received().await, gateway.sent().await);
     eventually("the gateway holds nothing", holds, |(received, sent)| {

@@ -68,16 +68,12 @@ impl Rig {
     }
 
     fn write_wave(&mut self) {
-        self.write_lines(WAVE);
-    }
-
-    fn write_lines(&mut self, count: u64) {
         for file in 0..FILES {
-            let numbers = (self.lines + file..self.lines + count).step_by(FILES as usize);
+            let numbers = (self.lines + file..self.lines + WAVE).step_by(FILES as usize);
             let text: String = numbers.map(|number| format!("{number}\n")).collect();
             self.collector.append(&file.to_string(), &text);
         }
-        self.lines += count;
+        self.lines += WAVE;
     }
 
     /// Waits until all but `missing` of the lines are stored, once or more.
