@@ -68,7 +68,7 @@ The replay costs records times questions, and among four services nearly every q
 | decide each term once for each template, and count by template | The store is to work that way itself, so the two could share a mistake. Not built |
 | **render every body and search it, for a sample of the questions** | Knows nothing of templates. Ten costly answers of each kind are checked, and every trace, id and short page |
 
-On eight cores, checking took 68 s for `dense` at 250M records, 96 s for `busiest` at 200M and 106 s for `wide` at 214M: about as much CPU as generating them.
+On eight cores, checking took 68 s for `dense` at 250M records, 96 s for `busiest` at 200M and 106 s for `wide` at 214M. At a billion records it took 287 s, with 880 queries of which 318 had failed and so needed no check. Loading those records took 1,286 s.
 
 **A rounded answer may be a minute old.** Allowing any state of the last minute would let a count be short by 1.5M records. But the answer names its snapshot, so the benchmark asks five times a second
 which is the newest, and holds the answer to the records that were stored when its own was. The bounds and the number of bars are checked against the interface in every answer, sampled or not.

@@ -41,19 +41,20 @@ pub async fn measure(
             continue;
         }
         let (count, at_once) = if class == Class::Scans {
-            (args.alone.div_ceil(10), 1)
+            (args.alone.div_ceil(8), 1)
         } else {
             (args.alone, AT_ONCE)
         };
         let (before, started) = (rig.node_cpu_seconds(), Instant::now());
-        // Evenly spaced in the mix, so that every run has the same share of each kind.
+        // Steps of the golden ratio cover the mix evenly, however soon the time runs out.
+        let kind =
+            |turn: usize| kinds[((turn as f64 * 0.618).fract() * kinds.len() as f64) as usize];
         let asked = stream::iter(0..count)
             .take_while(|_| future::ready(started.elapsed() < CLASS_TIME_MAX))
             .map(|turn| {
-                crowd.clone().ask_alone(
-                    kinds[turn * 7 % count * kinds.len() / count],
-                    Dice::new(dice.bits(), 0),
-                )
+                crowd
+                    .clone()
+                    .ask_alone(kind(turn), Dice::new(dice.bits(), 0))
             })
             .buffer_unordered(at_once);
         let queries = asked.try_collect::<Vec<()>>().await?.len();

@@ -226,8 +226,8 @@ pub struct CrowdArgs {
     #[arg(long, action = ArgAction::Set, default_value_t = false)]
     #[arg(default_value_ifs = by_benchmark(["false", "true", "true", "true"]))]
     pub round: bool,
-    /// After the crowd, ask up to this many queries of each class alone, for their CPU time; a
-    /// tenth as many scans.
+    /// After the crowd, ask up to this many queries of each class alone, for their CPU time; an
+    /// eighth as many scans.
     #[arg(long, default_value_t = 0, default_value_ifs = if_lifelike("40"))]
     pub alone: usize,
 }
