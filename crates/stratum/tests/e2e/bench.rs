@@ -34,7 +34,7 @@ async fn the_web_uis_searches_of_lifelike_logs_get_no_wrong_or_failed_answer() {
     let report = tempfile::NamedTempFile::new().unwrap();
     let flags = "bench --benchmark=dense --records=100k --rate=2k --round=true --cores=0 \
                  --engineers=8 --dashboards=2 --think=50ms --duration=8s --settle-max=5s \
-                 --alone=2 --loose-percentiles";
+                 --alone=2";
     let path = report.path().to_str().unwrap();
     let line = flags
         .split_whitespace()
