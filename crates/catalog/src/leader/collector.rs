@@ -13,9 +13,13 @@
 //!
 //! Any other that a listing finds is *unknown*, and waits out the grace period from when it was
 //! found. Most are uploads whose writer died. But it may hold records that the catalog has lost.
+//!
+//! A listing may hold anything: a name twice, or an operator's copy of a file under another tenant.
+//! So objects are only ever compared by their full names. And however one came to be chosen, it is
+//! checked against the newest state just before the request that deletes it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -74,13 +78,6 @@ pub struct Collector {
     has_failed_to_delete: bool,
 }
 
-/// Small, since there is one for each entry.
-type Key = (Version, u64);
-
-fn key(object: &ObjectName) -> Key {
-    (object.began, object.unique)
-}
-
 impl Collector {
     pub fn new(around: Surroundings, clocks: Arc<Clocks>, garbage: Arc<Garbage>) -> Self {
         Self {
@@ -93,21 +90,21 @@ impl Collector {
     }
 
     pub async fn sweep(&mut self, state: State) -> Result<()> {
-        // It is never above the read floor, and an object is named before its entry is removed.
         let floor = state.head().timeline.commit_floor;
-        let (mut retained, mut removed) = (HashSet::new(), Vec::new());
+        // Each with whether the listing has shown it.
+        let (mut retained, mut removed) = (HashMap::new(), Vec::new());
         for record in state.records_from(Position::FIRST) {
-            if record.removed.is_some_and(|version| version <= floor) {
-                removed.push(record.clone());
+            if is_retained(record, &state) {
+                retained.insert(&record.entry.object, false);
             } else {
-                retained.insert(key(&record.entry.object));
+                removed.push(record.clone());
             }
             tokio::task::consume_budget().await;
         }
         // An object that was described anew is in two entries.
         let collected = self.garbage.collected();
         removed.retain(|record| {
-            record.removed > Some(collected) && !retained.contains(&key(&record.entry.object))
+            record.removed > Some(collected) && !retained.contains_key(&record.entry.object)
         });
 
         if !removed.is_empty() {
@@ -122,18 +119,20 @@ impl Collector {
         self.has_failed_to_delete = deleted.is_err();
         deleted?;
 
-        let mut unlisted = Vec::new();
+        let mut unlisted = BTreeSet::new();
         let mut listing = self.around.bucket.objects();
         while let Some(object) = listing.try_next().await? {
-            let is_retained = retained.remove(&key(&object));
-            if !is_retained && object.began < floor && unlisted.len() < UNKNOWN_OBJECTS_MAX {
-                unlisted.push(object);
+            if let Some(was_shown) = retained.get_mut(&object) {
+                *was_shown = true;
+            } else if object.began < floor && unlisted.len() < UNKNOWN_OBJECTS_MAX {
+                unlisted.insert(object);
             }
         }
         drop(listing);
-        let missing = live_data_file_among(&state, &retained);
+        retained.retain(|_, was_shown| !*was_shown);
+        let missing = live_data_file_among(&state, &retained.into_keys().collect());
         let uptime = state.head().uptime;
-        drop((state, retained));
+        drop(state);
 
         let (refused, unknown): (Vec<_>, _) = {
             let refused = self.garbage.refused.lock();
@@ -232,9 +231,24 @@ impl Collector {
         self.delete(&due).await
     }
 
+    /// The only way by which an object is deleted. It spares any that the catalog retains.
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
+        let mut garbage: HashSet<_> = objects.iter().collect();
+        let mut unchecked = Position::FIRST;
         for objects in objects.chunks(DELETE_OBJECTS_MAX) {
-            self.around.bucket.delete(objects).await?;
+            let state = self.around.replica.get().expect("a leader has a state");
+            for record in state.records_from(unchecked) {
+                let object = &record.entry.object;
+                if is_retained(record, &state) && garbage.remove(object) {
+                    tracing::error!(%object, "not deleting an object that the catalog lists");
+                }
+                tokio::task::consume_budget().await;
+            }
+            unchecked = Position::after(state.version());
+
+            let objects = objects.iter().filter(|object| garbage.contains(object));
+            let objects: Vec<_> = objects.cloned().collect();
+            self.around.bucket.delete(&objects).await?;
             metrics::counter!("stratum_catalog_objects_deleted_total")
                 .increment(objects.len() as u64);
         }
@@ -242,8 +256,15 @@ impl Collector {
     }
 }
 
-fn live_data_file_among(state: &State, keys: &HashSet<Key>) -> Option<ObjectName> {
-    if keys.is_empty() {
+/// Whether the record keeps its object from being deleted. The commit floor is never above the read
+/// floor, and an object is named before its entry is removed.
+fn is_retained(record: &Record, state: &State) -> bool {
+    let floor = state.head().timeline.commit_floor;
+    record.removed.is_none_or(|version| version > floor)
+}
+
+fn live_data_file_among(state: &State, names: &HashSet<&ObjectName>) -> Option<ObjectName> {
+    if names.is_empty() {
         return None;
     }
     let live = state
@@ -251,6 +272,6 @@ fn live_data_file_among(state: &State, keys: &HashSet<Key>) -> Option<ObjectName
         .filter(|record| record.removed.is_none());
     let mut objects = live.map(|record| &record.entry.object);
     objects
-        .find(|object| object.kind == Kind::Data && keys.contains(&key(object)))
+        .find(|object| object.kind == Kind::Data && names.contains(object))
         .cloned()
 }

@@ -118,14 +118,11 @@ impl Bucket for SimulatedBucket {
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
         let list = self.request(|universe| {
-            universe
-                .oracle
-                .lock()
-                .objects
-                .keys()
-                .cloned()
-                .map(Ok)
-                .collect::<Vec<_>>()
+            let mut objects = Vec::from_iter(universe.oracle.lock().objects.keys().cloned());
+            if let Some(distort) = universe.stored.lock().distort_listing {
+                distort(&mut objects);
+            }
+            objects.into_iter().map(Ok)
         });
         list.map_ok(stream::iter).try_flatten_stream().boxed()
     }

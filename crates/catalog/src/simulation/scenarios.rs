@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
+use stratum_model::{Kind, ObjectName, Signal, Tenant, TimeRange};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -26,9 +27,17 @@ fn seconds(count: u64) -> Duration {
 }
 
 fn check<F: Future<Output = ()> + Send + 'static>(seeds: u64, scenario: fn(Cluster) -> F) {
+    check_with(Settings::default(), seeds, scenario);
+}
+
+fn check_with<F: Future<Output = ()> + Send + 'static>(
+    settings: Settings,
+    seeds: u64,
+    scenario: fn(Cluster) -> F,
+) {
     for seed in 0..seeds {
         let run = simulate(seed, async move |universe| {
-            let cluster = Cluster::new(universe, Settings::default());
+            let cluster = Cluster::new(universe, settings);
             for (node, role) in [Role::All, Role::All, Role::Query, Role::Ingest]
                 .into_iter()
                 .enumerate()
@@ -276,6 +285,63 @@ fn a_lease_that_is_deleted_twice_has_one_holder() {
             sleep(Duration::from_millis(10)).await;
             assert!(!(answers(LEADER) && cluster.leaders().contains(&STANDBY)));
         }
+    });
+}
+
+fn soon_collected() -> Settings {
+    Settings {
+        grace: seconds(5),
+        snapshot_lifetime: seconds(2),
+        query_timeout_max: seconds(2),
+        stale_limit: seconds(2),
+        ..Settings::default()
+    }
+}
+
+/// Copies a live file to a tenant that is listed first. Returns whether the copy outlasts the grace.
+/// The oracle fails the run if the file itself is deleted.
+async fn keeps_a_copy(cluster: &Cluster) -> bool {
+    let oracle = &cluster.universe.oracle;
+    let catalog = cluster.member(QUERY).worker.catalog;
+    let snapshot = catalog.fresh_snapshot().await.unwrap();
+    let live = snapshot
+        .entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL)
+        .next();
+    let copy = ObjectName {
+        tenant: "backup".parse().unwrap(),
+        ..live.unwrap().object.clone()
+    };
+    oracle.lock().appeared(copy.clone());
+    sleep(seconds(120)).await;
+    oracle.lock().objects.contains_key(&copy)
+}
+
+#[test]
+fn a_copy_under_another_tenant_is_not_taken_for_the_live_file() {
+    check_with(soon_collected(), 10, |cluster| async move {
+        assert!(!keeps_a_copy(&cluster).await);
+    });
+}
+
+#[test]
+fn a_live_file_that_was_moved_to_another_tenant_is_kept() {
+    check_with(soon_collected(), 10, |cluster| async move {
+        cluster.universe.stored.lock().distort_listing = Some(|objects| {
+            let copy = objects.iter().find(|it| it.tenant != Tenant::default());
+            if let Some(copy) = copy.cloned() {
+                objects.retain(|it| *it == copy || it.unique != copy.unique);
+            }
+        });
+        assert!(keeps_a_copy(&cluster).await);
+    });
+}
+
+#[test]
+fn a_live_file_that_is_listed_twice_is_kept() {
+    check_with(soon_collected(), 10, |cluster| async move {
+        cluster.universe.stored.lock().distort_listing =
+            Some(|objects| objects.extend_from_within(..));
+        assert!(!keeps_a_copy(&cluster).await);
     });
 }
 

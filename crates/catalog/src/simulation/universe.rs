@@ -19,7 +19,7 @@ use imbl::OrdMap;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use stratum_dedup::SegmentName;
-use stratum_model::{DAY, Nanos, nanos};
+use stratum_model::{DAY, Nanos, ObjectName, nanos};
 use tokio::{
     sync::oneshot,
     task::AbortHandle,
@@ -55,6 +55,8 @@ pub struct Stored {
     /// How far the bucket's clock is ahead of the true time.
     pub clock_shift: Nanos,
     pub ignores_conditions_since: Option<Instant>,
+    /// What a listing of the data files makes of the true one.
+    pub distort_listing: Option<fn(&mut Vec<ObjectName>)>,
 }
 
 pub struct Universe {
