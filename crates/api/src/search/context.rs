@@ -20,7 +20,7 @@ use stratum_catalog::Catalog;
 use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
 use stratum_plan::ScanRequest;
 use stratum_query::{Answer, QueryError, QueryOptions, Stats, Table, Watch};
-use stratum_search::{Mistake, Search, format_time, parse_time};
+use stratum_search::{Mistake, Search, format_time, parse_time, round_outward};
 use tokio::time::Instant;
 
 use crate::{
@@ -43,6 +43,9 @@ struct Request<T> {
     from: Option<String>,
     /// Not included. The default is no end, or `now` where the range is divided.
     to: Option<String>,
+    /// Lets the server widen `from` and `to` to round times, each by at most a sixtieth of the range
+    /// or 10 s, which can make counts far cheaper. The answer gives them, and is exact for them.
+    round: Option<bool>,
     /// Reads the `snapshot` of an earlier answer again.
     #[schemars(with = "Option<u64>")]
     snapshot: Option<Version>,
@@ -88,6 +91,8 @@ pub trait Particulars: DeserializeOwned + Send + 'static {
 pub struct SearchContext {
     pub search: Search,
     pub times: TimeRange,
+    /// The request allowed round bounds, and `times` has them.
+    pub is_rounded: bool,
     /// Set by the first scan, if not before.
     pub snapshot: Option<Version>,
     /// Leaves out the rows that were stored by this version.
@@ -155,14 +160,20 @@ where
         } else {
             end - HOUR
         };
+        let mut times = read_range(
+            &request.from,
+            &request.to,
+            TimeRange::since(from.max(0)),
+            now,
+        )?;
+        let is_rounded = request.round.unwrap_or(false);
+        if is_rounded {
+            times = round_outward(ending_now_unless_told(times, now));
+        }
         let mut context = SearchContext {
             search,
-            times: read_range(
-                &request.from,
-                &request.to,
-                TimeRange::since(from.max(0)),
-                now,
-            )?,
+            times,
+            is_rounded,
             snapshot: request.snapshot,
             arrived_after: None,
             allow_partial: request.allow_partial.unwrap_or(false),
@@ -222,12 +233,19 @@ fn read_range(
     Ok(times)
 }
 
+fn ending_now_unless_told(times: TimeRange, now: Nanos) -> TimeRange {
+    let max = if times.max == Nanos::MAX {
+        now.max(times.min)
+    } else {
+        times.max
+    };
+    TimeRange { max, ..times }
+}
+
 impl SearchContext {
     /// For the answers that divide the range, and so need it to have an end.
     pub fn end_now_unless_told(&mut self) {
-        if self.times.max == Nanos::MAX {
-            self.times.max = self.now.max(self.times.min);
-        }
+        self.times = ending_now_unless_told(self.times, self.now);
     }
 
     /// Whether its scans give only what has been found so far.

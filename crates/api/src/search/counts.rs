@@ -87,7 +87,12 @@ pub async fn histogram(
         async |mut context: SearchContext, request: HistogramRequest| {
             context.end_now_unless_told();
             let times = context.times;
-            let steps = Steps::covering(times, request.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
+            let divide = if context.is_rounded {
+                Steps::rounded
+            } else {
+                Steps::covering
+            };
+            let steps = divide(times, request.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
             let buckets = count_by_step(&mut context, times, steps).await?;
             let total: u64 = buckets.values().flat_map(BTreeMap::values).sum();
             let buckets = buckets

@@ -346,3 +346,48 @@ async fn a_tail_that_stayed_away_too_long_is_told() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn round_bounds_are_wider_exact_and_stay_when_passed_back() {
+    let bed = Bed::single().await;
+    let minute = 60 * SECOND;
+    let start = (now() - 3 * HOUR) / HOUR * HOUR;
+    let times = [
+        start - 1,
+        start,
+        start + HOUR + minute - 1,
+        start + HOUR + minute,
+        now(),
+    ];
+    bed.store(&logs_of("shop", times.map(|time| log(time, "hello"))))
+        .await;
+
+    let (from, to) = (
+        rfc3339(start + 7 * SECOND),
+        rfc3339(start + HOUR + 7 * SECOND),
+    );
+    let mut request = json!({ "from": from, "to": to, "buckets": 130 });
+    assert_eq!(ask(&bed, "/histogram", request.clone()).await["total"], 0);
+    request["round"] = true.into();
+    for _ in 0..2 {
+        let answer = ask(&bed, "/histogram", request.clone()).await;
+        let bounds = [rfc3339(start), rfc3339(start + HOUR + minute)].map(Value::from);
+        assert_eq!([&answer["from"], &answer["to"]], bounds.each_ref());
+        assert_eq!(
+            (&answer["total"], &answer["step_ms"]),
+            (&json!(2), &json!(60_000))
+        );
+        assert_eq!(
+            cells(&ask(&bed, "", request.clone()).await, "/body").len(),
+            2
+        );
+        [request["from"], request["to"]] = bounds;
+    }
+
+    let newest = ask(&bed, "", json!({ "from": "now-15m", "round": true })).await;
+    assert_eq!(cells(&newest, "/body").len(), 1);
+    assert!(
+        newest["to"].as_str().unwrap().ends_with("0.000000000Z"),
+        "{newest}"
+    );
+}
