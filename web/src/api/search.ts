@@ -10,6 +10,8 @@ export interface Scope {
   query: string;
   from?: string;
   to?: string;
+  /** Lets the server widen the range to round times, which it can count far more cheaply. */
+  round?: boolean;
   snapshot?: number;
   allow_partial?: boolean;
 }
@@ -137,5 +139,11 @@ export const tail = route<
 
 /** The scope that reads exactly what `answer` read, so that other answers agree with it. */
 export function pin(scope: Scope, answer: SearchAnswer): Scope {
-  return { ...scope, from: answer.from ?? undefined, to: answer.to ?? undefined, snapshot: answer.snapshot };
+  return {
+    ...scope,
+    round: undefined,
+    from: answer.from ?? undefined,
+    to: answer.to ?? undefined,
+    snapshot: answer.snapshot,
+  };
 }

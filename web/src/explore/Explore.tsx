@@ -9,7 +9,7 @@ import { RangeTools } from "../overview/RangeTools";
 import { withTerm } from "../records/query";
 import { findRow, rowKey } from "../records/row";
 import { rowsQuery, writeStats } from "../records/steps";
-import { duration } from "../time/format";
+import { duration, period, timeZone } from "../time/format";
 import { absolute, rangeOf, resolve, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { Caveats, Cost, SoFar } from "../ui/Cost";
@@ -245,6 +245,7 @@ export function Explore({ signal }: { signal: Signal }) {
 
 function StatusBar({ results, isLive, isComparing }: { results: Results; isLive: boolean; isComparing: boolean }) {
   const { first, rows, counts, tail, answers } = results;
+  const zone = timeZone.use();
   return (
     <footer className="bar status-bar">
       {first && <span data-testid="loaded">{plural(rows.length, "row")} loaded</span>}
@@ -253,6 +254,11 @@ function StatusBar({ results, isLive, isComparing }: { results: Results; isLive:
           {tail.error
             ? `Live tail ${tail.error.retryable ? "is reconnecting, and will miss nothing" : "has stopped; press r to restart it"}: ${tail.error.message}`
             : `${whole(tail.received)} arrived${tail.last?.behind ? ", and more are waiting. Narrow the search, or press r to jump ahead" : ""}`}
+        </span>
+      )}
+      {first?.from && first.to && !isLive && (
+        <span data-testid="bounds" title="The range that was searched. It may be widened a little, to round times.">
+          {period(Date.parse(first.from), Date.parse(first.to), zone)}
         </span>
       )}
       <span className="grow clip">

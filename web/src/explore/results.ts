@@ -6,6 +6,7 @@ import { useMemo } from "react";
 import { usePreview } from "../api/preview";
 import * as api from "../api/search";
 import { advance } from "../overview/counts";
+import { mayRound } from "../time/range";
 import { refreshes } from "../url/route";
 import { useTail } from "./tail";
 
@@ -19,7 +20,7 @@ export type Results = ReturnType<typeof useResults>;
 
 export function useResults(asked: api.Scope, isLive: boolean) {
   // A tail brings only what is stored later, so its first rows must include any that are stamped in the future.
-  const scope = isLive ? { ...asked, to: undefined } : asked;
+  const scope = isLive ? { ...asked, to: undefined } : { ...asked, round: mayRound(asked) };
   const round = refreshes.use();
   const pages = useInfiniteQuery({
     queryKey: ["rows", scope, round],
@@ -39,7 +40,9 @@ export function useResults(asked: api.Scope, isLive: boolean) {
   const [soFar, report] = usePreview<api.Counts>(pinned);
   const histogram = useQuery({
     queryKey: ["histogram", pinned],
-    queryFn: pinned ? ({ signal }) => api.histogram({ ...pinned, buckets: BUCKETS }, signal, report) : skipToken,
+    queryFn: pinned
+      ? ({ signal }) => api.histogram({ ...pinned, round: scope.round, buckets: BUCKETS }, signal, report)
+      : skipToken,
     placeholderData: keepPreviousData,
   });
   const fields = useQuery({

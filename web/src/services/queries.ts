@@ -6,6 +6,7 @@ import { fetchCalls } from "../api/calls";
 import { pause, TYPING_PAUSE_MS } from "../api/request";
 import { histogram, pin, type Scope } from "../api/search";
 import { runSql } from "../api/sql";
+import { mayRound } from "../time/range";
 import { refreshes } from "../url/route";
 import { healthSql, summarise, trends } from "./health";
 
@@ -17,7 +18,7 @@ const BARS_PER_POINT = 2;
 export function useOverview(asked: Scope) {
   const overview = useQuery({
     queryKey: ["overview", asked, refreshes.use()],
-    queryFn: ({ signal }) => histogram({ ...asked, buckets: BUCKETS }, signal),
+    queryFn: ({ signal }) => histogram({ ...asked, round: mayRound(asked), buckets: BUCKETS }, signal),
   });
   return { overview, scope: useMemo(() => overview.data && pin(asked, overview.data), [overview.data]) };
 }

@@ -31,6 +31,12 @@ export function resolve(range: Range, nowMs: number): Interval {
   return { fromMs: instant(range.from, nowMs), toMs: instant(range.to, nowMs) };
 }
 
+/** Round bounds mean bars of 10 s or more, which would not do for someone who has zoomed in to seconds. */
+export function mayRound({ from = "now-1h", to = "now" }: Partial<Range>): boolean {
+  const { fromMs, toMs } = resolve({ from, to }, Date.now());
+  return toMs - fromMs >= 5 * 60_000;
+}
+
 export function absolute({ fromMs, toMs }: Interval): Range {
   return { from: isoTime(Math.floor(fromMs)), to: isoTime(Math.ceil(toMs)) };
 }
