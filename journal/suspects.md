@@ -66,8 +66,10 @@ selection. The score test looks better here, but with only the three nearest str
 
 ## Sampling
 
-Reading a share of the traces by a hash of their ids still scans every id. So beyond 8M rows a side is cut to four windows of time first.
-The price is that a span longer than its window, 2 s at the full rate, is not measured. Whole traces kept at write time would cure that,
+Reading a share of the traces by a hash of their ids still decodes every page. So beyond 2M rows a side is cut to four windows of time first.
+They are spaced by rows and not by time, since a range may be mostly empty. A span longer than its window, which is a second at the full
+rate, may have unread children. It is measured only if it has its server span or its operation never has children, which covers slow
+networks and slow databases but not the self time of a slow handler. Whole traces kept at write time would cure that,
 and would serve the service map too, which samples in the same way.
 
 ## "What is different?"

@@ -13,12 +13,13 @@ use stratum_model::{MINUTE, Nanos, SECOND, Signal, TimeRange};
 use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest};
 use stratum_search::Steps;
 
-const SCANNED_ROWS_MAX: f64 = 8e6;
+/// A sampled row lies in every page, so each row of a window costs about a microsecond.
+const SCANNED_ROWS_MAX: f64 = 2e6;
 /// Of a range that has more rows than can be scanned.
 const WINDOWS: usize = 4;
 /// A trace that outlasts its window is cut, so windows stay this long even if they then hold more
 /// rows than [`SCANNED_ROWS_MAX`].
-const WINDOW_MIN: Nanos = 2 * SECOND;
+const WINDOW_MIN: Nanos = SECOND;
 
 /// The times to scan, and what they are expected to hold.
 #[derive(Clone, Debug, PartialEq)]
@@ -201,7 +202,7 @@ mod tests {
             let Windows { times, rows, .. } = windows(rate, 0..60);
             let seconds = times.iter().map(|&it| length(it)).sum::<f64>() / 1e9;
             assert!(
-                (seconds * rate / rows - 1.0).abs() < 1e-6 && rows <= 2.0 * SCANNED_ROWS_MAX,
+                (seconds * rate / rows - 1.0).abs() < 1e-6 && rows <= 4.0 * SCANNED_ROWS_MAX,
                 "{rate}"
             );
             assert!(!times.iter().any(|it| it.overlaps(minutes(40..45))));

@@ -67,7 +67,7 @@ pub struct Verdict<'a> {
 /// Compares the traces that start in `selection` with the others.
 ///
 /// `read` are the times from which the spans were taken. A span that ends outside them may lack
-/// some of its children, and is not measured. If `focus` names services, only the traces that pass
+/// some of its children, and is measured only if its shape rules that out. If `focus` names services, only the traces that pass
 /// through one of them count.
 pub fn find<'a>(
     spans: &[Span<'a>],

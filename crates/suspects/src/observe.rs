@@ -87,8 +87,16 @@ pub(crate) fn observe<'a>(
     traces.sort_by_key(|it| (it.spans[0].origin.time, it.spans[0].origin.trace_id));
     let is_selected = |trace: &Trace| selection.contains(trace.spans[0].origin.time);
     let selected = traces.iter().filter(|it| is_selected(it)).count();
+    let parents = traces
+        .iter()
+        .flat_map(|it| it.spans.iter().zip(&it.children));
+    let parents = parents
+        .filter(|(_, children)| !children.is_empty())
+        .map(|it| operation(it.0))
+        .collect();
     let mut observer = Observer {
         read,
+        parents,
         ..Observer::default()
     };
     let seen = &mut observer.seen;
@@ -226,6 +234,8 @@ fn callees<'a>(traces: &[Trace<'a>]) -> HashMap<Operation<'a>, Vec<&'a str>> {
 struct Observer<'a, 'r> {
     seen: Observations<'a>,
     read: &'r [TimeRange],
+    /// The operations of which some span has a child.
+    parents: HashSet<Operation<'a>>,
     message_places: HashMap<&'a str, usize>,
 }
 
@@ -240,8 +250,7 @@ impl<'a> Observer<'a, '_> {
         let mut runs = HashMap::<Operation, Run>::default();
         for place in trace.post_order() {
             let span = &trace.spans[place];
-            let covers = |it: &TimeRange| it.contains(span.origin.time) && it.contains(end(span));
-            if !self.read.iter().any(covers) {
+            if !self.has_all_children(trace, place) {
                 continue;
             }
             let at = self.seen.spans.len();
@@ -297,6 +306,17 @@ impl<'a> Observer<'a, '_> {
             run.events.dedup_by_key(|it| it.0);
             self.seen.runs.entry(operation).or_default().push(run);
         }
+    }
+
+    /// A span that outlasts the times that were read may have children that were not. That cannot
+    /// be so if it has its server span, or if its operation never has children. Those are the spans
+    /// that a slow network or a slow database makes long.
+    fn has_all_children(&self, trace: &Trace, place: usize) -> bool {
+        let span = &trace.spans[place];
+        let covers = |it: &TimeRange| it.contains(span.origin.time) && it.contains(end(span));
+        self.read.iter().any(covers)
+            || !self.parents.contains(&operation(span))
+            || trace.server_of(place).is_some() && self.seen.callees.contains_key(&operation(span))
     }
 
     fn events_of(&self, trace: &Trace<'a>, place: usize) -> Vec<Event<'a>> {

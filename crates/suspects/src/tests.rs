@@ -278,3 +278,53 @@ fn logs_alone_are_enough() {
     );
     assert!(found(&["web"]).is_empty());
 }
+
+#[test]
+fn a_call_that_outlasts_its_window_is_measured_and_its_caller_is_not() {
+    let ids: Vec<_> = (0..ORDERS).map(|second| second.to_string()).collect();
+    let (mut spans, mut read) = (Vec::new(), Vec::new());
+    for (second, id) in (0..).zip(&ids) {
+        let (time, lasts) = (
+            second * SECOND,
+            if SELECTED.contains(&second) {
+                5 * SECOND
+            } else {
+                5 * MS
+            },
+        );
+        let span = |service, name, parent_span_id, start, duration| {
+            let origin = Origin {
+                time: time + start,
+                service,
+                trace_id: Some(id),
+                span_id: Some(name),
+                ..Origin::default()
+            };
+            Span {
+                origin,
+                parent_span_id,
+                name,
+                duration,
+                failed: false,
+            }
+        };
+        let window = TimeRange::window(time, 500 * MS);
+        let trace = [
+            span("web", "order", None, 0, 2 * lasts + 3 * MS),
+            span("db", "read", Some("order"), MS, lasts),
+            span("web", "render", Some("order"), lasts + 2 * MS, lasts),
+        ];
+        spans.extend(
+            trace
+                .into_iter()
+                .filter(|it| window.contains(it.origin.time)),
+        );
+        read.push(window);
+    }
+    let selection = TimeRange {
+        min: SELECTED.start * SECOND,
+        max: SELECTED.end * SECOND - 1,
+    };
+    let suspects = find(&spans, &[], &read, selection, &[]).suspects;
+    assert_eq!(Vec::from_iter(suspects.iter().map(|it| it.service)), ["db"]);
+}
