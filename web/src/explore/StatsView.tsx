@@ -4,7 +4,7 @@ import { skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
 import { usePreview } from "../api/preview";
 import * as api from "../api/search";
-import { readStats, writeStats, type SimpleStats } from "../records/steps";
+import { readStats, withAllGroups, writeStats, type SimpleStats } from "../records/steps";
 import { ExportButton } from "../table/ExportButton";
 import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
@@ -31,7 +31,8 @@ interface Props {
 export function StatsView({ scope, query, fields, onCompare }: Props) {
   const { params } = useRoute();
   const [fromMs, toMs] = [scope?.from, scope?.to].map((end) => Date.parse(end ?? "") - WEEK_MS) as [number, number];
-  const weekAgo = scope && params.week && toMs ? { ...scope, ...absolute({ fromMs, toMs }) } : undefined;
+  const weekAgo =
+    scope && params.week && toMs ? { ...scope, ...absolute({ fromMs, toMs }), query: withAllGroups(query) } : undefined;
   const [now, then] = [useTable(scope), useTable(weekAgo)];
   const shown = now.data ?? now.preview;
   const table = useMemo(

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { draftAt, splitSteps, withTerm } from "./query";
-import { readStats, rowsQuery, writeSort, writeStats } from "./steps";
+import { readStats, rowsQuery, withAllGroups, writeSort, writeStats } from "./steps";
 
 test("a pipe starts a step where the server says that it does", () => {
   expect(splitSteps('a|b "c | limit" /d | sort/|stats count() | lim')).toEqual([
@@ -9,6 +9,7 @@ test("a pipe starts a step where the server says that it does", () => {
     "lim",
   ]);
   expect(rowsQuery("| parse json | stats count() | limit 1")).toBe("| parse json");
+  expect(withAllGroups("a | stats count() by b | where count>1 | limit 1")).toBe("a | stats count() by b");
   expect(withTerm("a OR b | limit 1", "c")).toBe("(a OR b) c | limit 1");
 });
 

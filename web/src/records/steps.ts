@@ -12,6 +12,13 @@ export function rowsQuery(query: string): string {
   return end < 0 ? query : joinSteps(parts.slice(0, end));
 }
 
+/** Without the steps that drop groups. Last week's top ten need not be this week's. */
+export function withAllGroups(query: string): string {
+  const parts = splitSteps(query);
+  const stats = parts.findIndex(isTableStep);
+  return joinSteps(parts.filter((step, index) => index <= stats || keyword(step) === "fields"));
+}
+
 /** One measure, by at most one field and perhaps by time. What is absent is empty. */
 export interface SimpleStats {
   measure: string;

@@ -9,11 +9,11 @@ import { RangeTools } from "../overview/RangeTools";
 import { term } from "../records/query";
 import { ResultChart } from "../table/ResultChart";
 import { duration } from "../time/format";
-import { rangeOf } from "../time/range";
+import { absolute, rangeOf, type Interval } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
 import { Failure, Loading } from "../ui/Notice";
 import { percent, plural, rate } from "../ui/numbers";
-import { changed, Link, useRoute } from "../url/navigation";
+import { changed, Link, navigate, useRoute } from "../url/navigation";
 import type { Route } from "../url/route";
 import { ERROR_SHARE_BAD } from "./health";
 import { useCalls, useOverview } from "./queries";
@@ -55,6 +55,10 @@ export function ServicePage({ service }: { service: string }) {
     view,
     params: { q: `${query} ${also}`.trim(), ...range },
   });
+  const findCause = (interval: Interval) => {
+    const { view, params } = explore("spans", "| stats p95(duration) by time()");
+    navigate({ view, params: { ...params, spike: Object.values(absolute(interval)).join("_"), why: "1" } });
+  };
   const neighbours = (own: "parent" | "child", other: "parent" | "child") =>
     links?.calls
       .filter((call) => call[own] === service)
@@ -107,7 +111,7 @@ export function ServicePage({ service }: { service: string }) {
             <Histogram counts={overview.data} marks={marks} />
           </section>
           <section className="overview">
-            {latency.data ? <ResultChart table={latency.data} /> : <Loading>Measuring</Loading>}
+            {latency.data ? <ResultChart table={latency.data} onSelect={findCause} /> : <Loading>Measuring</Loading>}
           </section>
           <div className="service-tables">
             <Lines title="Endpoints" measure="p95" lines={endpointLines} lengthMs={lengthMs} />
