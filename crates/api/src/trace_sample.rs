@@ -10,7 +10,7 @@ use arrow::{
     datatypes::{Int64Type, TimestampNanosecondType},
 };
 use stratum_model::{MINUTE, Nanos, SECOND, Signal, TimeRange};
-use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest};
+use stratum_plan::{Comparison, Fixed, Measure, Output, Predicate, Scalar, ScanRequest};
 use stratum_search::Steps;
 
 /// A sampled row lies in every page, so each row of a window costs about a microsecond.
@@ -137,6 +137,19 @@ fn step_length(around: TimeRange) -> Nanos {
 
 fn length(times: TimeRange) -> f64 {
     (times.max - times.min) as f64 + 1.0
+}
+
+/// Passes the rows of these times. One scan for all of them decodes a quiet service's pages once,
+/// where a scan for each window would decode them each time.
+pub fn within(windows: &[TimeRange]) -> Predicate {
+    let bound =
+        |comparison, time: i64| Predicate::Compare(Fixed::Time.into(), comparison, time.into());
+    Predicate::any(windows.iter().map(|it| {
+        Predicate::all([
+            bound(Comparison::AtLeast, it.min),
+            bound(Comparison::AtMost, it.max),
+        ])
+    }))
 }
 
 /// Passes the rows of this share of the traces, and as many of the logs that have no trace.

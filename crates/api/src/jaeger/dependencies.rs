@@ -12,7 +12,7 @@ use http::HeaderValue;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::{Signal, TimeRange};
-use stratum_plan::{Comparison, Fixed, Predicate};
+use stratum_plan::Predicate;
 use stratum_query::{QueryOptions, SqlRequest, TIMEOUT_DEFAULT, Table};
 
 use super::{
@@ -106,16 +106,8 @@ pub async fn dependencies(
 }
 
 fn sql(windows: &[TimeRange], share: f64) -> String {
-    let bound =
-        |comparison, time: i64| Predicate::Compare(Fixed::Time.into(), comparison, time.into());
-    let within = |it: &TimeRange| {
-        Predicate::all([
-            bound(Comparison::AtLeast, it.min),
-            bound(Comparison::AtMost, it.max),
-        ])
-    };
     let wanted = Predicate::all([
-        Predicate::any(windows.iter().map(within)),
+        trace_sample::within(windows),
         trace_sample::share_of_traces(Signal::Spans, share),
     ]);
     format!(

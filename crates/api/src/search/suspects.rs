@@ -113,14 +113,14 @@ pub async fn suspects(
             });
             let sample = Sample::choose(&mut context, &sides).await?;
             // Traces that are half read would look broken, so a preview names nobody.
-            let (windows, permit) = match context.is_preview() {
-                true => (&[][..], None),
-                false => (&sample.windows[..], Some(COMPARISONS.acquire().await)),
+            let (signals, permit) = match context.is_preview() || sample.windows.is_empty() {
+                true => (Vec::new(), None),
+                false => (Signal::ALL.to_vec(), Some(COMPARISONS.acquire().await)),
             };
-            let requests = windows
+            let requests = signals
                 .iter()
-                .flat_map(|&times| Signal::ALL.map(|it| sample.request(it, times)));
-            let (signals, requests): (Vec<_>, Vec<_>) = requests.map(|it| (it.signal, it)).unzip();
+                .map(|&signal| sample.request(signal))
+                .collect();
             let tables = context.scan_all(requests).await?;
 
             context
@@ -223,7 +223,7 @@ impl Sample {
     }
 
     /// [`origins`] reads the first columns, and [`spans`] or [`lines`] the rest.
-    fn request(&self, signal: Signal, times: TimeRange) -> ScanRequest {
+    fn request(&self, signal: Signal) -> ScanRequest {
         let mut columns: Vec<Scalar> = [
             Fixed::Time,
             Fixed::Service,
@@ -241,7 +241,16 @@ impl Sample {
                 .map(Scalar::from)
                 .into(),
         });
-        let predicate = trace_sample::share_of_traces(signal, self.share);
+        let times = self
+            .windows
+            .iter()
+            .copied()
+            .reduce(TimeRange::hull)
+            .unwrap_or(TimeRange::EMPTY);
+        let predicate = Predicate::all([
+            trace_sample::within(&self.windows),
+            trace_sample::share_of_traces(signal, self.share),
+        ]);
         ScanRequest::new(signal, times, predicate, Output::Rows(columns))
     }
 }
