@@ -72,6 +72,18 @@ rate, may have unread children. It is measured only if it has its server span or
 networks and slow databases but not the self time of a slow handler. Whole traces kept at write time would cure that,
 and would serve the service map too, which samples in the same way.
 
+With 40M generated records in two minutes, 30 s selected, on one node with 8 cores of a busy machine (so only processor time means much):
+
+| | processor seconds for one answer |
+|---|--:|
+| 8M rows a side, a scan for each window | 19 to 24 |
+| 2M rows a side | 14 to 17 |
+| 2M, and one scan for all windows | 6, or 9 when cold |
+
+A quarter of the rows saved only a third, because a quiet service's pages span all the windows, and each scan decompressed them again. The
+last took about 3 s, and once 27 s when cold. **The aim of 2 s is not shown.** Each variant named the three busiest of the generator's four
+troubled services, and none in a calm window.
+
 ## "What is different?"
 
 It stays, for questions about fields. A value other than a service must now also pass a Cochran-Mantel-Haenszel test stratified by service,

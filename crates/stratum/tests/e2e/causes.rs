@@ -502,4 +502,18 @@ async fn jaegers_ui_can_search_and_dependencies_are_estimated_when_large() {
         is_sampled && (297_000..303_000).contains(&calls),
         "{estimate}"
     );
+
+    // Of 600,000 spans, suspects read a fifth. Half traces would make nearly twice as many.
+
+    let answer = ask(
+        &bed,
+        "/suspects",
+        json!({ "from": rfc3339(time - 30 * SECOND), "to": rfc3339(time + 30 * SECOND) }),
+    )
+    .await;
+    let traces = answer["selection"]["traces"].as_i64().unwrap();
+    assert!(
+        answer["sampled"] == true && (58_000..62_000).contains(&traces),
+        "{answer}"
+    );
 }
