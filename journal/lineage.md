@@ -26,7 +26,7 @@ file's inputs are used only if the checkpoints are lost too.
 If F holds requests 1 and 2, G holds 1 and 3, and everything stopped before either was rebuilt, either may have been the one that was
 committed. Keeping one loses an acknowledged request, and keeping both doubles one. So names of requests are not enough either: a file
 says which of its rows lie under each id, and one of the two is cut. That includes the ids of single spans and of pairs of logs, without
-which a block that a Collector cut would be doubled. They take about 11 bytes a row (computed), only in flushed files, and only below the
+which a block that a Collector cut would be doubled. They take 8 bytes an id, about one a row, only in flushed files, and only below the
 rate at which such ids are made at all.
 
 A request without an id cannot be matched, so a rebuilt file names the refused ones that it replaces.

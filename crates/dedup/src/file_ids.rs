@@ -10,8 +10,10 @@
 
 use std::{collections::HashMap, ops::Range};
 
+use bytes::Bytes;
+use itertools::izip;
 use stratum_model::{Nanos, Version};
-use stratum_wire::message;
+use stratum_wire::{Error, convert, message};
 
 use crate::{Id, IdKind, Identity, Receipt, Selection};
 
@@ -31,10 +33,44 @@ struct RequestIds {
     rows: u32,
     /// Whether the file has each row. Empty if it has them all.
     kept: Vec<bool>,
-    /// Its own and its parts', each with its rows.
-    ids: Vec<(IdKind, Id, Range<u32>)>,
+    ids: IdRows,
 }
 message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids });
+
+/// A request's own id and its parts', each with its rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct IdRows(Vec<(IdKind, Id, Range<u32>)>);
+convert!(IdRows as Columns, IdRows::to_columns, IdRows::from_columns);
+
+/// There may be an id for every row. All but the hashes compress to nothing, if they lie apart from
+/// those: the kinds; then for each id the steps from the one before to its time, first row and end.
+type Columns = (Vec<IdKind>, Vec<i64>, Bytes);
+
+impl IdRows {
+    fn to_columns(&self) -> Columns {
+        let (mut steps, mut hashes, mut before) = (Vec::new(), Vec::new(), [0; 3]);
+        for (_, id, rows) in &self.0 {
+            let numbers = [id.time, rows.start.into(), rows.end.into()];
+            steps.extend([0, 1, 2].map(|at| numbers[at].wrapping_sub(before[at])));
+            hashes.extend(id.hash.to_le_bytes());
+            before = numbers;
+        }
+        (self.0.iter().map(|it| it.0).collect(), steps, hashes.into())
+    }
+
+    fn from_columns((kinds, steps, hashes): Columns) -> Result<Self, Error> {
+        if steps.len() != 3 * kinds.len() || hashes.len() != 8 * kinds.len() {
+            return Err(Error::Malformed("the parts of some ids are missing"));
+        }
+        let (mut ids, mut numbers) = (Vec::new(), [0i64; 3]);
+        for (kind, steps, hash) in izip!(kinds, steps.chunks(3), hashes.as_chunks().0) {
+            numbers = [0, 1, 2].map(|at| numbers[at].wrapping_add(steps[at]));
+            let ([time, start, end], hash) = (numbers, u64::from_le_bytes(*hash));
+            ids.push((kind, Id { time, hash }, start as u32..end as u32));
+        }
+        Ok(Self(ids))
+    }
+}
 
 impl FileIds {
     /// For the file of the rows that `selection` keeps of `requests`.
@@ -51,7 +87,7 @@ impl FileIds {
                 receipt: request.receipt,
                 rows: request.rows,
                 kept: kept.clone().unwrap_or_default(),
-                ids: own.into_iter().chain(parts).collect(),
+                ids: IdRows(own.into_iter().chain(parts).collect()),
             }
         };
         let requests = requests.iter().zip(&selection.kept_rows).map(of_request);
@@ -63,7 +99,7 @@ impl FileIds {
 
     /// Whether no row has an id.
     pub fn is_empty(&self) -> bool {
-        self.requests.iter().all(|request| request.ids.is_empty())
+        self.requests.iter().all(|request| request.ids.0.is_empty())
     }
 
     /// Whether it can be that of a file of so many `rows`. Check this of what was decoded.
@@ -71,7 +107,7 @@ impl FileIds {
         let count = |request: &RequestIds| {
             let is_within = |rows: &Range<u32>| rows.start <= rows.end && rows.end <= request.rows;
             let is_sound = [0, request.rows as usize].contains(&request.kept.len())
-                && request.ids.iter().all(|(.., rows)| is_within(rows));
+                && request.ids.0.iter().all(|(.., rows)| is_within(rows));
             let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
             is_sound.then(|| u64::from(request.rows) - left_out as u64)
         };
@@ -88,7 +124,7 @@ impl RequestIds {
     /// With the number of rows in the key, two tries of a request that had different records
     /// rejected are not compared row by row.
     fn keys(&self) -> impl Iterator<Item = (Key, Range<usize>)> {
-        self.ids.iter().map(|(kind, id, rows)| {
+        self.ids.0.iter().map(|(kind, id, rows)| {
             (
                 (*kind, *id, rows.len()),
                 rows.start as usize..rows.end as usize,
