@@ -63,3 +63,16 @@ Spans of 3,000 services fare worst: 45.1 bytes against 42.7, 3 to 5% more CPU to
 So the stream pays where resources are as large as real ones. It always costs a reader of one resource key, who must decompress every
 stream of the row group. `host` therefore keeps a column of its own. The guess that the stream would save 1.9 bytes a row everywhere
 was wrong for five keys, of which only two vary much.
+
+## All of it together
+
+Two builds that differ only by this, the tagged footers, [lineage](lineage.md) and [stripes](stripes.md) ran side by side, twice, on four
+cores each of a machine with a load of about 100. `stratum-lab bench`, with `--preset ingest --rate 90k --duration 35s`, and with
+`--records 5M --engineers 60 --think 300ms --everyday --duration 30s --rate 200`:
+
+| | before | after |
+|---|--:|--:|
+| records a CPU-second | 117,100; 111,100 | 113,700; 109,600 |
+| the nodes' CPU for each query, ms | 5.2; 4.7 | 5.4; 5.0 |
+| the worst everyday p99, ms, which is mostly that load | 1,428; 2,109 | 1,861; 1,714 |
+| bytes a record, with indexes | 49.2; 49.3 | 50.9; 50.9 |
