@@ -16,7 +16,7 @@ use stratum_format::{
 };
 use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, SECOND, TimeRange};
 use stratum_store::{Store, StoreError};
-use stratum_summary::{merge_and_summarize, merge_summaries};
+use stratum_summary::{is_worth_summarizing, merge_and_summarize, merge_summaries};
 use tokio::sync::Semaphore;
 
 use crate::policy::{Cuts, Job, Limits, Step, should_cut};
@@ -113,13 +113,17 @@ impl Merger {
         let (limits, owned_job) = (self.limits, job.clone());
         wants_core.store(true, Relaxed);
         let core = self.cores.acquire().await;
-        let outputs = in_background(job.step, move || {
-            rewrite(&owned_job, &inputs, keep_since, rate, limits)
+        let (outputs, summarizes) = in_background(job.step, move || {
+            let job = &owned_job;
+            let summarizes =
+                job.must_summarize() || job.may_summarize() && is_worth_summarizing(&inputs, rate)?;
+            let outputs = rewrite(job, &inputs, keep_since, summarizes.then_some(rate), limits)?;
+            Ok::<_, FormatError>((outputs, summarizes))
         })
         .await??;
         drop(core);
         wants_core.store(false, Relaxed);
-        let outputs = self.put(job, outputs).await?;
+        let outputs = self.put(job, outputs, summarizes).await?;
         if job.step != Step::Derived {
             check_rows(job, &outputs, keep_since)?;
         }
@@ -160,10 +164,10 @@ impl Merger {
         Ok(())
     }
 
-    /// How fast the store has taken rows on the days of a job that summarizes. A job of late rows
+    /// How fast the store has taken rows on the days of a job that may summarize. A job of late rows
     /// could not tell from its own how dense their neighbours are.
     async fn rows_per_second(&self, job: &Job) -> Result<f64, CatalogError> {
-        if !job.summarizes() {
+        if !job.may_summarize() && !job.must_summarize() {
             return Ok(0.0);
         }
         let (first, snapshot) = (&job.inputs[0], self.catalog.snapshot(None).await?);
@@ -188,7 +192,12 @@ impl Merger {
             .await
     }
 
-    async fn put(&self, job: &Job, outputs: Vec<EncodedFile>) -> Result<Vec<Entry>, MergeError> {
+    async fn put(
+        &self,
+        job: &Job,
+        outputs: Vec<EncodedFile>,
+        summarizes: bool,
+    ) -> Result<Vec<Entry>, MergeError> {
         let tenant = &job.inputs[0].object.tenant;
         let merges = job
             .inputs
@@ -208,7 +217,7 @@ impl Merger {
             Ok(Entry {
                 merges,
                 covered: output.kind == Kind::Data,
-                summarized: output.kind == Kind::Data && job.summarizes(),
+                summarized: output.kind == Kind::Data && summarizes,
                 ..output.entry(object)
             })
         };
@@ -229,7 +238,7 @@ fn rewrite(
     job: &Job,
     inputs: &[(Arc<Entry>, Bytes)],
     keep_since: Nanos,
-    rows_per_second: f64,
+    summarize_at_rate: Option<f64>,
     limits: Limits,
 ) -> Result<Vec<EncodedFile>, FormatError> {
     match job.inputs[0].object.kind {
@@ -245,9 +254,9 @@ fn rewrite(
         window_of,
         file_bytes_max: cuts.file_bytes_max,
     };
-    match job.summarizes() {
-        true => merge_and_summarize(inputs, options, rows_per_second),
-        false => merge_files(inputs, options),
+    match summarize_at_rate {
+        Some(rows_per_second) => merge_and_summarize(inputs, options, rows_per_second),
+        None => merge_files(inputs, options),
     }
 }
 

@@ -60,12 +60,14 @@ impl Job {
         self.inputs.iter().map(|input| input.rows).sum()
     }
 
-    /// Whether its rows are to be summarized. A few rows are quicker scanned, and are left for a
-    /// later merge; but a file is summarized whole or not at all.
-    pub fn summarizes(&self) -> bool {
-        self.step != Step::Derived
-            && (self.rows() >= ROWS_TO_SUMMARIZE
-                || self.inputs.iter().any(|input| input.summarized))
+    /// Whether it has enough rows to be worth a summary. A few are quicker scanned.
+    pub fn may_summarize(&self) -> bool {
+        self.step != Step::Derived && self.rows() >= ROWS_TO_SUMMARIZE
+    }
+
+    /// A file is summarized whole or not at all, so the outputs are if any input is.
+    pub fn must_summarize(&self) -> bool {
+        self.inputs.iter().any(|input| input.summarized)
     }
 
     pub fn memory_bytes(&self) -> u64 {

@@ -18,7 +18,10 @@ mod worth;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use stratum_format::{EncodedFile, FormatError, MergeOptions, Rows, merge_files_and_visit};
+use stratum_format::{
+    EncodedFile, Footer, FormatError, MergeOptions, Rows, Severities, derived::verified,
+    merge_files_and_visit,
+};
 use stratum_model::{DAY, Entry, Nanos, Part, Signal, TimeRanges};
 
 use self::{
@@ -28,12 +31,24 @@ use self::{
 };
 use crate::{Gap, Resolution, table::Writer};
 
-/// By resolution: a store that takes this many rows a second keeps it, whatever that costs, since
-/// scanning the ranges that need it would be too slow.
-const ROWS_PER_SECOND_TO_KEEP: [f64; 4] = [2_000.0, 1_000.0, 300.0, 20.0];
-/// A thinner store keeps a resolution if a service has this many rows in a period, on average. With
-/// fewer, the counts would be nearly as large as the rows.
-const ROWS_PER_PERIOD_TO_KEEP: usize = 200;
+/// Whether a merge of these data files should summarize them. It reads only their footers.
+///
+/// A summary costs by the template, so it pays only if each service has enough rows to repeat its
+/// templates: in the merge, and in an hour. Where it does not pay yet, a later merge may have more.
+pub fn is_worth_summarizing(
+    inputs: &[(Arc<Entry>, Bytes)],
+    rows_per_second: f64,
+) -> Result<bool, FormatError> {
+    let mut rows = BTreeMap::<String, usize>::new();
+    for (entry, bytes) in inputs {
+        let footer = Footer::decode(entry, &verified(&entry.object, bytes, entry.footer)?)?;
+        for (_, segment) in footer.segments(Severities::of(entry.signal)) {
+            *rows.entry(segment.service.to_owned()).or_default() += segment.rows.len();
+        }
+    }
+    let rows = Vec::from_iter(rows.into_values());
+    Ok(worth::repeats_enough(&rows) && worth::finest_resolution(&rows, rows_per_second).is_some())
+}
 
 /// Merges data files as [`stratum_format::merge_files`] does. The outputs include a summary of the
 /// rows of those inputs that are not summarized yet, so every data file among them is.
@@ -101,14 +116,9 @@ impl Summarizer {
     /// It is one for all the rows, so that a few strays do not leave gaps among dense periods.
     fn finest_resolution(&self, rows_per_second: f64) -> Option<Resolution> {
         let services = || self.days.values().flat_map(BTreeMap::values);
-        let rows: usize = services().map(|service| service.rows.len()).sum();
-        let rows_per_second =
-            rows_per_second.max(services().map(ServiceRows::rows_per_second).sum());
-        Resolution::ALL.into_iter().find(|&resolution| {
-            let periods = services().map(|service| service.periods(resolution).count());
-            rows_per_second >= ROWS_PER_SECOND_TO_KEEP[resolution as usize]
-                || rows >= periods.sum::<usize>() * ROWS_PER_PERIOD_TO_KEEP
-        })
+        let rows = Vec::from_iter(services().map(|service| service.rows.len()));
+        let own_rate = worth::rows_per_second(services().flat_map(ServiceRows::seconds));
+        worth::finest_resolution(&rows, rows_per_second.max(own_rate))
     }
 }
 

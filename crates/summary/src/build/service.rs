@@ -221,11 +221,9 @@ impl ServiceRows {
         }
     }
 
-    /// The rate that the average row finds around it, which a few strays hardly lower.
-    pub fn rows_per_second(&self) -> f64 {
-        let squares = self.seconds.values().map(|&rows| f64::from(rows).powi(2));
-        // A row always finds itself.
-        (squares.sum::<f64>() / self.rows.len() as f64 - 1.0).max(0.001)
+    /// Each second that has rows, and how many.
+    pub fn seconds(&self) -> impl Iterator<Item = (Nanos, u32)> {
+        self.seconds.iter().map(|(&second, &rows)| (second, rows))
     }
 
     /// Those that have rows, in order.

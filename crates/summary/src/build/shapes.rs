@@ -130,7 +130,7 @@ pub(super) fn add(
         }))
     };
     let (rate, streams) = (
-        service.rows_per_second(),
+        worth::rows_per_second(service.seconds()),
         streams.iter().collect::<HashSet<_>>().len(),
     );
 

@@ -4,8 +4,19 @@
 //! as much as the rows and saves nothing. The decisions are made from the few seconds of rows that
 //! one merge sees, so they go by rates and shares, which those tell well, and not by sizes.
 
+use std::collections::BTreeMap;
+
+use stratum_model::Nanos;
+
 use super::{draft::Count, service::ServiceRows};
 use crate::Resolution;
+
+/// Real logs have about `n^0.65` templates in `n` rows of a service, times a constant.
+const GROWTH: f64 = 0.65;
+/// The most of those for each row: in one merge, which sets the work, and in one period, which sets
+/// the size. They are met by 14,000 rows of each service, and by 2,000.
+const VARIETY_IN_MERGE_MAX: f64 = 0.035;
+const VARIETY_IN_PERIOD_MAX: f64 = 0.07;
 
 /// A template with no more rows than this in one merge is rare, and so is a phrase with no more cells.
 pub(super) const RARE_MAX: usize = 3;
@@ -18,6 +29,36 @@ const CELLS_PER_ROW_MAX: f64 = 0.4;
 /// Fewer rows are mostly different in any service.
 const ROWS_TO_JUDGE_TEMPLATES: usize = 1_000;
 const TEMPLATES_PER_ROW_MAX: f64 = 0.35;
+
+/// `rows` are those of each service in a merge.
+pub(super) fn repeats_enough(rows: &[usize]) -> bool {
+    variety(rows, 1.0) <= VARIETY_IN_MERGE_MAX
+}
+
+/// `rows` give each service's share of the rate. `None` if even an hour has too few rows.
+pub(super) fn finest_resolution(rows: &[usize], rows_per_second: f64) -> Option<Resolution> {
+    let seconds = rows.iter().sum::<usize>() as f64 / rows_per_second;
+    let is_small = |it: &Resolution| {
+        variety(rows, f64::from(it.ticks()) * 10.0 / seconds) <= VARIETY_IN_PERIOD_MAX
+    };
+    Resolution::ALL.into_iter().find(is_small)
+}
+
+/// In proportion to the templates for each row, if each service had `scale` times its rows.
+fn variety(rows: &[usize], scale: f64) -> f64 {
+    let scaled = || rows.iter().map(|&rows| rows as f64 * scale);
+    scaled().map(|rows| rows.powf(GROWTH)).sum::<f64>() / scaled().sum::<f64>()
+}
+
+/// The rate that the average row finds around it, which a few strays hardly lower. A second may come
+/// several times.
+pub(super) fn rows_per_second(seconds: impl Iterator<Item = (Nanos, u32)>) -> f64 {
+    let mut rows = BTreeMap::<Nanos, f64>::new();
+    seconds.for_each(|(second, more)| *rows.entry(second).or_default() += f64::from(more));
+    let squares: f64 = rows.values().map(|rows| rows * rows).sum();
+    // A row always finds itself.
+    (squares / rows.values().sum::<f64>() - 1.0).max(0.001)
+}
 
 /// Not if most rows have a template to themselves, as in an access log.
 pub(super) fn has_templates_worth_keeping(service: &ServiceRows) -> bool {
@@ -72,4 +113,38 @@ pub(super) fn is_list_small(
     let cells =
         |shape: &[Count]| streams * (1.0 - (-rows * rows_of(shape) / sample / streams).exp());
     shapes.chunk_by(is_same).map(cells).sum::<f64>() <= rows * CELLS_PER_ROW_MAX
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Resolution::*, *};
+
+    /// So many rows, of services whose shares fall as a company's do.
+    fn rows(services: u32, rows: f64) -> Vec<usize> {
+        let weights = || (0..services).map(|rank| f64::from(rank + 2).powf(-1.1));
+        let all: f64 = weights().sum();
+        weights()
+            .map(|weight| (rows * weight / all).ceil() as usize)
+            .collect()
+    }
+
+    #[test]
+    fn a_merge_summarizes_only_rows_that_repeat() {
+        assert!(repeats_enough(&rows(4, 100e3)));
+        // One second of a large company, and then a minute.
+        assert!(!repeats_enough(&rows(3_000, 1.5e6)));
+        assert!(repeats_enough(&rows(3_000, 90e6)));
+    }
+
+    #[test]
+    fn a_thin_store_keeps_only_long_periods() {
+        let check = |services, rate, expected| {
+            assert_eq!(finest_resolution(&rows(services, 1e7), rate), expected)
+        };
+        check(3_000, 1.5e6, Some(TenSeconds));
+        check(4, 9_000.0, Some(TenSeconds));
+        check(1, 17.0, Some(TenMinutes));
+        check(3_000, 700.0, Some(Hour));
+        check(3_000, 130.0, None);
+    }
 }
