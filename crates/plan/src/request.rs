@@ -155,6 +155,19 @@ impl ScanRequest {
             .map_or(Ok(()), |other| other.check())
     }
 
+    /// If it wants only the longest spans, how many.
+    pub fn slowest(&self) -> Option<usize> {
+        let (Output::Rows(columns), Some(key)) = (&self.output, self.order.first()) else {
+            return None;
+        };
+        self.limit.filter(|_| {
+            key.descending
+                && columns
+                    .get(key.column)
+                    .is_some_and(|it| it.is(Fixed::Duration))
+        })
+    }
+
     /// If it wants only the first rows by time: how many, and whether those are the newest.
     ///
     /// Where any rows would do, the newest are the likeliest to be wanted and cached.

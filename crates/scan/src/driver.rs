@@ -60,7 +60,7 @@ impl Scan {
             };
             let pruner = Pruner::new(scan).await;
             match top_k {
-                Some(top_k) => in_waves(&pruner, &top_k, &mut morsels).await,
+                Some(top_k) => in_waves(pruner, &top_k, &mut morsels).await,
                 None => all_at_once(&Arc::new(pruner), &mut morsels).await,
             }
         })
@@ -95,11 +95,11 @@ async fn all_at_once<O: Reducer>(pruner: &Arc<Pruner>, morsels: &mut Morsels<O>)
 /// Reads the most promising row groups first, then whatever can still beat the rows found, in ever
 /// larger waves.
 async fn in_waves<O: Reducer>(
-    pruner: &Pruner,
+    mut pruner: Pruner,
     top_k: &TopK,
     morsels: &mut Morsels<O>,
 ) -> Result<()> {
-    let (filter, top) = (&pruner.scan.filter, top_k.top());
+    let (filter, top) = (pruner.scan.filter.clone(), top_k.top());
     let bounds = filter.bounds();
     let promise = |times: TimeRange| Reverse(top.promise(times.intersection(bounds)));
     let mut files = pruner.files().await;
@@ -113,8 +113,14 @@ async fn in_waves<O: Reducer>(
     };
     let mut files_max = if filter.names_ids() { OPENS_MAX } else { 32 };
     let mut candidates: Vec<Candidate> = Vec::new();
+    let summarized = files
+        .iter()
+        .filter(|file| file.summarized)
+        .map(|file| file.times.hull());
+    let summarized_times = summarized.fold(TimeRange::EMPTY, TimeRange::hull);
+    let mut has_asked_summaries = false;
     while !(files.is_empty() && candidates.is_empty()) {
-        let opened = open_all(pruner, files.drain(..files.len().min(files_max)).collect());
+        let opened = open_all(&pruner, files.drain(..files.len().min(files_max)).collect());
         candidates.extend(opened.try_concat().await?);
         candidates.sort_by_key(|candidate| promise(candidate.wanted_times()));
 
@@ -144,6 +150,29 @@ async fn in_waves<O: Reducer>(
             *size = size.saturating_mul(WAVE_GROWTH);
         }
         files_max = (files_max * WAVE_GROWTH).min(16 * OPENS_MAX);
+
+        // What is common was found in the first wave, sooner than it could be counted. For the rest,
+        // counts are worth their round trips unless the next wave would read all that they could skip.
+        let of_files = files.iter().map(|file| (file, file.rows));
+        let of_groups = candidates
+            .iter()
+            .map(|it| (&it.file, it.row_count().into()));
+        let rows: u64 = of_files
+            .chain(of_groups)
+            .filter(|(file, _)| file.summarized)
+            .map(|(_, rows)| rows)
+            .sum();
+        if !has_asked_summaries && rows > rows_min as u64 {
+            has_asked_summaries = true;
+            pruner
+                .narrow(
+                    top,
+                    summarized_times.intersection(window),
+                    &mut files,
+                    &mut candidates,
+                )
+                .await?;
+        }
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! 1. The request is checked and compiled (`scan`, `filter`, `evaluate`). What rollups can answer
 //!    is taken from them (`aggregate`), and the steps below read the rest.
 //! 2. The id index says in which services and seconds the predicate's ids occur (`look_up`).
+//!    Summaries say where the newest or the slowest matches are (`locate`).
 //! 3. Files are ruled out by their catalog entries, and rows by their files' footers and bloom
 //!    filters (`pruner`).
 //! 4. What is left is fetched in morsels of neighbouring row groups, many at once (`driver`). If
@@ -28,6 +29,7 @@ mod filter;
 mod finish;
 mod footer_cache;
 mod interrupt;
+mod locate;
 mod look_up;
 mod morsel;
 mod producer;

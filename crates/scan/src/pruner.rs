@@ -12,7 +12,7 @@ use stratum_plan::{
     postings::{common, join_overlaps, overlaps},
 };
 
-use crate::{Scan, look_up::look_up};
+use crate::{Scan, look_up::look_up, top_k::Top};
 use crate::{error::Result, footer_cache::IdFilter};
 
 /// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save
@@ -190,6 +190,43 @@ impl Pruner {
             .collect()
     }
 
+    /// Asks summaries where the first rows are, and drops what they rule out of the files that are
+    /// still to be opened and the candidates that are still to be read.
+    pub async fn narrow(
+        &mut self,
+        top: Top,
+        times: TimeRange,
+        files: &mut Vec<Arc<Entry>>,
+        candidates: &mut Vec<Candidate>,
+    ) -> Result<()> {
+        let Some(located) = self.scan.locate_first(top, times).await? else {
+            return Ok(());
+        };
+        let rows = |files: &[Arc<Entry>], candidates: &[Candidate]| {
+            let of_groups = candidates.iter().map(|it| u64::from(it.row_count()));
+            files
+                .iter()
+                .map(|file| file.rows)
+                .chain(of_groups)
+                .sum::<u64>()
+        };
+        let before = rows(files, candidates);
+        files.retain(|file| located.may_be_in(file));
+        self.scan.located = Some(located.into());
+        let by_file = candidates
+            .drain(..)
+            .into_group_map_by(|it| it.file.object.clone());
+        for unread in by_file.into_values() {
+            let mut narrower = self.by_footer(&unread[0].file, &unread[0].footer)?;
+            narrower.retain(|candidate| unread.iter().any(|it| it.group == candidate.group));
+            candidates.append(&mut narrower);
+        }
+        self.scan
+            .query
+            .count_as_ruled_out(before - rows(files, candidates));
+        Ok(())
+    }
+
     fn may_match(&self, file: &Entry) -> bool {
         let windows = self.scan.windows(file);
         let is_wanted_in = |ranges: &[TimeRange]| {
@@ -200,6 +237,11 @@ impl Pruner {
         };
         is_wanted_in(&[TimeRange::ALL])
             && self.scan.filter.may_match_times(&file.times)
+            && self
+                .scan
+                .located
+                .as_ref()
+                .is_none_or(|located| located.may_be_in(file))
             && match self.postings(file) {
                 Postings::Anywhere => true,
                 Postings::Only(services) => services.iter().any(|(service, ranges)| {
@@ -323,9 +365,13 @@ impl Pruner {
             ),
         };
         let windows = self.scan.windows(file);
+        let located = self.scan.located.as_ref().filter(|_| file.summarized);
         let mut segments: Vec<(usize, Segment, &[TimeRange])> = segments
             .filter(|((_, segment), _)| windows.iter().any(|window| window.overlaps(segment.times)))
             .filter(|((_, segment), ranges)| overlaps(ranges, segment.times))
+            .filter(|((_, segment), _)| {
+                located.is_none_or(|it| it.may_have(segment.service, segment.times))
+            })
             .map(|((group, segment), ranges)| (group, segment, ranges))
             .collect();
         if !self.passes_named_services

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::{
-    StreamExt,
+    StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use stratum_model::{Entry, Kind, StoredSpan, TimeRange};
-use stratum_plan::{Output, ScanRequest, Share, Sources};
+use stratum_plan::{Output, ScanRequest, Share, Sources, summaries::Located};
 
 use crate::{
     Compiler, Counters, Execution, Result,
@@ -30,6 +30,8 @@ pub struct Scan {
     pub(crate) batcher: Arc<Batcher>,
     pub(crate) top: Option<Top>,
     pub(crate) share: Share,
+    /// Where summaries have found the rows that are wanted.
+    pub(crate) located: Option<Arc<Located>>,
 }
 
 impl Scan {
@@ -63,6 +65,7 @@ impl Scan {
             batcher,
             top,
             share: Share::All,
+            located: None,
         })
     }
 
@@ -74,6 +77,13 @@ impl Scan {
     /// - For groups, they have the keys and partial states of [`crate::state_schema`]. A group may
     ///   come many times, and each time stands for other rows: at least one.
     pub fn partial_results(&self) -> BoxStream<'static, Result<RecordBatch>> {
+        if let Some(rows) = self.request.slowest() {
+            let narrowed = stream::once(self.clone().narrowed_to_slowest(rows));
+            return narrowed
+                .map_ok(|scan| scan.read_share(Share::All))
+                .try_flatten()
+                .boxed();
+        }
         let cells_in = |times| cells_in(self, times);
         let sources = Sources::choose(&self.request, self.filter.severities, cells_in);
         let from_rows = self.read_share(sources.rows);
@@ -83,7 +93,7 @@ impl Scan {
                 stream::select(from_rollups, from_rows).boxed()
             }
             (_, Some(plan), Batcher::Groups(aggregation)) => {
-                stream::select(SummaryScan::run(self, aggregation, plan), from_rows).boxed()
+                stream::select(SummaryScan::run(self, aggregation, plan, None), from_rows).boxed()
             }
             _ => from_rows,
         }

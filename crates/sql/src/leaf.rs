@@ -86,7 +86,9 @@ impl Leaf {
         if request.limit.is_none() || !self.remainder.has_filters() {
             return self.scan(request);
         }
-        if self.host.rows_expected(&request) <= UNWINDOWED_ROWS_MAX {
+        if request.first_by_time().is_none()
+            || self.host.rows_expected(&request) <= UNWINDOWED_ROWS_MAX
+        {
             return self.scan(ScanRequest {
                 limit: None,
                 ..request

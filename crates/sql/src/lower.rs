@@ -19,7 +19,7 @@ use crate::{
     Host,
     leaf::Leaf,
     pipeline::{Aggregation, Pipeline},
-    split::Filtered,
+    split::{Filtered, First},
 };
 
 /// Guesses at what the scans will hand on.
@@ -70,8 +70,8 @@ struct Table<'a> {
 /// What the plan does with a table's rows.
 enum Use {
     All,
-    /// It keeps so many by time: the newest, or else the oldest.
-    First(usize, bool),
+    /// It keeps the first so many.
+    First(First),
     Aggregates(Aggregation),
 }
 
@@ -96,9 +96,16 @@ impl<'a> Lowering<'a> {
             // The node stays: the scan only leaves out rows that cannot be among the first.
             LogicalPlan::Sort(sort)
                 if let (Some(rows), Some(key)) = (sort.fetch, sort.expr.first())
-                    && table.pipeline.is(Fixed::Time, &key.expr, input.schema()) =>
+                    && let Some(by) = [Fixed::Time, Fixed::Duration]
+                        .into_iter()
+                        .find(|&by| table.pipeline.is(by, &key.expr, input.schema())) =>
             {
-                let input = Arc::new(self.leaf(table, Use::First(rows, !key.asc))?);
+                let first = First {
+                    rows,
+                    by,
+                    descending: !key.asc,
+                };
+                let input = Arc::new(self.leaf(table, Use::First(first))?);
                 LogicalPlan::Sort(Sort {
                     input,
                     ..sort.clone()
@@ -109,8 +116,12 @@ impl<'a> Lowering<'a> {
                 if let (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
                     (limit.get_skip_type()?, limit.get_fetch_type()?) =>
             {
-                let input =
-                    Arc::new(self.leaf(table, Use::First(skip.saturating_add(fetch), true))?);
+                let first = First {
+                    rows: skip.saturating_add(fetch),
+                    by: Fixed::Time,
+                    descending: true,
+                };
+                let input = Arc::new(self.leaf(table, Use::First(first))?);
                 LogicalPlan::Limit(Limit {
                     input,
                     ..limit.clone()
@@ -207,10 +218,12 @@ impl<'a> Lowering<'a> {
         } = table;
         let (first, aggregating) = match above {
             Use::All => (None, None),
-            Use::First(limit, newest) => (Some((limit, newest)), None),
+            Use::First(first) => (Some(first), None),
             Use::Aggregates(aggregation) => (None, filtered.groups(&aggregation)?),
         };
-        let rows = first.map_or(rows, |(limit, _)| rows.min(limit as u64));
+        // Only summaries can bound the slowest, and there may be none.
+        let by_time = first.filter(|first| first.by == Fixed::Time);
+        let rows = by_time.map_or(rows, |first| rows.min(first.rows as u64));
         match aggregating {
             Some(_) => self.expected.states += rows / 16,
             None => self.expected.rows += rows,

@@ -53,6 +53,14 @@ pub(crate) struct Remainder {
     input: SchemaRef,
 }
 
+/// An `ORDER BY` and a `LIMIT`, as far as a scan can use them.
+#[derive(Clone, Copy)]
+pub(crate) struct First {
+    pub rows: usize,
+    pub by: Fixed,
+    pub descending: bool,
+}
+
 /// A pipeline whose filters have been sorted out.
 pub(crate) struct Filtered<'a> {
     /// It has no columns yet.
@@ -97,18 +105,22 @@ impl<'a> Filtered<'a> {
         self.filters.len()
     }
 
-    /// `first` is how many rows are wanted by time, and whether those are the newest.
-    pub fn rows(&self, outputs: &[Expr], first: Option<(usize, bool)>) -> Result<Split> {
+    pub fn rows(&self, outputs: &[Expr], first: Option<First>) -> Result<Split> {
         let (mut inputs, mut request) = (self.inputs.clone(), self.request.clone());
         let outputs = outputs
             .iter()
             .map(|it| inputs.restate(it))
             .collect::<Result<Vec<_>>>()?;
-        if let Some((limit, descending)) = first {
-            let column = inputs.place_of(Fixed::Time.into());
+        if let Some(First {
+            rows,
+            by,
+            descending,
+        }) = first
+        {
+            let column = inputs.place_of(by.into());
             request = request
                 .ordered_by([SortKey { column, descending }])
-                .limited_to(limit);
+                .limited_to(rows);
         }
         request.output = Output::Rows(inputs.scalars);
         let remainder = self.remainder(&request.schema(), &outputs)?;

@@ -11,6 +11,7 @@
 //! Steps 3 and 4 know only something of the rows, so the predicate is judged in a logic that has
 //! room for "maybe" (`test`).
 
+mod located;
 mod pending;
 mod terms;
 mod test;
@@ -20,6 +21,7 @@ use stratum_model::{DAY, Signal, TimeRange};
 use stratum_summary::{Detail, Field, Phrase, Resolution, Term};
 
 pub use self::{
+    located::{Located, Place, keep_first},
     pending::{Pending, Periods, Tile},
     test::{Leaf, LeafKind, Test},
 };
@@ -56,7 +58,7 @@ pub struct SummaryPlan {
 
 impl SummaryPlan {
     /// `None` if summaries can answer no part of it.
-    pub(crate) fn new(request: &ScanRequest) -> Option<Self> {
+    pub fn new(request: &ScanRequest) -> Option<Self> {
         let Output::Groups { keys, measures } = &request.output else {
             return None;
         };

@@ -6,6 +6,7 @@ use stratum_format::Fixed;
 use stratum_model::{Nanos, TimeRange};
 use stratum_summary::Resolution;
 
+use super::Place;
 use crate::{Comparison, Predicate};
 
 /// A day of ten-minute periods fits. A tile holds a count for each of its periods and each service.
@@ -111,6 +112,24 @@ impl Pending {
         self.by_service
             .get(service)
             .map_or(self.everywhere, |it| it.with(self.everywhere))
+    }
+
+    /// One for each of its services and periods.
+    pub fn places(&self, tile: Tile) -> impl Iterator<Item = Place> {
+        let services = self
+            .by_service
+            .iter()
+            .map(|(name, periods)| (Some(name), *periods));
+        services
+            .chain([(None, self.everywhere)])
+            .flat_map(move |(service, periods)| {
+                let numbers = (0..PERIODS_MAX).filter(move |&number| periods.contains(number));
+                numbers.map(move |number| Place {
+                    service: service.cloned(),
+                    times: tile.times_of(number, number),
+                    rows: 0,
+                })
+            })
     }
 
     /// The hull of its times, and a test that passes exactly its rows. `None` if it is empty.

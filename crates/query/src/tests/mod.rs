@@ -8,6 +8,7 @@ mod fixture;
 mod fuzz;
 mod hostile;
 mod large;
+mod locate;
 mod peers;
 mod progress;
 mod random;

@@ -17,7 +17,7 @@ fn field(key: &str, value: &str) -> String {
     format!("(attributes['{key}'] = '{value}' OR resource['{key}'] = '{value}')")
 }
 
-fn test(random: &mut SmallRng, signal: Signal, depth: u32) -> String {
+pub fn test(random: &mut SmallRng, signal: Signal, depth: u32) -> String {
     if depth > 0 && random.random_bool(0.7) {
         let [one, other] = [(); 2].map(|()| test(random, signal, depth - 1));
         let (and, or) = (

@@ -21,6 +21,7 @@ pub use self::{cache::AggregateCache, operators::state_schema, percentile::perce
 pub(crate) use self::{
     operators::Operators,
     partial::Aggregation,
+    percentile::nth_largest,
     rollups::{RollupScan, cells_in},
-    summaries::SummaryScan,
+    summaries::{SummaryScan, Unsettled},
 };

@@ -56,6 +56,20 @@ pub(super) fn states(values: &Float64Array, weights: &Int64Array) -> ArrayRef {
     Arc::new(lists(lengths, pairs.flatten()))
 }
 
+/// The rounded value that is `rows`th from the top in some states. `None` if they have fewer.
+pub(crate) fn nth_largest(states: &[ArrayRef], rows: usize) -> Result<Option<f64>> {
+    let mut counts = Counts {
+        rank: 0.0,
+        is_descending: true,
+        data_type: DataType::Float64,
+        of_values: HashMap::default(),
+    };
+    states
+        .chunks(1)
+        .try_for_each(|state| counts.merge_batch(state))?;
+    Ok(counts.reached_after(rows as f64))
+}
+
 /// A state is a list of numbers: a rounded value, its count, the next value, and so on.
 fn lists(
     lengths: impl IntoIterator<Item = usize>,
@@ -167,6 +181,29 @@ struct Counts {
     of_values: HashMap<u64, f64, ahash::RandomState>,
 }
 
+impl Counts {
+    /// The first value at which so many rows have been counted.
+    fn reached_after(&self, mut rows: f64) -> Option<f64> {
+        let counts = self
+            .of_values
+            .iter()
+            .map(|(&value, &count)| (f64::from_bits(value), count));
+        let mut counts: Vec<_> = counts.collect();
+        counts.sort_unstable_by(|a, b| {
+            if self.is_descending {
+                b.0.total_cmp(&a.0)
+            } else {
+                a.0.total_cmp(&b.0)
+            }
+        });
+        let reaches = |&(_, count): &(f64, f64)| {
+            rows -= count;
+            rows <= 0.0
+        };
+        counts.into_iter().find(reaches).map(|(value, _)| value)
+    }
+}
+
 impl Accumulator for Counts {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
         let values = cast(&arguments[0], &DataType::Float64)?;
@@ -204,27 +241,9 @@ impl Accumulator for Counts {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let counts = self
-            .of_values
-            .iter()
-            .map(|(&value, &count)| (f64::from_bits(value), count));
-        let mut counts: Vec<_> = counts.collect();
-        counts.sort_unstable_by(|a, b| {
-            if self.is_descending {
-                b.0.total_cmp(&a.0)
-            } else {
-                a.0.total_cmp(&b.0)
-            }
-        });
         // A hair less, since 0.07 × 100 is a hair over 7.
-        let mut left =
-            self.rank * self.of_values.values().sum::<f64>() * (1.0 - 2.0 * f64::EPSILON);
-        let reaches = |&(_, count): &(f64, f64)| {
-            left -= count;
-            left <= 0.0
-        };
-        let value = counts.into_iter().find(reaches).map(|(value, _)| value);
-        ScalarValue::Float64(value).cast_to(&self.data_type)
+        let rows = self.rank * self.of_values.values().sum::<f64>() * (1.0 - 2.0 * f64::EPSILON);
+        ScalarValue::Float64(self.reached_after(rows)).cast_to(&self.data_type)
     }
 
     fn size(&self) -> usize {

@@ -15,10 +15,11 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::{TryStreamExt, stream::BoxStream};
+use parking_lot::Mutex;
 use stratum_model::Kind;
 use stratum_plan::{
     Counter, Predicate, ScanRequest, Share,
-    summaries::{LeafKind, Pending, SummaryPlan, Tile},
+    summaries::{LeafKind, Pending, Place, SummaryPlan, Tile},
 };
 use tokio::{sync::mpsc, task::JoinSet};
 
@@ -36,7 +37,11 @@ pub(crate) struct SummaryScan {
     formulas: Vec<Option<Formula>>,
     services: Option<Vec<String>>,
     results: mpsc::Sender<RecordBatch>,
+    unsettled: Option<Unsettled>,
 }
+
+/// Takes the places that summaries cannot count, for a caller that does not want them scanned.
+pub(crate) type Unsettled = Arc<Mutex<Vec<Place>>>;
 
 /// What a step could not settle.
 #[derive(Default)]
@@ -52,6 +57,7 @@ impl SummaryScan {
         scan: &Scan,
         aggregation: &Arc<Aggregation>,
         plan: SummaryPlan,
+        unsettled: Option<Unsettled>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
         let (query, scan, aggregation) = (scan.query.clone(), scan.clone(), aggregation.clone());
         produce(&query.clone(), |results| async move {
@@ -86,6 +92,7 @@ impl SummaryScan {
                 formulas,
                 services,
                 results,
+                unsettled,
             });
 
             // Only a partial answer tells what it left out.
@@ -145,7 +152,11 @@ impl SummaryScan {
             .by_service
             .iter()
             .for_each(|(name, periods)| missing.add(name, *periods));
-        self.scan_rows(tile, &missing).await
+        match &self.unsettled {
+            Some(places) => places.lock().extend(missing.places(tile)),
+            None => self.scan_rows(tile, &missing).await?,
+        }
+        Ok(())
     }
 
     /// Rows can answer in place of a summary that is damaged. One that is only out of reach just now

@@ -1,0 +1,133 @@
+//! The newest and the slowest rows, found by their counts.
+
+use rand::{Rng, seq::IndexedRandom};
+use stratum_model::{HOUR, Kind, MINUTE, Signal, TimeRange};
+
+use super::{
+    fixture::{Fixture, lines},
+    records::{Record, record},
+    summaries::test,
+};
+
+/// `files` for each signal, `minutes` apart. One in seven has a few rows with a rare word, or that
+/// are slower than any other.
+async fn fixture(seed: u64, files: i64, minutes: i64) -> Fixture {
+    let mut fixture = Fixture::new(seed).await;
+    fixture.summarizes = true;
+    for (signal, file) in itertools::iproduct!(Signal::ALL, 0..files) {
+        let min = fixture.start - file * minutes * MINUTE;
+        let times = TimeRange {
+            min,
+            max: min + 5 * MINUTE,
+        };
+        let mut records: Vec<_> = (0..1500)
+            .map(|_| record(&mut fixture.random, signal, times, 1000))
+            .collect();
+        for (number, record) in (0..).zip(&mut records[..if file % 7 == 6 { 4 } else { 0 }]) {
+            match record {
+                Record::Log(_, log) => log.body = "the card is scorched".into(),
+                Record::Span(_, span) => span.duration_ns = HOUR + (file * 4 + number) * MINUTE,
+            }
+        }
+        let flushed = fixture.commit(signal, records).await;
+        // The newest is left as it was flushed.
+        if file > 0 {
+            fixture.merge(vec![flushed.into()], false).await;
+        }
+    }
+    fixture
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_files_that_have_them_are_read() {
+    let fixture = fixture(1, 100, 50).await;
+    let plain = fixture.plain();
+    // A first wave reads eight row groups. The file that is not summarized cannot be ruled out.
+    for (sql, files_max) in [
+        (
+            "SELECT span_id FROM logs WHERE has_token(body, 'scorched') ORDER BY time DESC LIMIT 10",
+            8 + 2,
+        ),
+        (
+            "SELECT span_id FROM logs WHERE has_token(body, 'is scorched') ORDER BY time LIMIT 5",
+            8 + 2,
+        ),
+        (
+            "SELECT span_id FROM logs WHERE has_token(body, 'scorched') AND has_token(body, 'ok') ORDER BY time DESC LIMIT 10",
+            8,
+        ),
+        (
+            "SELECT span_id FROM spans ORDER BY duration_ns DESC LIMIT 4",
+            1,
+        ),
+        (
+            "SELECT span_id FROM spans WHERE status != 'OK' ORDER BY duration_ns DESC LIMIT 7",
+            2,
+        ),
+    ] {
+        let answer = fixture.sql(sql).await.unwrap();
+        let expected = lines(&plain.sql(sql).await.unwrap().collect().await.unwrap());
+        assert_eq!(lines(&answer.value.batches), expected, "{sql}");
+        assert!(
+            answer.stats.files_read <= files_max,
+            "{sql}: {:?}",
+            answer.stats
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn located_rows_are_those_of_a_full_scan() {
+    for (seed, minutes) in [(1, 2), (2, 700)] {
+        let mut fixture = fixture(seed, 40, minutes).await;
+        let (plain, mut located) = (fixture.plain(), 0);
+        for round in 0..200 {
+            let signal = Signal::ALL[round % 2];
+            if round >= 180 && round % 10 < 2 {
+                let summaries = fixture.entries(signal, Kind::Summary).await;
+                let lost = summaries
+                    .choose(&mut fixture.random)
+                    .map(|it| it.object.clone());
+                fixture.store.delete(lost.as_slice()).await.unwrap();
+            }
+            let [from, to] = [-40..-10, -10..2].map(|files| {
+                let offset = fixture
+                    .random
+                    .random_range(files.start * minutes * MINUTE..files.end * minutes * MINUTE);
+                fixture.time(offset)
+            });
+            let random = &mut fixture.random;
+            let (rare, orders) = match signal {
+                Signal::Logs => (
+                    "has_token(body, 'scorched')",
+                    ["time DESC", "time DESC", "time"],
+                ),
+                Signal::Spans => (
+                    "duration_ns > 4000000000",
+                    ["time DESC", "duration_ns DESC", "duration_ns DESC"],
+                ),
+            };
+            let filter = test(random, signal, 2);
+            let rare = *[rare, rare, "true"].choose(random).unwrap();
+            let (order, limit) = (
+                orders.choose(random).unwrap(),
+                [1, 3, 10, 30].choose(random).unwrap(),
+            );
+            let rows = format!(
+                "{} WHERE time >= {from} AND time < {to} AND {rare} AND {filter}",
+                signal.name()
+            );
+            let sql =
+                format!("SELECT time, span_id FROM {rows} ORDER BY {order}, span_id LIMIT {limit}");
+            let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+            assert_eq!(fixture.lines(&sql).await, expected, "{sql}");
+            let explained = fixture
+                .lines(&format!("EXPLAIN ANALYZE {sql}"))
+                .await
+                .concat();
+            located +=
+                usize::from(!expected.is_empty() && !explained.contains("summary_blocks_read=0"));
+        }
+        assert!(located > 40, "summaries were asked for only {located}");
+    }
+}
