@@ -39,6 +39,17 @@ still refused is a Unicode `\b` in a long text that is not ASCII, which a DFA ca
 - A test of `service` that is not on the lists, such as `length(service) > 3`, no longer skips row groups. Rollups still answer it.
 - A join's runtime filter is built from the small side's listed filters alone, so it may pass more.
 
+**Measured** against 52141bb, alternately, on a very busy machine: 6M records, two nodes on four cores, 40 s a run, every kind in SQL, no
+wrong answer. CPU is the nodes' whole, ingest included. The waits are mostly noise; bytes and requests are good. Percentiles were still t-digests.
+
+| before / after | CPU a query, ms | GETs a query | MB a query | worst p99, ms |
+|---|--:|--:|--:|--:|
+| 14 days, cached | 7.7 / 7.9 | 4.8 / 4.6 | 0.43 / 0.42 | 372 / 356 |
+| one hour, no cache | 13.4 / 12.4 | 7.9 / 8.2 | 1.92 / 1.98 | 1,257 / 1,162 |
+| the same again | 11.6 / 12.2 | 7.7 / 8.2 | 1.86 / 1.93 | 1,099 / 1,223 |
+
+A second pair of the first took 0.47 / 0.44 cores, read 937 / 938 MB, and had a p99 of 355 / 383 ms.
+
 **Wrong guesses.** I meant to refuse a bad pattern when the request is compiled. SQL accepts one as long as no row is searched, and a
 test said so. Stepping a DFA with the default leftmost-first matching missed a match after an empty one inside a character; a property
 test against the ordinary search found that in 82 cases.
