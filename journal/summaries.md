@@ -62,3 +62,17 @@ A predicate is judged over sets of true, false and NULL, so all of these are one
 
 **A wrong answer that the random comparison caught.** A thin store moves its rows to the start of the hour, and leaves a gap at finer levels. The gap
 covered only the rows' true times, so a count by minutes found their sparse counts at the start of the hour as well, and counted them twice.
+
+## What the first runs at size showed
+
+**On 3,000 services the first commit (498f36d) was far too dear.** First merges wrote 150 bytes a row on `wide` and 200 on `wide-days`, where a row is about 55.
+
+- A merge at the full rate sees one second: 500 rows of the average service, which repeat little. So a merge now looks at its inputs' footers, and summarizes
+  only if each service has enough rows (`build/worth.rs`). Otherwise it leaves them to the next merge, which takes a slice of the services over a longer time.
+- A store's rate was taken as the sum of its services' rates, each as its rows find it. A trace writes its lines in one second, so every quiet service
+  seemed to have a few rows a second, and a thin store kept every level. The rate is now taken over all services together.
+
+**Long words were never counted.** A word that looks like an id is searched for in attributes too, which summaries know nothing of, and the index takes any
+token of 14 letters for an id. So `NullPointerException` was a scan. The search now tells such a word from random letters.
+
+**Phrases were cut in ordinary services too,** at one term for 16 rows. A cut after a common word then sent every phrase with that start to the templates.

@@ -228,7 +228,55 @@ impl From<i64> for Literal {
     }
 }
 
-/// Whether a word or a phrase has something in it that the index takes for an id.
+/// Whether a word or a phrase has an id in it.
+///
+/// The index takes any long token for one, but `NullPointerException` is not: summaries count it, and
+/// they know only bodies. Letters that were drawn at random have few vowels, or change case often.
 pub fn looks_like_id(text: &str) -> bool {
-    stratum_format::Key::of_needle(text).is_some()
+    let is_word = |token: &str| {
+        let vowels = token
+            .chars()
+            .filter(|it| !it.is_ascii() || "aeiouyAEIOUY".contains(*it))
+            .count();
+        let pairs = token.as_bytes().windows(2);
+        let changes = pairs
+            .filter(|pair| pair[0].is_ascii_uppercase() != pair[1].is_ascii_uppercase())
+            .count();
+        let is_hex = token.bytes().all(|it| it.is_ascii_hexdigit());
+        let length = token.chars().count();
+        !is_hex && vowels * 4 > length && changes * 5 < length * 2
+    };
+    let has_id = |text: &str| stratum_format::Key::of_needle(text).is_some();
+    let mut tokens = text.split(|it: char| !it.is_alphanumeric());
+    has_id(text)
+        && (text.bytes().any(|it| it.is_ascii_digit())
+            || tokens.any(|it| has_id(it) && !is_word(it)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::looks_like_id;
+
+    #[test]
+    fn a_long_word_is_no_id() {
+        for id in [
+            "pay_8f3a77c1",
+            "user_4821",
+            "10.2.0.17",
+            "ch_AbCdEfGhIjKlMn",
+            "deadbeefcafebabe",
+            "xkqzvtrmwplbnd",
+        ] {
+            assert!(looks_like_id(id), "{id}");
+        }
+        for word in [
+            "NullPointerException",
+            "authentication failed",
+            "IllegalStateException",
+            "подключение",
+            "status 503",
+        ] {
+            assert!(!looks_like_id(word), "{word}");
+        }
+    }
 }

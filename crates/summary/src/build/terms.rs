@@ -24,9 +24,10 @@ use crate::{
     text::{CUT, END, TermFinder, split_phrase},
 };
 
-/// A service's phrases are cut once it has more terms than this, and than one for every few rows.
+/// A service's phrases are cut once it has more terms than this, and than one for every two rows. An
+/// application has about one for three.
 const FREE_TERMS: usize = 4_096;
-const ROWS_PER_TERM: usize = 16;
+const ROWS_PER_TERM: usize = 2;
 /// A start that goes on in more ways than this loses those that fewer rows than that have.
 const CONTINUATIONS_MAX: usize = 64;
 const ROWS_TO_KEEP_A_PHRASE: i64 = 8;
