@@ -26,6 +26,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [acks.md](acks.md) | flushing at once while a budget of PUTs lasts |
 | [compaction.md](compaction.md) | which files merge, and when |
 | [small-files.md](small-files.md) | 500 ingesters, and ten minutes without a compactor |
+| [throttling.md](throttling.md) | a bucket that says to slow down, and why a refusal is not damage |
 | [cache.md](cache.md) | reading the bucket |
 | [catalog-at-scale.md](catalog-at-scale.md), [index-at-scale.md](index-at-scale.md), [full-rate.md](full-rate.md) | thirty days of catalog, fourteen of index, and the full rate on real machines |
 | [search-language.md](search-language.md), [web-ui.md](web-ui.md) | what people type and see |

@@ -58,7 +58,7 @@ impl Scan {
                 tasks: JoinSet::new(),
                 scatter,
             };
-            let pruner = Pruner::new(scan).await;
+            let pruner = Pruner::new(scan).await?;
             match top_k {
                 Some(top_k) => in_waves(pruner, &top_k, &mut morsels).await,
                 None => all_at_once(&Arc::new(pruner), &mut morsels).await,

@@ -36,13 +36,23 @@ impl QueryError {
             Self::Overloaded(_) | Self::Unavailable(_) | Self::Deadline
         )
     }
+
+    /// For a failed read of an index, a rollup or a summary: `Ok` if rows are to answer in its
+    /// place. They do so only for one that is damaged. One that is out of reach just now stays an
+    /// error, since a scan would ask far more of a bucket that is already failing.
+    pub(crate) fn excuse_damage(self) -> Result<()> {
+        match self {
+            Self::Damaged(_) => Ok(()),
+            error => Err(error),
+        }
+    }
 }
 
 impl From<StoreError> for QueryError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Missing(_) | StoreError::Damaged(_) => Self::Damaged(error.to_string()),
-            StoreError::Unavailable(_) | StoreError::Config(_) => {
+            StoreError::Unavailable(_) | StoreError::SlowDown(_) | StoreError::Config(_) => {
                 Self::Unavailable(error.to_string())
             }
         }

@@ -5,11 +5,11 @@ use std::{collections::HashMap, sync::Arc};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use stratum_format::{Bloom, Key, KeyClass};
-use stratum_model::{Entry, TimeRange, TimeRanges};
+use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
 use stratum_plan::Postings;
 
 use crate::Scan;
-use crate::error::{QueryError, Result};
+use crate::error::Result;
 
 const OBJECTS_AT_ONCE_MAX: usize = 512;
 /// For fewer traces, their blocks are less to read than an object's filter.
@@ -18,15 +18,14 @@ const FILTERED_TRACES_MIN: usize = 3;
 #[derive(Default)]
 pub(crate) struct Found {
     pub postings: HashMap<Key, Postings>,
-    /// The times of index objects that could not be read. Nothing is known of files that overlap
-    /// them.
+    /// The times of index objects that are damaged. Nothing is known of files that overlap them.
     pub blind: Vec<TimeRanges>,
 }
 
 /// `keys` are in order.
-pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
+pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Result<Found> {
     if keys.is_empty() {
-        return Found::default();
+        return Ok(Found::default());
     }
     let search = |entry: Arc<Entry>| async move { (in_object(scan, &entry, keys).await, entry) };
     let positions: Vec<_> = keys.iter().map(|key| key.position()).collect();
@@ -34,7 +33,7 @@ pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
         scan.query.snapshot.parts_at(
             &scan.query.tenant,
             scan.filter.signal,
-            stratum_model::Kind::Index,
+            Kind::Index,
             &positions,
         ),
         scan.filter.bounds(),
@@ -46,7 +45,7 @@ pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
         .boxed();
 
     let mut hits: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();
-    let mut blind = Vec::new();
+    let (mut blind, mut unreached) = (Vec::new(), Vec::new());
     while let Some((outcome, entry)) = outcomes.next().await {
         match outcome {
             Ok(found) => {
@@ -55,21 +54,32 @@ pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Found {
                     hits.entry(key).or_default().push((service, times))
                 });
             }
-            Err(QueryError::Damaged(_)) => {
-                blind.push(entry.times.clone());
-                scan.query.resources.repairs.report(entry);
-            }
-            // If the store is down, the files will fail too, and each says so for itself.
-            Err(_) => blind.push(entry.times.clone()),
+            Err(error) => match error.excuse_damage() {
+                Ok(()) => {
+                    blind.push(entry.times.clone());
+                    scan.query.resources.repairs.report(entry);
+                }
+                Err(error) => {
+                    scan.query.tolerate(error)?;
+                    unreached.push(entry);
+                }
+            },
         }
     }
-    Found {
+    if !unreached.is_empty() {
+        // A partial answer goes without whatever those would have found.
+        let left = scan.entries(Kind::Data).filter(|file| {
+            file.covered && (unreached.iter()).any(|it| it.times.overlaps(file.times.hull()))
+        });
+        scan.query.count_as_left(left.map(|file| file.rows).sum());
+    }
+    Ok(Found {
         postings: hits
             .into_iter()
             .map(|(key, postings)| (key, Postings::of(postings)))
             .collect(),
         blind,
-    }
+    })
 }
 
 async fn in_object(

@@ -68,7 +68,7 @@ pub(crate) struct Pruner {
 }
 
 impl Pruner {
-    pub async fn new(scan: Scan) -> Self {
+    pub async fn new(scan: Scan) -> Result<Self> {
         let (query, signal, keys) = (
             &scan.query,
             scan.filter.signal,
@@ -92,6 +92,7 @@ impl Pruner {
             .rows;
         query.count_as_left(rows);
         let (found, _) = join(look_up(&scan, &keys), open_early).await;
+        let found = found?;
         query.count_as_ruled_out(rows);
         let condition = &scan.filter.condition;
         let (postings, indexed_postings) = (
@@ -101,14 +102,14 @@ impl Pruner {
         let passes_named_services = matches!(&postings, Postings::Only(services)
             if (scan.filter.judge_services(services.keys().map(String::as_str), &query.interrupt))
                 .is_ok_and(|verdicts| verdicts.is_none_or(|verdicts| verdicts.true_count() == services.len())));
-        Self {
+        Ok(Self {
             scan,
             uncovered,
             postings,
             indexed_postings,
             blind: found.blind,
             passes_named_services,
-        }
+        })
     }
 
     fn postings(&self, file: &Entry) -> &Postings {

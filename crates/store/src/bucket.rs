@@ -14,6 +14,7 @@ use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     backend::Backend,
+    budget::Budget,
     error::{Result, StoreError},
     hedge::Hedger,
     reads::Reads,
@@ -35,6 +36,7 @@ const DELETES_PER_REQUEST_MAX: usize = 250;
 pub(crate) struct Bucket {
     pub backend: Backend,
     pub throttle: Arc<Throttle>,
+    pub budget: Arc<Budget>,
     gets_in_flight: Semaphore,
     hedger: Hedger,
 }
@@ -45,6 +47,7 @@ impl Bucket {
             gets_in_flight: Semaphore::new(backend.gets_in_flight_max),
             hedger: Hedger::default(),
             throttle: Arc::default(),
+            budget: Arc::default(),
             backend,
         }
     }
@@ -72,6 +75,7 @@ impl Bucket {
         let attempt = |timeout: Duration| {
             let range = range.clone();
             async move {
+                self.budget.spend(reads).await?;
                 let _permit = self.gets_in_flight.acquire().await;
                 let deadline =
                     (timeout + transfer_time(range.end - range.start)) * SLOW_BODY_FACTOR;
@@ -106,12 +110,15 @@ impl Bucket {
             )
         };
         // Only the wait for the first byte is raced. A disk has no tail that a second read would
-        // miss.
-        let reply = match self.backend.folder {
-            None => within(timeout, self.hedger.race(request)).await?,
-            Some(_) => within(timeout, request()).await?,
+        // miss, and a throttled bucket has no request to spare.
+        let reply = if self.backend.folder.is_some() || self.budget.is_limited() {
+            within(timeout, request()).await?
+        } else {
+            within(timeout, self.hedger.race(request)).await?
         };
-        let reply = reply.map_err(|error| StoreError::reading(object, error))?;
+        let reply = reply.map_err(|error| StoreError::reading(object, error));
+        self.budget.observe(object, &reply);
+        let reply = reply?;
         let first_byte = Instant::now();
         let length = (reply.range.end - reply.range.start) as usize;
         let body = if let GetResultPayload::Stream(mut chunks) = reply.payload {

@@ -9,6 +9,9 @@ pub enum StoreError {
     /// Try again later.
     #[error("the object store is unavailable: {0}")]
     Unavailable(String),
+    /// Try again later, and ask for less.
+    #[error("the object store is limiting the rate of requests: {0}")]
+    SlowDown(String),
     #[error("{0} is missing from the object store")]
     Missing(ObjectName),
     #[error("{0} is damaged: the object store returns other bytes than were written")]
@@ -20,7 +23,7 @@ pub enum StoreError {
 
 impl StoreError {
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unavailable(_))
+        matches!(self, Self::Unavailable(_) | Self::SlowDown(_))
     }
 
     /// For a request that named one object, which may turn out not to exist.
@@ -44,9 +47,17 @@ impl From<object_store::Error> for StoreError {
                 "the object store denied access: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they \
                  may get, put, list and delete under the prefix ({cause})"
             )),
+            _ if says_slow_down(&cause) => Self::SlowDown(cause),
             _ => Self::Unavailable(cause),
         }
     }
+}
+
+/// The client gives a reply's status and code only as text. A 503 with another code is an outage.
+fn says_slow_down(cause: &str) -> bool {
+    ["status code: 429", "<Code>SlowDown", "<Code>ServerBusy"]
+        .iter()
+        .any(|sign| cause.contains(sign))
 }
 
 /// After the message, an error from S3 may quote the request, session token and all.

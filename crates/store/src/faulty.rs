@@ -15,11 +15,13 @@ use object_store::{
     memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// What happens to one GET, HEAD or PUT.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Error,
+    SlowDown,
     Hang,
     Delay(Duration),
     /// A PUT is applied and then reported as failed. A GET fails halfway through its body.
@@ -37,6 +39,31 @@ pub struct FaultyStore {
     objects: InMemory,
     faults: Mutex<VecDeque<Fault>>,
     clock_behind: Duration,
+    rate: Mutex<Option<Rate>>,
+    standing_fault: Mutex<Option<(&'static str, Fault)>>,
+}
+
+/// A token bucket that holds a quarter of a second's requests.
+#[derive(Debug)]
+struct Rate {
+    per_second: f64,
+    tokens: f64,
+    filled: Instant,
+    served: u32,
+    refused: u32,
+}
+
+impl Rate {
+    fn admits(&mut self) -> bool {
+        let earned = self.per_second * self.filled.elapsed().as_secs_f64();
+        self.tokens = (self.tokens + earned).min(self.per_second / 4.0);
+        self.filled = Instant::now();
+        let admits = self.tokens >= 1.0;
+        self.tokens -= f64::from(admits);
+        self.served += u32::from(admits);
+        self.refused += u32::from(!admits);
+        admits
+    }
 }
 
 impl FaultyStore {
@@ -53,16 +80,45 @@ impl FaultyStore {
         *self.faults.lock() = faults.into_iter().collect();
     }
 
+    /// From now on every request meets this fault, unless its path starts with `spared`.
+    pub fn fail_all_but(&self, spared: &'static str, fault: Fault) {
+        *self.standing_fault.lock() = Some((spared, fault));
+    }
+
+    /// Requests beyond this many a second are told to slow down.
+    pub fn limit_rate(&self, per_second: Option<f64>) {
+        *self.rate.lock() = per_second.map(|per_second| Rate {
+            per_second,
+            tokens: per_second,
+            filled: Instant::now(),
+            served: 0,
+            refused: 0,
+        });
+    }
+
+    /// Since the rate was limited.
+    pub fn served_and_refused(&self) -> (u32, u32) {
+        let rate = self.rate.lock();
+        rate.as_ref().map_or((0, 0), |it| (it.served, it.refused))
+    }
+
     /// How many faults no request has met yet.
     pub fn faults_left(&self) -> usize {
         self.faults.lock().len()
     }
 
     /// Plays the faults that come before a request is applied, and returns the others.
-    async fn next_fault(&self) -> Result<Option<Fault>> {
-        let fault = self.faults.lock().pop_front();
+    async fn next_fault(&self, path: &Path) -> Result<Option<Fault>> {
+        if self.rate.lock().as_mut().is_some_and(|rate| !rate.admits()) {
+            return Err(slow_down());
+        }
+        let fault = match *self.standing_fault.lock() {
+            Some((spared, fault)) if !path.as_ref().starts_with(spared) => Some(fault),
+            _ => self.faults.lock().pop_front(),
+        };
         match fault {
             Some(Fault::Error) => return Err(injected()),
+            Some(Fault::SlowDown) => return Err(slow_down()),
             Some(Fault::Hang) => std::future::pending().await,
             Some(Fault::Delay(delay)) => tokio::time::sleep(delay).await,
             _ => {}
@@ -75,6 +131,13 @@ fn injected() -> Error {
     Error::Generic {
         store: "FaultyStore",
         source: "an injected fault".into(),
+    }
+}
+
+fn slow_down() -> Error {
+    Error::Generic {
+        store: "FaultyStore",
+        source: "<Code>SlowDown</Code>".into(),
     }
 }
 
@@ -92,7 +155,7 @@ impl ObjectStore for FaultyStore {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        match self.next_fault().await? {
+        match self.next_fault(path).await? {
             Some(Fault::Reset) => self
                 .objects
                 .put_opts(path, payload, options)
@@ -108,7 +171,7 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let fault = self.next_fault().await?;
+        let fault = self.next_fault(path).await?;
         let mut reply = self.objects.get_opts(path, options.clone()).await?;
         reply.meta.last_modified -= self.clock_behind;
         let body = self.objects.get_opts(path, options).await?.bytes().await?;

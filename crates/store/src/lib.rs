@@ -4,10 +4,12 @@
 //! wherever it came from.
 //!
 //! A read passes through `reader` (shared GETs), `cache`, `throttle` (small queries first), `join`
-//! (few GETs) and `bucket` (one patient request). Nothing here knows what an object holds.
+//! (few GETs) and `bucket` (one patient request), which keeps to the `budget` of a bucket that has
+//! said to slow down. Nothing here knows what an object holds.
 
 mod backend;
 mod bucket;
+mod budget;
 mod cache;
 mod error;
 pub mod faulty;

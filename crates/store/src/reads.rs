@@ -61,6 +61,10 @@ impl Reads {
             .saturating_add(bytes)
     }
 
+    pub(crate) fn appetite(&self) -> u64 {
+        self.0.appetite_bytes.load(Relaxed)
+    }
+
     pub(crate) fn arrival(&self) -> u64 {
         self.0.arrival
     }

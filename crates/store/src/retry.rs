@@ -2,6 +2,8 @@
 
 use std::{pin::pin, time::Duration};
 
+use tokio::time::Instant;
+
 use crate::error::{Result, StoreError};
 
 /// With the pauses below, an outage that answers at once is reported after about two seconds.
@@ -13,6 +15,11 @@ const TIMEOUTS_MAX: u32 = 4;
 const TIMEOUT_STEPS: u32 = 15;
 const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// A bucket that says to slow down is up, so it is asked less often and for longer. This is a third
+/// of a query's default timeout.
+pub(crate) const SLOW_DOWN_PATIENCE: Duration = Duration::from_secs(10);
+const SLOW_DOWN_PAUSE_MIN: Duration = Duration::from_millis(100);
+const SLOW_DOWN_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 /// Why one attempt failed.
 pub(crate) enum Failure {
@@ -49,8 +56,8 @@ pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
     attempt: impl Fn(Duration) -> F,
 ) -> Result<T> {
     let (mut attempts, mut timeouts, mut pause) = (0, 0, PAUSE_FIRST);
+    let began = Instant::now();
     loop {
-        attempts += 1;
         metrics::counter!("stratum_store_requests_total", "operation" => operation).increment(1);
         let error = match attempt(timeout).await {
             Ok(value) => return Ok(value),
@@ -65,13 +72,21 @@ pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
             }
         };
         metrics::counter!("stratum_store_failures_total", "operation" => operation).increment(1);
-        if !error.is_retryable() || attempts == ATTEMPTS_MAX || timeouts == TIMEOUTS_MAX {
+        let (is_hopeless, pause_max) = if matches!(error, StoreError::SlowDown(_)) {
+            pause = pause.max(SLOW_DOWN_PAUSE_MIN);
+            (began.elapsed() >= SLOW_DOWN_PATIENCE, SLOW_DOWN_PAUSE_MAX)
+        } else {
+            attempts += 1;
+            let is_spent = attempts == ATTEMPTS_MAX || timeouts == TIMEOUTS_MAX;
+            (is_spent || !error.is_retryable(), PAUSE_MAX)
+        };
+        if is_hopeless {
             return Err(error);
         }
         tracing::debug!(operation, attempts, %error, "asking the object store again");
         // Requests that were throttled together must not return together.
         tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
-        pause = PAUSE_MAX.min(pause * 2);
+        pause = pause_max.min(pause * 2);
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
 
 const SLOW: Fault = Fault::Delay(Duration::from_millis(100));
 
-fn name(unique: u64) -> ObjectName {
+pub(crate) fn name(unique: u64) -> ObjectName {
     ObjectName {
         tenant: Tenant::default(),
         kind: Kind::Data,

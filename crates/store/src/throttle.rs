@@ -55,13 +55,17 @@ pub(crate) struct Rank {
 impl Rank {
     /// Counts the read against its query. `None` if that has read little, and need not wait.
     pub fn of(reads: &Reads, bytes: u64) -> Option<Self> {
-        let fourfolds = (reads.ask(bytes) / FREE_BYTES).checked_ilog2()? / 2;
         Some(Self {
-            fourfolds,
+            fourfolds: fourfolds(reads.ask(bytes))?,
             query: reads.arrival(),
             bytes,
         })
     }
+}
+
+/// The rank of a query that has asked for this much. `None`, which sorts first, if that is little.
+pub(crate) fn fourfolds(bytes: u64) -> Option<u32> {
+    Some((bytes / FREE_BYTES).checked_ilog2()? / 2)
 }
 
 impl Throttle {

@@ -19,6 +19,9 @@ pub struct Conditions {
     pub bytes_per_second: Option<u64>,
     /// Beyond this, a prefix answers 503 SlowDown for the rest of the second.
     pub gets_per_second_per_prefix: Option<u32>,
+    /// Of all kinds and to all prefixes together, as in a bucket that S3 has yet to split. Those
+    /// beyond it are answered 503 SlowDown. A quarter of a second's may come at once.
+    pub requests_per_second: Option<u32>,
     pub faults: Faults,
 }
 
@@ -36,6 +39,7 @@ impl Conditions {
             },
             bytes_per_second: Some(90_000_000),
             gets_per_second_per_prefix: Some(5_500),
+            requests_per_second: None,
             faults: Faults {
                 errors: 0.0005,
                 resets: 0.0005,

@@ -46,6 +46,7 @@ impl Gate {
         let rates = Mutex::new(Rates {
             since: Instant::now(),
             gets: HashMap::new(),
+            booked_until: Instant::now(),
         });
         Self {
             s3,
@@ -129,7 +130,9 @@ impl Gate {
         let too_fast = matches!(operation, Operation::Get | Operation::Head)
             && conditions
                 .gets_per_second_per_prefix
-                .is_some_and(|limit| self.rates.lock().count(prefix) > limit);
+                .is_some_and(|limit| self.rates.lock().count(prefix) > limit)
+            || (conditions.requests_per_second)
+                .is_some_and(|limit| !self.rates.lock().admit(limit));
         Fate {
             latency: conditions.latency(operation, rng),
             bandwidth: Bandwidth(conditions.bytes_per_second),
@@ -174,13 +177,24 @@ impl Gate {
     }
 }
 
-/// GETs by prefix in the current second.
 struct Rates {
     since: Instant,
+    /// By prefix, in the current second.
     gets: HashMap<String, u32>,
+    /// When the requests admitted so far would end, if they came at the whole store's limit.
+    booked_until: Instant,
 }
 
 impl Rates {
+    fn admit(&mut self, per_second: u32) -> bool {
+        let (now, second) = (Instant::now(), Duration::from_secs(1));
+        let admits = per_second > 0 && self.booked_until < now + second / 4;
+        if admits {
+            self.booked_until = self.booked_until.max(now) + second / per_second;
+        }
+        admits
+    }
+
     fn count(&mut self, prefix: &str) -> u32 {
         if self.since.elapsed() >= Duration::from_secs(1) {
             self.since = Instant::now();

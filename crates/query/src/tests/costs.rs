@@ -1,11 +1,18 @@
 //! What queries read.
 
-use stratum_model::{Kind, Log, MINUTE, Origin, Signal};
+use std::sync::Arc;
+
+use stratum_model::{Kind, Log, MINUTE, Origin, Signal, Tenant};
+use stratum_store::{
+    Store,
+    faulty::{Fault, FaultyStore},
+};
 
 use super::{
-    fixture::Fixture,
+    fixture::{Fixture, config},
     records::{Record, id_text, trace_id},
 };
+use crate::{Engine, SqlRequest};
 
 /// Sixty files, of one minute each.
 async fn an_hour_of_logs() -> Fixture {
@@ -218,6 +225,44 @@ async fn a_lost_index_or_rollup_costs_time_and_is_given_up_for_rebuilding() {
             changes.changed().await.unwrap();
         }
         assert_eq!(fixture.lines(&sql).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_or_rollup_that_is_out_of_reach_does_not_become_a_scan() {
+    let fixture = covered_logs().await;
+    let bucket = Arc::new(FaultyStore::default());
+    // A scan would succeed there.
+    for file in fixture.entries(Signal::Logs, Kind::Data).await {
+        let bytes = fixture.store.get(&file.object, file.bytes).await.unwrap();
+        let copy = Store::from_object_store(bucket.clone());
+        copy.put(&file.object, bytes).await.unwrap();
+    }
+    let by_trace = format!(
+        "SELECT span_id FROM logs WHERE trace_id = '{}'",
+        trace_id(1)
+    );
+    for sql in [&by_trace, "SELECT service, count(*) FROM logs GROUP BY 1"] {
+        for (fault, allow_partial) in [Fault::SlowDown, Fault::Error]
+            .into_iter()
+            .flat_map(|fault| [(fault, false), (fault, true)])
+        {
+            bucket.fail_all_but("data/", fault);
+            let store = Store::from_object_store(bucket.clone());
+            let engine = Engine::new(fixture.catalog.clone(), store, config());
+            let request = SqlRequest {
+                allow_partial,
+                ..Fixture::request(sql)
+            };
+            match engine.sql(&Tenant::default(), request).await {
+                Ok(answer) => {
+                    assert!(allow_partial && answer.partial, "{sql}");
+                    assert_eq!(answer.stats.files_read, 0, "{sql}");
+                    assert!(answer.stats.coverage.unwrap().rows_left > 0, "{sql}");
+                }
+                Err(error) => assert!(!allow_partial && error.is_retryable(), "{sql}: {error}"),
+            }
+        }
     }
 }
 

@@ -63,7 +63,10 @@ impl RollupScan {
                     self.scan.query.count_as_ruled_out(rows);
                     Ok(())
                 }
-                Err(_) => {
+                Err(error) => {
+                    if let Err(error) = error.excuse_damage() {
+                        return self.scan.query.tolerate(error);
+                    }
                     self.scan.query.count_as_ruled_out(rows);
                     let mut states = self
                         .scan

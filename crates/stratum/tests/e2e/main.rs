@@ -31,5 +31,6 @@ mod retries;
 mod sdks;
 mod search;
 mod sql;
+mod throttling;
 mod tokens;
 mod trainticket;

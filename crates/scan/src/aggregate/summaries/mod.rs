@@ -24,7 +24,7 @@ use stratum_plan::{
 use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{Aggregation, weighted::Weighted};
-use crate::{Compiler, QueryError, Result, Scan, evaluate::Formula, producer::produce};
+use crate::{Compiler, Result, Scan, evaluate::Formula, producer::produce};
 
 /// A month of whole days, with the finer tiles at its ends.
 const TILES_AT_ONCE_MAX: usize = 40;
@@ -98,10 +98,15 @@ impl SummaryScan {
             // Only a partial answer tells what it left out.
             let rows = query.partial_at.map_or(0, |_| this.summarized_rows());
             query.count_as_left(rows);
+            let mut is_whole = true;
+            let mut end = |outcome: Result<()>| {
+                is_whole &= outcome.is_ok();
+                outcome.or_else(|error| query.tolerate(error))
+            };
             let mut running = JoinSet::new();
             for tile in tiles {
                 if running.len() == TILES_AT_ONCE_MAX {
-                    running.join_next().await.expect("some are running")??;
+                    end(running.join_next().await.expect("some are running")?)?;
                 }
                 let this = this.clone();
                 running.spawn_on(
@@ -110,9 +115,11 @@ impl SummaryScan {
                 );
             }
             while let Some(ended) = running.join_next().await {
-                ended??;
+                end(ended?)?;
             }
-            query.count_as_ruled_out(rows);
+            if is_whole {
+                query.count_as_ruled_out(rows);
+            }
             Ok(())
         })
     }
@@ -134,14 +141,14 @@ impl SummaryScan {
             }
             _ => match self.ask_terms(tile).await {
                 Ok(left) => open = left,
-                Err(error) => open.missing.everywhere = self.excuse(error).map(|()| all)?,
+                Err(error) => open.missing.everywhere = error.excuse_damage().map(|()| all)?,
             },
         }
         let mut detail = Some(self.plan.first_detail());
         while let Some(last) = detail.filter(|_| !open.undecided.by_service.is_empty()) {
             detail = match self.ask_shapes(tile, last, &mut open).await {
                 Ok(present) => self.plan.next_detail(last, present),
-                Err(error) => self.excuse(error).map(|()| None)?,
+                Err(error) => error.excuse_damage().map(|()| None)?,
             };
         }
         let Open {
@@ -157,16 +164,6 @@ impl SummaryScan {
             None => self.scan_rows(tile, &missing).await?,
         }
         Ok(())
-    }
-
-    /// Rows can answer in place of a summary that is damaged. One that is only out of reach just now
-    /// is an error, since a scan would ask far more of a bucket that is already failing.
-    fn excuse(&self, error: QueryError) -> Result<()> {
-        match error {
-            QueryError::Damaged(_) => Ok(()),
-            QueryError::Unavailable(_) if self.scan.query.partial_at.is_some() => Ok(()),
-            _ => Err(error),
-        }
     }
 
     async fn scan_rows(&self, tile: Tile, pending: &Pending) -> Result<()> {

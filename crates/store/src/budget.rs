@@ -1,0 +1,209 @@
+//! How many GETs a second this node may send, once the bucket has said to slow down.
+//!
+//! There is no limit until the bucket refuses a tenth of the GETs in half a second. The limit is
+//! then a little under what it served, and grows: slowly at first, near the rate that was refused,
+//! and ever faster, as in TCP CUBIC. After ten seconds without a cut it is lifted.
+//!
+//! GETs over the limit wait, those of the query that has read least first, and among equals those
+//! of the oldest, so that a query which has begun gets to finish. The catalog and writes never
+//! wait: what they use is not served to GETs, so the budget is what they leave over.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use stratum_model::ObjectName;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    error::{Result, StoreError},
+    reads::Reads,
+    retry::SLOW_DOWN_PATIENCE,
+    throttle::fourfolds,
+};
+
+const SAMPLE: Duration = Duration::from_millis(500);
+const REFUSED_SHARE_MAX: f64 = 0.1;
+/// Refusals for fewer objects than this tell of those objects, and not of the bucket.
+const REFUSED_OBJECTS_MIN: usize = 3;
+/// Of the rate that was served. The rest is room for the catalog and for writes.
+const CUT: f64 = 0.9;
+/// The nth sample since a cut raises the limit by n times this share.
+const GROWTH: f64 = 0.02;
+/// And by this many GETs a second, which evens out the shares of nodes.
+const GROWTH_PER_SECOND: f64 = 1.0;
+/// Enough to notice that the bucket is back.
+const PER_SECOND_MIN: f64 = 10.0;
+const LIFTED_AFTER: Duration = Duration::from_secs(10);
+/// Unused budget is kept for this long.
+const BURST: Duration = Duration::from_millis(100);
+const RELEASE_INTERVAL: Duration = Duration::from_millis(5);
+
+pub(crate) struct Budget(Mutex<State>);
+
+struct State {
+    sample: Sample,
+    limit: Option<Limit>,
+    /// By rank, the query's arrival, and its own arrival. Only [`Budget::release`] takes from it,
+    /// and runs for as long as it is not empty.
+    waiting: BTreeMap<(Option<u32>, u64, u64), oneshot::Sender<()>>,
+    arrivals: u64,
+}
+
+/// The bucket's latest replies.
+struct Sample {
+    began: Instant,
+    served: u32,
+    refused: u32,
+    refused_objects: HashSet<ObjectName>,
+}
+
+/// A token bucket.
+struct Limit {
+    per_second: f64,
+    cut: Instant,
+    tokens: f64,
+    filled: Instant,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self(Mutex::new(State {
+            sample: Sample::new(Instant::now()),
+            limit: None,
+            waiting: BTreeMap::new(),
+            arrivals: 0,
+        }))
+    }
+}
+
+impl Budget {
+    /// Waits until one GET may be sent, or fails if too many others are ahead of it.
+    pub async fn spend(self: &Arc<Self>, reads: &Reads) -> Result<()> {
+        let turn = {
+            let mut state = self.0.lock();
+            if state.waiting.is_empty() {
+                if state.take_token() {
+                    return Ok(());
+                }
+                tokio::spawn(self.clone().release());
+            }
+            let (sender, turn) = oneshot::channel();
+            state.arrivals += 1;
+            let key = (fourfolds(reads.appetite()), reads.arrival(), state.arrivals);
+            state.waiting.insert(key, sender);
+            turn
+        };
+        metrics::counter!("stratum_store_delayed_gets_total").increment(1);
+        match timeout(SLOW_DOWN_PATIENCE, turn).await {
+            Ok(Ok(())) => Ok(()),
+            _ => Err(StoreError::SlowDown(
+                "this node wants more GETs than it is allowed".to_owned(),
+            )),
+        }
+    }
+
+    /// Takes the outcome of every GET.
+    pub fn observe<T>(&self, object: &ObjectName, reply: &Result<T>) {
+        let mut state = self.0.lock();
+        state.advance(Instant::now());
+        let sample = &mut state.sample;
+        match reply {
+            Ok(_) => sample.served += 1,
+            Err(StoreError::SlowDown(_)) => {
+                sample.refused += 1;
+                sample.refused_objects.insert(object.clone());
+            }
+            Err(_) => {}
+        }
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.0.lock().limit.is_some()
+    }
+
+    async fn release(self: Arc<Self>) {
+        loop {
+            sleep(RELEASE_INTERVAL).await;
+            let mut state = self.0.lock();
+            // One whose query has ended costs nothing.
+            while let Some(is_gone) = state.waiting.values().next().map(|it| it.is_closed())
+                && (is_gone || state.take_token())
+                && let Some((_, waiter)) = state.waiting.pop_first()
+            {
+                let _ = waiter.send(());
+            }
+            if state.waiting.is_empty() {
+                return;
+            }
+        }
+    }
+}
+
+impl State {
+    fn take_token(&mut self) -> bool {
+        let now = Instant::now();
+        self.advance(now);
+        self.limit.as_mut().is_none_or(|limit| limit.take(now))
+    }
+
+    /// Acts on the sample, if it is complete.
+    fn advance(&mut self, now: Instant) {
+        let ended = self.sample.began + SAMPLE;
+        if now < ended {
+            return;
+        }
+        let sample = std::mem::replace(&mut self.sample, Sample::new(now));
+        if sample.is_throttled() {
+            let served_per_second = f64::from(sample.served) / SAMPLE.as_secs_f64();
+            self.limit = Some(Limit {
+                per_second: PER_SECOND_MIN.max(served_per_second * CUT),
+                cut: ended,
+                tokens: 0.0,
+                filled: ended,
+            });
+        } else if let Some(limit) = &mut self.limit {
+            let samples = (now - limit.cut).div_duration_f64(SAMPLE);
+            limit.per_second += limit.per_second * GROWTH * samples + GROWTH_PER_SECOND;
+        }
+        self.limit.take_if(|limit| now - limit.cut >= LIFTED_AFTER);
+        metrics::gauge!("stratum_store_get_limit")
+            .set(self.limit.as_ref().map_or(0.0, |limit| limit.per_second));
+    }
+}
+
+impl Sample {
+    fn new(began: Instant) -> Self {
+        Self {
+            began,
+            served: 0,
+            refused: 0,
+            refused_objects: HashSet::new(),
+        }
+    }
+
+    fn is_throttled(&self) -> bool {
+        self.refused_objects.len() >= REFUSED_OBJECTS_MIN
+            && f64::from(self.refused) > REFUSED_SHARE_MAX * f64::from(self.served + self.refused)
+    }
+}
+
+impl Limit {
+    fn take(&mut self, now: Instant) -> bool {
+        let earned = |time: Duration| self.per_second * time.as_secs_f64();
+        self.tokens = (self.tokens + earned(now - self.filled)).min(1.0 + earned(BURST));
+        self.filled = now;
+        let has_token = self.tokens >= 1.0;
+        self.tokens -= f64::from(has_token);
+        has_token
+    }
+}
+
+#[cfg(test)]
+mod tests;
