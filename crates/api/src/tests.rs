@@ -59,6 +59,7 @@ pub fn node_that_queries_on(
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,
         peer_timeout: Default::default(),
+        workers: None,
         slow_query: Duration::MAX,
     };
     let engine = Engine::new(catalog.clone(), store.clone(), query);

@@ -13,11 +13,12 @@ use stratum_cluster::{QueryPeers, RemoteTasks};
 use stratum_model::{SpanKind, Tenant, TraceId, Version};
 use stratum_plan::ScanRequest;
 use stratum_scan::{
-    AggregateCache, Batches, CpuScheduler, Execution, FooterCache, QueryError, Repairs, Resources,
-    Result, Stats,
+    AggregateCache, Batches, CpuScheduler, Execution, FairSemaphore, FooterCache, QueryError,
+    Repairs, Resources, Result, Stats,
 };
 use stratum_sql::Planner;
 use stratum_store::Store;
+use stratum_worker::{Pool, Statement};
 use tokio::{
     runtime::Handle,
     sync::Semaphore,
@@ -59,6 +60,8 @@ pub struct Config {
     pub peer_timeout: Duration,
     /// Queries that take this long are logged.
     pub slow_query: Duration,
+    /// Without them SQL runs in this process, which a statement can crash. That is for tests.
+    pub workers: Option<stratum_worker::Config>,
 }
 
 #[derive(Clone, Debug)]
@@ -115,13 +118,19 @@ struct Inner {
     resources: Arc<Resources>,
     peers: Arc<QueryPeers>,
     interest: Arc<Interest>,
-    planner: Planner,
+    sql: SqlRunner,
     admitted: Semaphore,
-    running: Semaphore,
+    /// Shared among tenants. A tenant's SQL counts as another owner, so that it cannot keep out searches.
+    running: Arc<FairSemaphore>,
     _prefetch: AbortOnDropHandle<()>,
     slow_query: Duration,
     /// For the traces of other nodes' joins.
     runtime_filter_bytes: usize,
+}
+
+enum SqlRunner {
+    Workers(Arc<Pool>),
+    InProcess(Box<Planner>),
 }
 
 struct Terms {
@@ -152,7 +161,7 @@ impl Engine {
             [7, 3, 3].map(|sixteenths| config.memory_bytes / 16 * sixteenths);
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(GreedyMemoryPool::new(pool_bytes)))
-            .with_temp_file_path(config.spill_dir)
+            .with_temp_file_path(config.spill_dir.clone())
             .build_arc()
             .or_else(|error| {
                 tracing::warn!(%error, "queries will spill to the system's temporary folder instead");
@@ -190,11 +199,16 @@ impl Engine {
             resources,
             peers,
             interest,
-            planner: Planner::new(runtime, pool_bytes, config.cores),
+            sql: match config.workers {
+                Some(workers) => {
+                    SqlRunner::Workers(Pool::new(workers, config.cores, config.spill_dir))
+                }
+                None => SqlRunner::InProcess(Planner::new(runtime, config.cores).into()),
+            },
             slow_query: config.slow_query,
             runtime_filter_bytes: config.memory_bytes / 32,
             admitted: Semaphore::new(QUERIES_MAX),
-            running: Semaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
+            running: FairSemaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
         }))
     }
 
@@ -272,12 +286,22 @@ impl Engine {
         sql: &str,
         watch: Option<Watch>,
     ) -> Result<Batches> {
-        let (now, deadline) = (self.now().await?, session.query.deadline);
+        let now = self.now().await?;
         let now = watch.map_or(now, |watch| watch.now(now));
-        self.0
-            .planner
-            .start(session.clone(), sql, now, deadline)
-            .await
+        match &self.0.sql {
+            SqlRunner::InProcess(planner) => planner.start(session.clone(), sql, now).await,
+            SqlRunner::Workers(pool) => {
+                let (query, host) = (session.query.clone(), session.clone());
+                pool.start(Statement {
+                    sql: sql.to_owned(),
+                    now,
+                    query,
+                    host,
+                    row_bytes_max: session.answer_bytes_max() / 2,
+                })
+                .await
+            }
+        }
     }
 
     /// For answers too large to hold: `consume` reads the rows at its own pace, for as long as any
@@ -398,7 +422,9 @@ impl Engine {
             } else {
                 None
             };
-            let _running = running.acquire().await;
+            let _running = running
+                .acquire(&format!("{tenant} {}", terms.kind.starts_with("sql")))
+                .await;
             let snapshot = match (fresh, options.arrived_after) {
                 (Some(fresh), _) => fresh,
                 (None, None) => catalog.snapshot(options.snapshot).await?,

@@ -8,16 +8,13 @@ use arrow::{
 };
 use datafusion::execution::memory_pool::MemoryLimit;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    future::BoxFuture,
+    StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use stratum_model::Kind;
 use stratum_plan::ScanRequest;
 use stratum_scan::{Batches, Counters, Execution, QueryError, Result, Scan, compacted, finish};
-use stratum_sql::{Host, Work};
-use tokio::runtime::Handle;
-use tokio_util::task::AbortOnDropHandle;
+use stratum_sql::Host;
 
 use crate::progress::RecordedQuery;
 
@@ -53,18 +50,21 @@ impl Session {
             .await
     }
 
+    /// An answer that could never fit must not be called an overload, which a client would retry for ever.
+    pub fn answer_bytes_max(&self) -> usize {
+        match self.query.resources.memory.memory_limit() {
+            MemoryLimit::Finite(pool_bytes) => RESULT_BYTES_MAX.min(pool_bytes / 2),
+            MemoryLimit::Infinite | MemoryLimit::Unknown => RESULT_BYTES_MAX,
+        }
+    }
+
     pub async fn collect(&self, Batches { schema, mut stream }: Batches) -> Result<Table> {
         let mut table = Table {
             schema,
             batches: Vec::new(),
         };
         let memory = self.query.reserve("answer");
-        // An answer that could never fit must not be called an overload, which a client would retry
-        // for ever.
-        let bytes_max = match self.query.resources.memory.memory_limit() {
-            MemoryLimit::Finite(pool_bytes) => RESULT_BYTES_MAX.min(pool_bytes / 2),
-            MemoryLimit::Infinite | MemoryLimit::Unknown => RESULT_BYTES_MAX,
-        };
+        let bytes_max = self.answer_bytes_max();
         while let Some(batch) = stream.try_next().await? {
             let batch = compacted(&batch)?;
             let sizes = batch
@@ -113,18 +113,5 @@ impl Host for Session {
                 .map(|file| file.rows)
                 .sum()
         })
-    }
-
-    fn compute(&self, work: Work) -> BoxFuture<'static, Result<RecordBatch>> {
-        let query = self.query.clone();
-        let task = self.query.account.runtime().spawn(async move {
-            let _permit = query.cpu_permit().await;
-            work()
-        });
-        AbortOnDropHandle::new(task).map(|outcome| outcome?).boxed()
-    }
-
-    fn runtime_for(&self, rows: u64) -> Option<Handle> {
-        self.query.resources.scheduler.runtime_for(rows).cloned()
     }
 }

@@ -93,11 +93,6 @@ impl CpuScheduler {
         }
     }
 
-    /// For work on this many rows that takes no permits.
-    pub fn runtime_for(&self, rows: u64) -> Option<&Handle> {
-        self.back_if(rank(Duration::from_micros(rows / ROWS_PER_MICROSECOND)) > 0)
-    }
-
     fn back_if(&self, is_large: bool) -> Option<&Handle> {
         self.back
             .as_ref()

@@ -25,6 +25,7 @@ mod driver;
 mod error;
 mod evaluate;
 mod execution;
+mod fair_semaphore;
 mod filter;
 mod finish;
 mod footer_cache;
@@ -52,6 +53,7 @@ pub use self::{
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},
     execution::{Coverage, Execution, Resources, Stats},
+    fair_semaphore::{FairPermit, FairSemaphore},
     finish::{Batches, condense, finish},
     footer_cache::FooterCache,
     interrupt::{Interrupt, InterruptOnDrop},

@@ -27,6 +27,7 @@ use datafusion::{
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream::BoxStream};
 use stratum_plan::{Output, ScanRequest};
 use stratum_scan::{Counters, QueryError};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Host,
@@ -103,11 +104,7 @@ impl Leaf {
     /// The scan's batches, after the remainder.
     fn scan(&self, request: ScanRequest) -> BoxStream<'static, Result<RecordBatch, QueryError>> {
         let batches = self.host.scan(request, self.counters.clone());
-        let (host, remainder, schema) = (
-            self.host.clone(),
-            self.remainder.clone(),
-            TableProvider::schema(self),
-        );
+        let (remainder, schema) = (self.remainder.clone(), TableProvider::schema(self));
         let is_trivial = remainder.is_trivial();
         let apply = move |batch: RecordBatch| {
             let is_slight = is_trivial || batch.num_rows() <= INLINE_ROWS_MAX;
@@ -116,7 +113,8 @@ impl Leaf {
             if is_slight {
                 future::ready(work()).boxed()
             } else {
-                host.compute(Box::new(work))
+                let task = AbortOnDropHandle::new(tokio::spawn(async move { work() }));
+                task.map(|outcome| outcome?).boxed()
             }
         };
         let batches =

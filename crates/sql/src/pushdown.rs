@@ -5,8 +5,6 @@
 //! - [`implied`] gives a weaker predicate that the scan can still prune by.
 //! - [`Inputs`] cuts the expression at its largest parts that are on the lists. The scan supplies
 //!   those, and the leaf works out the rest. Of `upper(service)` the scan supplies `service`.
-//!
-//! The guard has been over these expressions, so `LIKE` and `~` have become calls by those names.
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::{
@@ -19,10 +17,11 @@ use datafusion::{
 use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, Signal};
 use stratum_plan::{AttributeMap, Column, Comparison, Fixed, Literal, Pattern, Predicate, Scalar};
 
-use crate::guard::AS_IT_IS;
-
-/// A longer pattern is left to the guard, which has its own bounds on them.
+/// The node compiles what is pushed down, and cannot be interrupted meanwhile. So a pattern is left to
+/// the worker if it is longer than this,
 const PATTERN_BYTES_MAX: usize = 4096;
+/// or has more classes, each of which can take milliseconds if case is ignored.
+const CLASSES_MAX: usize = 16;
 
 /// A scalar of the same value. Its type may be another kind of text, or in another time zone.
 pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
@@ -38,7 +37,7 @@ pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
             _ => None,
         }
     };
-    match unwrapped(expr) {
+    match expr {
         Expr::Column(column) => {
             let fixed = Fixed::of(signal)
                 .iter()
@@ -91,12 +90,23 @@ pub(crate) fn predicate(signal: Signal, expr: &Expr) -> Option<Predicate> {
     let not = |part: Predicate| Predicate::Not(part.into());
     let not_true = |part: Predicate| Predicate::NotTrue(part.into());
     let negated_if = |is_negated, part| if is_negated { not(part) } else { part };
-    Some(match unwrapped(expr) {
+    Some(match expr {
         Expr::Literal(ScalarValue::Boolean(Some(true)), _) => Predicate::TRUE,
         Expr::Literal(ScalarValue::Boolean(Some(false)), _) => Predicate::FALSE,
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
             Operator::And => Predicate::all([of(left)?, of(right)?]),
             Operator::Or => Predicate::any([of(left)?, of(right)?]),
+            Operator::RegexMatch | Operator::RegexNotMatch => negated_if(
+                *op == Operator::RegexNotMatch,
+                matched(signal, left, right, Pattern::Regex)?,
+            ),
+            Operator::RegexIMatch | Operator::RegexNotIMatch => {
+                let in_any_case = |text| Pattern::Regex(format!("(?i){text}"));
+                negated_if(
+                    *op == Operator::RegexNotIMatch,
+                    matched(signal, left, right, in_any_case)?,
+                )
+            }
             _ => compared(signal, left, *op, right)
                 .or_else(|| compared(signal, right, op.swap()?, left))?,
         },
@@ -115,27 +125,39 @@ pub(crate) fn predicate(signal: Signal, expr: &Expr) -> Option<Predicate> {
                 Predicate::In(value, items.collect::<Option<_>>()?),
             )
         }
-        Expr::ScalarFunction(call) => {
-            let [value, text] = &call.args[..] else {
-                return None;
+        Expr::Like(like) if like.escape_char.is_none_or(|it| it == '\\') => {
+            let kind = if like.case_insensitive {
+                Pattern::LikeInAnyCase
+            } else {
+                Pattern::Like
             };
-            let text = text_of(text)
-                .filter(|text| text.len() <= PATTERN_BYTES_MAX)?
-                .to_owned();
-            let pattern = match call.name() {
-                "has_token" => Pattern::Tokens(text),
-                "LIKE" | "NOT LIKE" => Pattern::Like(text),
-                "ILIKE" | "NOT ILIKE" => Pattern::LikeInAnyCase(text),
-                "regexp_like" | "~" | "!~" => Pattern::Regex(text),
-                "~*" | "!~*" => Pattern::Regex(format!("(?i){text}")),
-                _ => return None,
-            };
-            let value = operand(signal, value).filter(|value| value.data_type().is_string())?;
-            let is_negated = call.name().starts_with("NOT ") || call.name().starts_with('!');
-            negated_if(is_negated, Predicate::Matches(value, pattern))
+            negated_if(
+                like.negated,
+                matched(signal, &like.expr, &like.pattern, kind)?,
+            )
         }
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            ("has_token", [value, text]) => matched(signal, value, text, Pattern::Tokens)?,
+            ("regexp_like", [value, text]) => matched(signal, value, text, Pattern::Regex)?,
+            _ => return None,
+        },
         _ => return None,
     })
+}
+
+fn matched(
+    signal: Signal,
+    value: &Expr,
+    text: &Expr,
+    kind: fn(String) -> Pattern,
+) -> Option<Predicate> {
+    let text = text_of(text).filter(|text| text.len() <= PATTERN_BYTES_MAX)?;
+    let pattern = kind(text.to_owned());
+    let classes =
+        text.matches('[').count() + text.matches(r"\p").count() + text.matches(r"\P").count();
+    let value = operand(signal, value).filter(|value| value.data_type().is_string())?;
+    (classes <= CLASSES_MAX || !matches!(pattern, Pattern::Regex(_)))
+        .then_some(Predicate::Matches(value, pattern))
 }
 
 /// A predicate that passes every row that `expr` passes, and maybe others.
@@ -232,17 +254,9 @@ pub(crate) fn text_of(literal: &Expr) -> Option<&str> {
     literal.as_literal()?.try_as_str()?
 }
 
-/// Without the call that only has it charged for its memory.
-fn unwrapped(expr: &Expr) -> &Expr {
-    match expr {
-        Expr::ScalarFunction(call) if call.name() == AS_IT_IS => &call.args[0],
-        other => other,
-    }
-}
-
-/// A test may also be of a text in lower case. As a value of its own, that is left to the guard.
+/// A test may also be of a text in lower case. As a value of its own, that is left to the worker.
 fn operand(signal: Signal, expr: &Expr) -> Option<Scalar> {
-    match unwrapped(expr) {
+    match expr {
         Expr::ScalarFunction(call) if call.name() == "lower" => {
             let text = scalar(signal, &call.args[0]).filter(|it| it.data_type().is_string())?;
             Some(Scalar::Lower(text.into()))

@@ -19,6 +19,16 @@ pub fn memory_bytes() -> Option<u64> {
     Some(limits.fold(stated_bytes("/proc/meminfo", "MemTotal:")?, u64::min))
 }
 
+/// On Linux, the very binary that is running, even after an upgrade has replaced its file.
+pub fn own_program() -> std::io::Result<std::path::PathBuf> {
+    let running = Path::new("/proc/self/exe");
+    if running.exists() {
+        Ok(running.into())
+    } else {
+        std::env::current_exe()
+    }
+}
+
 /// `None` off Linux.
 pub fn resident_bytes() -> Option<u64> {
     stated_bytes("/proc/self/status", "VmRSS:")

@@ -35,6 +35,9 @@ enum Command {
     Key(key::Command),
     #[command(flatten)]
     Client(Box<stratum_cli::Command>),
+    /// Runs SQL for the node that started it.
+    #[command(hide = true)]
+    SqlWorker,
     /// Prints a script that completes commands and flags, as in: source <(stratum completion bash)
     Completion { shell: clap_complete::Shell },
 }
@@ -44,6 +47,9 @@ fn main() -> ExitCode {
         Command::Serve(flags) => {
             start_logging("warn,stratum=info");
             serve::run(*flags)
+        }
+        Command::SqlWorker => {
+            stratum_worker::serve(runtimes::lower_for_large_sql).map_err(Into::into)
         }
         Command::Key(command) => key::run(command),
         Command::Retention(args) => {

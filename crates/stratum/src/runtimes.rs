@@ -19,6 +19,11 @@ const NICENESS_BESIDE_WRITES: i32 = 10;
 /// much as a later merge.
 const NICENESS_OF_LARGE_QUERIES: i32 = 7;
 
+/// For the threads of a worker process that has one large statement to itself.
+pub fn lower_for_large_sql() {
+    machine::lower_priority(NICENESS_BESIDE_WRITES + NICENESS_OF_LARGE_QUERIES);
+}
+
 pub struct Runtimes {
     /// Listeners, writes and the catalog.
     pub io: Runtime,

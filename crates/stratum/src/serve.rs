@@ -310,6 +310,11 @@ impl Server {
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
             peer_timeout: PEER_TIMEOUT,
             slow_query: self.flags.slow_query,
+            workers: Some(stratum_worker::Config {
+                command: vec![machine::own_program()?.into(), "sql-worker".into()],
+                memory_bytes: self.memory_bytes as usize,
+                workers_bytes_max: self.memory_bytes as usize / 5 * 3,
+            }),
         };
         let _runtime = self.background.queries.enter();
         Ok(Engine::new(catalog.clone(), store, config))

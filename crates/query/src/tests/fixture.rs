@@ -40,6 +40,32 @@ pub struct Fixture {
     pub summarizes: bool,
 }
 
+/// Worker processes that are this test program, running only [`sql_worker`].
+pub fn workers() -> stratum_worker::Config {
+    let arguments = [
+        "--ignored",
+        "--nocapture",
+        "--exact",
+        "tests::fixture::sql_worker",
+    ]
+    .map(Into::into);
+    stratum_worker::Config {
+        command: [std::env::current_exe().unwrap().into()]
+            .into_iter()
+            .chain(arguments)
+            .collect(),
+        // The other tests share this process, so its size means nothing.
+        memory_bytes: usize::MAX,
+        workers_bytes_max: 300 << 20,
+    }
+}
+
+#[test]
+#[ignore = "it is the main function of the other tests' workers"]
+fn sql_worker() {
+    stratum_worker::serve(|| ()).unwrap();
+}
+
 pub fn config() -> Config {
     // So that taking tasks back can hide no other failure, nor a busy machine bring it about.
     let (spill_dir, peer_timeout) = (std::env::temp_dir(), Duration::MAX);
@@ -52,6 +78,7 @@ pub fn config() -> Config {
         fan_out_above_bytes: 16 << 20,
         peer_timeout,
         slow_query: Duration::MAX,
+        workers: None,
     }
 }
 

@@ -301,21 +301,6 @@ impl Writer<'_> {
     }
 }
 
-/// Where DataFusion names a column by printing its expression, the functions that the guard put in
-/// show.
-fn is_alike(expected: &[String], given: &[String]) -> bool {
-    let names_a_check = |line: &str| {
-        ["_pattern(", "checked_flags(", "searched_text("]
-            .iter()
-            .any(|it| line.contains(it))
-    };
-    expected.len() == given.len()
-        && expected
-            .iter()
-            .zip(given)
-            .all(|(expected, given)| expected == given || names_a_check(given))
-}
-
 #[test]
 fn fuzz_sql() {
     Target::with(|target| {
@@ -360,10 +345,8 @@ fn fuzz_sql() {
                     let mut references = [&plain, &row_by_row]
                         .into_iter()
                         .filter_map(|it| target.expected(it, &sql));
-                    if let Some(expected) = references
-                        .next()
-                        .filter(|expected| !is_alike(expected, &given))
-                        && references.all(|other| !is_alike(&other, &given))
+                    if let Some(expected) = references.next().filter(|expected| *expected != given)
+                        && references.all(|other| other != given)
                     {
                         let first = expected
                             .iter()

@@ -9,14 +9,13 @@ use futures::FutureExt;
 use stratum_model::{Signal, Tenant};
 use tokio::runtime::Runtime;
 
-use super::fixture::{Fixture, config, lines};
+use super::fixture::{Fixture, config, lines, workers};
 use crate::{Config, Engine, QueryError, SqlRequest};
 
 /// Of a node with `--memory 512MiB`, all that queries may use at their worst.
 pub const BYTES_MAX: usize = 320 << 20;
 
-/// The engine of a small node, on one thread with a node's stack, so that all its memory is
-/// counted.
+/// The engine of a small node, on one thread so that all its memory is counted, and its workers.
 pub struct Target {
     runtime: Runtime,
     pub fixture: Fixture,
@@ -36,6 +35,7 @@ impl Target {
                     memory_bytes: 80 << 20,
                     cache_bytes: 8 << 20,
                     cores: 1,
+                    workers: Some(workers()),
                     ..config()
                 };
                 Fixture {
@@ -137,234 +137,164 @@ fn list(count: usize, item: impl Fn(usize) -> String) -> String {
 const ROWS: &str = "generate_series(1, 8192) g(v)";
 const LONG: &str = "(SELECT max(repeat('x', 500000 + v)) s FROM generate_series(1, 1) g(v))";
 
-fn check(target: &Target, sql: &str, refusal: &str) {
-    let timeout = Duration::from_millis(if refusal == "out of time" {
-        300
-    } else {
-        300_000
-    });
-    let (outcome, bytes) = stratum_fuzz::peak_bytes(0, || target.ask(sql, timeout).map(drop));
-    let outcome = outcome.map_or_else(|error| error.to_string(), |()| "answered".to_owned());
-    assert!(
-        outcome.contains(refusal) && bytes < BYTES_MAX,
-        "{sql:.300}: {outcome:.300}, in {bytes} bytes"
+/// Whatever becomes of the statement, the node holds little memory for it, and answers the next.
+fn check(target: &Target, sql: &str) {
+    let (_, bytes) =
+        stratum_fuzz::peak_bytes(0, || target.ask(sql, Duration::from_millis(700)).map(drop));
+    assert!(bytes < BYTES_MAX, "{sql:.300}: {bytes} bytes");
+    let next = target.ask("SELECT count(*) FROM logs", Duration::from_secs(300));
+    assert_eq!(
+        next.map(|it| lines(&it)),
+        Ok(vec!["1000".to_owned()]),
+        "after {sql:.300}"
     );
 }
 
 #[test]
-fn sql_that_planning_could_not_survive_is_refused() {
+fn sql_that_planning_cannot_survive_ends_alone() {
     let all = "SELECT * FROM @";
     Target::with(|target| {
-        let check = |sql: String, refusal| check(target, &sql, refusal);
-        check(
-            format!("SELECT 1{}", "+1".repeat(120_000)),
-            "names and operators",
-        );
-        check(format!("SELECT 1{}", "+1".repeat(8000)), "operators deep");
-        check(
-            format!("SELECT 1{}", " UNION SELECT 1".repeat(4000)),
-            "each WITH",
-        );
-        check(
-            format!("SELECT NULL::INT{}", "[]".repeat(1000)),
-            "nested too deeply",
-        );
-        check(
-            format!("SELECT NULL::{}", "ARRAY<".repeat(4000)),
-            "nested too deeply",
-        );
-        check(
-            format!("{}SELECT 1", "EXPLAIN ".repeat(8000)),
-            "nested too deeply",
-        );
+        let check = |sql: String| check(target, &sql);
+        check(format!("SELECT 1{}", "+1".repeat(120_000)));
+        check(format!("SELECT 1{}", "+1".repeat(8000)));
+        check(format!("SELECT 1{}", " UNION SELECT 1".repeat(4000)));
+        check(format!("SELECT NULL::INT{}", "[]".repeat(1000)));
+        check(format!("SELECT NULL::{}", "ARRAY<".repeat(4000)));
+        check(format!("{}SELECT 1", "EXPLAIN ".repeat(8000)));
         for opening in ["CAST(", "position(", "ARRAY[", "INTERVAL ", "a.not-"] {
-            check(format!("SELECT {}", opening.repeat(45)), "deeply nested");
+            check(format!("SELECT {}", opening.repeat(45)));
         }
-        check(
-            format!("SELECT 1 FROM {}", list(100, |at| format!("logs a{at}"))),
-            "joins over",
-        );
-        check(
-            format!("SELECT {}", list(30_000, |at| at.to_string())),
-            "columns",
-        );
-        check(
-            tower(
-                "SELECT 1 x",
-                "SELECT * FROM @ UNION ALL SELECT * FROM @",
-                40,
-                all,
-            ),
-            "each WITH",
-        );
-        check(
-            format!(
-                "SELECT {} FROM logs",
-                nest(
-                    "CASE WHEN repeat(@, 9) IS NULL THEN 'a' ELSE 'b' END",
-                    15,
-                    "body"
-                )
-            ),
-            "too large",
-        );
-        check(
-            tower(
-                "SELECT 1 x",
-                "SELECT (SELECT x FROM @) + (SELECT x FROM @) x",
-                40,
-                all,
-            ),
-            "each WITH",
-        );
-        check(
-            format!(
-                "SELECT 1 FROM {ROWS} GROUP BY CUBE({})",
-                list(30, |at| format!("v + {at}"))
-            ),
-            "each WITH",
-        );
+        check(format!(
+            "SELECT 1 FROM {}",
+            list(100, |at| format!("logs a{at}"))
+        ));
+        check(format!("SELECT {}", list(30_000, |at| at.to_string())));
+        check(tower(
+            "SELECT 1 x",
+            "SELECT * FROM @ UNION ALL SELECT * FROM @",
+            40,
+            all,
+        ));
+        check(format!(
+            "SELECT {} FROM logs",
+            nest(
+                "CASE WHEN repeat(@, 9) IS NULL THEN 'a' ELSE 'b' END",
+                15,
+                "body"
+            )
+        ));
+        check(tower(
+            "SELECT 1 x",
+            "SELECT (SELECT x FROM @) + (SELECT x FROM @) x",
+            40,
+            all,
+        ));
+        check(format!(
+            "SELECT 1 FROM {ROWS} GROUP BY CUBE({})",
+            list(30, |at| format!("v + {at}"))
+        ));
         let ones = list(20_000, |_| "1".into());
-        check(
-            format!("SELECT v IN ({ones}) FROM {ROWS} GROUP BY {ones}"),
-            "each WITH",
-        );
-        check(
-            format!(
-                "SELECT {} FROM {ROWS}",
-                nest("(@ > ALL([true, v > 1]))", 15, "(v > 0)")
-            ),
-            "each WITH",
-        );
-        check(
-            format!(
-                "SELECT {}",
-                nest("length(map(@, 'a', 'b', 'c'))", 23, "'a'")
-            ),
-            "each WITH",
-        );
+        check(format!("SELECT v IN ({ones}) FROM {ROWS} GROUP BY {ones}"));
+        check(format!(
+            "SELECT {} FROM {ROWS}",
+            nest("(@ > ALL([true, v > 1]))", 15, "(v > 0)")
+        ));
+        check(format!(
+            "SELECT {}",
+            nest("length(map(@, 'a', 'b', 'c'))", 23, "'a'")
+        ));
         let numbers = format!("SELECT v x FROM {ROWS}");
-        check(
-            tower(
-                &numbers,
-                "SELECT x+x+x+x x FROM @",
-                16,
-                "SELECT * FROM @ WHERE x > 1",
-            ),
-            "each column's",
-        );
-        check(
-            tower(&numbers, "SELECT struct(x, x, x, x) x FROM @", 16, all),
-            "too many fields",
-        );
-        check(
-            format!(
-                "SELECT {} FROM {ROWS}",
-                nest("(@ BETWEEN true AND (v > 2))", 22, "(v > 0)")
-            ),
-            "each column's",
-        );
-        check(
-            format!("SELECT {} FROM logs", nest("coalesce(@, host)", 24, "host")),
-            "each column's",
-        );
-        check(
-            tower(
-                &numbers,
-                &format!("SELECT {} x FROM @", nest("[@]", 10, "x")),
-                40,
-                all,
-            ),
-            "could nest",
-        );
-        check(
-            format!("SELECT {} FROM logs", nest("length(@)", 30, "body")),
-            "each WITH",
-        );
-        check(
-            format!(
-                "SELECT {}",
-                nest("length(@)", 12, &format!("'{}'", "x".repeat(200_000)))
-            ),
-            "each WITH",
-        );
+        check(tower(
+            &numbers,
+            "SELECT x+x+x+x x FROM @",
+            16,
+            "SELECT * FROM @ WHERE x > 1",
+        ));
+        check(tower(
+            &numbers,
+            "SELECT struct(x, x, x, x) x FROM @",
+            16,
+            all,
+        ));
+        check(format!(
+            "SELECT {} FROM {ROWS}",
+            nest("(@ BETWEEN true AND (v > 2))", 22, "(v > 0)")
+        ));
+        check(format!(
+            "SELECT {} FROM logs",
+            nest("coalesce(@, host)", 24, "host")
+        ));
+        check(tower(
+            &numbers,
+            &format!("SELECT {} x FROM @", nest("[@]", 10, "x")),
+            40,
+            all,
+        ));
+        check(format!(
+            "SELECT {} FROM logs",
+            nest("length(@)", 30, "body")
+        ));
+        check(format!(
+            "SELECT {}",
+            nest("length(@)", 12, &format!("'{}'", "x".repeat(200_000)))
+        ));
         let step = "SELECT length(x) + 1 x FROM @";
-        check(
-            tower(&numbers, step, 30, "SELECT * FROM @ WHERE x IS NOT NULL"),
-            "each column's",
-        );
-        check(
-            format!("SELECT {} FROM logs", nest("(SELECT @)", 23, "body")),
-            "each column's",
-        );
+        check(tower(
+            &numbers,
+            step,
+            30,
+            "SELECT * FROM @ WHERE x IS NOT NULL",
+        ));
+        check(format!(
+            "SELECT {} FROM logs",
+            nest("(SELECT @)", 23, "body")
+        ));
         let step = "SELECT CASE WHEN x THEN true END x FROM @ WHERE x IS NOT NULL";
-        check(
-            tower("SELECT host > 'a' x FROM logs", step, 18, all),
-            "each column's",
-        );
-        check(
-            format!("SELECT {} FROM logs", nest("coalesce(@, host)", 15, "host")),
-            "each column's",
-        );
+        check(tower("SELECT host > 'a' x FROM logs", step, 18, all));
+        check(format!(
+            "SELECT {} FROM logs",
+            nest("coalesce(@, host)", 15, "host")
+        ));
         for value in [
             "(@ IS DISTINCT FROM v)::text",
             "((@ IS DISTINCT FROM 'a') || 'a')",
         ] {
-            check(
-                format!("SELECT {} FROM {ROWS}", nest(value, 22, "(v || 'a')")),
-                "each column's",
-            );
+            check(format!(
+                "SELECT {} FROM {ROWS}",
+                nest(value, 22, "(v || 'a')")
+            ));
         }
-        check(
-            nest("WITH t AS (@) SELECT 1", 23, "SELECT 1"),
-            "too large together",
-        );
+        check(nest("WITH t AS (@) SELECT 1", 23, "SELECT 1"));
         let in_case = |call: &str| format!("CASE WHEN host IS NULL THEN {call} ELSE body END");
-        check(
-            format!(
-                "SELECT {} FROM logs",
-                nest(&in_case("array_repeat(@, 2)"), 20, "body")
-            ),
-            "each WITH",
-        );
-        check(
-            format!(
-                "SELECT {} FROM logs",
-                nest(&in_case("lower(@)"), 20, "body")
-            ),
-            "each WITH",
-        );
-        check(
-            format!(
-                "SELECT {} FROM logs",
-                nest("coalesce(host, lower(@))", 20, "body")
-            ),
-            "each column's",
-        );
+        check(format!(
+            "SELECT {} FROM logs",
+            nest(&in_case("array_repeat(@, 2)"), 20, "body")
+        ));
+        check(format!(
+            "SELECT {} FROM logs",
+            nest(&in_case("lower(@)"), 20, "body")
+        ));
+        check(format!(
+            "SELECT {} FROM logs",
+            nest("coalesce(host, lower(@))", 20, "body")
+        ));
         let step = format!("SELECT host, {} body FROM @", in_case("lower(body)"));
-        check(tower("SELECT * FROM logs", &step, 12, all), "each column's");
-        check(
-            format!(
-                "SELECT {}",
-                list(900, |at| format!(r"'a' ~ '\w{{100}}{at}'"))
-            ),
-            "each WITH",
-        );
-        check("SELECT NULL::BIGINT[1000000000]".into(), "fixed size");
-        check(
-            format!("SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') FROM {ROWS}"),
-            "fixed size",
-        );
-        check(
-            "SELECT * FROM generate_series(1, length(repeat('x', 2000000000)))".into(),
-            "must be an INTEGER",
-        );
+        check(tower("SELECT * FROM logs", &step, 12, all));
+        check(format!(
+            "SELECT {}",
+            list(900, |at| format!(r"'a' ~ '\w{{100}}{at}'"))
+        ));
+        check("SELECT NULL::BIGINT[1000000000]".into());
+        check(format!(
+            "SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') FROM {ROWS}"
+        ));
+        check("SELECT * FROM generate_series(1, length(repeat('x', 2000000000)))".into());
     });
 }
 
-/// The parser limits its depth on most paths. This looks for the others.
+/// The parser limits its depth on most paths, but not on all.
 #[test]
-fn no_run_of_one_keyword_overflows_the_stack() {
+fn no_run_of_one_keyword_ends_the_node() {
     Target::with(|target| {
         for keyword in datafusion::sql::sqlparser::keywords::ALL_KEYWORDS {
             for start in [
@@ -381,19 +311,18 @@ fn no_run_of_one_keyword_overflows_the_stack() {
         check(
             target,
             &format!("SELECT {}'1 day'", "INTERVAL ".repeat(8000)),
-            "too complex",
         );
     });
 }
 
 #[test]
-fn sql_that_would_outgrow_the_node_is_refused() {
+fn sql_that_would_outgrow_the_node_ends_alone() {
     let (long_literal, texts) = (
         format!("'{}'", "x".repeat(200_000)),
         format!("SELECT 'row ' || v x FROM {ROWS}"),
     );
     Target::with(|target| {
-        let check = |sql: String, refusal| check(target, &sql, refusal);
+        let check = |sql: String| check(target, &sql);
         for call in [
             "repeat('x', 2000000000)",
             "lpad('x', 2000000000)",
@@ -409,7 +338,7 @@ fn sql_that_would_outgrow_the_node_is_refused() {
             "strpos(repeat('a', 10000000), repeat('a', 100000) || 'b')",
             &nest("replace(@, 'x', 'xxxxxxxxxx')", 9, "'xx'"),
         ] {
-            check(format!("SELECT {call}"), "one value of");
+            check(format!("SELECT {call}"));
         }
         for value in [
             "rpad('x', 200000 + v)",
@@ -423,18 +352,15 @@ fn sql_that_would_outgrow_the_node_is_refused() {
             "array_agg(v) OVER (ORDER BY v)",
             "string_agg(v::text, ',') OVER ()",
         ] {
-            check(format!("SELECT {value} FROM {ROWS}"), "working memory");
+            check(format!("SELECT {value} FROM {ROWS}"));
         }
         for step in ["x || x || x || x", "concat(x, x, x, x)", "[x, x, x, x]"] {
-            check(
-                tower(
-                    &texts,
-                    &format!("SELECT {step} x FROM @"),
-                    6,
-                    "SELECT * FROM @",
-                ),
-                "working memory",
-            );
+            check(tower(
+                &texts,
+                &format!("SELECT {step} x FROM @"),
+                6,
+                "SELECT * FROM @",
+            ));
         }
         for sql in [
             format!(
@@ -481,7 +407,7 @@ fn sql_that_would_outgrow_the_node_is_refused() {
             "SELECT max(s) FROM (SELECT sum(v) OVER () s FROM generate_series(1, 1000000000) g(v))"
                 .into(),
         ] {
-            check(sql, "working memory");
+            check(sql);
         }
         // Wherever DataFusion copies a constant to every row.
         for constant in [
@@ -499,46 +425,34 @@ fn sql_that_would_outgrow_the_node_is_refused() {
                 "SELECT (SELECT {'a': @})['a'] FROM t",
                 "SELECT count(*) FROM t GROUP BY GROUPING SETS ((@), (v))",
             ] {
-                check(
-                    format!(
-                        "WITH t AS (SELECT v FROM {ROWS}) {}",
-                        sql.replace('@', constant)
-                    ),
-                    "working memory",
-                );
+                check(format!(
+                    "WITH t AS (SELECT v FROM {ROWS}) {}",
+                    sql.replace('@', constant)
+                ));
             }
         }
-        check(
-            format!("SELECT lag(v::text, 9000, {long_literal}) OVER (ORDER BY v) FROM {ROWS}"),
-            "default",
-        );
+        check(format!(
+            "SELECT lag(v::text, 9000, {long_literal}) OVER (ORDER BY v) FROM {ROWS}"
+        ));
         let doubling = format!(
             "SELECT 'x' UNION ALL SELECT {} FROM r",
             ["s"; 200].join(" || ")
         );
-        check(
-            format!("WITH RECURSIVE r(s) AS ({doubling}) SELECT count(s) FROM r"),
-            "working memory",
-        );
-        check(
-            format!("SELECT string_agg(body, {long_literal}) FROM logs"),
-            "delimiter",
-        );
-        check(
-            format!("SELECT approx_percentile_cont(v, 0.5, 100000000000) FROM {ROWS}"),
-            "centroids",
-        );
-        check(
-            format!(
-                "SELECT v, max(v + 1) m FROM {ROWS} GROUP BY v ORDER BY m DESC LIMIT 10000000000"
-            ),
-            "answered",
-        );
+        check(format!(
+            "WITH RECURSIVE r(s) AS ({doubling}) SELECT count(s) FROM r"
+        ));
+        check(format!("SELECT string_agg(body, {long_literal}) FROM logs"));
+        check(format!(
+            "SELECT approx_percentile_cont(v, 0.5, 100000000000) FROM {ROWS}"
+        ));
+        check(format!(
+            "SELECT v, max(v + 1) m FROM {ROWS} GROUP BY v ORDER BY m DESC LIMIT 10000000000"
+        ));
     });
 }
 
 #[test]
-fn a_pattern_that_is_too_large_is_refused_however_it_comes() {
+fn a_pattern_that_is_too_large_ends_alone_however_it_comes() {
     let groups = "(a?)".repeat(10_000);
     Target::with(|target| {
         for pattern in [
@@ -557,37 +471,29 @@ fn a_pattern_that_is_too_large_is_refused_however_it_comes() {
                         "SELECT {} FROM range(3) g(v)",
                         search.replace('@', &pattern)
                     ),
-                    "too many groups",
                 );
             }
         }
         for pattern in ["repeat('%+', 4000000)", r"repeat('\w', 30000)"] {
-            check(
-                target,
-                &format!("SELECT 'a' ~ {pattern}"),
-                "a regular expression may have",
-            );
+            check(target, &format!("SELECT 'a' ~ {pattern}"));
         }
         check(
             target,
             &format!("SELECT * FROM range(regexp_count('a', '{groups}'))"),
-            "too many groups",
         );
         check(
             target,
             &format!("SELECT regexp_match('a', 'a', 'i){groups}(?i')"),
-            "only letters",
         );
         check(
             target,
             r"SELECT regexp_match('a', '\w{10} {10}' || repeat('()', 60), 'x')",
-            "too many groups",
         );
     });
 }
 
 #[test]
-fn a_search_that_could_not_be_stopped_in_time_is_refused() {
+fn a_search_that_cannot_be_interrupted_is_stopped() {
     let (any_character, wide) = (r"[\x00-\x{10FFFF}]", "'x.{2000}[yz]'");
     let searches = [
         format!("@ ~ {wide}"),
@@ -604,63 +510,40 @@ fn a_search_that_could_not_be_stopped_in_time_is_refused() {
         format!("has_token(@, '{}')", "x".repeat(2000)),
     ];
     Target::with(|target| {
-        let check = |sql: String, refusal| check(target, &sql, refusal);
+        let check = |sql: String| check(target, &sql);
         for search in &searches {
             // The optimiser would search the second.
             for text in ["s".to_owned(), format!("'{}'", "x".repeat(200_000))] {
-                check(
-                    format!("SELECT {} FROM {LONG}", search.replace('@', &text)),
-                    "too long to search",
-                );
+                check(format!("SELECT {} FROM {LONG}", search.replace('@', &text)));
             }
         }
-        check(
-            "SELECT 1 FROM logs WHERE rpad(body, 20000) ~ '[a-z]{20000}'".into(),
-            "too long to search",
-        );
-        check(
-            format!(
-                "SELECT 1 FROM logs WHERE body ILIKE '{}'",
-                "k_".repeat(100_000)
-            ),
-            "LIKE may have",
-        );
-        check(
-            format!("SELECT 'a' ~* '{}'", any_character.repeat(250)),
-            "classes as large",
-        );
-        check(
-            format!("SELECT 'a' ~ ('(?i)' || '{}')", any_character.repeat(30)),
-            "classes as large",
-        );
-        check(
-            format!(
-                "SELECT {}",
-                list(58, |at| format!(
-                    "'a' ~* '{}{at}'",
-                    any_character.repeat(30)
-                ))
-            ),
-            "each WITH",
-        );
+        check("SELECT 1 FROM logs WHERE rpad(body, 20000) ~ '[a-z]{20000}'".into());
+        check(format!(
+            "SELECT 1 FROM logs WHERE body ILIKE '{}'",
+            "k_".repeat(100_000)
+        ));
+        check(format!("SELECT 'a' ~* '{}'", any_character.repeat(250)));
+        check(format!(
+            "SELECT 'a' ~ ('(?i)' || '{}')",
+            any_character.repeat(30)
+        ));
+        check(format!(
+            "SELECT {}",
+            list(58, |at| format!(
+                "'a' ~* '{}{at}'",
+                any_character.repeat(30)
+            ))
+        ));
     });
 }
 
 #[test]
-fn a_text_is_not_copied_at_once_for_every_row_of_flags() {
+fn a_text_that_is_copied_for_every_row_of_flags_ends_alone() {
+    let text = "x".repeat(200_000);
     let sql = format!(
-        "SELECT regexp_like('{}', 'x', substr('is', 1 + v % 2, 1)) FROM range(2000) g(v)",
-        "x".repeat(200_000)
+        "SELECT regexp_like('{text}', 'x', substr('is', 1 + v % 2, 1)) FROM range(2000) g(v)"
     );
-    Target::with(|target| {
-        let (answer, bytes) =
-            stratum_fuzz::peak_bytes(0, || target.ask(&sql, Duration::from_secs(300)));
-        assert!(
-            answer.is_ok() && bytes < 64 << 20,
-            "{:?}, in {bytes} bytes",
-            answer.err()
-        );
-    });
+    Target::with(|target| check(target, &sql));
 }
 
 #[test]
@@ -669,7 +552,6 @@ fn nested_texts_do_not_multiply_their_buffers() {
         check(
             target,
             &format!("SELECT {} FROM logs", nest("MAP {'a': @}", 3, "body")),
-            "answered",
         );
         for step in ["MAP {'a': s}", "lag(s) OVER (ORDER BY time)"] {
             let step = format!("SELECT time, {step} s FROM @");
@@ -681,7 +563,6 @@ fn nested_texts_do_not_multiply_their_buffers() {
                     8,
                     "SELECT * FROM @",
                 ),
-                "answered",
             );
         }
     });
@@ -707,7 +588,7 @@ fn the_deadline_stops_work_within_a_batch() {
             format!("SELECT regexp_replace(s, 'x*z|x', '', 'g') FROM {LONG}"),
             format!("SELECT sum(regexp_count(rpad(v::text, 4000, 'x'), 'x*z|x')) FROM {ROWS}"),
         ] {
-            check(target, &sql, "out of time");
+            check(target, &sql);
         }
     });
 }
@@ -719,26 +600,78 @@ fn the_deadline_stops_the_optimiser() {
         .collect::<Vec<_>>()
         .join(" OR ");
     let table = format!("SELECT body, '(?i)()(){} ' p FROM logs", "k".repeat(60_000));
-    // If it went on, it would find that the needle has no token.
     let sql = format!("SELECT 1 FROM ({table}) WHERE {patterns} OR has_token(body, right(p, 1))");
-    Target::with(|target| check(target, &sql, "out of time"));
+    Target::with(|target| check(target, &sql));
 }
 
 #[test]
-fn the_optimiser_does_not_parse_a_dear_pattern() {
+fn a_statement_is_told_why_it_was_stopped() {
     Target::with(|target| {
-        // It would refuse the class, even with no row to search.
-        for search in [r"body ~ '\p{Nothing}'", r"regexp_like(body, '\p{Nothing}')"] {
-            check(
-                target,
-                &format!("SELECT {search} FROM logs WHERE service = 'none'"),
-                "answered",
+        let ask = |sql: &str, seconds| target.ask(sql, Duration::from_secs(seconds)).unwrap_err();
+        for sql in [
+            "SELECT repeat('x', 2000000000)".to_owned(),
+            format!("SELECT v, s FROM {LONG}, {ROWS}"),
+            "SELECT array_agg(v) FROM range(1000000000) g(v)".to_owned(),
+            format!("SELECT {}'1 day'", "INTERVAL ".repeat(100_000)),
+        ] {
+            let error = ask(&sql, 300);
+            assert!(
+                matches!(error, QueryError::TooLarge(_)),
+                "{sql:.100}: {error}"
             );
-            check(
-                target,
-                &format!("SELECT {search} FROM logs"),
-                "property not found",
-            );
+        }
+        let endless = "SELECT levenshtein(repeat('a', 5000000), repeat('b', 5000000))";
+        assert_eq!(ask(endless, 1), QueryError::Deadline);
+    });
+}
+
+/// Each holds more than the workers' memory, unless it spills.
+#[test]
+fn large_groups_sorts_and_joins_spill() {
+    let rows = "(SELECT v, lpad(v::text, 100, 'x') s FROM range(4000000) g(v))";
+    Target::with(|target| {
+        for sql in [
+            format!("SELECT count(DISTINCT s) FROM {rows}"),
+            format!(
+                "SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY s DESC) n FROM {rows})"
+            ),
+            format!("SELECT count(*) FROM {rows} a JOIN {rows} b ON a.s = b.s"),
+        ] {
+            let answer = target
+                .ask(&sql, Duration::from_secs(300))
+                .map(|it| lines(&it));
+            assert_eq!(answer, Ok(vec!["4000000".to_owned()]), "{sql}");
+        }
+    });
+}
+
+/// What lists of known attacks used to refuse.
+#[test]
+fn honest_sql_is_answered() {
+    let step = "SELECT CASE WHEN length(x) > 3 THEN lower(x) ELSE x || 'a' END x FROM @";
+    let routes: String = (0..40)
+        .map(|at| format!(r"WHEN body ~ '^/api/v{at}/[\w.]+/\d+' THEN {at} "))
+        .collect();
+    let queries = [
+        tower(
+            "SELECT service x FROM logs",
+            step,
+            6,
+            "SELECT count(*) FROM @ WHERE x <> ''",
+        ),
+        format!("SELECT sum(n) FROM (SELECT CASE {routes} END, count(*) n FROM logs GROUP BY 1)"),
+        format!(
+            "SELECT count(*) FROM logs WHERE service NOT IN ({})",
+            list(10_000, |at| format!("'{at:032x}'"))
+        ),
+        "SELECT max(n) FROM (SELECT count(*) OVER () n FROM logs)".to_owned(),
+    ];
+    Target::with(|target| {
+        for sql in queries {
+            let answer = target
+                .ask(&sql, Duration::from_secs(300))
+                .map(|it| lines(&it));
+            assert_eq!(answer, Ok(vec!["1000".to_owned()]), "{sql:.200}");
         }
     });
 }

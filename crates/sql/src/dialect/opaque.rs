@@ -19,12 +19,20 @@ pub(super) enum Opaque {
     Nullable,
     /// As `Same`, but not worked out in advance even if the argument is a constant.
     Volatile,
+    /// As `Volatile`, and a constant is repeated for each row.
+    Repeated,
 }
 
 impl Opaque {
     pub fn around(self, expr: Expr) -> Expr {
-        static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 3]> = LazyLock::new(|| {
-            [Opaque::Same, Opaque::Nullable, Opaque::Volatile].map(|it| Arc::new(it.into()))
+        static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 4]> = LazyLock::new(|| {
+            [
+                Opaque::Same,
+                Opaque::Nullable,
+                Opaque::Volatile,
+                Opaque::Repeated,
+            ]
+            .map(|it| Arc::new(it.into()))
         });
         Expr::ScalarFunction(ScalarFunction::new_udf(
             FUNCTIONS[self as usize].clone(),
@@ -42,6 +50,7 @@ impl ScalarUDFImpl for Opaque {
         match self {
             Self::Same | Self::Volatile => "opaque",
             Self::Nullable => "nullable",
+            Self::Repeated => "repeated",
         }
     }
 
@@ -49,7 +58,7 @@ impl ScalarUDFImpl for Opaque {
         static ANY_ONE: LazyLock<[Signature; 2]> = LazyLock::new(|| {
             [Volatility::Immutable, Volatility::Volatile].map(|it| Signature::any(1, it))
         });
-        &ANY_ONE[usize::from(*self == Self::Volatile)]
+        &ANY_ONE[usize::from(matches!(self, Self::Volatile | Self::Repeated))]
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
@@ -63,6 +72,11 @@ impl ScalarUDFImpl for Opaque {
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        Ok(call.args.remove(0))
+        let argument = call.args.remove(0);
+        Ok(if *self == Self::Repeated {
+            argument.into_array(call.number_rows)?.into()
+        } else {
+            argument
+        })
     }
 }

@@ -124,6 +124,13 @@ fn reveal(expr: Expr) -> Result<Transformed<Expr>> {
         Expr::ScalarFunction(mut call) if Opaque::Same.is(&call) || Opaque::Volatile.is(&call) => {
             Transformed::yes(call.args.remove(0))
         }
+        // Given one time and a column of formats, it would use the first format for every row.
+        Expr::ScalarFunction(mut call)
+            if call.name() == "to_char" && !may_vary(&call.args[0]) && may_vary(&call.args[1]) =>
+        {
+            call.args[0] = Opaque::Repeated.around(call.args[0].clone());
+            Transformed::yes(Expr::ScalarFunction(call))
+        }
         // To find out whether a list is constant, DataFusion evaluates it on no rows. A `CASE`
         // passes.
         Expr::InList(mut test) if test.list.iter().any(may_vary) => {

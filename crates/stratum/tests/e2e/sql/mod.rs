@@ -1,6 +1,7 @@
 //! The dialect, the form of answers, and how little a narrow query reads.
 
 mod scripts;
+mod workers;
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,49 @@
+//! From text to a plan that only reads, and that means what the text says.
+
+use datafusion::{
+    execution::{SessionState, context::SQLOptions},
+    logical_expr::LogicalPlan,
+    sql::{
+        parser::{DFParserBuilder, Statement},
+        sqlparser::ast,
+    },
+};
+use itertools::Itertools;
+use stratum_scan::{QueryError, Result};
+
+use crate::dialect;
+
+/// Room for 25,000 trace ids.
+const SQL_BYTES_MAX: usize = 1 << 20;
+
+pub(super) async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
+    if sql.len() > SQL_BYTES_MAX {
+        return Err(QueryError::Invalid(format!(
+            "the SQL is longer than {SQL_BYTES_MAX} bytes"
+        )));
+    }
+    let statements = DFParserBuilder::new(sql).build()?.parse_statements()?;
+    let statement = statements.into_iter().exactly_one();
+    let statement =
+        statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))?;
+    dialect::check_clauses(query_of(&statement)?, state)?;
+    let plan = state.statement_to_plan(statement).await?;
+    let read_only = SQLOptions::new()
+        .with_allow_ddl(false)
+        .with_allow_dml(false)
+        .with_allow_statements(false);
+    read_only.verify_plan(&plan).map_err(|_| not_a_read())?;
+    Ok(dialect::correct(plan)?)
+}
+
+fn query_of(statement: &Statement) -> Result<&ast::Statement> {
+    match statement {
+        Statement::Explain(explain) => query_of(&explain.statement),
+        Statement::Statement(query) => Ok(query),
+        _ => Err(not_a_read()),
+    }
+}
+
+fn not_a_read() -> QueryError {
+    QueryError::Invalid("SQL can only read: use SELECT".to_owned())
+}

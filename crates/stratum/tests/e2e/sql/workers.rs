@@ -1,0 +1,156 @@
+//! SQL runs in worker processes, and what happens to those costs no other query.
+
+use std::{fs, time::Duration};
+
+use futures::{StreamExt, future::select_all, stream};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::json;
+use stratum_lab::client::Query;
+
+use crate::access::KeyFile;
+use crate::bed::{Bed, eventually, status_of};
+use crate::records::{CENSUS, census_of, now, numbered};
+
+const ENDLESS: &str = "SELECT levenshtein(repeat('a', 5000000), repeat('b', 5000000))";
+
+/// The children of the node.
+fn workers(bed: &Bed) -> Vec<Pid> {
+    let node = bed.cluster.nodes[0].pid().unwrap().to_string();
+    let child = |entry: fs::DirEntry| {
+        let stat = fs::read_to_string(entry.path().join("stat")).ok()?;
+        let (own, rest) = stat.split_once(" (")?;
+        let parent = rest.rsplit_once(") ")?.1.split(' ').nth(1)?;
+        (parent == node).then(|| Pid::from_raw(own.parse().unwrap()))
+    };
+    fs::read_dir("/proc")
+        .unwrap()
+        .flatten()
+        .filter_map(child)
+        .collect()
+}
+
+fn is_running(worker: &Pid) -> bool {
+    fs::read_to_string(format!("/proc/{worker}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+#[tokio::test]
+async fn a_worker_has_no_credentials_and_ends_at_the_deadline_or_with_its_node() {
+    let mut bed = Bed::single().await;
+    bed.rows("SELECT 1").await;
+    let environment = fs::read_to_string(format!("/proc/{}/environ", workers(&bed)[0])).unwrap();
+    assert!(
+        environment
+            .split_terminator('\0')
+            .all(|it| it.starts_with("MIMALLOC_")),
+        "{environment}"
+    );
+
+    let endless = Query {
+        timeout_ms: Some(1000),
+        ..Query::new(ENDLESS)
+    };
+    assert_eq!(status_of(bed.client(0).query(&endless).await), 504);
+    eventually(
+        "its workers are gone",
+        async || workers(&bed),
+        Vec::is_empty,
+    )
+    .await;
+
+    bed.rows("SELECT 1").await;
+    let orphans = workers(&bed);
+    bed.cluster.nodes[0].kill();
+    eventually(
+        "they end",
+        async || orphans.iter().any(is_running),
+        |any| !any,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn an_answer_is_whole_or_an_error_while_workers_are_killed_and_paused() {
+    const ROWS: u64 = 300_000;
+    let bed = Bed::single().await;
+    for start in (0..ROWS).step_by(50_000) {
+        bed.store(&numbered(now(), start..start + 50_000)).await;
+    }
+    // The first is for a shared worker, and the others for a dedicated one.
+    let cases = [
+        ("SELECT count(*) FROM logs", json!([[ROWS]])),
+        (CENSUS, census_of(ROWS)),
+        (
+            "SELECT count(*) FROM logs a JOIN logs b ON a.body = b.body",
+            json!([[ROWS]]),
+        ),
+    ];
+    let ask = |at: usize| {
+        let ((sql, expected), client) = (&cases[at % cases.len()], bed.client(0));
+        async move {
+            match client
+                .query(&Query {
+                    timeout_ms: Some(5000),
+                    ..Query::new(*sql)
+                })
+                .await
+            {
+                Ok(answer) => assert_eq!(json!(answer.rows), *expected, "{sql}"),
+                Err(failure) => assert!(
+                    matches!(failure.status(), Some(429 | 504)),
+                    "{sql}: {failure}"
+                ),
+            }
+        }
+    };
+    let harm = async {
+        for turn in 0_usize.. {
+            tokio::time::sleep(Duration::from_millis(20 + turn as u64 % 7 * 30)).await;
+            if let all @ [_, ..] = &workers(&bed)[..] {
+                let _ = kill(
+                    all[turn % all.len()],
+                    if turn % 8 == 7 {
+                        Signal::SIGSTOP
+                    } else {
+                        Signal::SIGKILL
+                    },
+                );
+            }
+        }
+    };
+    tokio::select! {
+        () = stream::iter(0..45).for_each_concurrent(6, ask) => {}
+        () = harm => {}
+    }
+    for (sql, expected) in cases {
+        assert_eq!(bed.rows(sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn endless_sql_keeps_out_neither_other_tenants_nor_searches() {
+    let keys = KeyFile::new();
+    let [greedy, modest] = ["greedy", "modest"].map(|tenant| keys.add(tenant, "read"));
+    let bed = Bed::start([keys.node("all").flag("memory", "1GiB")]).await;
+    let [greedy, modest] = [greedy, modest].map(|key| bed.client(0).clone().with_key(&key));
+    let endless = Query {
+        timeout_ms: Some(300_000),
+        ..Query::new(ENDLESS)
+    };
+    let others = async {
+        eventually(
+            "they run",
+            async || workers(&bed).len(),
+            |count| *count >= 5,
+        )
+        .await;
+        modest.sql("SELECT count(*) FROM logs").await.unwrap();
+        greedy.search("/api/v1/search", &json!({})).await.unwrap();
+    };
+    tokio::select! {
+        _ = select_all((0..100).map(|_| Box::pin(greedy.query(&endless)))) => panic!("one ended"),
+        () = others => {}
+    }
+}

@@ -1,0 +1,217 @@
+//! Keeps the node and all its workers, together, within the node's memory.
+//!
+//! The kernel limits each worker, but those limits add up to far more than there is, since few
+//! workers come near theirs. So a thread reads every process's size a hundred times a second, and
+//! when the workers have more than the node leaves, kills the largest. It also reaps the dead.
+//!
+//! Sizes come from `/proc`. Where there is none, nothing is killed.
+
+use std::{
+    fs,
+    process::{Child, ExitStatus},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+
+const PERIOD: Duration = Duration::from_millis(10);
+/// Of the node's memory, for growth between two looks.
+const FREE_PERCENT: usize = 15;
+/// However large the node itself has grown, a few small statements can run.
+const BUDGET_BYTES_MIN: usize = 64 << 20;
+/// The unit of times in `/proc`, on every Linux.
+const TICK: Duration = Duration::from_millis(10);
+
+/// The thread ends when this is dropped.
+pub(crate) struct Monitor(Arc<Shared>);
+
+struct Shared {
+    memory_bytes: usize,
+    budget_bytes_max: usize,
+    processes: Mutex<Vec<Arc<Process>>>,
+}
+
+pub(crate) struct Process {
+    pub pid: u32,
+    child: Mutex<Child>,
+    /// At the last look.
+    bytes: AtomicUsize,
+    verdict: OnceLock<Verdict>,
+}
+
+/// Why the monitor killed a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// It had most of what workers can ever have.
+    TooLargeAlone,
+    Crowded,
+}
+
+impl Monitor {
+    pub fn start(memory_bytes: usize, budget_bytes_max: usize) -> Self {
+        let shared = Arc::new(Shared {
+            memory_bytes,
+            budget_bytes_max,
+            processes: Mutex::default(),
+        });
+        let weak: Weak<Shared> = Arc::downgrade(&shared);
+        let watch = move || {
+            while weak.upgrade().map(|shared| shared.look()).is_some() {
+                std::thread::sleep(PERIOD);
+            }
+        };
+        std::thread::Builder::new()
+            .name("sql-monitor".into())
+            .spawn(watch)
+            .expect("a node that is starting can start a thread");
+        Self(shared)
+    }
+
+    pub fn watch(&self, child: Child) -> Arc<Process> {
+        let process = Arc::new(Process {
+            pid: child.id(),
+            child: Mutex::new(child),
+            bytes: 0.into(),
+            verdict: OnceLock::new(),
+        });
+        self.0.processes.lock().push(process.clone());
+        process
+    }
+
+    /// What all workers together may have when the node itself is small.
+    pub fn budget_bytes_max(&self) -> usize {
+        self.0.budget_bytes_max
+    }
+
+    /// What one more worker could have now: what is unused, or else an equal share.
+    pub fn available_bytes(&self) -> usize {
+        let (budget, processes) = (self.0.budget(), self.0.processes.lock());
+        let used: usize = processes.iter().map(|process| process.bytes()).sum();
+        budget
+            .saturating_sub(used)
+            .max(budget / (processes.len() + 1))
+    }
+}
+
+impl Shared {
+    fn budget(&self) -> usize {
+        budget(self.memory_bytes, stated_bytes("self", "VmRSS:")).min(self.budget_bytes_max)
+    }
+
+    fn look(&self) {
+        self.processes.lock().retain(|process| process.is_alive());
+        let mut processes = self.processes.lock().clone();
+        // The memory of the dying is as good as free.
+        processes.retain(|process| process.verdict().is_none());
+        // The pages of the binary are shared with the node, and counted there.
+        let measure = |process: &Arc<Process>| stated_bytes(&process.pid.to_string(), "RssAnon:");
+        let mut sizes: Vec<_> = processes.iter().map(measure).collect();
+        processes
+            .iter()
+            .zip(&sizes)
+            .for_each(|(process, size)| process.bytes.store(*size, Relaxed));
+        metrics::gauge!("stratum_sql_workers").set(sizes.len() as f64);
+        metrics::gauge!("stratum_sql_worker_bytes").set(sizes.iter().sum::<usize>() as f64);
+        if sizes.iter().sum::<usize>() <= BUDGET_BYTES_MIN {
+            return;
+        }
+        let now = self.budget();
+        while let Some((at, verdict)) = victim(&sizes, now, self.budget_bytes_max) {
+            let _ = processes[at].verdict.set(verdict);
+            processes[at].kill();
+            sizes[at] = 0;
+        }
+    }
+}
+
+fn budget(memory_bytes: usize, node_bytes: usize) -> usize {
+    let left = (memory_bytes / 100 * (100 - FREE_PERCENT)).saturating_sub(node_bytes);
+    left.max(BUDGET_BYTES_MIN)
+}
+
+/// Which of the workers of these sizes to kill, if any.
+fn victim(sizes: &[usize], budget: usize, budget_max: usize) -> Option<(usize, Verdict)> {
+    let (at, &largest) = sizes.iter().enumerate().max_by_key(|(_, size)| **size)?;
+    let verdict = if largest > budget_max / 2 {
+        Verdict::TooLargeAlone
+    } else {
+        Verdict::Crowded
+    };
+    (sizes.iter().sum::<usize>() > budget).then_some((at, verdict))
+}
+
+fn stated_bytes(process: &str, label: &str) -> usize {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
+    let kibibytes = status.lines().find_map(|line| {
+        line.strip_prefix(label)?
+            .strip_suffix("kB")?
+            .trim()
+            .parse()
+            .ok()
+    });
+    kibibytes.unwrap_or(0_usize) << 10
+}
+
+impl Process {
+    pub fn kill(&self) {
+        let _ = self.child.lock().kill();
+    }
+
+    pub fn is_alive(&self) -> bool {
+        matches!(self.child.lock().try_wait(), Ok(None))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    pub fn verdict(&self) -> Option<Verdict> {
+        self.verdict.get().copied()
+    }
+
+    /// Of all its threads. `None` off Linux.
+    pub fn cpu_time(&self) -> Option<Duration> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        Some(
+            TICK * user_and_system
+                .filter_map(|ticks| ticks.parse::<u32>().ok())
+                .sum(),
+        )
+    }
+
+    pub async fn ended(&self) -> Option<ExitStatus> {
+        loop {
+            let status = self.child.lock().try_wait().transpose();
+            match status {
+                Some(status) => return status.ok(),
+                None => tokio::time::sleep(Duration::from_millis(2)).await,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_get_what_the_node_leaves() {
+        let mebibytes = |node: usize| budget(4000 << 20, node << 20) >> 20;
+        assert_eq!([0, 1000, 2000, 3900].map(mebibytes), [3400, 2400, 1400, 64]);
+    }
+
+    #[test]
+    fn the_largest_is_killed_and_told_whether_a_retry_could_help() {
+        assert_eq!(victim(&[10, 50, 30], 90, 120), None);
+        assert_eq!(victim(&[20, 50, 30], 90, 120), Some((1, Verdict::Crowded)));
+        assert_eq!(
+            victim(&[85, 10], 90, 120),
+            Some((0, Verdict::TooLargeAlone))
+        );
+    }
+}

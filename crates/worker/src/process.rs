@@ -1,0 +1,162 @@
+//! One worker, as the node sees it. Dropping it kills the process.
+
+use std::{
+    ffi::OsString,
+    io,
+    os::{
+        fd::OwnedFd,
+        unix::process::{CommandExt, ExitStatusExt},
+    },
+    process::{Command, Stdio},
+    sync::Arc,
+};
+
+use datafusion::execution::memory_pool::MemoryReservation;
+use nix::sys::signal::Signal;
+use stratum_scan::QueryError;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{
+        UnixStream,
+        unix::{OwnedReadHalf, OwnedWriteHalf},
+    },
+};
+
+use crate::{
+    monitor::{Monitor, Process, Verdict},
+    protocol::{Order, Report, SHARED_BYTES_MAX, frame},
+};
+
+pub(crate) struct Worker {
+    reports: BufReader<OwnedReadHalf>,
+    pub orders: Orders,
+    pub process: Arc<Process>,
+}
+
+/// Tasks that feed scans to a worker share its socket.
+#[derive(Clone)]
+pub(crate) struct Orders(Arc<tokio::sync::Mutex<OwnedWriteHalf>>);
+
+/// Why a worker did not finish a statement.
+pub(crate) enum Stopped {
+    /// It passed its own limit on memory or on stack.
+    TooLarge,
+    /// It was killed to make room for others, or by someone else.
+    Killed,
+    /// No other worker would do better.
+    Failed(QueryError),
+}
+
+impl<E: Into<QueryError>> From<E> for Stopped {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl Orders {
+    /// If the worker is dead, the next report tells. A send that is cancelled spoils the socket.
+    pub async fn send(&self, order: &Order) {
+        let _ = self.0.lock().await.write_all(&frame(order)).await;
+    }
+}
+
+impl Worker {
+    pub async fn start(
+        command: &[OsString],
+        memory_bytes: usize,
+        monitor: &Monitor,
+    ) -> Result<Self, QueryError> {
+        let worker = Self::spawn(command, monitor);
+        let worker = worker.map_err(|error| {
+            QueryError::Unavailable(format!("cannot start a process for SQL: {error}"))
+        })?;
+        worker.orders.send(&Order::Limit { memory_bytes }).await;
+        Ok(worker)
+    }
+
+    fn spawn(command: &[OsString], monitor: &Monitor) -> io::Result<Self> {
+        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let (reports, orders) = UnixStream::from_std(ours)?.into_split();
+        let child = Command::new(&command[0])
+            .args(&command[1..])
+            // The bucket's credentials are there.
+            .env_clear()
+            // Or the allocator would map a gigabyte at once, all of which the limit counts.
+            .env("MIMALLOC_ARENA_EAGER_COMMIT", "0")
+            .env("MIMALLOC_ALLOW_THP", "0")
+            .stdin(OwnedFd::from(theirs))
+            .stdout(Stdio::null())
+            // Out of reach of the terminal's Ctrl-C, so that its statement can end while the node drains.
+            .process_group(0)
+            .spawn()?;
+        Ok(Self {
+            reports: BufReader::new(reports),
+            orders: Orders(Arc::new(orders.into())),
+            process: monitor.watch(child),
+        })
+    }
+
+    /// The next report. A large one is charged to `memory` before it is read.
+    pub async fn report(
+        &mut self,
+        memory: &MemoryReservation,
+        bytes_max: usize,
+    ) -> Result<Report, Stopped> {
+        let Ok(length) = self
+            .reports
+            .read_u64_le()
+            .await
+            .map(|length| length as usize)
+        else {
+            return Err(self.cause_of_death().await);
+        };
+        if length > bytes_max.max(2 * SHARED_BYTES_MAX) {
+            return Err(QueryError::TooLarge(format!(
+                "a row of the result is too large, at {} MiB",
+                length >> 20
+            ))
+            .into());
+        }
+        // It is copied as it is decoded.
+        memory.try_resize(if length > 2 * SHARED_BYTES_MAX {
+            2 * length
+        } else {
+            0
+        })?;
+        let mut bytes = vec![0; length];
+        if self.reports.read_exact(&mut bytes).await.is_err() {
+            return Err(self.cause_of_death().await);
+        }
+        Ok(
+            stratum_wire::decode(&bytes)
+                .map_err(|error| QueryError::Internal(error.to_string()))?,
+        )
+    }
+
+    async fn cause_of_death(&self) -> Stopped {
+        let status = self.process.ended().await;
+        let signal = status.and_then(|status| Signal::try_from(status.signal()?).ok());
+        let is_too_large = match self.process.verdict() {
+            Some(verdict) => verdict == Verdict::TooLargeAlone,
+            // Rust aborts when an allocation fails or the stack overflows.
+            None => matches!(
+                signal,
+                Some(Signal::SIGABRT | Signal::SIGSEGV | Signal::SIGBUS)
+            ),
+        };
+        let cause = if is_too_large { "too_large" } else { "killed" };
+        metrics::counter!("stratum_sql_workers_lost_total", "cause" => cause).increment(1);
+        if is_too_large {
+            Stopped::TooLarge
+        } else {
+            Stopped::Killed
+        }
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.process.kill();
+    }
+}

@@ -1,0 +1,198 @@
+//! What a node and its worker say to each other: protobuf, each message after its length.
+//!
+//! Both are the same binary, so nothing here needs to stay compatible.
+
+use arrow::{
+    array::RecordBatch,
+    buffer::Buffer,
+    datatypes::SchemaRef,
+    ipc::{reader::StreamDecoder, writer::StreamWriter},
+};
+use bytes::Bytes;
+use stratum_scan::{QueryError, Result};
+use stratum_wire::{Message, message, oneof};
+
+/// How many batches of one scan a dedicated worker is sent before it has asked for more.
+pub(crate) const BATCHES_IN_FLIGHT: usize = 4;
+/// The most that a shared worker is sent, or answers with.
+pub(crate) const SHARED_BYTES_MAX: usize = 4 << 20;
+
+/// From the node.
+pub(crate) enum Order {
+    /// The first message. The worker limits itself before it reads another.
+    Limit {
+        memory_bytes: usize,
+    },
+    /// To a shared worker: go as far as these results allow.
+    Step {
+        statement: Text,
+        results: Vec<Scanned>,
+    },
+    /// To a dedicated worker: run it to the end.
+    Run {
+        statement: Text,
+        how: Settings,
+    },
+    /// The answer to [`Report::Estimate`].
+    Estimated(u64),
+    Rows {
+        scan: u64,
+        rows: Ipc,
+    },
+    /// The scan has yielded all its rows.
+    End {
+        scan: u64,
+        counters: Vec<(String, usize)>,
+    },
+}
+oneof!(Order {
+    1 Limit { 1 memory_bytes },
+    2 Step { 1 statement, 2 results },
+    3 Run { 1 statement, 2 how },
+    4 Estimated(rows),
+    5 Rows { 1 scan, 2 rows },
+    6 End { 1 scan, 2 counters },
+});
+
+/// From a worker. Each `request` is an encoded `ScanRequest`.
+pub(crate) enum Report {
+    /// How many rows pass this request? The worker waits for the answer.
+    Estimate(Bytes),
+    /// A step ends: the statement cannot go on without the results of these requests.
+    Needs {
+        heading: Ipc,
+        requests: Vec<Bytes>,
+    },
+    /// A step ends with the whole answer.
+    Answer(Ipc),
+    /// A step ends, or a run: it needs more memory than the worker has.
+    OutOfMemory,
+    Scan {
+        scan: u64,
+        request: Bytes,
+    },
+    /// It has room for one more batch of the scan.
+    More(u64),
+    /// It wants no more of the scan.
+    Stop(u64),
+    /// Part of a run's answer. The first has only the columns.
+    Rows(Ipc),
+    /// A run's answer is whole.
+    Done,
+    Failed(Failure),
+}
+oneof!(Report {
+    1 Estimate(request),
+    2 Needs { 1 heading, 2 requests },
+    3 Answer(rows),
+    4 OutOfMemory,
+    5 Scan { 1 scan, 2 request },
+    6 More(scan),
+    7 Stop(scan),
+    8 Rows(rows),
+    9 Done,
+    10 Failed(failure),
+});
+
+/// All that a statement's plan depends on.
+#[derive(Clone)]
+pub(crate) struct Text {
+    /// Different for each statement that the node runs.
+    pub id: u64,
+    pub sql: String,
+    /// In nanoseconds since 1970.
+    pub now: i64,
+    /// The answers to earlier [`Report::Estimate`]s, in their order.
+    pub estimates: Vec<u64>,
+}
+message!(Text { 1 id, 2 sql, 3 now, 4 estimates });
+
+pub(crate) struct Settings {
+    pub threads: usize,
+    /// What its operators may hold before they spill.
+    pub pool_bytes: usize,
+    pub spill_dir: Option<String>,
+    /// Whether to plan for little memory and not for speed.
+    pub is_frugal: bool,
+}
+message!(Settings { 1 threads, 2 pool_bytes, 3 spill_dir, 4 is_frugal });
+
+/// All the results of one scan.
+#[derive(Clone)]
+pub(crate) struct Scanned {
+    pub request: Bytes,
+    pub rows: Ipc,
+    pub counters: Vec<(String, usize)>,
+}
+message!(Scanned { 1 request, 2 rows, 3 counters });
+
+/// The kinds of [`QueryError`] that can arise in a worker.
+pub(crate) enum Failure {
+    Invalid(String),
+    Unavailable(String),
+    Internal(String),
+}
+oneof!(Failure { 1 Invalid(text), 2 Unavailable(text), 3 Internal(text) });
+
+impl From<QueryError> for Report {
+    fn from(error: QueryError) -> Self {
+        Self::Failed(match error {
+            QueryError::Overloaded(_) => return Self::OutOfMemory,
+            QueryError::Unavailable(text) => Failure::Unavailable(text),
+            QueryError::Internal(text) => Failure::Internal(text),
+            // It may quote a value of any length.
+            other => Failure::Invalid(other.to_string().chars().take(4096).collect()),
+        })
+    }
+}
+
+impl From<Failure> for QueryError {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Invalid(text) => Self::Invalid(text),
+            Failure::Unavailable(text) => Self::Unavailable(text),
+            Failure::Internal(text) => Self::Internal(text),
+        }
+    }
+}
+
+/// The length of the message, in eight bytes, and then the message.
+pub(crate) fn frame(message: &impl Message) -> Vec<u8> {
+    let mut bytes = vec![0; 8];
+    message.put_fields(&mut bytes);
+    let length = bytes.len() as u64 - 8;
+    bytes[..8].copy_from_slice(&length.to_le_bytes());
+    bytes
+}
+
+/// Batches of one schema, as an Arrow IPC stream.
+#[derive(Clone, Default)]
+pub(crate) struct Ipc(pub Bytes);
+stratum_wire::newtype!(Ipc(Bytes));
+
+impl Ipc {
+    /// With no batches, it is empty.
+    pub fn of(batches: &[RecordBatch]) -> Result<Self> {
+        let Some(first) = batches.first() else {
+            return Ok(Self::default());
+        };
+        let mut writer = StreamWriter::try_new(Vec::new(), first.schema_ref())?;
+        batches.iter().try_for_each(|batch| writer.write(batch))?;
+        Ok(Self(writer.into_inner()?.into()))
+    }
+
+    /// A batch with no rows.
+    pub fn heading(schema: &SchemaRef) -> Result<Self> {
+        Self::of(&[RecordBatch::new_empty(schema.clone())])
+    }
+
+    pub fn batches(self) -> Result<Vec<RecordBatch>> {
+        let (mut decoder, mut rest, mut batches) =
+            (StreamDecoder::new(), Buffer::from(self.0), Vec::new());
+        while !rest.is_empty() {
+            batches.extend(decoder.decode(&mut rest)?);
+        }
+        decoder.finish()?;
+        Ok(batches)
+    }
+}

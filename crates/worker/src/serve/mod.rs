@@ -1,0 +1,131 @@
+//! The worker's side: its `main`.
+//!
+//! One thread reads the socket, and ends the process when the node closes it or dies. Another
+//! carries out the orders: `step` in a shared worker, `run` in a dedicated one.
+
+mod run;
+mod step;
+
+use std::{
+    any::Any,
+    io::{self, BufReader, Read, Write},
+    os::{fd::AsFd, unix::net::UnixStream},
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, mpsc},
+};
+
+use nix::sys::resource::{Resource, setrlimit};
+use parking_lot::Mutex;
+use stratum_plan::ScanRequest;
+
+use crate::protocol::{Failure, Order, Report, frame};
+
+/// Planning recurses once for each level of a statement's nesting.
+const STACK_BYTES: usize = 16 << 20;
+
+/// Serves the node at the other end of standard input. `lower_priority` is called for the threads
+/// of a dedicated worker.
+pub fn serve(lower_priority: fn()) -> io::Result<()> {
+    let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let (estimated, estimates) = mpsc::channel();
+    let (ordered, orders) = mpsc::channel();
+    let node = Arc::new(Node {
+        socket: Mutex::new(socket.try_clone()?),
+        estimates: Mutex::new(estimates),
+        scans: run::Scans::default(),
+    });
+    let scans = node.scans.clone();
+    let work = move || {
+        let mut steps = step::Steps::default();
+        for order in orders {
+            let outcome = catch_unwind(AssertUnwindSafe(|| match order {
+                Order::Step { statement, results } => steps.step(&node, statement, results),
+                Order::Run { statement, how } => {
+                    lower_priority();
+                    run::run(&node, statement, how)
+                }
+                _ => unreachable!("the reader keeps the others"),
+            }));
+            node.report(&match outcome {
+                Ok(report) => report.unwrap_or_else(Report::from),
+                // Arrow panics when an array would pass 2 GiB, as `Vec` does at its own limit.
+                Err(panic) if message_of(&*panic).is_some_and(|it| it.ends_with(" overflow")) => {
+                    Report::OutOfMemory
+                }
+                Err(_) => Report::Failed(Failure::Internal("see this node's log".to_owned())),
+            });
+        }
+    };
+    std::thread::Builder::new()
+        .name("sql".into())
+        .stack_size(STACK_BYTES)
+        .spawn(work)?;
+
+    let mut socket = BufReader::with_capacity(64 << 10, socket);
+    while let Ok(order) = read(&mut socket) {
+        match order {
+            Order::Limit { memory_bytes } => limit(memory_bytes)?,
+            Order::Estimated(rows) => drop(estimated.send(rows)),
+            Order::Rows { scan, rows } => scans.deliver(scan, Ok(rows)),
+            Order::End { scan, counters } => scans.deliver(scan, Err(counters)),
+            order => drop(ordered.send(order)),
+        }
+    }
+    Ok(())
+}
+
+fn message_of(panic: &dyn Any) -> Option<&str> {
+    panic
+        .downcast_ref::<&str>()
+        .copied()
+        .or_else(|| panic.downcast_ref::<String>().map(String::as_str))
+}
+
+fn read(socket: &mut impl Read) -> io::Result<Order> {
+    let mut length = [0; 8];
+    socket.read_exact(&mut length)?;
+    let mut bytes = vec![0; u64::from_le_bytes(length) as usize];
+    socket.read_exact(&mut bytes)?;
+    stratum_wire::decode(&bytes).map_err(io::Error::other)
+}
+
+/// From here on, an allocation beyond `memory_bytes` fails, which aborts the process.
+fn limit(memory_bytes: usize) -> io::Result<()> {
+    setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
+    if cfg!(target_os = "linux") {
+        setrlimit(
+            Resource::RLIMIT_DATA,
+            memory_bytes as u64,
+            memory_bytes as u64,
+        )?;
+        // If the machine itself runs out, the kernel is to kill this and not the node.
+        let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    }
+    Ok(())
+}
+
+/// What a worker with this many threads of work maps for their stacks, which its limit counts.
+pub(crate) fn stack_bytes(threads: usize) -> usize {
+    (threads + 2) * STACK_BYTES
+}
+
+/// The other end of the socket.
+struct Node {
+    socket: Mutex<UnixStream>,
+    estimates: Mutex<mpsc::Receiver<u64>>,
+    scans: run::Scans,
+}
+
+impl Node {
+    /// It blocks while the node is not reading. If the node is gone, so is the process, shortly.
+    fn report(&self, report: &Report) {
+        let bytes = frame(report);
+        let _ = self.socket.lock().write_all(&bytes);
+    }
+
+    fn estimate(&self, request: &ScanRequest) -> u64 {
+        let estimates = self.estimates.lock();
+        self.report(&Report::Estimate(request.encode().into()));
+        estimates.recv().unwrap_or(0)
+    }
+}

@@ -1,0 +1,162 @@
+//! A dedicated worker's one statement: scans stream in, and the answer streams out.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use arrow::array::RecordBatch;
+use chrono::DateTime;
+use datafusion::execution::{
+    disk_manager::{DiskManagerBuilder, DiskManagerMode},
+    memory_pool::FairSpillPool,
+    runtime_env::RuntimeEnvBuilder,
+};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use stratum_plan::ScanRequest;
+use stratum_scan::{Counters, QueryError, Result};
+use stratum_sql::{Host, Planner};
+use tokio::sync::mpsc;
+
+use super::{Node, STACK_BYTES};
+use crate::{
+    pieces::pieces,
+    protocol::{Ipc, Report, Settings, Text},
+};
+
+pub(super) fn run(node: &Arc<Node>, statement: Text, how: Settings) -> Result<Report> {
+    let disk = how.spill_dir.map_or(DiskManagerMode::Disabled, |dir| {
+        DiskManagerMode::Directories(vec![dir.into()])
+    });
+    let operators = RuntimeEnvBuilder::new()
+        .with_memory_pool(Arc::new(FairSpillPool::new(how.pool_bytes)))
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(disk));
+    let planner = Planner::new(operators.build_arc()?, how.threads);
+    let planner = if how.is_frugal {
+        planner.frugal()
+    } else {
+        planner
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(how.threads)
+        // Those that read spilled files have stacks as large.
+        .max_blocking_threads(how.threads)
+        .thread_stack_size(STACK_BYTES)
+        .enable_time()
+        .build();
+    let runtime = runtime
+        .map_err(|error| QueryError::Unavailable(format!("cannot start threads: {error}")))?;
+    let outcome = runtime.block_on(async {
+        let (host, now) = (
+            Arc::new(Streams(node.clone())),
+            DateTime::from_timestamp_nanos(statement.now),
+        );
+        let mut answer = planner.start(host, &statement.sql, now).await?;
+        node.report(&Report::Rows(Ipc::heading(&answer.schema)?));
+        while let Some(batch) = answer.stream.try_next().await? {
+            for piece in pieces(batch) {
+                node.report(&Report::Rows(Ipc::of(&[piece?])?));
+            }
+        }
+        Ok(Report::Done)
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+/// A batch, or at the end the scan's counters.
+type Delivery = Result<Ipc, Vec<(String, usize)>>;
+
+/// Where the batches of each open scan go. The queues are bounded by what the node may send.
+#[derive(Clone, Default)]
+pub(super) struct Scans(Arc<Mutex<HashMap<u64, mpsc::UnboundedSender<Delivery>>>>);
+
+impl Scans {
+    pub fn deliver(&self, scan: u64, delivery: Delivery) {
+        if let Some(queue) = self.0.lock().get(&scan) {
+            let _ = queue.send(delivery);
+        }
+    }
+}
+
+struct Streams(Arc<Node>);
+
+/// Stops the scan when dropped.
+struct OpenScan {
+    node: Arc<Node>,
+    scan: u64,
+    queue: mpsc::UnboundedReceiver<Delivery>,
+    counters: Arc<Counters>,
+}
+
+impl OpenScan {
+    fn start(node: Arc<Node>, request: &ScanRequest, counters: Arc<Counters>) -> Self {
+        static OPENED: AtomicU64 = AtomicU64::new(0);
+        let (scan, (sender, queue)) = (OPENED.fetch_add(1, Relaxed), mpsc::unbounded_channel());
+        node.scans.0.lock().insert(scan, sender);
+        node.report(&Report::Scan {
+            scan,
+            request: request.encode().into(),
+        });
+        Self {
+            node,
+            scan,
+            queue,
+            counters,
+        }
+    }
+
+    async fn next(mut self) -> Result<Option<(Vec<RecordBatch>, Self)>> {
+        match self
+            .queue
+            .recv()
+            .await
+            .expect("the sender is kept until this is dropped")
+        {
+            Ok(rows) => {
+                self.node.report(&Report::More(self.scan));
+                Ok(Some((rows.batches()?, self)))
+            }
+            Err(counts) => {
+                self.counters.add(&counts);
+                Ok(None)
+            }
+        }
+    }
+}
+
+impl Drop for OpenScan {
+    fn drop(&mut self) {
+        self.node.scans.0.lock().remove(&self.scan);
+        self.node.report(&Report::Stop(self.scan));
+    }
+}
+
+impl Host for Streams {
+    fn scan(
+        &self,
+        request: ScanRequest,
+        counters: Arc<Counters>,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        let node = self.0.clone();
+        let open = async move {
+            stream::try_unfold(OpenScan::start(node, &request, counters), OpenScan::next)
+        };
+        stream::once(open)
+            .flatten()
+            .map_ok(|batches| stream::iter(batches).map(Ok))
+            .try_flatten()
+            .boxed()
+    }
+
+    fn rows_expected(&self, request: &ScanRequest) -> u64 {
+        self.0.estimate(request)
+    }
+}
