@@ -4,10 +4,10 @@
 //! of what it has taken. If the worker runs out of memory before any row of the answer has been
 //! passed on, the statement is tried once more, with a plan whose every operator can spill.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, pin::pin, sync::Arc, task::Poll};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, poll, stream};
 use stratum_scan::{QueryError, Result};
 use tokio::{sync::Semaphore, task::JoinSet};
 
@@ -28,10 +28,16 @@ const POOL_BYTES_PER_THREAD: usize = 64 << 20;
 impl Driver {
     pub async fn in_dedicated_worker(&mut self) -> Result<()> {
         let pool = self.pool.clone();
-        let _permit = pool
-            .dedicated
-            .acquire(self.statement.query.tenant.as_str())
-            .await;
+        let tenant = self.statement.query.tenant.clone();
+        let mut turn = pin!(pool.dedicated.acquire(tenant.as_str()));
+        let _permit = match poll!(&mut turn) {
+            Poll::Ready(permit) => permit,
+            Poll::Pending => {
+                // A scan that stands still holds the batches that it has decoded ahead.
+                self.scans.clear();
+                turn.await
+            }
+        };
         let mut outcome = self.run(false).await;
         if let Err(stopped @ (Stopped::TooLarge | Stopped::Killed)) = &outcome
             && !self.has_answered

@@ -9,12 +9,13 @@ support. Any other is cut down to a small one that still fails, and printed. The
 import collections
 import datetime
 import json
-import multiprocessing
+import multiprocessing.util
 import os
 import random
 import re
 import sys
 import time
+from concurrent.futures.process import BrokenProcessPool, ProcessPoolExecutor
 
 import duckdb
 import requests
@@ -30,6 +31,12 @@ REFUSAL = re.compile(
 )
 BATCHES, ROWS_PER_BATCH = 4, 6
 FAILURES_SHOWN = int(os.environ.get("FAILURES_SHOWN", 10))
+
+databases = {}
+
+
+def processes(count, *start):
+    return ProcessPoolExecutor(count, multiprocessing.get_context("spawn"), *start)
 
 
 def timestamp(seconds):
@@ -103,19 +110,30 @@ def as_text(rows, is_ordered):
     return lines if is_ordered else sorted(lines)
 
 
+def ask_duckdb(start, sql, is_ordered, optimizer):
+    """The rows as text, or None. This runs in a process of its own, since DuckDB can crash."""
+    if start not in databases:
+        databases[start] = open_duckdb(make_rows(start))
+    try:
+        databases[start].execute(f"PRAGMA {optimizer}_optimizer")
+        return as_text(databases[start].execute(re.sub("LEFT (SEMI|ANTI)", r"\1", sql)).fetchall(), is_ordered)
+    except duckdb.Error as error:
+        if isinstance(error, duckdb.InternalException | duckdb.FatalException):
+            databases.clear()
+        return None
+
+
 class Judge:
     def __init__(self, url, start):
-        self.url, self.session, self.tables = url, requests.Session(), make_rows(start)
+        self.url, self.start, self.session = url, start, requests.Session()
         self.session.trust_env = False
-        self.db, self.times = open_duckdb(self.tables), [timestamp(start + offset) for offset in OFFSETS]
+        self.duckdb, self.times = processes(1), [timestamp(start + offset) for offset in OFFSETS]
 
     def expected(self, sql, is_ordered, optimizer="enable"):
         try:
-            self.db.execute(f"PRAGMA {optimizer}_optimizer")
-            return as_text(self.db.execute(re.sub("LEFT (SEMI|ANTI)", r"\1", sql)).fetchall(), is_ordered)
-        except duckdb.Error as error:
-            if isinstance(error, duckdb.InternalException | duckdb.FatalException):
-                self.db = open_duckdb(self.tables)
+            return self.duckdb.submit(ask_duckdb, self.start, sql, is_ordered, optimizer).result()
+        except BrokenProcessPool:
+            self.duckdb = processes(1)
             return None
 
     def verdict(self, query):
@@ -150,6 +168,8 @@ class Judge:
 def start_worker(url, start):
     global judge
     judge = Judge(url, start)
+    # Before this process waits for its children.
+    multiprocessing.util.Finalize(None, lambda: judge.duckdb.shutdown(), exitpriority=100)
 
 
 def try_seed(seed):
@@ -165,14 +185,14 @@ def explain(failure):
 def main(url, first, count):
     start = (int(time.time()) // 86400 - 1) * 86400 + 3600
     store(url, make_rows(start))
-    with multiprocessing.get_context("spawn").Pool(int(os.environ.get("JOBS", 4)), start_worker, (url, start)) as pool:
-        verdicts = pool.map(try_seed, range(first, first + count), chunksize=20)
+    with processes(int(os.environ.get("JOBS", 4)), start_worker, (url, start)) as pool:
+        verdicts = list(pool.map(try_seed, range(first, first + count), chunksize=20))
         failures = collections.defaultdict(list)
         for seed, verdict in verdicts:
             if verdict.startswith("failed"):
                 failures[verdict].append((seed, verdict))
         shown = [failure for verdict, alike in failures.items() for failure in alike[: FAILURES_SHOWN if "wrong" in verdict else 2]]
-        for text in pool.imap(explain, shown):
+        for text in pool.map(explain, shown):
             print(text, flush=True)
     print(json.dumps(dict(collections.Counter(verdict for _, verdict in verdicts).most_common())))
 
