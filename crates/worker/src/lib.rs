@@ -8,8 +8,8 @@
 //!
 //! 1. A worker runs it until it needs the results of some scans, names those, and is released.
 //! 2. The node runs the scans to their end, and holds their results.
-//! 3. Any worker runs it again with those results, which mostly gives the answer. The same worker
-//!    carries on from where it stopped; another plans it again.
+//! 3. The same worker carries on with those results, which mostly gives the answer. If that worker
+//!    has died meanwhile, another plans the statement again.
 //!
 //! So a few workers serve thousands of statements that wait. One that needs more than a few
 //! megabytes, or a quarter of a second of processor, moves to a *dedicated* worker (`dedicated`): a

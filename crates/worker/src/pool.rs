@@ -1,16 +1,24 @@
 //! A node's workers, and the queues for them.
 
-use std::{ffi::OsString, path::PathBuf, sync::Arc};
+use std::{
+    collections::HashMap,
+    ffi::OsString,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use stratum_scan::{FairPermit, FairSemaphore, Result};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{monitor::Monitor, process::Worker, serve::stack_bytes};
 
 /// The most that a shared worker may allocate.
 const SHARED_LIMIT_BYTES: usize = 128 << 20;
-/// One that has grown beyond this is not kept, so that an idle node is small.
-const KEPT_BYTES_MAX: usize = 40 << 20;
+/// One that has grown beyond this is not kept.
+const KEPT_BYTES_MAX: usize = 64 << 20;
+const IDLE_TIME_MAX: Duration = Duration::from_secs(15);
 const SHARED_WORKERS_MAX: usize = 8;
 /// What a worker of either kind is expected to take, to decide how many there may be.
 const BYTES_PER_WORKER: usize = 64 << 20;
@@ -35,21 +43,24 @@ pub struct Pool {
     pub(crate) dedicated: Arc<FairSemaphore>,
     shared: Arc<FairSemaphore>,
     /// The last to be released is the first to be taken.
-    idle: Mutex<Vec<Worker>>,
+    idle: Mutex<Vec<(Worker, Instant)>>,
+    /// By process, the statements that wait to go on in a worker that is leased.
+    busy: Mutex<HashMap<u32, mpsc::UnboundedSender<oneshot::Sender<Lease>>>>,
 }
 
 /// The use of a shared worker. Unless it is released, the worker is killed.
 pub(crate) struct Lease {
     pub worker: Worker,
+    returning: mpsc::UnboundedReceiver<oneshot::Sender<Lease>>,
     _permit: FairPermit,
 }
 
 impl Pool {
-    /// It starts no process yet.
+    /// It starts no process yet, only a task on the current runtime.
     pub fn new(config: Config, cores: usize, spill_dir: PathBuf) -> Arc<Self> {
         let monitor = Monitor::start(config.memory_bytes, config.workers_bytes_max);
         let affordable = monitor.budget_bytes_max() / BYTES_PER_WORKER;
-        Arc::new(Self {
+        let pool = Arc::new(Self {
             command: config.command,
             cores,
             spill_dir,
@@ -57,24 +68,29 @@ impl Pool {
             dedicated: FairSemaphore::new(affordable.min(4 * cores).max(2)),
             shared: FairSemaphore::new((cores + 1).min(SHARED_WORKERS_MAX).min(affordable).max(2)),
             idle: Mutex::default(),
-        })
+            busy: Mutex::default(),
+        });
+        tokio::spawn(retire_idle_workers(Arc::downgrade(&pool)));
+        pool
     }
 
-    /// Waits its turn, and takes the worker whose process is `preferred` if that is idle.
+    /// Takes the worker whose process is `preferred`, when that is free. If there is none, or it has
+    /// died, waits its turn for any.
     pub(crate) async fn lease(&self, owner: &str, preferred: Option<u32>) -> Result<Lease> {
+        if let Some(lease) = self.when_released(preferred).await {
+            return Ok(lease);
+        }
         let _permit = self.shared.acquire(owner).await;
         let kept = {
             let mut idle = self.idle.lock();
-            idle.retain(|worker| {
-                worker.process.is_alive() && worker.process.bytes() <= KEPT_BYTES_MAX
-            });
+            idle.retain(|(worker, _)| worker.process.is_alive());
             let at = idle
                 .iter()
-                .position(|worker| Some(worker.process.pid) == preferred);
+                .position(|(worker, _)| Some(worker.process.pid) == preferred);
             at.map(|at| idle.remove(at)).or_else(|| idle.pop())
         };
         let worker = match kept {
-            Some(worker) => worker,
+            Some((worker, _)) => worker,
             None => {
                 Worker::start(
                     &self.command,
@@ -84,12 +100,50 @@ impl Pool {
                 .await?
             }
         };
-        Ok(Lease { worker, _permit })
+        let (queue, returning) = mpsc::unbounded_channel();
+        let mut busy = self.busy.lock();
+        busy.retain(|_, queue| !queue.is_closed());
+        busy.insert(worker.process.pid, queue);
+        Ok(Lease {
+            worker,
+            returning,
+            _permit,
+        })
     }
 
-    pub(crate) fn release(&self, lease: Lease) {
-        if lease.worker.process.bytes() <= KEPT_BYTES_MAX {
-            self.idle.lock().push(lease.worker);
+    /// `None` unless the worker is busy, and outlives the steps that are ahead.
+    async fn when_released(&self, process: Option<u32>) -> Option<Lease> {
+        let (sender, lease) = oneshot::channel();
+        self.busy.lock().get(&process?)?.send(sender).ok()?;
+        lease.await.ok()
+    }
+
+    /// Statements that the worker has planned go first, since any other would plan them again.
+    pub(crate) fn release(&self, mut lease: Lease) {
+        if lease.worker.process.bytes() > KEPT_BYTES_MAX {
+            return;
         }
+        while let Ok(next) = lease.returning.try_recv() {
+            match next.send(lease) {
+                Ok(()) => return,
+                Err(unwanted) => lease = unwanted,
+            }
+        }
+        self.idle.lock().push((lease.worker, Instant::now()));
+    }
+}
+
+/// Leaves an idle node one worker, so that it is small and yet answers at once.
+async fn retire_idle_workers(pool: Weak<Pool>) {
+    loop {
+        tokio::time::sleep(IDLE_TIME_MAX).await;
+        let Some(pool) = pool.upgrade() else { return };
+        let mut idle = pool.idle.lock();
+        let stale = idle
+            .iter()
+            .take_while(|(_, since)| since.elapsed() > IDLE_TIME_MAX)
+            .count();
+        let retired = stale.min(idle.len().saturating_sub(1));
+        idle.drain(..retired);
     }
 }

@@ -6,6 +6,7 @@
 use std::{
     collections::{HashMap, VecDeque},
     sync::{Arc, LazyLock},
+    time::{Duration, Instant},
 };
 
 use arrow::array::RecordBatch;
@@ -35,7 +36,9 @@ use crate::{
 };
 
 /// A statement that has been dropped from these is planned again.
-const WAITING_MAX: usize = 16;
+const WAITING_MAX: usize = 128;
+/// The worker is not told of those that ended elsewhere. After so long, planning again costs little.
+const WAITING_TIME_MAX: Duration = Duration::from_secs(5);
 /// For the operators of all that a worker holds.
 const POOL_BYTES: usize = 32 << 20;
 
@@ -53,6 +56,7 @@ pub(super) struct Steps(VecDeque<Started>);
 
 struct Started {
     id: u64,
+    since: Instant,
     answer: Batches,
     /// What `answer` has yielded, after a batch with no rows.
     rows: Vec<RecordBatch>,
@@ -74,12 +78,18 @@ impl Steps {
             Some(started) => started,
             None => Started::plan(node, statement)?,
         };
+        self.0.retain(|it| it.since.elapsed() < WAITING_TIME_MAX);
         let results = results.into_iter().map(|it| (it.request.clone(), it));
         started
             .host
             .known
             .send_modify(|known| known.extend(results));
-        let report = started.advance()?;
+        // What those that wait are holding may be why it failed, and would be why the next did.
+        let report = started.advance().inspect_err(|error| {
+            if matches!(error, QueryError::Overloaded(_)) {
+                self.0.clear()
+            }
+        })?;
         if matches!(report, Report::Needs { .. }) {
             self.0.push_back(started);
             self.0.drain(..self.0.len().saturating_sub(WAITING_MAX));
@@ -107,6 +117,7 @@ impl Started {
         let rows = vec![RecordBatch::new_empty(answer.schema.clone())];
         Ok(Self {
             id: statement.id,
+            since: Instant::now(),
             answer,
             rows,
             host,
