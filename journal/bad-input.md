@@ -12,7 +12,7 @@ it, 37 took it over `--memory` and 21 held a thread. The shortest was `SELECT re
 | Stop the query in the allocator | It would catch everything, but an allocator may not unwind. Not built |
 | Run SQL in a child process | Complete too, but the scan, the cache and the snapshot would cross a pipe. Not built |
 | Remove the functions that amplify | `\|\|`, a long literal and a join amplify too, and `replace` is everyday SQL. Never committed |
-| Bound each stage before it starts | **Chosen**; `crates/sql/src/guard/mod.rs` has the map. It is a list, so it can have gaps, and each new DataFusion must be fuzzed again |
+| Bound each stage before it starts | **Chosen** at first, and since replaced by [worker processes](sql-workers.md). It is a list, so it can have gaps, and each new DataFusion must be fuzzed again |
 
 A worst case is useless as a verdict: `regexp_replace(body, '[0-9]+', '<n>', 'g')` could triple its input and never does. So such a call
 is made in slices, and only what it really returned stays charged, for as long as a weak reference finds it alive.

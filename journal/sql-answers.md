@@ -44,8 +44,8 @@ fixes uncovered the next:
 - That the logical optimiser held all the bugs. Four classes were in the physical one, and showed once in 10,000 queries.
 - That `USING` could be refused in all `RIGHT` and `FULL` joins. Our own tests use it there, rightly, without naming the key.
 
-`SELECT INTERVAL INTERVAL ...` overflowed the stack because the parser recurses there without its own check. Our hook at the start of each
-expression now gives up when little stack is left, and a test repeats every keyword 4,000 times in five places.
+`SELECT INTERVAL INTERVAL ...` overflowed the stack because the parser recurses there without its own check. That now ends only a
+[worker process](sql-workers.md), and a test repeats every keyword 4,000 times in five places.
 
 ## Not covered
 

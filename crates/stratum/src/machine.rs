@@ -86,6 +86,13 @@ pub fn lower_priority(niceness: i32) {
     }
 }
 
+/// As [`lower_priority`], but adds to the niceness.
+#[expect(unsafe_code, reason = "nix has no wrapper for nice")]
+pub fn lower_priority_by(niceness: i32) {
+    // SAFETY: it takes an integer and touches no memory.
+    unsafe { nix::libc::nice(niceness) };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -19,9 +19,10 @@ const NICENESS_BESIDE_WRITES: i32 = 10;
 /// much as a later merge.
 const NICENESS_OF_LARGE_QUERIES: i32 = 7;
 
-/// For the threads of a worker process that has one large statement to itself.
+/// For the threads of a worker process that has one large statement to itself. It has
+/// inherited the niceness of the query thread that started it.
 pub fn lower_for_large_sql() {
-    machine::lower_priority(NICENESS_BESIDE_WRITES + NICENESS_OF_LARGE_QUERIES);
+    machine::lower_priority_by(NICENESS_OF_LARGE_QUERIES);
 }
 
 pub struct Runtimes {

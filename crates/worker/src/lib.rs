@@ -1,10 +1,12 @@
 //! Runs SQL in other processes, so that no statement can crash a node or take its memory.
 //!
 //! A worker is the node's own binary, started with an empty environment, a socket, and a limit on
-//! its memory that the kernel enforces. It parses, plans and runs one statement at a time, and reads
-//! no data itself: it sends `ScanRequest`s to the node, and gets Arrow batches back (`protocol`).
+//! its memory that the kernel enforces. It parses, plans and runs one statement at a time, and
+//! reads no data itself: it sends `ScanRequest`s to the node, and gets Arrow batches back
+//! (`protocol`).
 //!
-//! A statement starts in the pool of *shared* workers, which never wait for the bucket (`statement`):
+//! A statement starts in the pool of *shared* workers, which never wait for the bucket
+//! (`statement`):
 //!
 //! 1. A worker runs it until it needs the results of some scans, names those, and is released.
 //! 2. The node runs the scans to their end, and holds their results.
@@ -13,8 +15,8 @@
 //!
 //! So a few workers serve thousands of statements that wait. One that needs more than a few
 //! megabytes, or a quarter of a second of processor, moves to a *dedicated* worker (`dedicated`): a
-//! new process of low priority, with several threads and a folder to spill to, which gets batches as
-//! they are scanned and ends with the statement.
+//! new process of low priority, with several threads and a folder to spill to, which gets batches
+//! as they are scanned and ends with the statement.
 //!
 //! Invariants:
 //!

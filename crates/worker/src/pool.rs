@@ -74,8 +74,8 @@ impl Pool {
         pool
     }
 
-    /// Takes the worker whose process is `preferred`, when that is free. If there is none, or it has
-    /// died, waits its turn for any.
+    /// Takes the worker whose process is `preferred`, when that is free. If there is none, or it
+    /// has died, waits its turn for any.
     pub(crate) async fn lease(&self, owner: &str, preferred: Option<u32>) -> Result<Lease> {
         if let Some(lease) = self.when_released(preferred).await {
             return Ok(lease);

@@ -87,7 +87,8 @@ impl Worker {
             .env("MIMALLOC_ALLOW_THP", "0")
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
-            // Out of reach of the terminal's Ctrl-C, so that its statement can end while the node drains.
+            // Out of reach of the terminal's Ctrl-C, so that its statement can end while the node
+            // drains.
             .process_group(0)
             .spawn()?;
         Ok(Self {

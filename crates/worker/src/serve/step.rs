@@ -37,7 +37,8 @@ use crate::{
 
 /// A statement that has been dropped from these is planned again.
 const WAITING_MAX: usize = 128;
-/// The worker is not told of those that ended elsewhere. After so long, planning again costs little.
+/// The worker is not told of those that ended elsewhere. After so long, planning again costs
+/// little.
 const WAITING_TIME_MAX: Duration = Duration::from_secs(5);
 /// For the operators of all that a worker holds.
 const POOL_BYTES: usize = 32 << 20;

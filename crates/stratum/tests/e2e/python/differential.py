@@ -25,7 +25,7 @@ from random_sql import LEVELS, NUMBERS, OFFSETS, SERVICES, SPANS, STATUSES, TRAC
 
 # Stratum's own refusals, and those of DataFusion that name the construct.
 REFUSAL = re.compile(
-    r"(.+) is not supported: |(the SQL is too complex)"
+    r"(.+) is not supported: "
     r"|This feature is not implemented: (Aggregate can not be used as a sliding accumulator|Conflicting ordering requirements)"
     r"|Schema error: (Ambiguous reference to unqualified field)|Error during planning: (Projections require unique expression names)"
 )

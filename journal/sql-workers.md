@@ -1,0 +1,67 @@
+# SQL in worker processes
+
+## The problem
+
+DataFusion trusts its SQL. Planning is exponential in several ways and never yields, and much of what it allocates is outside its
+memory pool. We bounded each stage with a guard of 3,000 lines ([bad-input.md](bad-input.md)), which was a list of known attacks. A hundred
+hostile queries from outside still found one that aborted a node. The guard also refused a quarter of an analyst's honest queries, and
+joins and windows that did not fit were told to try again, for ever.
+
+## Options
+
+| | isolation | cost |
+|---|---|---|
+| Keep the guard | Only against what is on the list | Refuses honest SQL. It is last whole in commit 76a063f |
+| A process for each statement | Whole | Starting a process and DataFusion's session for each, and 1,800 panels at once are 1,800 processes of about 20 MB |
+| A pool, each worker held for a whole statement | Whole | A statement mostly waits for the bucket, so eight workers would serve eight at a time |
+| One worker that runs many statements at once | The node is safe, but one crash ends all SQL, and nothing says whose fault it was | Least |
+| **A pool whose workers are released while scans run, and a new process for each large statement** | Whole: a worker computes for one statement at a time | Two round trips, and the copies below |
+
+Only the last was built. `crates/worker/src/lib.rs` says how it works.
+
+## What crossing costs
+
+Five kinds of panel in SQL, on 10M records in a folder store, everything cached, on 8 cores. The machine was overloaded by other work, so
+only the processor time means much. It is that of the node and its workers together; runs alternated.
+
+| 3,600 statements, 1,800 at once | ms of processor each | p99, s |
+|---|--:|--:|
+| In the node, with the guard | 4.5, 3.5, 3.9 | 14.0, 6.9, 7.3 |
+| Any worker takes the second step, and mostly plans again | 9.7, 6.1 | 16.6, 18.1 |
+| **The second step waits for the worker that has the plan** | 5.0, 5.0, 5.2 | 8.2, 14.6, 11.2 |
+
+So crossing adds about 1.2 ms to a statement, a third of the cheapest. We had aimed at 10%, and miss that for cached panels. Searches and
+Jaeger's API do not cross at all. We have not profiled where the time goes.
+
+## Memory
+
+The kernel limits each worker (`RLIMIT_DATA`), so an allocation of 2 GB fails before it is touched. Dividing the memory among workers in
+advance would give a lone join a sixteenth of it. So each may have 60% of `--memory`, and a thread kills the largest when all together
+have more than the node leaves.
+
+A hash join cannot spill. A statement that runs out of memory is planned again with sort-merge joins and small batches, if none of its
+rows has been sent.
+
+One run on the same node, with `--memory 4GiB`, 7.9M logs and 2.1M spans. Peaks are of the node and its workers together:
+
+| | s | peak, MiB |
+|---|--:|--:|
+| Spans joined to their parents | 8.8 | 1,098 |
+| `trace_id IN (SELECT trace_id FROM logs)` | 14.3 | 849 |
+| `GROUP BY body`, 6.4M groups | 42.0 | 2,269 |
+| `row_number() OVER (PARTITION BY service ...)` | 30.2 | 1,726 |
+| Logs joined to themselves on body, time and host | over 60 | 1,829 |
+| 600 endless or exploding statements at once, with a deadline of 15 s | 15.4 at most, as their client saw it | 3,482 |
+
+Beside those 600, 92 trace look-ups took 45 ms at the median and 146 ms at worst.
+
+## Wrong guesses
+
+- That a statement could keep its scan while it waits for a dedicated worker. A scan that stands still holds what it has decoded ahead, and
+  three of those took a 512 MiB node to 562 MiB. It now drops the scan, and starts it again.
+- That a batch could be sent as it is. Views share their pages, so a batch may be far larger on the wire than its rows, or far smaller.
+- That planning again would be cheap. It is most of a cached statement's cost.
+
+## Not built
+
+Shuffles between nodes: a large join runs on the node that was asked, though its scans are shared.
