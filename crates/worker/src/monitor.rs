@@ -11,7 +11,7 @@ use std::{
     process::{Child, ExitStatus},
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -38,9 +38,9 @@ struct Shared {
 pub(crate) struct Process {
     pub pid: u32,
     child: Mutex<Child>,
-    /// At the last look.
     bytes: AtomicUsize,
     verdict: OnceLock<Verdict>,
+    is_killed: AtomicBool,
 }
 
 /// Why the monitor killed a worker.
@@ -77,6 +77,7 @@ impl Monitor {
             child: Mutex::new(child),
             bytes: 0.into(),
             verdict: OnceLock::new(),
+            is_killed: false.into(),
         });
         self.0.processes.lock().push(process.clone());
         process
@@ -106,7 +107,7 @@ impl Shared {
         self.processes.lock().retain(|process| process.is_alive());
         let mut processes = self.processes.lock().clone();
         // The memory of the dying is as good as free.
-        processes.retain(|process| process.verdict().is_none());
+        processes.retain(|process| !process.is_killed.load(Relaxed));
         // The pages of the binary are shared with the node, and counted there.
         let measure = |process: &Arc<Process>| stated_bytes(&process.pid.to_string(), "RssAnon:");
         let mut sizes: Vec<_> = processes.iter().map(measure).collect();
@@ -158,6 +159,7 @@ fn stated_bytes(process: &str, label: &str) -> usize {
 
 impl Process {
     pub fn kill(&self) {
+        self.is_killed.store(true, Relaxed);
         let _ = self.child.lock().kill();
     }
 
@@ -165,8 +167,13 @@ impl Process {
         matches!(self.child.lock().try_wait(), Ok(None))
     }
 
+    /// At the last look, or none once it has been killed.
     pub fn bytes(&self) -> usize {
-        self.bytes.load(Relaxed)
+        if self.is_killed.load(Relaxed) {
+            0
+        } else {
+            self.bytes.load(Relaxed)
+        }
     }
 
     pub fn verdict(&self) -> Option<Verdict> {

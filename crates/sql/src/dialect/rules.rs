@@ -8,7 +8,7 @@ use datafusion::{
         tree_node::{Transformed, TreeNode},
     },
     config::ConfigOptions,
-    logical_expr::{Expr, JoinType, LogicalPlan, expr_rewriter::normalize_col},
+    logical_expr::{BinaryExpr, Expr, JoinType, LogicalPlan, expr_rewriter::normalize_col},
     optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule},
     physical_optimizer::{PhysicalOptimizerRule, optimizer::PhysicalOptimizer},
     physical_plan::{ExecutionPlan, limit::GlobalLimitExec, sorts::sort::SortExec},
@@ -135,6 +135,30 @@ impl PhysicalOptimizerRule for LimitAfterSort {
     }
 }
 
+/// Pushing a filter down, DataFusion takes `a = 1 AND 1 = a` for a contradiction. It merges a filter
+/// with those below it first.
+fn with_constants_on_the_right(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Filter(mut filter) = plan else {
+        return Ok(plan);
+    };
+    let swapped = filter.predicate.transform_up(|node| match node {
+        Expr::BinaryExpr(BinaryExpr { left, op, right })
+            if let (Some(_), Expr::Column(_), Some(op)) =
+                (left.as_literal(), &*right, op.swap()) =>
+        {
+            Ok(Transformed::yes(Expr::BinaryExpr(BinaryExpr::new(
+                right, op, left,
+            ))))
+        }
+        other => Ok(Transformed::no(other)),
+    });
+    filter.predicate = swapped?.data;
+    if matches!(*filter.input, LogicalPlan::Filter(_)) {
+        filter.input = with_constants_on_the_right(Arc::unwrap_or_clone(filter.input))?.into();
+    }
+    Ok(LogicalPlan::Filter(filter))
+}
+
 #[derive(Debug)]
 struct Restricted {
     rule: Rule,
@@ -158,7 +182,8 @@ impl OptimizerRule for Restricted {
         if (self.is_wrong_for)(&plan) {
             Ok(Transformed::no(plan))
         } else {
-            self.rule.rewrite(plan, config)
+            self.rule
+                .rewrite(with_constants_on_the_right(plan)?, config)
         }
     }
 }

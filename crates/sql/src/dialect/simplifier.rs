@@ -14,7 +14,7 @@ use datafusion::{
         tree_node::{Transformed, TreeNode},
     },
     logical_expr::{
-        BinaryExpr, Expr, LogicalPlan, Operator, expr_rewriter::NamePreserver,
+        BinaryExpr, Expr, LogicalPlan, Operator, expr::InList, expr_rewriter::NamePreserver,
         simplify::SimplifyContext, utils::merge_schema,
     },
     optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule, simplify_expressions::ExprSimplifier},
@@ -97,6 +97,10 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
             op: BitwiseAnd | BitwiseOr | BitwiseXor,
             ..
         }) => hide(expr.map_children(hide)?.data),
+        // A list is searched by its items' bits, in which -0.0 is not 0.0.
+        Expr::InList(test) if test.list.iter().any(is_float) => {
+            as_equalities(test.clone(), |_| true).transform_up(hide_operands)
+        }
         // A `CASE` of booleans is turned into ANDs and ORs, so a list is hidden wherever it is.
         Expr::InList(_) => hide(expr),
         // It would compare what is cast instead, even if the cast gives NULL.
@@ -133,18 +137,31 @@ fn reveal(expr: Expr) -> Result<Transformed<Expr>> {
         }
         // To find out whether a list is constant, DataFusion evaluates it on no rows. A `CASE`
         // passes.
-        Expr::InList(mut test) if test.list.iter().any(may_vary) => {
-            let varying: Vec<_> = test.list.extract_if(.., |item| may_vary(item)).collect();
-            let (operand, negated) = ((*test.expr).clone(), std::mem::take(&mut test.negated));
-            let constant = (!test.list.is_empty()).then_some(Expr::InList(test));
-            let any = varying
-                .into_iter()
-                .map(|item| operand.clone().eq(item))
-                .chain(constant)
-                .tree_reduce(Expr::or);
-            let any = any.expect("there is an item");
-            Transformed::yes(if negated { !any } else { any })
+        Expr::InList(test) if test.list.iter().any(may_vary) => {
+            Transformed::yes(as_equalities(test, may_vary))
         }
         other => Transformed::no(other),
     })
+}
+
+fn is_float(item: &Expr) -> bool {
+    match item {
+        Expr::Cast(cast) => cast.field.data_type().is_floating(),
+        _ => item
+            .as_literal()
+            .is_some_and(|it| it.data_type().is_floating()),
+    }
+}
+
+/// The same test, with the items that are `picked` compared one by one. There must be some.
+fn as_equalities(mut test: InList, picked: impl Fn(&Expr) -> bool) -> Expr {
+    let items: Vec<_> = test.list.extract_if(.., |item| picked(item)).collect();
+    let (operand, negated) = ((*test.expr).clone(), std::mem::take(&mut test.negated));
+    let others = (!test.list.is_empty()).then_some(Expr::InList(test));
+    let tests = items
+        .into_iter()
+        .map(|item| operand.clone().eq(item))
+        .chain(others);
+    let any = tests.tree_reduce(Expr::or).expect("an item was picked");
+    if negated { !any } else { any }
 }
