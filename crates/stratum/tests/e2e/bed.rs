@@ -172,3 +172,16 @@ pub fn status_of<T>(outcome: Result<T, Failure>) -> u16 {
         |_| 200,
     )
 }
+
+/// A counter, summed over the nodes.
+pub async fn metric(bed: &Bed, name: &str) -> u64 {
+    let mut sum = 0;
+    for node in &bed.cluster.nodes {
+        let metrics = node.client().metrics().await.unwrap();
+        let values = metrics
+            .lines()
+            .filter_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
+        sum += values.sum::<u64>();
+    }
+    sum
+}

@@ -9,26 +9,13 @@ use serde_json::json;
 use stratum_lab::client::Export;
 use stratum_lab::s3::Family;
 
-use crate::bed::{Bed, eventually, node};
+use crate::bed::{Bed, eventually, metric, node};
 use crate::records::{
     CENSUS, SECOND, attributes, census_of, log, logs_of, now, resource_logs, span, spans_of,
 };
 
 const MILLISECOND: u64 = SECOND / 1000;
 const BY_SERVICE: &str = "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1";
-
-/// Summed over the nodes.
-async fn metric(bed: &Bed, name: &str) -> u64 {
-    let mut sum = 0;
-    for node in &bed.cluster.nodes {
-        let metrics = node.client().metrics().await.unwrap();
-        let values = metrics
-            .lines()
-            .filter_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
-        sum += values.sum::<u64>();
-    }
-    sum
-}
 
 #[tokio::test]
 async fn equal_requests_without_an_identity_are_all_kept_and_counted() {

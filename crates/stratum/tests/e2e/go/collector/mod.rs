@@ -10,7 +10,7 @@ use stratum_lab::s3;
 
 pub use self::program::Collector;
 use crate::balancer::Balancer;
-use crate::bed::{Bed, eventually};
+use crate::bed::{Bed, eventually, metric};
 use crate::records::{CENSUS, census_of, now, span, spans_of};
 
 /// Lines that are written at once, over all files. The Collector makes a request of each hundred.
@@ -171,7 +171,7 @@ async fn lines_arrive_once_over_http_while_ingesters_die_and_replies_are_lost() 
 }
 
 /// Kills the Collector while its queue is full of requests that are already stored, and starts
-/// another on that queue.
+/// another on that queue, which must send them all again.
 async fn restart_with_a_full_queue(rig: &mut Rig) {
     rig.store_unacknowledged_wave().await;
     rig.store_unacknowledged_wave().await;
@@ -182,9 +182,15 @@ async fn restart_with_a_full_queue(rig: &mut Rig) {
     let markers = async || rig.bed.count("logs WHERE body = 'marker'").await;
     eventually("the marker is stored", markers, |count| *count > 0).await;
     rig.collector.kill();
+    let duplicates = "stratum_ingest_duplicate_records_total";
+    let before = metric(&rig.bed, duplicates).await;
     rig.balancer.heal();
     rig.write_wave();
     rig.start_collector();
+    rig.drain().await;
+    // No reply to either wave ever reached the Collector, and no ingester has lost its counters.
+    let resent = metric(&rig.bed, duplicates).await - before;
+    assert!(resent >= 2 * WAVE, "only {resent} lines came again");
 }
 
 #[tokio::test]
