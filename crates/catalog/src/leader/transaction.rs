@@ -155,9 +155,9 @@ impl Transaction {
         ) = (settings.tick_period(), &mut self.head);
         clock.observe(tick.observation, settings.grace);
         let now = clock.time_for_expiry(tick.bucket_time, uptime);
-        let expire_before = timeline.next_expired_before(now.saturating_sub(nanos(retention)));
-        let distance =
-            Duration::from_nanos(expire_before.abs_diff(timeline.expired_before(version)));
+        let expire_before = now.saturating_sub(nanos(retention));
+        let next = timeline.next_expired_before(expire_before);
+        let distance = Duration::from_nanos(next.abs_diff(timeline.expired_before(version)));
         if tick.is_forced
             || retention != self.state.head().retention
             || distance > period.saturating_mul(2)
