@@ -79,10 +79,15 @@ It used to list the bucket and delete whatever no entry named, so a replaced fil
 An unknown object's wait begins when it is found, since neither its name nor its date says when it arrived. That moment is kept in the bucket, or a
 cluster that is deployed daily would never collect an orphan.
 
+A review found that this could delete a live file. To save memory, a listing was matched to the entries by a name's version and random number, without
+its tenant, and each entry was struck off when it was met. A copy under another tenant, or a name that was listed twice, left the live file unknown. Since
+commit 8da763e names are compared whole, by references that are smaller than the old keys. The one function that deletes also checks each name against the newest
+state, which costs a pass over the entries. With a bug planted that called every live file unknown, that check alone kept them.
+
 ## Conditions
 
 The race at the start costs nine requests. The running probe is two PUTs that must be refused: $5 a month under load, and $1.70 idle. A rival sends it
-0.6 s before its wait is over, so a takeover after a crash is no longer; a handover is longer by one PUT.
+0.6 s before its wait is over, and another once it has written the lease. So a takeover after a crash is longer by one PUT, and a handover by two.
 
 Probing before a takeover was not enough. The takeover may be sound, and the conditions stop afterwards, before the old leader wakes:
 
@@ -90,8 +95,17 @@ Probing before a takeover was not enough. The takeover may be sound, and the con
 - It was paused between winning and opening the ledger, and opened it after its successor. I had not thought of that; seeds 7836 and 8226 did, of 8,000.
   Every conditional PUT of SlateDB's now waits for a valid lease.
 
-What is left is a PUT that was already on its way, and two rivals that both probed just before the conditions stopped. The second happened in 14 of 840
-simulated runs with ignored conditions. Those runs end there, so what the catalog does next is not tested by them.
+Two rivals can also both probe just before the conditions stop, and both write the lease. That happened in 14 of 840 simulated runs with ignored conditions,
+and at first those runs simply ended there. In a scenario that aims at that moment and goes on, a deposed leader wrote to the ledger in at least 40 runs of 500.
+
+| option | why not |
+|---|---|
+| let the next leader notice, by the totals | both write the same objects of SlateDB's log. If one overwrites all of the other's, what is left adds up, and acknowledged records are gone (reasoned, not run) |
+| probe beside the opening of the ledger | the opening writes to that log too |
+| **probe again after writing the lease, and lead only if that passes** | chosen: one more round trip in a takeover |
+
+With it, 169 of the 500 runs still have such a write of the lease. None has a second writer, and all go on to serve every acknowledged record once. What is left, and
+not simulated, is a PUT that was already on its way, and conditions that stop, return for the probe and stop again.
 
 ## The hunt
 
@@ -143,3 +157,19 @@ The oracle had to change with the promise. It held that expired rows never come 
 the grace. The story without accidents has a grace of 2 s, and the same limits as before.
 
 With the placeholder, seeds 0 to 19,999 passed in both stories. Of the 2,004 runs with ignored conditions, 50 ended at a takeover just before a probe.
+
+### Checks that were weaker than the promises
+
+A review found that the oracle did not require rows to return when the retention is raised, and measured the grace only by the system's own uptime. The clients
+had stopped sending a refused record beside an unstamped log, and ids of blocks and records made up for any lost id of a request with times. A store that was created
+under a wrong clock was excused its stamps for ever. All that is checked now.
+
+The first check failed at once, on 19 seeds of 1,000. The rule that rows do not come back for a reading's jitter was applied twice, the second time to a horizon
+that was already limited to `dropped_before`. So when the two horizons were under 2 s apart, a longer retention brought nothing back.
+
+| planted bug | seeds of 200 that fail |
+|---|--:|
+| a longer retention brings nothing back | 52 |
+| the uptime runs 15% fast | 199 |
+| the id of a request with a key expires by the time that it states | 138 |
+| the id of a request with times is forgotten at once | 191 |

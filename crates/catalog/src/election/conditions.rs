@@ -2,9 +2,10 @@
 //! fencing both rest. One that did when the nodes started may stop, for example behind a new proxy.
 //!
 //! The probe is two PUTs that must be refused: one creates an object that exists, and the other
-//! replaces a version that never did. A node sends it before it takes the lease or renews one that
-//! has lapsed, so a second leader can arise only within two seconds of a probe. A lone leader is safe
-//! without conditions, but probes too, since any other node's mistake would then be fatal.
+//! replaces a version that never did. A node sends it before and after it takes the lease or renews
+//! one that has lapsed. The first keeps it from overwriting another's lease, and the second from
+//! leading if it did. A lone leader is safe without conditions, but probes too, since any other
+//! node's mistake would then be fatal.
 
 use std::time::Duration;
 

@@ -5,6 +5,9 @@
 //! Hence leaderships never overlap while monotonic clocks run within 8% of each other. If they do
 //! overlap, a read may be stale, but the ledger's fencing still keeps every commit.
 //!
+//! All of that needs the bucket to honour conditions. So a write that begins a leadership, or revives
+//! one that has lapsed, counts only if a probe passes both before and after it.
+//!
 //! A lease that is absent may have been deleted under its holder. Absence has no tag, so nobody can
 //! tell for how long it has lasted. A rival therefore writes a placeholder, and waits for that to
 //! stay unchanged; a holder whose leadership is still valid replaces it. Only the node that has just
@@ -41,7 +44,7 @@ const PROBE_LEAD: Duration = Duration::from_millis(600);
 struct Content {
     /// `None` once the holder has left.
     address: Option<String>,
-    /// Drawn once for each process.
+    /// Drawn once for each process, and again when it disowns what it wrote.
     holder: u64,
     /// Makes every content, and so every tag, different.
     serial: u64,
@@ -127,15 +130,32 @@ impl Lease {
         let (sent, was_first) = (host.now(), is_first());
         let is_won = self.write(was_first).await? && is_first();
         Ok(if is_won {
-            self.won(sent)
+            self.won(sent).await?
         } else {
             Found::Nobody
         })
     }
 
-    fn won(&self, sent: Instant) -> Found {
+    async fn won(&mut self, sent: Instant) -> Result<Found> {
+        self.confirm().await?;
         let host = self.around.host.clone();
-        Found::Won(Leadership::new(host, Some(sent + VALIDITY), self.version))
+        Ok(Found::Won(Leadership::new(
+            host,
+            Some(sent + VALIDITY),
+            self.version,
+        )))
+    }
+
+    /// After a write that a rival may have raced. If the conditions stopped just before it, the
+    /// rival's succeeded too, and the rival may be leading. This node then disowns the lease, and
+    /// will wait for it as for any other's.
+    async fn confirm(&mut self) -> Result<()> {
+        self.probed = None;
+        let probed = self.probe().await;
+        if probed.as_ref().is_err_and(|error| !error.is_retryable()) {
+            self.holder = self.around.host.random();
+        }
+        probed.map(drop)
     }
 
     /// After a write that seemed to fail, since it may have been applied. Also learns the tag for
@@ -185,6 +205,9 @@ impl Lease {
             sent = self.around.host.now();
         }
         if let Ok(true) = self.write(true).await {
+            if !leadership.is_valid() {
+                self.confirm().await?;
+            }
             leadership.extend(sent + VALIDITY);
             return Ok(Some(true));
         }
@@ -215,7 +238,7 @@ impl Elector for Lease {
             self.check_recent(probed)?;
             let sent = host.now();
             if wait.is_zero() && self.write(true).await? {
-                return Ok(self.won(sent));
+                return self.won(sent).await;
             }
         }
         Ok(rival.map_or(Found::Nobody, Found::Holder))

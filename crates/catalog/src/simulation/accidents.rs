@@ -4,10 +4,7 @@
 //!
 //! The oracle judges all this as it does any fault, and the retention keeps changing meanwhile.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stratum_model::{DAY, Kind, ObjectName, Tenant, Version};
@@ -29,6 +26,8 @@ pub const LEASE: &str = "cluster/lease.json";
 const GRACE: Duration = Duration::from_secs(25);
 /// A probe that passed, and the write that relied on it.
 const MOMENTS_BEFORE_A_PROBE: Duration = Duration::from_millis(2200);
+/// How long a leader counts on its lease, by the slowest clock, and the way of its last renewal.
+const LEASE_OUTLASTS: Duration = Duration::from_millis(2450);
 
 pub async fn story(universe: Arc<Universe>) {
     let (cluster, quiet) = faults::begin(universe.clone(), GRACE);
@@ -99,13 +98,10 @@ async fn jump_the_clock(universe: &Universe) {
     if befalls(universe, "clock jump").await {
         // 3% of the longest run.
         universe.oracle.lock().drift_unchecked = Duration::from_secs(3);
-        universe.stored.lock().clock_shift = if universe.chance(0.6) {
-            40 * DAY
-        } else {
-            -40 * DAY
-        };
+        let is_ahead = universe.chance(0.6);
+        universe.stored.lock().clock_shift = if is_ahead { 40 * DAY } else { -40 * DAY };
         let is_new = universe.stored.lock().ledger.is_empty();
-        universe.oracle.lock().may_misdate = is_new;
+        universe.oracle.lock().misdated_through = (is_new && !is_ahead).then_some(Version(0));
         sleep(universe.millis(1000..14_000)).await;
         universe.stored.lock().clock_shift = 0;
     }
@@ -127,21 +123,35 @@ async fn ignore_conditions(universe: &Universe) {
 pub fn judge_unchecked_lease(
     universe: &Universe,
     since: Instant,
+    displaced: &mut Vec<(String, Instant)>,
     old: Option<&Bytes>,
     new: &Bytes,
 ) {
     let field = |bytes: &Bytes, name| {
         serde_json::from_slice::<serde_json::Value>(bytes).unwrap()[name].take()
     };
-    let changes_hands = old.is_some_and(|old| field(old, "holder") != field(new, "holder"));
-    if changes_hands && !field(new, "address").is_null() {
+    let address = |bytes| field(bytes, "address").as_str().map(str::to_owned);
+    let old = old.filter(|old| field(old, "holder") != field(new, "holder"));
+    let (Some(old), Some(taker)) = (old, address(new)) else {
+        return;
+    };
+    if since.elapsed() < MOMENTS_BEFORE_A_PROBE {
+        universe.note("takeover before a probe");
+        displaced.extend(address(old).map(|address| (address, Instant::now())));
+    } else {
         assert!(
-            since.elapsed() < MOMENTS_BEFORE_A_PROBE,
+            is_just_displaced(displaced, &taker),
             "took the lease, though conditions were ignored"
         );
-        universe.note("takeover before a probe");
-        universe.is_over.store(true, Relaxed);
     }
+}
+
+/// Such a node cannot know that a rival has overwritten its lease, and may go on and renew it. That
+/// rival must not lead.
+pub fn is_just_displaced(displaced: &[(String, Instant)], address: &str) -> bool {
+    displaced
+        .iter()
+        .any(|(it, since)| it == address && since.elapsed() < LEASE_OUTLASTS)
 }
 
 async fn delete_the_lease(universe: &Universe) {

@@ -104,7 +104,8 @@ impl Bucket for SimulatedBucket {
                 Condition::Unchanged(expected) => control.get(&path).map(tag) == Some(expected),
             };
             if let Some(since) = ignored_since.filter(|_| path == accidents::LEASE) {
-                accidents::judge_unchecked_lease(universe, since, control.get(&path), &bytes);
+                let (displaced, old) = (&mut stored.displaced, control.get(&path));
+                accidents::judge_unchecked_lease(universe, since, displaced, old, &bytes);
             }
             let written = (holds || ignored_since.is_some()).then(|| tag(&bytes))?;
             rebuilding::saw_control_object(universe, &path, Some(&bytes));

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
@@ -43,7 +43,7 @@ pub struct Cluster {
     pub id_memory_bytes: usize,
     members: Arc<Mutex<BTreeMap<usize, Member>>>,
     listeners: Listeners,
-    clients: Arc<Mutex<Clients>>,
+    pub clients: Arc<Mutex<Clients>>,
 }
 
 impl Cluster {
@@ -214,10 +214,7 @@ pub fn simulate<F: Future<Output = ()> + Send + 'static>(
         .block_on(async {
             let universe = Universe::new(seed);
             let story = universe.spawn(story(universe.clone()));
-            while !story.is_finished()
-                && universe.panic.lock().is_none()
-                && !universe.is_over.load(Relaxed)
-            {
+            while !story.is_finished() && universe.panic.lock().is_none() {
                 sleep(Duration::from_secs(1)).await;
             }
             let (seen, failure) = (

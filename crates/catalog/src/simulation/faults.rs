@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    accidents::LEASE,
+    accidents::{LEASE, is_just_displaced},
     cluster::{Cluster, Member, Role},
     universe::{Place, Universe},
 };
@@ -53,6 +53,10 @@ pub fn begin(universe: Arc<Universe>, grace: Duration) -> (Cluster, Cancellation
     cluster.id_memory_bytes = universe
         .pick(&[16 << 10, 64 << 10, 1 << 30])
         .unwrap_or_default();
+    if universe.chance(0.3) {
+        universe.note("no record ids");
+        cluster.clients.lock().senders.without_record_ids = true;
+    }
     let mut roles = vec![Role::All; universe.roll(1..4) as usize];
     roles.extend(
         [Role::Query, Role::Ingest]
@@ -150,8 +154,9 @@ async fn watch_the_lease(cluster: &Cluster) {
                 .iter()
                 .any(|node| holder.as_str() == Some(&node.to_string()));
         for node in answering.into_iter().filter(|_| !is_placeholder) {
+            let (address, stored) = (node.to_string(), cluster.universe.stored.lock());
             assert!(
-                holder.as_str() == Some(&node.to_string()),
+                holder.as_str() == Some(&address) || is_just_displaced(&stored.displaced, &address),
                 "node {node} answers, but {holder} has the lease"
             );
         }

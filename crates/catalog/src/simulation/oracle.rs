@@ -8,6 +8,7 @@ use std::{
 };
 
 use imbl::OrdMap;
+use itertools::Itertools;
 use stratum_model::{
     Entry, HOUR, Kind, Nanos, ObjectName, SECOND, Signal, Tenant, TimeRange, Version, nanos,
 };
@@ -49,9 +50,9 @@ pub struct Oracle {
     /// clock is wrong.
     pub drift_unchecked: Duration,
     pub grace: Duration,
-    /// Whether the store may have been created under a wrong clock, and so has no other to stamp
-    /// by.
-    pub may_misdate: bool,
+    /// A store that is created under a clock that is behind has no other to stamp by, until it has
+    /// adopted the right time. This is the last of its versions before that.
+    pub misdated_through: Option<Version>,
     /// The shortest that any version has had.
     retention_min: Option<Duration>,
     /// Objects that no node uploaded, and when they appeared.
@@ -148,6 +149,11 @@ impl Oracle {
             "versions must follow each other"
         );
         self.check_horizons(&head, now);
+        if self.misdated_through == Some(Version(version.0 - 1))
+            && head.clock.time(head.uptime) < now - HOUR
+        {
+            self.misdated_through = Some(version);
+        }
         let dropped_before = head.timeline.dropped_before();
 
         let records = batch
@@ -223,8 +229,9 @@ impl Oracle {
         );
     }
 
-    /// No row may expire early by the true time, nor be dropped before it has been expired for the
-    /// grace period.
+    /// No row may be hidden early by the true time and this version's retention, unless it has been
+    /// dropped. So a longer retention must bring rows back at once. And none may be dropped before
+    /// it has been expired for the grace period, both in uptime and in true time.
     fn check_horizons(&mut self, head: &Head, now: Nanos) {
         let (expired_before, dropped_before) =
             (head.expired_before(), head.timeline.dropped_before());
@@ -235,22 +242,28 @@ impl Oracle {
         );
         assert!(expired_before >= dropped_before, "dropped rows are shown");
         let due = now - nanos(head.retention) + 3 * SECOND + nanos(self.drift_unchecked);
-        let allowed = last.map_or(due, |last| last.expired_before.max(due));
-        assert!(expired_before <= allowed, "rows expired early");
-        let mut recent = self
-            .versions
-            .values()
-            .rev()
-            .take_while(|it| it.uptime + self.grace > head.uptime);
         assert!(
-            recent.all(|it| dropped_before <= it.expired_before),
+            expired_before <= due.max(dropped_before),
+            "rows expired early, or did not come back"
+        );
+        let newest_first = self.versions.values().rev();
+        let by_uptime = newest_first
+            .clone()
+            .take_while_inclusive(|it| it.uptime + self.grace > head.uptime);
+        let by_true_time =
+            newest_first.take_while(|it| it.durable_at.elapsed().mul_f64(DRIFT) < self.grace);
+        assert!(
+            by_uptime
+                .chain(by_true_time)
+                .all(|it| dropped_before <= it.expired_before),
             "rows were dropped within the grace"
         );
         self.retention_min = self.retention_min.into_iter().chain([head.retention]).min();
     }
 
-    /// An ingester is about to go by `clock`, and must turn no timely record away for good.
-    pub fn check_clock(&self, clock: &Clock, now: Nanos) {
+    /// An ingester that has heard of `version` is about to go by `clock`, and must turn no timely
+    /// record away for good.
+    pub fn check_clock(&self, clock: &Clock, version: Option<Version>, now: Nanos) {
         // A node that is cut off carries the time on by its own clock, 3% fast for a minute.
         let slack = 5 * SECOND + nanos(self.drift_unchecked);
         let oldest_due = now - nanos(self.retention_min.unwrap_or_default()) + slack;
@@ -263,7 +276,7 @@ impl Oracle {
             "timely records are called too new"
         );
         assert!(
-            clock.now > now - HOUR || self.may_misdate,
+            clock.now > now - HOUR || self.misdated_through.is_some_and(|it| version <= Some(it)),
             "records are stamped with a time long past"
         );
     }
@@ -390,6 +403,10 @@ impl Oracle {
                 .values()
                 .all(|entry| entry.times.hull().max >= last.dropped_before),
             "kept an expired file"
+        );
+        assert!(
+            self.misdated_through.as_ref() < self.versions.keys().next_back(),
+            "never adopted the right time"
         );
         let long_ago = last.uptime.saturating_sub(self.grace + delay);
         let since = self

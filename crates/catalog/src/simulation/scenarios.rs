@@ -4,12 +4,15 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
+use rayon::prelude::*;
 use stratum_model::{Kind, ObjectName, Signal, Tenant, TimeRange};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use super::{
     accidents::LEASE,
-    cluster::{Cluster, Role, simulate},
+    cluster::{Cluster, Role, Run, simulate},
+    faults::put_to_work,
     universe::Place,
 };
 use crate::{
@@ -34,8 +37,8 @@ fn check_with<F: Future<Output = ()> + Send + 'static>(
     settings: Settings,
     seeds: u64,
     scenario: fn(Cluster) -> F,
-) {
-    for seed in 0..seeds {
+) -> Vec<Run> {
+    let play = |seed| {
         let run = simulate(seed, async move |universe| {
             let cluster = Cluster::new(universe, settings);
             for (node, role) in [Role::All, Role::All, Role::Query, Role::Ingest]
@@ -49,7 +52,9 @@ fn check_with<F: Future<Output = ()> + Send + 'static>(
             scenario(cluster).await;
         });
         assert_eq!(run.failure, None, "seed {seed}");
-    }
+        run
+    };
+    (0..seeds).into_par_iter().map(play).collect()
 }
 
 #[test]
@@ -236,6 +241,42 @@ fn nor_does_a_node_that_was_paused_on_its_way_to_leading() {
         cluster.start(LEADER, Role::All);
         wake_while_conditions_are_ignored(&cluster, STANDBY).await;
     });
+}
+
+/// Two standbys race for the lease, and the old leader may wake to renew it, just as the conditions
+/// stop. The simulated ledger fails the run if two of them write, and the oracle if any acknowledged
+/// record is then not served once.
+#[test]
+fn conditions_that_stop_during_a_takeover_make_no_second_leader() {
+    let runs = check_with(Settings::default(), 500, |cluster| async move {
+        let (universe, quiet) = (&cluster.universe, CancellationToken::new());
+        cluster.start(INGEST + 1, Role::All);
+        for node in cluster.nodes() {
+            put_to_work(cluster.member(node), &quiet);
+        }
+        sleep(universe.millis(1000..2000)).await;
+        cluster.member(LEADER).process.pause();
+        let wake = async {
+            sleep(universe.millis(2500..5000)).await;
+            cluster.member(LEADER).process.resume(false);
+        };
+        let ignore = async {
+            sleep(universe.millis(2800..4000)).await;
+            universe.stored.lock().ignores_conditions_since = Some(Instant::now());
+            sleep(universe.millis(1000..10_000)).await;
+            universe.stored.lock().ignores_conditions_since = None;
+        };
+        futures::join!(wake, ignore);
+        for node in cluster.nodes() {
+            cluster.expect_service(node, seconds(12)).await;
+        }
+    });
+    let hits = runs
+        .iter()
+        .filter(|run| run.seen.contains(&"takeover before a probe"))
+        .count();
+    println!("{hits} runs had a takeover before a probe");
+    assert!(hits >= runs.len() / 10);
 }
 
 #[test]

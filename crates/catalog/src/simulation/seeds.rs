@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::{accidents, cluster::simulate, faults::story, universe::Universe};
 
 /// Each must happen in some run, or the runs prove less than they seem to.
-const EVENTS: [&str; 23] = [
+const EVENTS: [&str; 24] = [
     "commit",
     "commit below the floor",
     "cut block",
@@ -25,6 +25,7 @@ const EVENTS: [&str; 23] = [
     "ids without a file",
     "lost race",
     "lost reply",
+    "no record ids",
     "read of archived ids",
     "rebuild from a checkpoint",
     "rebuild that cuts a file",
@@ -97,8 +98,10 @@ fn check<F: Future<Output = ()> + Send + 'static>(
         "runs, of {}, in which each thing happened: {runs_with:#?}",
         runs.len()
     );
-    // It ends one run in some hundreds, and proves nothing.
-    runs_with.remove("takeover before a probe");
+    // Too rare to be required here, so a scenario aims at it. Were it common, the probe before a
+    // takeover would not be working.
+    let unprobed = runs_with.remove("takeover before a probe").unwrap_or(0);
+    assert!(runs.len() < 1000 || unprobed <= runs.len() / 100);
     assert!(runs.len() < 1000 || runs_with.keys().eq(&events));
 }
 

@@ -21,6 +21,8 @@ struct Event {
     /// Without one, its row is stamped on arrival.
     time: Option<Nanos>,
     has_uid: bool,
+    /// Its time is out of every range, so it has no row.
+    is_refused: bool,
 }
 
 #[derive(Clone, Default)]
@@ -31,13 +33,13 @@ pub struct Request {
 
 impl Request {
     /// As an ingester decodes it at the time `now`.
-    pub fn decode(&self, now: Nanos) -> (Identity, Vec<Row>) {
+    pub fn decode(&self, now: Nanos, with_record_ids: bool) -> (Identity, Vec<Row>) {
         let key = self.key.map(u64::to_le_bytes);
         let mut builder = IdentityBuilder::new(
             &Tenant::default(),
             Signal::Logs,
             key.as_ref().map(|key| &key[..]),
-            true,
+            with_record_ids,
         );
         let mut rows = Vec::new();
         for block in &self.blocks {
@@ -56,12 +58,12 @@ impl Request {
                         ..Log::default()
                     },
                     digest,
-                    true,
+                    !event.is_refused,
                 );
-                rows.push(Row {
+                rows.extend((!event.is_refused).then_some(Row {
                     event: event.number,
                     time: event.time.unwrap_or(now),
-                });
+                }));
             }
             builder.end_block();
         }
@@ -79,6 +81,7 @@ impl Request {
         self.blocks
             .iter()
             .flatten()
+            .filter(|event| !event.is_refused)
             .filter_map(|event| event.time)
             .min()
     }
@@ -87,6 +90,8 @@ impl Request {
 /// They outlive the nodes.
 #[derive(Default)]
 pub struct Senders {
+    /// As in a busy cluster. No block is cut then, and no lost id of a block is made up for.
+    pub without_record_ids: bool,
     events: u64,
     /// These may be sent again, to any node, acknowledged or not.
     keyed: Vec<Request>,
@@ -107,10 +112,7 @@ impl Senders {
         retry.unwrap_or_else(|| match universe.roll(0..8) {
             0 | 1 => self.without_identity(universe, now),
             2 | 3 => {
-                let request = Request {
-                    key: Some(self.events),
-                    blocks: vec![vec![self.event(0, None)]],
-                };
+                let request = self.with_key(universe, now);
                 self.keyed.push(request.clone());
                 request
             }
@@ -125,6 +127,29 @@ impl Senders {
         })
     }
 
+    /// Known by the id of the request alone, since its times are coarse. That id must last as long
+    /// as its row, whatever time the request states: none, the row's own, or that of an ancient or
+    /// an absurd record beside a log that is stamped on arrival.
+    fn with_key(&mut self, universe: &Universe, now: Nanos) -> Request {
+        let late = now - universe.roll(0..30) as Nanos * SECOND;
+        let coarse = |time: Nanos| Some(time / 1000 * 1000);
+        let (refused_time, time) = match universe.roll(0..4) {
+            0 => (None, None),
+            1 => (None, coarse(late)),
+            2 => (coarse(SECOND), None),
+            _ => (coarse(Nanos::MAX), None),
+        };
+        let refused = refused_time.map(|time| Event {
+            is_refused: true,
+            ..self.event(1, Some(time))
+        });
+        let block = refused.into_iter().chain([self.event(0, time)]).collect();
+        Request {
+            key: Some(self.events),
+            blocks: vec![block],
+        }
+    }
+
     fn earlier(&self, universe: &Universe) -> Option<Request> {
         pick_mostly_recent(universe, &self.unkeyed).map(|(_, request)| request)
     }
@@ -136,7 +161,7 @@ impl Senders {
         let mut blocks = Vec::new();
         for _ in 0..universe.roll(1..4) {
             let mut block = universe.pick(&self.earlier(universe)?.blocks)?;
-            if block.len() > 2 && universe.chance(0.5) {
+            if block.len() > 2 && !self.without_record_ids && universe.chance(0.5) {
                 let tail = block.split_off(2 * universe.roll(1..block.len() as u64 / 2) as usize);
                 block = if universe.chance(0.5) { block } else { tail };
                 universe.note("cut block");
@@ -202,6 +227,7 @@ impl Senders {
             text,
             time,
             has_uid: false,
+            is_refused: false,
         }
     }
 }

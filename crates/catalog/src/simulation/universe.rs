@@ -6,10 +6,7 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
     ops::Range,
     panic::AssertUnwindSafe,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -55,6 +52,8 @@ pub struct Stored {
     /// How far the bucket's clock is ahead of the true time.
     pub clock_shift: Nanos,
     pub ignores_conditions_since: Option<Instant>,
+    /// The addresses whose lease was taken in the moments before a probe, and when.
+    pub displaced: Vec<(String, Instant)>,
     /// What a listing of the data files makes of the true one.
     pub distort_listing: Option<fn(&mut Vec<ObjectName>)>,
 }
@@ -71,8 +70,6 @@ pub struct Universe {
     /// The chance that bytes are garbled as they are read. Where it is set, the oracle does not
     /// judge.
     pub garbling: OnceLock<f64>,
-    /// Set once something has happened after which the catalog promises only to stop.
-    pub is_over: AtomicBool,
 }
 
 impl Universe {
@@ -86,7 +83,6 @@ impl Universe {
             seen: Mutex::default(),
             panic: Mutex::default(),
             garbling: OnceLock::new(),
-            is_over: AtomicBool::new(false),
         })
     }
 
@@ -152,9 +148,6 @@ impl Universe {
         let universe = self.clone();
         let watched = AssertUnwindSafe(task).catch_unwind().map(move |result| {
             let Err(panic) = result else { return };
-            if universe.is_over.load(Relaxed) {
-                return;
-            }
             let text = panic
                 .downcast_ref::<String>()
                 .map(String::as_str)

@@ -19,7 +19,7 @@ type Request = (Identity, Vec<Row>);
 /// The clients outlive the nodes.
 #[derive(Default)]
 pub struct Clients {
-    senders: Senders,
+    pub senders: Senders,
     answers: Vec<(Version, Instant)>,
 }
 
@@ -90,15 +90,12 @@ impl Worker {
         universe
             .oracle
             .lock()
-            .check_clock(&clock, universe.true_time());
+            .check_clock(&clock, self.catalog.version(), universe.true_time());
         let mut batch = Vec::<Request>::new();
         for _ in 0..universe.roll(1..4) {
-            let request = self
-                .clients
-                .lock()
-                .senders
-                .next_request(universe, universe.true_time());
-            let (identity, rows) = request.decode(clock.now);
+            let senders = &mut self.clients.lock().senders;
+            let request = senders.next_request(universe, universe.true_time());
+            let (identity, rows) = request.decode(clock.now, !senders.without_record_ids);
             let is_copy = identity.request.is_some()
                 && batch.iter().any(|it| it.0.request == identity.request);
             if !is_copy
