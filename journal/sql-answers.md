@@ -27,6 +27,19 @@ fixes uncovered the next:
 | `USING` | After a `FULL JOIN`, the key is the left table's and may be NULL | Refused, where the key is named without a table |
 | Nullability | `(SELECT service ... WHERE false) IS NULL` is false | Scalar subqueries are declared nullable |
 
+## Where it stands
+
+Of the 100,000 queries from seed 1,000,000, 90,630 agree and none is wrong. 8,728 are refused by name, most of them correlated subqueries
+with a `LIMIT` or a window inside, and DuckDB refuses 638. An earlier run of these seeds found two wrong answers, which are fixed:
+`a = 1 AND 1 = a` was false, and `-0.0 IN (0.0)` too. So each further 100,000 may well find another.
+
+Four still fail with a 400 in DataFusion's own words, so `make fuzz-sql` can be expected to report a few:
+
+| seeds | |
+|---|---|
+| 1025087, 1039112 | `concat` or `concat_ws`, when every argument simplifies to NULL |
+| 1018114, 1073512 | `CUBE` of a column and a cast of it, or of one column under two names |
+
 ## Options
 
 | | for | against |

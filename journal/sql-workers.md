@@ -11,7 +11,7 @@ joins and windows that did not fit were told to try again, for ever.
 
 | | isolation | cost |
 |---|---|---|
-| Keep the guard | Only against what is on the list | Refuses honest SQL. It is last whole in commit 76a063f |
+| Keep the guard | Only against what is on the list | Refuses honest SQL. Commit 76a063f has it |
 | A process for each statement | Whole | Starting a process and DataFusion's session for each, and 1,800 panels at once are 1,800 processes of about 20 MB |
 | A pool, each worker held for a whole statement | Whole | A statement mostly waits for the bucket, so eight workers would serve eight at a time |
 | One worker that runs many statements at once | The node is safe, but one crash ends all SQL, and nothing says whose fault it was | Least |
@@ -53,7 +53,8 @@ One run on the same node, with `--memory 4GiB`, 7.9M logs and 2.1M spans. Peaks 
 | Logs joined to themselves on body, time and host | over 60 | 1,829 |
 | 600 endless or exploding statements at once, with a deadline of 15 s | 15.4 at most, as their client saw it | 3,482 |
 
-Beside those 600, 92 trace look-ups took 45 ms at the median and 146 ms at worst.
+Beside those 600, 92 trace look-ups took 45 ms at the median and 146 ms at worst. On an empty store, while one tenant held 600
+endless statements, another's ten counts took 4 to 100 ms. An idle node with one worker is 97 MiB.
 
 ## Wrong guesses
 
@@ -64,4 +65,5 @@ Beside those 600, 92 trace look-ups took 45 ms at the median and 146 ms at worst
 
 ## Not built
 
-Shuffles between nodes: a large join runs on the node that was asked, though its scans are shared.
+Fair shares between the people of one tenant. A bound on the time that the node takes to compile a statement's patterns: each is bounded, but
+not their number. Shuffles between nodes: a large join runs on the node that was asked, though its scans are shared.
