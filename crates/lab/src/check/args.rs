@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 
 use super::plan::{Episode, FaultKind, Scenario, deal};
 
@@ -72,8 +72,9 @@ pub struct Args {
     pub(super) fan_out_above: String,
     #[arg(long, default_value = "30d", help_heading = SERVER_FLAGS)]
     pub(super) retention: humantime::Duration,
-    #[arg(long, default_value = "2s", help_heading = SERVER_FLAGS)]
-    pub(super) grace: humantime::Duration,
+    /// [default: 2s, or 40s for the accidents scenario, so that each is undone in time]
+    #[arg(long, help_heading = SERVER_FLAGS)]
+    grace: Option<humantime::Duration>,
     #[arg(long, default_value = "6s", help_heading = SERVER_FLAGS)]
     pub(super) snapshot_lifetime: humantime::Duration,
     #[arg(long, default_value = "5s", help_heading = SERVER_FLAGS)]
@@ -103,20 +104,14 @@ impl Args {
         )
     }
 
-    /// The other scenarios hold times and rates to limits that were set for one tenant and the
-    /// everyday questions.
     pub(super) fn has_tenants(&self) -> bool {
-        self.scenario == Scenario::Mixed
+        self.scenario.is_mixed()
     }
 
     /// Beside `--memory 1GiB`, a server keeps 144 MiB in memory. With less, the faults of a cache
     /// disk strike an empty one.
     pub(super) fn cache_size(&self) -> u64 {
-        (if self.scenario == Scenario::Mixed {
-            208
-        } else {
-            128
-        }) << 20
+        (if self.scenario.is_mixed() { 208 } else { 128 }) << 20
     }
 
     pub(super) fn stale_limit(&self) -> humantime::Duration {
@@ -130,6 +125,15 @@ impl Args {
         )
     }
 
+    pub(super) fn grace(&self) -> humantime::Duration {
+        let seconds = if self.scenario == Scenario::Accidents {
+            40
+        } else {
+            2
+        };
+        self.grace.unwrap_or(Duration::from_secs(seconds).into())
+    }
+
     pub(super) fn collection_delay(&self) -> Duration {
         *self.snapshot_lifetime + *self.query_timeout_max + *self.stale_limit()
     }
@@ -137,7 +141,8 @@ impl Args {
     pub(super) fn episodes(&self, seed: u64) -> Vec<Episode> {
         let kinds = match self.scenario {
             _ if !self.kinds.is_empty() => &self.kinds[..],
-            Scenario::Mixed => FaultKind::value_variants(),
+            Scenario::Mixed => FaultKind::mixed(),
+            Scenario::Accidents => FaultKind::WITH_ACCIDENTS,
             Scenario::Failover => &[
                 FaultKind::KillLeader,
                 FaultKind::TerminateLeader,
@@ -151,7 +156,7 @@ impl Args {
             seed,
             kinds,
             self.faults.unwrap_or(kinds.len()),
-            self.scenario == Scenario::Mixed && !self.alone,
+            self.scenario.is_mixed() && !self.alone,
         )
     }
 }

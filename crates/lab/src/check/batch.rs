@@ -25,6 +25,18 @@ const TRACE_RECORDS: u32 = 3;
 /// The service, host and route of every loose batch. Its level is [`LOOSE_LEVEL`].
 pub const LOOSE: &str = "loose";
 pub const LOOSE_LEVEL: &str = "FATAL";
+/// Words for counts to tell apart: in either order, in either case, and inside longer ones.
+const ENDINGS: [&str; 9] = [
+    "",
+    ": card declined",
+    ": declined card",
+    ": card declinedagain",
+    ", upstream Timeout after 7000001 ms",
+    ", upstream timeouts after 7000002 ms",
+    " (read_timeout on shard7)",
+    " (read_timeout on shard77)",
+    " — ошибка карты",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Signal {
@@ -42,6 +54,16 @@ pub enum Identity {
     TimelessUnkeyed,
     /// Every attempt is a request of its own.
     KeyPerAttempt,
+    /// Like `Bytes`, but sent in pieces that overlap, so it is whole only once the last is acked.
+    Pieces,
+    /// Every attempt is new: its blocks have at most 15 times, all whole milliseconds.
+    Milliseconds,
+    /// Stored once: each of its blocks has 16 times, all whole milliseconds.
+    SixteenTimes,
+    /// Every attempt is new: each of its blocks is one record several times over.
+    OneRecordRepeated,
+    /// Every attempt is new: each of its blocks is the same log, and then one with a fresh time.
+    NewNeighbours,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,13 +104,19 @@ pub struct Batch {
     pub unstorable: u32,
     pub start_ns: i64,
     pub step_ns: i64,
+    /// Its bodies end in one of [`ENDINGS`].
+    #[serde(default)]
+    pub has_endings: bool,
 }
 
 impl Batch {
-    /// A loose batch has no known time or no known number of copies. It is logs, all equal, with
+    /// A loose batch has no known time or no known number of copies. It is logs, all alike, with
     /// labels of their own, so that it blurs no other answer.
     pub fn is_loose(&self) -> bool {
-        !matches!(self.identity, Identity::Bytes | Identity::Key)
+        !matches!(
+            self.identity,
+            Identity::Bytes | Identity::Key | Identity::Pieces
+        )
     }
 
     pub fn time_ns(&self, n: u32) -> i64 {
@@ -131,7 +159,18 @@ impl Batch {
     }
 
     pub fn body(&self, n: u32) -> String {
-        format!("charge {} settled for {}", self.token(n), self.mark(n))
+        let (token, mark, ending) = (self.token(n), self.mark(n), self.ending(n));
+        format!("charge {token} settled for {mark}{ending}")
+    }
+
+    /// Like a label, it is the same for a whole class.
+    pub fn ending(&self, n: u32) -> &'static str {
+        let draw = mix(self.id, n % CLASSES + CLASSES * Label::ALL.len() as u32);
+        if self.has_endings {
+            ENDINGS[draw as usize % ENDINGS.len()]
+        } else {
+            ""
+        }
     }
 
     pub fn operation(&self, n: u32) -> String {

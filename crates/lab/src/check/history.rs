@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::batch::{Batch, BatchId};
+use super::batch::{Batch, BatchId, Window};
 use super::caller::Caller;
 use super::plan::{FaultKind, Scenario};
 use super::question::Question;
@@ -39,6 +39,22 @@ pub enum Event {
     Retention {
         at: Moment,
         seconds: f64,
+    },
+    /// The retention was this short by mistake, at most for this long, and then as before.
+    MistakenRetention {
+        during: Range<Moment>,
+        seconds: f64,
+    },
+    /// While the store had an older `catalog/`, `stratum verify` ended so.
+    Diagnosed {
+        during: Range<Moment>,
+        exit_code: Option<i32>,
+        output: String,
+    },
+    /// What `EXPLAIN ANALYZE` said of a count that had just been answered.
+    Explained {
+        sql: String,
+        summary_cells_used: u64,
     },
     /// How the wait for every node to ack and answer ended.
     Recovery {
@@ -102,6 +118,9 @@ pub struct Attempt {
     pub transport: Transport,
     pub during: Range<Moment>,
     pub outcome: Outcome,
+    /// More of the batch is yet to come, so an ack does not speak for all of it.
+    #[serde(default)]
+    pub is_piece: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -148,6 +167,9 @@ pub struct Answer {
     pub lines: Vec<String>,
     /// The width of a histogram's bins.
     pub step_ms: Option<i64>,
+    /// The bounds that the server chose, if it was asked to round them.
+    #[serde(default)]
+    pub window: Option<Window>,
 }
 
 impl Reading {

@@ -19,6 +19,7 @@ mod rig;
 mod route;
 mod run;
 mod sql;
+mod term;
 mod wide_join;
 
 use std::fs;

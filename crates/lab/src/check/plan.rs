@@ -36,9 +36,50 @@ pub enum FaultKind {
     FlippedBytes,
     LostFile,
     DamagedIndex,
+    BucketClock,
+    IgnoredConditions,
+    ClusterFolderDeleted,
+    OlderCatalog,
+    MistakenRetention,
 }
 
 impl FaultKind {
+    /// Those of the mixed scenario. One more would change what every seed deals.
+    pub fn mixed() -> &'static [Self] {
+        &Self::value_variants()[..Self::BucketClock as usize]
+    }
+
+    /// The accidents, of which the first can overlap others and so comes twice, and the faults that
+    /// lose replies, change the leader or replace files. An overload is not among them: above
+    /// 100,000 records a second, the pieces of a block may be stored twice.
+    pub const WITH_ACCIDENTS: &[Self] = &[
+        Self::BucketClock,
+        Self::BucketClock,
+        Self::IgnoredConditions,
+        Self::ClusterFolderDeleted,
+        Self::OlderCatalog,
+        Self::MistakenRetention,
+        Self::KillLeader,
+        Self::KillAll,
+        Self::RollingRestart,
+        Self::PauseLeader,
+        Self::Partition,
+        Self::OneWayBucketPartition,
+        Self::ClockWeeks,
+        Self::StoreLostReplies,
+        Self::StoreHangs,
+        Self::RivalCompactors,
+        Self::Expiry,
+        Self::DamagedIndex,
+    ];
+
+    /// What is promised of these depends on when the leader changes and how soon they are undone,
+    /// so they kill and pause nodes themselves.
+    fn strikes_alone(self) -> bool {
+        use FaultKind::*;
+        matches!(self, IgnoredConditions | OlderCatalog | MistakenRetention)
+    }
+
     /// Faults of one family would undo each other, so they never overlap.
     fn family(self) -> Self {
         use FaultKind::*;
@@ -58,6 +99,9 @@ impl FaultKind {
 pub enum Scenario {
     /// Every kind of fault in turn, alone and overlapping.
     Mixed,
+    /// Mistakes with the bucket and the retention among other faults, with clients that regroup
+    /// their retries, repeat themselves and count words.
+    Accidents,
     /// Kills and terminations of the leader and rolling restarts, one at a time, held to their time
     /// limits.
     Failover,
@@ -67,6 +111,14 @@ pub enum Scenario {
     Outage,
     /// No faults for `--duration`; reports the leader's memory.
     Soak,
+}
+
+impl Scenario {
+    /// The others hold times and rates to limits that were set for one tenant, the everyday
+    /// questions and one fault at a time.
+    pub fn is_mixed(self) -> bool {
+        matches!(self, Self::Mixed | Self::Accidents)
+    }
 }
 
 /// Faults that overlap, each with the seed of its own choices.
@@ -85,6 +137,10 @@ pub fn deal(seed: u64, kinds: &[FaultKind], faults: usize, overlap: bool) -> Vec
 
     let mut episodes = Vec::new();
     while !cards.is_empty() {
+        if cards[0].strikes_alone() {
+            episodes.push(vec![(cards.remove(0), rng.random())]);
+            continue;
+        }
         let size = if overlap {
             *[1, 1, 2, 3, 4].choose(rng).expect("not empty")
         } else {
@@ -102,6 +158,7 @@ pub fn deal(seed: u64, kinds: &[FaultKind], faults: usize, overlap: bool) -> Vec
         let mut episode = Episode::new();
         cards.retain(|card| {
             let fits = episode.len() < size
+                && !card.strikes_alone()
                 && episode
                     .iter()
                     .all(|(kind, _)| kind.family() != card.family());
@@ -121,7 +178,8 @@ mod tests {
 
     #[test]
     fn a_seed_deals_every_kind_equally_and_always_alike() {
-        let kinds = FaultKind::value_variants();
+        let kinds = FaultKind::mixed();
+        assert_eq!(kinds.len(), 28);
         let deal = |seed| deal(seed, kinds, kinds.len() * 3, true);
         let episodes = deal(7);
         assert_eq!(episodes, deal(7));

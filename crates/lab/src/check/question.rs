@@ -13,6 +13,7 @@ use super::batch::{
     ALL_TIME, Batch, BatchId, CLASSES, LOOSE, Label, SECOND_NS, Signal, Trace, Window,
 };
 use super::sql::{column, during, rfc3339, table};
+use super::term::Term;
 use super::wide_join::WideJoin;
 
 /// A census sums times modulo this prime, which cannot overflow.
@@ -27,6 +28,9 @@ pub enum Question {
     Census {
         signal: Signal,
         windows: Vec<Window>,
+        /// As the batches have.
+        #[serde(default)]
+        has_endings: bool,
     },
     /// A count for each loose batch.
     Loose,
@@ -87,6 +91,9 @@ pub struct Tally {
     pub bin_seconds: Option<i64>,
     pub by: Vec<Label>,
     pub only: Option<(Label, String)>,
+    /// All must hold too.
+    #[serde(default)]
+    pub terms: Vec<Term>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,6 +111,8 @@ pub enum Call {
     Jaeger(String),
     /// A route of the search API, and the request for the first page.
     Search(&'static str, Value),
+    /// The same, with an answer in lines that show its progress.
+    Progressive(&'static str, Value),
 }
 
 impl Display for Call {
@@ -112,6 +121,7 @@ impl Display for Call {
             Self::Sql(text) | Self::Jaeger(text) => f.write_str(text),
             Self::Flight(sql) => write!(f, "over Flight: {sql}"),
             Self::Search(route, request) => write!(f, "{route} {request}"),
+            Self::Progressive(route, request) => write!(f, "in lines: {route} {request}"),
         }
     }
 }
@@ -129,7 +139,11 @@ impl Question {
         const LINES: &str = "SELECT attributes['req'] AS req, attributes['n'] AS n, time, service, host, level, \
             attributes['route'] AS route, trace_id, span_id, body FROM logs";
         Call::Sql(match self {
-            Self::Census { signal, windows } => census_sql(*signal, windows),
+            Self::Census {
+                signal,
+                windows,
+                has_endings,
+            } => census_sql(*signal, windows, *has_endings),
             Self::Loose => format!(
                 "SELECT attributes['req'], count(*) FROM logs WHERE service = '{LOOSE}' GROUP BY 1"
             ),
@@ -275,6 +289,7 @@ impl Tally {
                 .iter()
                 .map(|(label, value)| format!("{} = '{value}'", column(*label, self.signal))),
         )
+        .chain(self.terms.iter().map(|term| term.sql(self.signal)))
         .collect();
         let clause = |word, parts: &[String], between| {
             if parts.is_empty() {
@@ -307,6 +322,7 @@ impl Tally {
                     .only
                     .as_ref()
                     .is_none_or(|(label, value)| batch.label(*label, n) == value)
+                    && self.terms.iter().all(|term| term.holds(batch, n))
                 {
                     let labels = std::array::from_fn(|at| {
                         self.by.get(at).map_or("", |by| batch.label(*by, n))
@@ -350,8 +366,12 @@ pub fn disjoint(mut windows: Vec<Window>) -> Vec<Window> {
     windows
 }
 
-fn census_sql(signal: Signal, windows: &[Window]) -> String {
+fn census_sql(signal: Signal, windows: &[Window], has_endings: bool) -> String {
     let intact = match signal {
+        Signal::Logs if has_endings => {
+            "body = concat('charge pay', attributes['req'], 'x', attributes['n'], ' settled for ', attributes['mark'], \
+             attributes['ending'])"
+        }
         Signal::Logs => {
             "body = concat('charge pay', attributes['req'], 'x', attributes['n'], ' settled for ', attributes['mark'])"
         }

@@ -1,11 +1,13 @@
 //! The other ways to put a question. Each must give the lines that the usual one does.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::batch::{Label, SECOND_NS};
+use super::batch::SECOND_NS;
 use super::question::{Call, Question, Search, Tally};
-use super::sql::{column, rfc3339, table};
+use super::sql::{rfc3339, table};
+use super::term::{Term, Test, field};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Route {
@@ -23,6 +25,10 @@ pub enum Route {
     /// must not decide.
     SqlFromNow,
     SearchFromNow,
+    /// The last line of a histogram that shows its progress.
+    Progressive,
+    /// A histogram whose window the server widens to round bounds.
+    Rounded,
 }
 
 /// So that bins are whole seconds, as a tally's are.
@@ -37,6 +43,9 @@ impl Route {
         Self::SqlFromNow,
         Self::SearchFromNow,
     ];
+
+    /// Those that only the accidents scenario takes.
+    pub const LATER: [Self; 2] = [Self::Progressive, Self::Rounded];
 
     pub fn call(self, question: &Question) -> Call {
         match (self, question, question.call()) {
@@ -61,7 +70,11 @@ impl Route {
                      &query.start_time_max={max}&query.num_traces={limit}"
                 ))
             }
-            (Self::Histogram | Self::Values, Question::Tally(tally), _) => self.count(tally),
+            (
+                Self::Histogram | Self::Values | Self::Progressive | Self::Rounded,
+                Question::Tally(tally),
+                _,
+            ) => self.count(tally),
             (Self::SqlFromNow, Question::Token { .. }, Call::Sql(sql)) => Call::Sql(
                 sql + " AND time BETWEEN now() - INTERVAL '1 hour' AND now() + INTERVAL '1 hour'",
             ),
@@ -80,27 +93,35 @@ impl Route {
             window,
             by,
             only,
+            terms,
             ..
         }: &Tally,
     ) -> Call {
-        let field = |label| {
-            if label == Label::Route {
-                "attributes.route"
-            } else {
-                column(label, *signal)
-            }
-        };
-        let query = only.as_ref().map_or(String::new(), |(label, value)| {
-            format!("{}:\"{value}\"", field(*label))
+        let only = only.clone().map(|(label, value)| Term {
+            test: Test::Field(label, value),
+            is_negated: false,
         });
+        let query = only
+            .iter()
+            .chain(terms)
+            .map(|term| term.search(*signal))
+            .join(" ");
         let (from, to) = (rfc3339(window.start), rfc3339(window.end));
         let mut request =
             json!({ "query": query, "signal": table(*signal), "from": from, "to": to });
-        if self == Self::Histogram {
-            request["buckets"] = ((window.end - window.start) / SECOND_NS / 2).min(60).into();
-            return Call::Search("/api/v1/search/histogram", request);
+        if self == Self::Values {
+            (request["field"], request["limit"]) = (field(by[0], *signal).into(), 1000.into());
+            return Call::Search("/api/v1/search/values", request);
         }
-        (request["field"], request["limit"]) = (field(by[0]).into(), 1000.into());
-        Call::Search("/api/v1/search/values", request)
+        request["buckets"] = ((window.end - window.start) / SECOND_NS / 2).min(60).into();
+        if self == Self::Rounded {
+            request["round"] = true.into();
+        }
+        let call = if self == Self::Progressive {
+            Call::Progressive
+        } else {
+            Call::Search
+        };
+        call("/api/v1/search/histogram", request)
     }
 }

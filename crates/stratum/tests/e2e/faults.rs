@@ -7,29 +7,29 @@ use stratum_lab::check;
 
 use crate::bed::BINARY;
 
-async fn check(seed: u64) {
+async fn check(seed: u64, more: &[&str]) {
     let (seed, out) = (
         format!("--seed={seed}"),
         format!("--out={}/check-{seed}", env!("CARGO_TARGET_TMPDIR")),
     );
-    check::run(check::Args::parse_from([
-        "check",
-        "--rate=4000",
-        "--server",
-        BINARY,
-        &seed,
-        &out,
-    ]))
-    .await
-    .unwrap();
+    let args = ["check", "--rate=4000", "--server", BINARY, &seed, &out];
+    check::run(check::Args::parse_from(args.iter().chain(more)))
+        .await
+        .unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_promise_holds_under_the_faults_of_seed_1() {
-    check(1).await;
+    check(1, &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_promise_holds_under_the_faults_of_seed_2() {
-    check(2).await;
+    check(2, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_through_each_accident() {
+    let kinds = "--kinds=bucket-clock,ignored-conditions,cluster-folder-deleted,older-catalog,mistaken-retention";
+    check(3, &["--scenario=accidents", kinds]).await;
 }

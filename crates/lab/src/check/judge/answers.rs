@@ -8,7 +8,9 @@ use itertools::Itertools;
 use super::evidence::describe;
 use super::facts::{Facts, Life, Presence, View, field, is_stored};
 use super::findings::Findings;
-use crate::check::batch::{Batch, BatchId, Identity, LOOSE, LOOSE_LEVEL, Signal, Trace};
+use crate::check::batch::{
+    Batch, BatchId, Identity, LOOSE, LOOSE_LEVEL, SECOND_NS, Signal, Trace, Window,
+};
 use crate::check::history::{Answer, Reading};
 use crate::check::promise::Promise;
 use crate::check::question::{Question, Search, Tally};
@@ -30,7 +32,11 @@ pub fn check(facts: &Facts, reading: &Reading, answer: &Answer) -> Findings {
     let lines: Vec<_> = answer.lines.iter().map(String::as_str).collect();
     match &reading.question {
         Question::Tally(tally) => {
+            if reading.route == Route::Rounded {
+                trial.bounds(&tally.window);
+            }
             trial.tally(&Tally {
+                window: answer.window.clone().unwrap_or(tally.window.clone()),
                 bin_seconds: answer
                     .step_ms
                     .map(|ms| (ms / 1000).max(1))
@@ -132,6 +138,10 @@ impl<'a> Trial<'a> {
                 {
                     Presence::Absent => self.batch_lines(promise, life, &expected, &got),
                     _ if got.is_empty() => {}
+                    // The rest may be from before the start.
+                    Presence::InPieces
+                        if got.iter().all_unique()
+                            && got.iter().all(|line| expected.iter().any(|e| e == line)) => {}
                     before if before.is_due() => {
                         self.violate(
                             promise,
@@ -159,7 +169,7 @@ impl<'a> Trial<'a> {
 
     fn batch_lines(&mut self, promise: Promise, life: &Life, expected: &[String], got: &[&str]) {
         let presence = self.view.presence(life);
-        let may_be_short = self.answer.partial || presence == Presence::Expiring;
+        let may_be_short = self.answer.partial || presence.may_be_part();
         if presence.is_due() && !may_be_short {
             let due = if presence == Presence::Acked {
                 Promise::Durable
@@ -233,6 +243,23 @@ impl<'a> Trial<'a> {
             Promise::StaleBound
         } else {
             Promise::Fresh
+        }
+    }
+
+    fn bounds(&mut self, asked: &Window) {
+        let period = 10 * SECOND_NS;
+        let moves = 0..=period.max((asked.end - asked.start) / 60);
+        let is_round = self.answer.window.as_ref().is_some_and(|got| {
+            (got.start % period, got.end % period) == (0, 0)
+                && moves.contains(&(asked.start - got.start))
+                && moves.contains(&(got.end - asked.end))
+        });
+        self.findings.observe(Promise::RoundBounds, 1);
+        if !is_round {
+            self.violate(
+                Promise::RoundBounds,
+                format!("{asked:?} became {:?}", self.answer.window),
+            );
         }
     }
 
@@ -310,11 +337,7 @@ impl<'a> Trial<'a> {
             let spans = spans
                 .map(|life| (self.view.presence(life), life.batch))
                 .collect_vec();
-            if presence == Presence::Expiring
-                || spans
-                    .iter()
-                    .any(|(presence, _)| *presence == Presence::Expiring)
-            {
+            if presence.may_be_part() || spans.iter().any(|(presence, _)| presence.may_be_part()) {
                 continue;
             }
             let choices = spans
@@ -369,7 +392,10 @@ impl<'a> Trial<'a> {
             let acked = sent
                 .clone()
                 .filter(|a| is_stored(a, batch) && a.during.end < self.view.acked_before);
-            let copies_max = if batch.identity == Identity::TimelessKeyed {
+            let copies_max = if matches!(
+                batch.identity,
+                Identity::TimelessKeyed | Identity::SixteenTimes
+            ) {
                 1
             } else {
                 usize::MAX
@@ -382,7 +408,7 @@ impl<'a> Trial<'a> {
                 .observe(Promise::Distinct, usize::from(least > 0));
             let broken = match got {
                 _ if got > most => Promise::Once,
-                _ if self.answer.partial || presence == Presence::Expiring => continue,
+                _ if self.answer.partial || presence.may_be_part() => continue,
                 0 if least > 0 => self.why_missing(life, presence, Promise::Whole),
                 _ if got < least => Promise::Distinct,
                 _ if got % batch.records != 0 => Promise::Whole,

@@ -77,7 +77,7 @@ fn was_refused_for_its_clock(facts: &Facts, partial: &Reading) -> bool {
     })
 }
 
-/// The faults of caches and clocks may restart their node.
+/// The faults of caches and clocks may restart their node, and accidents any.
 fn stops_a_node_or_a_spill(kind: FaultKind) -> bool {
     matches!(
         kind,
@@ -85,6 +85,9 @@ fn stops_a_node_or_a_spill(kind: FaultKind) -> bool {
     ) || matches!(
         kind,
         EmptyCache | OldCache | FullCache | ClockHours | ClockWeeks
+    ) || matches!(
+        kind,
+        BucketClock | IgnoredConditions | ClusterFolderDeleted | OlderCatalog | MistakenRetention
     )
 }
 

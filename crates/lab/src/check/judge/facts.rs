@@ -5,16 +5,21 @@
 //! an answer which does not.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
 
 use anyhow::bail;
 use rayon::prelude::*;
 
-use crate::check::batch::{Batch, BatchId, SECOND_NS};
+use crate::check::batch::{Batch, BatchId, Identity, SECOND_NS};
 use crate::check::history::{Answer, Attempt, Event, Fault, Moment, Outcome, Reading, Settings};
+use crate::check::plan::FaultKind;
 use crate::check::question::Question;
+use crate::check::route::Route;
 
 /// The cluster's idea of the time may be this far ahead of the checker's.
 const CLOCK_SLACK_S: f64 = 60.0;
+/// For every node to hear that the bucket's clock is right again.
+const CLOCK_HEARD_S: f64 = 15.0;
 
 pub struct Facts<'a> {
     pub settings: &'a Settings,
@@ -22,6 +27,7 @@ pub struct Facts<'a> {
     pub readings: Vec<&'a Reading>,
     pub faults: Vec<&'a Fault>,
     retentions: Vec<(Moment, f64)>,
+    mistaken_retentions: Vec<(Range<Moment>, f64)>,
     /// Each snapshot holds all that was acked before its moment.
     current_at: BTreeMap<u64, Moment>,
     /// Each snapshot holds nothing that was made after its moment.
@@ -30,11 +36,14 @@ pub struct Facts<'a> {
 
 pub struct Life<'a> {
     pub batch: &'a Batch,
-    made: Moment,
+    pub made: Moment,
     pub attempts: Vec<&'a Attempt>,
     pub acked: Option<Moment>,
     pub seen_from: Option<u64>,
     missed_until: Option<u64>,
+    /// It was first sent while a mistaken retention turned some of it away, and a retry is answered
+    /// as the attempt that was stored.
+    pub met_mistake: bool,
 }
 
 /// Whether an answer must reflect a batch.
@@ -47,6 +56,8 @@ pub enum Presence {
     Unknown,
     /// Any part of it may have expired.
     Expiring,
+    /// Any part of it may have been stored so far.
+    InPieces,
     Absent,
 }
 
@@ -55,7 +66,11 @@ impl Presence {
         matches!(self, Self::Acked | Self::Seen)
     }
 
-    /// What a snapshot may hold of a batch that is not expiring: all, nothing, or either.
+    pub fn may_be_part(self) -> bool {
+        matches!(self, Self::Expiring | Self::InPieces)
+    }
+
+    /// What a snapshot may hold of a batch that cannot be there in part: all, nothing, or either.
     pub fn choices(self, batch: &Batch) -> Vec<Option<&Batch>> {
         (self != Self::Absent)
             .then_some(Some(batch))
@@ -86,6 +101,8 @@ impl View {
             Presence::Expiring
         } else if life.acked.is_some_and(|acked| acked < self.acked_before) {
             Presence::Acked
+        } else if life.batch.identity == Identity::Pieces || life.met_mistake {
+            Presence::InPieces
         } else if known(life.seen_from, u64::ge) {
             Presence::Seen
         } else if known(life.missed_until, u64::le) {
@@ -107,6 +124,7 @@ impl<'a> Facts<'a> {
             readings: Vec::new(),
             faults: Vec::new(),
             retentions: vec![(f64::MIN, settings.retention_s)],
+            mistaken_retentions: Vec::new(),
             current_at: BTreeMap::new(),
             first_told: BTreeMap::new(),
         };
@@ -120,6 +138,7 @@ impl<'a> Facts<'a> {
                         acked: None,
                         seen_from: None,
                         missed_until: None,
+                        met_mistake: false,
                     };
                     facts.batches.insert(batch.id, life);
                 }
@@ -135,9 +154,13 @@ impl<'a> Facts<'a> {
                 Event::Asked(reading) => facts.readings.push(reading),
                 Event::Fault(fault) => facts.faults.push(fault),
                 Event::Retention { at, seconds } => facts.retentions.push((*at, *seconds)),
+                Event::MistakenRetention { during, seconds } => {
+                    facts.mistaken_retentions.push((during.clone(), *seconds))
+                }
                 _ => {}
             }
         }
+        facts.mark_mistakes();
         facts.date_snapshots();
         facts.place_batches();
         Ok(facts)
@@ -154,6 +177,31 @@ impl<'a> Facts<'a> {
         self.settings.epoch_ns + (seconds * SECOND_NS as f64) as i64
     }
 
+    /// The same for something that may reflect any moment of `during`, and so a mistake too.
+    pub fn horizon_during_ns(&self, during: Range<Moment>) -> i64 {
+        let mistakes = self.mistaken_retentions.iter();
+        let mistakes = mistakes
+            .filter(|(mistake, _)| mistake.start < during.end && during.start < mistake.end);
+        mistakes
+            .map(|(mistake, seconds)| self.mistaken_horizon_ns(mistake, *seconds))
+            .fold(self.horizon_ns(during.end), i64::max)
+    }
+
+    fn mistaken_horizon_ns(&self, mistake: &Range<Moment>, seconds: f64) -> i64 {
+        self.settings.epoch_ns + ((mistake.end + CLOCK_SLACK_S - seconds) * SECOND_NS as f64) as i64
+    }
+
+    fn mark_mistakes(&mut self) {
+        for (mistake, seconds) in &self.mistaken_retentions {
+            let horizon_ns = self.mistaken_horizon_ns(mistake, *seconds);
+            for life in self.batches.values_mut() {
+                life.met_mistake |= life.batch.start_ns < horizon_ns
+                    && life.made < mistake.end + self.settings.stale_limit_s
+                    && life.acked.is_none_or(|acked| acked > mistake.start);
+            }
+        }
+    }
+
     pub fn view(&self, reading: &Reading, answer: &Answer) -> View {
         let acked_before = match reading.pinned {
             Some(snapshot) => self.current_at.get(&snapshot).copied().unwrap_or(f64::MIN),
@@ -167,11 +215,16 @@ impl<'a> Facts<'a> {
             }
         };
         let ended = reading.during.end;
+        // A tail has read every snapshot since its first.
+        let since = match reading.question {
+            Question::Tail { after } => self.current_at.get(&after).copied().unwrap_or(f64::MIN),
+            _ => acked_before,
+        };
         View {
             snapshot: answer.snapshot,
             acked_before,
             ended,
-            horizon_ns: self.horizon_ns(ended),
+            horizon_ns: self.horizon_during_ns(since..ended),
         }
     }
 
@@ -183,8 +236,18 @@ impl<'a> Facts<'a> {
             snapshot: Some(snapshot),
             acked_before,
             ended,
-            horizon_ns: self.horizon_ns(ended),
+            horizon_ns: self.horizon_during_ns(acked_before..ended),
         }
+    }
+
+    /// `now` is the bucket's, and nothing is promised of it while that clock is wrong.
+    pub fn has_wrong_now(&self, reading: &Reading) -> bool {
+        matches!(reading.route, Route::SqlFromNow | Route::SearchFromNow)
+            && self.faults.iter().any(|fault| {
+                fault.kind == FaultKind::BucketClock
+                    && fault.during.start < reading.during.end
+                    && reading.during.start < fault.during.end + CLOCK_HEARD_S
+            })
     }
 
     pub fn answers(&self) -> impl Iterator<Item = (&'a Reading, &'a Answer)> {
@@ -268,8 +331,8 @@ impl<'a> Facts<'a> {
                 | Question::Pages { .. }
                 | Question::Tail { .. }
         );
-        if !answer.partial && !may_leave_out {
-            let horizon_ns = self.horizon_ns(reading.during.end);
+        if !answer.partial && !may_leave_out && !self.has_wrong_now(reading) {
+            let horizon_ns = self.view(reading, answer).horizon_ns;
             let unseen = self
                 .concerned(&reading.question)
                 .map(|life| life.batch)
@@ -284,7 +347,8 @@ impl<'a> Facts<'a> {
 
 /// An ack that rejects good records promises nothing for them; it is judged as a rejection.
 pub fn is_stored(attempt: &Attempt, batch: &Batch) -> bool {
-    matches!(attempt.outcome, Outcome::Acked { rejected, .. } if rejected <= batch.unstorable.into())
+    !attempt.is_piece
+        && matches!(attempt.outcome, Outcome::Acked { rejected, .. } if rejected <= batch.unstorable.into())
 }
 
 pub fn field<T: std::str::FromStr>(line: &str, index: usize) -> Option<T> {

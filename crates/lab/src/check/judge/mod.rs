@@ -2,6 +2,7 @@
 //! had again.
 
 mod access;
+mod accidents;
 mod answers;
 mod causes;
 mod evidence;
@@ -25,16 +26,23 @@ use facts::Facts;
 use findings::Findings;
 pub use verdict::{Totals, Verdict};
 
+/// A shorter run may never merge enough rows for a summary.
+const SUMMARIZED_RECORDS_MIN: u64 = 2_000_000;
+
 pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
     let facts = Facts::gather(events.iter())?;
     let neighbour = Facts::gather(events.iter().filter_map(|event| match event {
         Event::Neighbour(own) => Some(&**own),
-        Event::Began(_) | Event::Fault(_) | Event::Retention { .. } => Some(event),
+        Event::Began(_)
+        | Event::Fault(_)
+        | Event::Retention { .. }
+        | Event::MistakenRetention { .. } => Some(event),
         _ => None,
     }))?;
     let mut findings = check_tenant(&facts, |one| one).merge(check_tenant(&neighbour, |one| {
         one.and_so(Promise::Isolated)
     }));
+    accidents::check(events, &facts, &mut findings);
     let measures = operations::check(events, &facts, &mut findings);
 
     let mut faults = BTreeMap::new();
@@ -64,7 +72,18 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         .any(|overload| overload.offered < 4.75 * overload.peak);
     let is_unanswered = |route| !facts.answers().any(|(reading, _)| reading.route == route);
     let has_tenants = facts.settings.has_tenants;
+    let has_accidents = facts.settings.scenario == Scenario::Accidents;
     let vacuous = [
+        (
+            has_accidents && Route::LATER.into_iter().any(is_unanswered),
+            "no answer was rounded, or none in lines",
+        ),
+        (
+            has_accidents
+                && totals.acked_records > SUMMARIZED_RECORDS_MIN
+                && measures.counts_from_summaries == 0,
+            "no count used a summary",
+        ),
         (
             has_tenants
                 && neighbour
@@ -83,7 +102,10 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
             "nothing was verified",
         ),
         (
-            has_tenants && measures.disk_bytes_max.is_some_and(|most| most < 64 << 10),
+            // The accidents have no faults of the cache among them.
+            has_tenants
+                && !has_accidents
+                && measures.disk_bytes_max.is_some_and(|most| most < 64 << 10),
             "no cache reached its disk",
         ),
         (totals.acked_records == 0, "nothing was acked"),
@@ -129,6 +151,7 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
 /// `widen` is given the findings about each answer.
 fn check_tenant(facts: &Facts, widen: fn(Findings) -> Findings) -> Findings {
     let mut findings = (facts.readings.par_iter())
+        .filter(|reading| !facts.has_wrong_now(reading))
         .filter_map(|reading| Some(widen(answers::check(facts, reading, reading.answer()?))))
         .reduce(Findings::default, Findings::merge);
     protocol::check_writes(facts, &mut findings);

@@ -36,6 +36,8 @@ pub struct Measures {
     pub largest_swap: u64,
     pub files_deleted: Option<u64>,
     pub batches_expired: u64,
+    pub counts_explained: u64,
+    pub counts_from_summaries: u64,
     pub interruptions: Vec<Interruption>,
     pub overloads: Vec<Overload>,
     pub resident_bytes_max: u64,
@@ -96,6 +98,12 @@ pub fn check(events: &[Event], facts: &Facts, findings: &mut Findings) -> Measur
                 measures.overloads.push(overload.clone());
             }
             Event::Quiet { at } => measures.batches_expired = check_expiry(facts, *at, findings),
+            Event::Explained {
+                summary_cells_used, ..
+            } => {
+                measures.counts_explained += 1;
+                measures.counts_from_summaries += u64::from(*summary_cells_used > 0);
+            }
             Event::Sampled(sample) => samples.push(sample),
             _ => {}
         }

@@ -34,7 +34,10 @@ pub fn check_writes(facts: &Facts, findings: &mut Findings) {
             match attempt.outcome {
                 Outcome::Acked { rejected, .. } => {
                     let unstorable = u64::from(life.batch.unstorable);
-                    let expiring = life.batch.start_ns < facts.horizon_ns(attempt.during.end);
+                    // A node may hear of a longer retention as late as of anything else.
+                    let heard = attempt.during.start - facts.settings.stale_limit_s;
+                    let expiring = life.met_mistake
+                        || life.batch.start_ns < facts.horizon_during_ns(heard..attempt.during.end);
                     let kept = rejected == unstorable || (expiring && rejected > unstorable);
                     findings.expect(Promise::Rejections, kept, evidence);
                 }
@@ -105,11 +108,15 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
                     );
                     findings.observe(Promise::FilesOutliveReaders, 1);
                 }
-                if let (Some(snapshot), false) = (answer.snapshot, answer.partial) {
+                if let (Some(snapshot), false) = (
+                    answer.snapshot,
+                    answer.partial || facts.has_wrong_now(reading),
+                ) {
                     let mut lines: Vec<_> = answer.lines.iter().collect();
                     lines.sort();
-                    if let Some((other, first)) = first_answers.get(&(snapshot, &reading.question))
-                    {
+                    // The server may choose a histogram's bins and bounds.
+                    let asked = (snapshot, &reading.question, answer.step_ms, &answer.window);
+                    if let Some((other, first)) = first_answers.get(&asked) {
                         findings.expect(Promise::Repeatable, lines == *first, || {
                             let odd = |a: &[&String], b: &[&String]| {
                                 a.iter().find(|x| !b.contains(x)).map(|x| x.to_string())
@@ -122,7 +129,7 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
                             )
                         });
                     } else {
-                        first_answers.insert((snapshot, &reading.question), (*reading, lines));
+                        first_answers.insert(asked, (*reading, lines));
                     }
                 }
             }

@@ -11,6 +11,7 @@ use crate::check::plan::{FaultKind, Scenario};
 use crate::check::promise::Promise::{self, *};
 use crate::check::question::{Question, Search, Tally, record_line};
 use crate::check::route::Route;
+use crate::check::term::{Term, Test};
 use crate::check::wide_join::{JoinKind, WideJoin};
 
 const EPOCH_NS: i64 = 1_800_000_000 * SECOND_NS;
@@ -27,6 +28,7 @@ fn batch(id: u32, signal: Signal) -> Batch {
         unstorable: 0,
         start_ns,
         step_ns: TICK_NS,
+        has_endings: false,
     }
 }
 
@@ -50,6 +52,7 @@ fn wrote(batch: Batch, at: f64, outcome: Outcome) -> Event {
         transport: Transport::Http,
         during: at..at + 0.5,
         outcome,
+        is_piece: false,
     })
 }
 
@@ -77,6 +80,7 @@ fn census() -> Question {
     Question::Census {
         signal: Signal::Logs,
         windows: vec![ALL_TIME],
+        has_endings: false,
     }
 }
 
@@ -276,6 +280,7 @@ fn counts_are_exact_once_the_snapshot_is_known() {
         bin_seconds: None,
         by: vec![],
         only: None,
+        terms: vec![],
     };
     let counted = |count: u32| {
         said(
@@ -311,6 +316,7 @@ fn a_tally_in_closed_form_equals_counting_record_by_record() {
         bin_seconds: Some(1),
         by: vec![Label::Host],
         only,
+        terms: vec![],
     };
     let (mut fast, mut slow) = (Default::default(), std::collections::HashMap::new());
     tally.add(&batch, &mut fast);
@@ -928,4 +934,154 @@ fn a_run_that_saw_no_swap_or_no_deletion_is_vacuous() {
         [passes(3, 7), passes(11, 7), passes(3, 0)],
         [true, false, false]
     );
+}
+
+#[test]
+fn pieces_are_stored_once_and_are_whole_after_the_last_ack() {
+    let whole = Batch {
+        identity: Identity::Pieces,
+        ..batch(3, Signal::Logs)
+    };
+    let Event::Wrote(first) = acked(whole, 2.0) else {
+        unreachable!()
+    };
+    let found = |at, records| {
+        [
+            Event::Made {
+                at: 2.0,
+                batch: whole,
+            },
+            Event::Wrote(Attempt {
+                is_piece: true,
+                ..first.clone()
+            }),
+            acked(whole, 8.0),
+            saw(at, 5, &[logs(), Batch { records, ..whole }]),
+        ]
+    };
+    check(&found(5.0, 40), &[]);
+    check(&found(5.0, 102), &[Once]);
+    check(&found(10.0, 100), &[]);
+    check(&found(10.0, 98), &[Whole]);
+    check(&found(10.0, 102), &[Once]);
+}
+
+#[test]
+fn a_mistaken_retention_hides_records_only_while_it_lasts() {
+    let old = Batch {
+        start_ns: EPOCH_NS - 86_400 * SECOND_NS,
+        ..batch(3, Signal::Logs)
+    };
+    let found = |at, batches: &[Batch]| {
+        [
+            Event::Made {
+                at: 2.0,
+                batch: old,
+            },
+            acked(old, 2.0),
+            Event::MistakenRetention {
+                during: 5.0..9.0,
+                seconds: 3600.0,
+            },
+            saw(at, 5, batches),
+        ]
+    };
+    check(&found(7.0, &[logs()]), &[]);
+    check(&found(7.0, &[]), &[Durable]);
+    check(&found(9.1, &[logs(), old]), &[]);
+    check(&found(9.1, &[logs()]), &[Durable]);
+}
+
+#[test]
+fn an_unsafe_store_acks_nothing_and_says_why() {
+    let late = batch(3, Signal::Logs);
+    let ignored = |outcome| {
+        let refusal = Outcome::Refused("it does not honour conditional PUTs".into());
+        [
+            fault(FaultKind::IgnoredConditions, 10.0..33.0),
+            Event::Made {
+                at: 25.0,
+                batch: late,
+            },
+            wrote(late, 25.0, refusal),
+            wrote(late, 26.0, outcome),
+        ]
+    };
+    let ack = Outcome::Acked {
+        rejected: 0,
+        reason: String::new(),
+    };
+    check(&ignored(Outcome::Silence(String::new())), &[]);
+    check(&ignored(ack.clone()), &[StopsWhenUnsafe]);
+    check(&ignored(ack)[..2], &[StopsWhenUnsafe]);
+
+    let verified = |exit_code, output: &str| {
+        [Event::Diagnosed {
+            during: 10.0..30.0,
+            exit_code: Some(exit_code),
+            output: output.into(),
+        }]
+    };
+    check(
+        &verified(1, "catalog/ is older than the rest of the store"),
+        &[],
+    );
+    check(&verified(0, "No damage"), &[StopsWhenUnsafe]);
+}
+
+#[test]
+fn words_are_counted_as_whole_tokens_between_the_bounds_that_the_answer_names() {
+    let worded = Batch {
+        has_endings: true,
+        ..batch(3, Signal::Logs)
+    };
+    let timeouts = (0..worded.records)
+        .filter(|n| {
+            ["Timeout ", "_timeout "]
+                .iter()
+                .any(|word| worded.body(*n).contains(word))
+        })
+        .count();
+    assert!((1..100).contains(&timeouts));
+    let counted = |is_negated, seconds: std::ops::Range<i64>, count: usize| {
+        let tally = Tally {
+            signal: Signal::Logs,
+            window: EPOCH_NS + 4 * SECOND_NS..EPOCH_NS + 5 * SECOND_NS,
+            bin_seconds: None,
+            by: vec![],
+            only: None,
+            terms: vec![Term {
+                test: Test::Tokens("timeout".into()),
+                is_negated,
+            }],
+        };
+        let answer = amended(
+            said(10.0, Question::Tally(tally), 5, vec![count.to_string()]),
+            |reading, answer| {
+                reading.route = Route::Rounded;
+                answer.window =
+                    Some(EPOCH_NS + seconds.start * SECOND_NS..EPOCH_NS + seconds.end * SECOND_NS);
+            },
+        );
+        [
+            Event::Made {
+                at: 2.0,
+                batch: worded,
+            },
+            acked(worded, 2.0),
+            answer,
+            saw(11.0, 5, &[logs(), worded]),
+        ]
+    };
+    check(&counted(false, 0..10, timeouts), &[]);
+    check(&counted(true, 0..10, 200 - timeouts), &[]);
+    check(
+        &counted(false, 0..10, timeouts + 1),
+        &[ExactCounts, EveryRoute],
+    );
+    check(
+        &counted(true, 0..10, 199 - timeouts),
+        &[ExactCounts, EveryRoute],
+    );
+    check(&counted(false, 0..20, timeouts), &[EveryRoute, RoundBounds]);
 }

@@ -118,6 +118,8 @@ impl Display for Verdict {
             largest_swap,
             files_deleted,
             batches_expired,
+            counts_explained,
+            counts_from_summaries,
             ..
         } = self.measures;
         let deleted = files_deleted.map_or("unknown".into(), |files| files.to_string());
@@ -126,6 +128,12 @@ impl Display for Verdict {
             "files:   {swaps_seen} swaps seen, the largest of {largest_swap}; {deleted} deleted"
         )?;
         writeln!(f, "expiry:  {batches_expired} acked requests seen gone")?;
+        if counts_explained > 0 {
+            writeln!(
+                f,
+                "counts:  {counts_from_summaries} of a sample of {counts_explained} used summaries"
+            )?;
+        }
         if !self.settings.record_only {
             let leader: Vec<_> = self
                 .measures

@@ -100,7 +100,7 @@ impl Load {
         .await;
     }
 
-    async fn ask_and_call_roll(
+    pub(super) async fn ask_and_call_roll(
         &self,
         route: Route,
         question: &Question,

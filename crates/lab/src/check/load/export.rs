@@ -11,45 +11,60 @@ use crate::check::batch::{Batch, CLASSES, Identity, Label, SECOND_NS, Signal};
 use crate::client::{self, Export};
 
 const UNSTORABLE_AGE_NS: i64 = 4000 * 86_400 * SECOND_NS;
+const MILLISECOND_NS: u64 = 1_000_000;
 
-/// Always the same bytes for the same batch.
+/// One `ResourceLogs` or `ResourceSpans`: a run of the records of one class of a batch.
+#[derive(Clone)]
+pub struct Block {
+    pub batch: Batch,
+    pub numbers: Vec<u32>,
+}
+
+/// Always the same bytes for the same batch, unless it has [`Identity::NewNeighbours`].
 pub fn export(batch: &Batch) -> Export {
+    export_blocks(&blocks(batch))
+}
+
+pub fn blocks(batch: &Batch) -> Vec<Block> {
     let sent = batch.records + batch.unstorable;
-    let classes = 0..CLASSES.min(sent);
-    let numbers = |class| (class..sent).step_by(CLASSES as usize);
-    match batch.signal {
+    let block = |class| Block {
+        batch: *batch,
+        numbers: (class..sent).step_by(CLASSES as usize).collect(),
+    };
+    (0..CLASSES.min(sent)).map(block).collect()
+}
+
+/// The first block's batch decides the signal and the encoding.
+pub fn export_blocks(blocks: &[Block]) -> Export {
+    let first = &blocks[0].batch;
+    match first.signal {
         Signal::Logs => {
-            let resource_logs = classes.map(|class| {
-                let log_records = numbers(class)
-                    .map(|n| log(batch, if batch.is_loose() { 0 } else { n }))
-                    .collect();
+            let resource_logs = blocks.iter().map(|Block { batch, numbers }| {
+                let log_records = numbers.iter().map(|n| log(batch, *n)).collect();
                 let scope_logs = vec![ScopeLogs {
                     log_records,
                     ..Default::default()
                 }];
                 ResourceLogs {
-                    resource: resource(batch, class),
+                    resource: resource(batch, numbers[0]),
                     scope_logs,
                     ..Default::default()
                 }
             });
-            encode(
-                batch,
-                client::Signal::Logs,
-                &ExportLogsServiceRequest {
-                    resource_logs: resource_logs.collect(),
-                },
-            )
+            let request = ExportLogsServiceRequest {
+                resource_logs: resource_logs.collect(),
+            };
+            encode(first, client::Signal::Logs, &request)
         }
         Signal::Spans => {
-            let resource_spans = classes.map(|class| {
-                let spans = numbers(class).map(|n| span(batch, n)).collect();
+            let resource_spans = blocks.iter().map(|Block { batch, numbers }| {
+                let spans = numbers.iter().map(|n| span(batch, *n)).collect();
                 let scope_spans = vec![ScopeSpans {
                     spans,
                     ..Default::default()
                 }];
                 ResourceSpans {
-                    resource: resource(batch, class),
+                    resource: resource(batch, numbers[0]),
                     scope_spans,
                     ..Default::default()
                 }
@@ -57,7 +72,7 @@ pub fn export(batch: &Batch) -> Export {
             let request = ExportTraceServiceRequest {
                 resource_spans: resource_spans.collect(),
             };
-            encode(batch, client::Signal::Traces, &request)
+            encode(first, client::Signal::Traces, &request)
         }
     }
 }
@@ -85,12 +100,18 @@ fn log(batch: &Batch, n: u32) -> LogRecord {
         "ERROR" => 17,
         _ => 21,
     };
-    let timeless = matches!(
-        batch.identity,
-        Identity::TimelessKeyed | Identity::TimelessUnkeyed
-    );
+    let (start, number, place) = (time(batch, 0), u64::from(n), u64::from(n / CLASSES));
+    let n = if batch.is_loose() { 0 } else { n };
+    let time_unix_nano = match batch.identity {
+        Identity::TimelessKeyed | Identity::TimelessUnkeyed => 0,
+        Identity::Milliseconds => (start / MILLISECOND_NS + place) * MILLISECOND_NS,
+        // Equal blocks would be taken for retries of each other.
+        Identity::SixteenTimes => (start / MILLISECOND_NS + number) * MILLISECOND_NS,
+        Identity::NewNeighbours if place > 0 => start - rand::random_range(1..60_000_000_000),
+        _ => time(batch, n),
+    };
     let record = LogRecord {
-        time_unix_nano: if timeless { 0 } else { time(batch, n) },
+        time_unix_nano,
         severity_number,
         attributes: attributes(batch, n),
         ..Default::default()
@@ -150,7 +171,10 @@ fn resource(batch: &Batch, n: u32) -> Option<Resource> {
 }
 
 fn attributes(batch: &Batch, n: u32) -> Vec<KeyValue> {
-    vec![
+    let ending = batch
+        .has_endings
+        .then(|| pair("ending", Value::StringValue(batch.ending(n).into())));
+    [
         pair("req", Value::IntValue(batch.id.into())),
         pair("n", Value::IntValue(n.into())),
         pair("mark", Value::IntValue(batch.mark(n) as i64)),
@@ -159,6 +183,9 @@ fn attributes(batch: &Batch, n: u32) -> Vec<KeyValue> {
             Value::StringValue(batch.label(Label::Route, n).into()),
         ),
     ]
+    .into_iter()
+    .chain(ending)
+    .collect()
 }
 
 fn pair(key: &str, value: Value) -> KeyValue {

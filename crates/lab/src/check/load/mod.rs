@@ -1,6 +1,8 @@
 //! The clients: they write and read without regard to faults, and record every exchange.
 
 mod analysts;
+mod collectors;
+mod counters;
 mod export;
 mod flight;
 mod flood;
@@ -20,6 +22,7 @@ use rand::rngs::SmallRng;
 use tokio::sync::Semaphore;
 use tokio::time::MissedTickBehavior;
 
+use super::plan::Scenario;
 pub use state::{Load, sleep};
 pub use target::Target;
 
@@ -49,6 +52,13 @@ impl Load {
         self.repeat(0.5, 9, Self::write_wrongly);
         self.repeat(0.5, 10, Self::copy_to_neighbour);
         self.repeat(1.5, 11, Self::look_back_from_now);
+        if self.settings.scenario == Scenario::Accidents {
+            self.repeat(1.5, 12, Self::regroup_blocks);
+            self.repeat(1.5, 13, Self::cut_blocks);
+            self.repeat(1.0, 14, Self::repeat_innocently);
+            self.repeat(4.0, 15, Self::count_terms);
+            neighbour.repeat(0.25, 13, Self::cut_blocks);
+        }
         neighbour.repeat(
             writes_per_second * NEIGHBOUR_SHARE,
             1,

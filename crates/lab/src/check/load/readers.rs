@@ -105,7 +105,11 @@ impl Load {
         );
         if !windows.is_empty() {
             self.ask(
-                &Question::Census { signal, windows },
+                &Question::Census {
+                    signal,
+                    windows,
+                    has_endings: self.has_endings(),
+                },
                 self.any_node(rng),
                 snapshot,
                 false,
@@ -178,6 +182,7 @@ impl Load {
             questions.extend(parts.map(|part| Question::Census {
                 signal,
                 windows: vec![part],
+                has_endings: self.has_endings(),
             }));
             let by = vec![Label::Service, Label::Level];
             questions.push(Question::Tally(Tally {
@@ -186,6 +191,7 @@ impl Load {
                 bin_seconds: None,
                 by,
                 only: None,
+                terms: Vec::new(),
             }));
         }
         questions
@@ -331,6 +337,7 @@ pub(super) fn draw_tally(batch: &Batch, n: u32, window: Window, rng: &mut SmallR
         bin_seconds,
         by,
         only,
+        terms: Vec::new(),
     }
 }
 
@@ -339,6 +346,7 @@ fn census_around(batch: &Batch, rng: &mut SmallRng) -> Question {
     Question::Census {
         signal: batch.signal,
         windows: disjoint(vec![around, batch.window()]),
+        has_endings: batch.has_endings,
     }
 }
 

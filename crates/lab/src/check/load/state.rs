@@ -13,6 +13,7 @@ use super::target::Target;
 use crate::check::batch::Batch;
 use crate::check::caller::Caller;
 use crate::check::history::{Event, Moment, Recorder, Settings, Status};
+use crate::check::plan::Scenario;
 use crate::client::{self, Holdings};
 
 pub struct Load {
@@ -104,6 +105,14 @@ impl Load {
         (0..last_served.len())
             .filter(|node| last_served[*node].iter().any(|last| *last < moment))
             .collect()
+    }
+
+    pub fn retention(&self) -> Duration {
+        Duration::from_secs_f64(self.ledger.lock().retention_s)
+    }
+
+    pub(super) fn has_endings(&self) -> bool {
+        self.settings.scenario == Scenario::Accidents
     }
 
     /// Announces a retention that the next pocket of late records falls outside of, and returns it.

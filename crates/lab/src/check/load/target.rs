@@ -3,9 +3,11 @@
 use std::error::Error;
 use std::time::Duration;
 
+use chrono::DateTime;
 use opentelemetry_proto::tonic::collector::logs::v1::logs_service_client::LogsServiceClient;
 use opentelemetry_proto::tonic::collector::trace::v1::trace_service_client::TraceServiceClient;
 use prost::Message;
+use reqwest::header::ACCEPT;
 use serde_json::{Value, json};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
@@ -123,6 +125,7 @@ impl Target {
                 },
                 Call::Jaeger(path) => self.ask_jaeger(&path).await,
                 Call::Search(route, request) => Ok(self.ask_search(route, request).await?.answer),
+                Call::Progressive(route, request) => self.ask_in_lines(route, request).await,
             }
         };
         self.in_time(ask)
@@ -137,7 +140,9 @@ impl Target {
                 self.client.post("/api/v1/sql").json(&json!({ "sql": sql }))
             }
             Call::Jaeger(path) => self.client.get(path),
-            Call::Search(route, request) => self.client.post(route).json(request),
+            Call::Search(route, request) | Call::Progressive(route, request) => {
+                self.client.post(route).json(request)
+            }
         };
         let response = request.send().await.ok()?;
         Some((
@@ -178,18 +183,53 @@ impl Target {
     async fn ask_search(&self, route: &str, mut request: Value) -> Result<Page, Failure> {
         request["timeout_ms"] = (self.query_timeout.as_millis() as u64).into();
         let body = self.client.search(route, &request).await?;
+        let time = |bound: &str| {
+            DateTime::parse_from_rfc3339(body[bound].as_str()?)
+                .ok()?
+                .timestamp_nanos_opt()
+        };
+        let window = time("from")
+            .zip(time("to"))
+            .map(|(from, to)| from..to)
+            .filter(|_| request["round"] == true);
         let answer = Answer {
-            snapshot: body["snapshot"].as_u64(),
-            stale: body["stale"] == true,
-            partial: body["partial"] == true,
-            lines: lines::of_search(&body),
-            step_ms: body["step_ms"].as_i64(),
+            window,
+            ..search_answer(&body)
         };
         Ok(Page {
             answer,
             next: body["next"].clone(),
             behind: body["behind"] == true,
         })
+    }
+
+    /// Only the last line counts. One that does not say that it is the last means a broken stream.
+    async fn ask_in_lines(&self, route: &str, mut request: Value) -> Result<Answer, Failure> {
+        request["timeout_ms"] = (self.query_timeout.as_millis() as u64).into();
+        let request = self
+            .client
+            .post(route)
+            .header(ACCEPT, "application/x-ndjson")
+            .json(&request);
+        let response = request.send().await?;
+        let status = response.status().as_u16();
+        let text = response.text().await?;
+        let last: Value = serde_json::from_str(text.lines().last().unwrap_or_default())
+            .map_err(|error| Failure::Malformed(error.to_string()))?;
+        if let Some(error) = last["error"].as_str() {
+            return Err(Failure::Refused {
+                status: last["status"]
+                    .as_u64()
+                    .map_or(status, |status| status as u16),
+                message: error.into(),
+                retry_after: None,
+                retryable: last["retryable"].as_bool(),
+            });
+        }
+        if last["progress"].as_f64() != Some(1.0) {
+            return Err(Failure::NoAnswer("the stream ended early".into()));
+        }
+        Ok(search_answer(&last))
     }
 
     async fn ask_sql(&self, query: &Query) -> Result<Answer, Failure> {
@@ -203,7 +243,7 @@ impl Target {
             stale: answer.stale,
             partial: answer.partial,
             lines,
-            step_ms: None,
+            ..Answer::default()
         })
     }
 
@@ -237,6 +277,17 @@ impl Target {
             lines: lines::of_jaeger(&body),
             ..Answer::default()
         })
+    }
+}
+
+fn search_answer(body: &Value) -> Answer {
+    Answer {
+        snapshot: body["snapshot"].as_u64(),
+        stale: body["stale"] == true,
+        partial: body["partial"] == true,
+        lines: lines::of_search(body),
+        step_ms: body["step_ms"].as_i64(),
+        window: None,
     }
 }
 

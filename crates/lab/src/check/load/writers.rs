@@ -18,9 +18,9 @@ const SIZES: [u32; 6] = [1, 13, 100, 500, 1000, 2000];
 /// Of new records in one turn of [`Load::write_something`], roughly.
 pub const RECORDS_MEAN: f64 = 540.0;
 /// How long a patient writer retries.
-const PERSISTENCE_S: f64 = 60.0;
+pub(super) const PERSISTENCE_S: f64 = 60.0;
 /// How long readers keep looking out for a request that its writer gave up on.
-const LOOKOUT_S: f64 = 25.0;
+pub(super) const LOOKOUT_S: f64 = 25.0;
 
 impl Load {
     pub(super) async fn write_something(self: Arc<Self>, mut rng: SmallRng) {
@@ -78,7 +78,8 @@ impl Load {
             .batches
             .choose(rng)
             .map(|(batch, _)| *batch);
-        if let Some(batch) = old {
+        // Pieces are known for only five minutes.
+        if let Some(batch) = old.filter(|batch| batch.identity != Identity::Pieces) {
             self.deliver(&batch, rng).await;
         }
     }
@@ -129,33 +130,51 @@ impl Load {
         timeout: Option<Duration>,
     ) -> bool {
         let export = match batch.identity {
-            Identity::Bytes | Identity::TimelessUnkeyed => export,
             Identity::Key | Identity::TimelessKeyed => {
                 export.with_key(format!("batch-{}", batch.id))
             }
             Identity::KeyPerAttempt => {
                 export.with_key(format!("attempt-{}", rand::random::<u128>()))
             }
+            Identity::NewNeighbours => super::export::export(batch),
+            _ => export,
         };
+        self.send(&[*batch], false, export, node, transport, timeout)
+            .await
+    }
+
+    /// Sends one request, and records it as an attempt of each batch that it holds.
+    pub(super) async fn send(
+        &self,
+        batches: &[Batch],
+        is_piece: bool,
+        export: Export,
+        node: usize,
+        transport: Transport,
+        timeout: Option<Duration>,
+    ) -> bool {
         let start = self.recorder.now();
         let outcome = self.targets[node].write(export, transport, timeout).await;
         let (during, acked) = (
             start..self.recorder.now(),
             matches!(outcome, Outcome::Acked { .. }),
         );
-        self.recorder.record(Event::Wrote(Attempt {
-            batch: batch.id,
-            node,
-            transport,
-            during,
-            outcome,
-        }));
-        if acked {
-            let mut ledger = self.ledger.lock();
-            ledger.last_served[node][0] = start.max(ledger.last_served[node][0]);
-            if ledger.batches[batch.id as usize].1 == f64::MAX {
-                ledger.batches[batch.id as usize].1 = self.recorder.now();
-                ledger.acked_records += u64::from(batch.records);
+        for batch in batches {
+            self.recorder.record(Event::Wrote(Attempt {
+                batch: batch.id,
+                node,
+                transport,
+                during: during.clone(),
+                outcome: outcome.clone(),
+                is_piece,
+            }));
+            if acked && !is_piece {
+                let mut ledger = self.ledger.lock();
+                ledger.last_served[node][0] = start.max(ledger.last_served[node][0]);
+                if ledger.batches[batch.id as usize].1 == f64::MAX {
+                    ledger.batches[batch.id as usize].1 = self.recorder.now();
+                    ledger.acked_records += u64::from(batch.records);
+                }
             }
         }
         acked
@@ -203,6 +222,7 @@ impl Load {
                 - age_s as i64 * SECOND_NS
                 - step_ns * i64::from(records),
             step_ns,
+            has_endings: self.has_endings(),
         })
     }
 
@@ -219,6 +239,7 @@ impl Load {
             unstorable: 0,
             start_ns,
             step_ns: TICK_NS,
+            has_endings: self.has_endings(),
         }
     }
 
@@ -243,7 +264,7 @@ impl Load {
     }
 }
 
-fn transport(batch: &Batch, rng: &mut SmallRng) -> Transport {
+pub(super) fn transport(batch: &Batch, rng: &mut SmallRng) -> Transport {
     match rng.random_range(0..10) {
         0..3 if !batch.json => Transport::Grpc,
         3..5 => Transport::HttpGzip,

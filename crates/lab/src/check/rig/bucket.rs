@@ -1,6 +1,7 @@
 //! The bucket as its owner sees it, past the proxies: to count its objects, and to damage and
 //! repair them.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -14,6 +15,9 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
 use crate::s3;
+
+/// The objects of one folder.
+pub type Contents = BTreeMap<Path, Bytes>;
 
 pub struct Bucket {
     pub address: SocketAddr,
@@ -139,6 +143,46 @@ impl Bucket {
         insist(|| self.client.put(path, bytes.clone().into()))
             .await
             .map(drop)
+    }
+
+    pub fn control(&self) -> anyhow::Result<s3::Control> {
+        let lab = self
+            .lab
+            .as_ref()
+            .context("this accident needs the S3 stand-in")?;
+        Ok(lab.control().clone())
+    }
+
+    /// What a folder holds, past the stand-in's latency and faults.
+    pub async fn copy(&self, folder: &str) -> anyhow::Result<Contents> {
+        let (control, mut copy) = (self.control()?, Contents::new());
+        for object in control
+            .objects(&format!("{}/{}/{folder}/", self.name, self.prefix))
+            .await?
+        {
+            let bytes = control.read(&object.path).await;
+            if let Ok(bytes) = bytes {
+                copy.insert(Path::from(&object.path[self.name.len() + 1..]), bytes);
+            } else {
+                was_there(bytes.map(drop))?;
+            }
+        }
+        Ok(copy)
+    }
+
+    /// Makes a folder hold just what is in `copy`, as a tool that synchronises would.
+    pub async fn replace(&self, folder: &str, copy: &Contents) -> anyhow::Result<()> {
+        let (control, now) = (self.control()?, self.copy(folder).await?);
+        for path in now.keys().filter(|path| !copy.contains_key(path)) {
+            was_there(control.lose(&format!("{}/{path}", self.name)).await)?;
+        }
+        let mut changed = Vec::new();
+        for (path, bytes) in copy {
+            if now.get(path) != Some(bytes) {
+                changed.push(self.restore(path, bytes.clone()));
+            }
+        }
+        futures::future::try_join_all(changed).await.map(drop)
     }
 
     pub fn was_harmed(&self, path: &Path) -> bool {

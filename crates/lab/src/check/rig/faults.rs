@@ -68,12 +68,12 @@ impl Rig {
     }
 }
 
-struct Strike<'a> {
-    rig: &'a Rig,
-    load: &'a Arc<Load>,
-    leader: usize,
+pub(super) struct Strike<'a> {
+    pub rig: &'a Rig,
+    pub load: &'a Arc<Load>,
+    pub leader: usize,
     alone: bool,
-    rng: SmallRng,
+    pub rng: SmallRng,
 }
 
 impl Strike<'_> {
@@ -123,21 +123,26 @@ impl Strike<'_> {
             Expiry => self.expire().await?,
             Overload => self.overload().await?,
             FlippedBytes | LostFile | DamagedIndex => return self.damage(kind).await,
+            BucketClock => self.shift_bucket_clock().await?,
+            IgnoredConditions => self.ignore_conditions().await?,
+            ClusterFolderDeleted => self.delete_cluster_folder(any).await?,
+            OlderCatalog => self.restore_older_catalog().await?,
+            MistakenRetention => self.mistake_retention().await?,
         };
         Ok(Some(detail))
     }
 
     /// Some faults end before a lease does, and some after.
-    async fn linger(&mut self) {
+    pub async fn linger(&mut self) {
         sleep(self.rng.random_range(2.0..9.0)).await;
     }
 
     /// Outlasts a lease, a flush and the collection delay.
-    async fn outlast_everything(&self) {
+    pub async fn outlast_everything(&self) {
         sleep(self.rig.args.collection_delay().as_secs_f64() + 3.0).await;
     }
 
-    async fn kill(&mut self, nodes: &[usize], down_s: f64) -> anyhow::Result<String> {
+    pub async fn kill(&mut self, nodes: &[usize], down_s: f64) -> anyhow::Result<String> {
         let members = || nodes.iter().map(|node| &self.rig.members[*node]);
         // Stopped first, so that none sees another die.
         members().for_each(|member| member.signal(SIGSTOP));
@@ -368,7 +373,11 @@ impl Strike<'_> {
     }
 
     async fn expire(&mut self) -> anyhow::Result<String> {
-        let retention = format!("{}s", self.load.shorten_retention().as_secs());
+        self.set_retention(self.load.shorten_retention()).await
+    }
+
+    pub async fn set_retention(&self, retention: Duration) -> anyhow::Result<String> {
+        let retention = format!("{}s", retention.as_secs());
         let mut failure = String::new();
         for _ in 0..12 {
             let mut command =

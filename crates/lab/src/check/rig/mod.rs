@@ -1,6 +1,7 @@
 //! A cluster wired for faults: every link goes through a proxy, and every node has its own clock
 //! and disk.
 
+mod accidents;
 mod bucket;
 mod disk;
 mod faults;
@@ -20,7 +21,6 @@ use super::args::Args;
 use super::caller::KEYS;
 use super::history::{Event, Inventory, Sample, Verification};
 use super::load::{Load, Target, sleep};
-use super::plan::Scenario;
 use crate::cluster::{Cluster, NodeSpec, Store};
 use bucket::Bucket;
 use disk::Disk;
@@ -99,7 +99,7 @@ impl Rig {
                 },
             )
             .flag("retention", args.retention)
-            .env("STRATUM_GRACE", args.grace.to_string())
+            .env("STRATUM_GRACE", args.grace().to_string())
             .flag("snapshot-lifetime", args.snapshot_lifetime)
             .flag("query-timeout-max", args.query_timeout_max)
             .flag("stale-limit", args.stale_limit());
@@ -185,7 +185,7 @@ impl Rig {
                 .await?;
                 if let Some(pid) = self.members[ROTTING]
                     .pid()
-                    .filter(|_| self.args.scenario == Scenario::Mixed)
+                    .filter(|_| self.args.scenario.is_mixed())
                 {
                     self.disks[ROTTING].rot(pid);
                 }
