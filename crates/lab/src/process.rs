@@ -39,8 +39,8 @@ impl Usage {
     }
 }
 
-/// Of a process's children: those that run, and those that it has waited for.
-pub fn children_cpu_seconds(pid: u32) -> f64 {
+/// The children of a process that it has not yet waited for.
+pub fn children(pid: u32) -> Vec<u32> {
     let threads = std::fs::read_dir(format!("/proc/{pid}/task"))
         .into_iter()
         .flatten()
@@ -52,7 +52,13 @@ pub fn children_cpu_seconds(pid: u32) -> f64 {
             .flat_map(str::parse)
             .collect::<Vec<u32>>()
     });
-    running
+    running.collect()
+}
+
+/// Of a process's children: those that run, and those that it has waited for.
+pub fn children_cpu_seconds(pid: u32) -> f64 {
+    children(pid)
+        .into_iter()
         .filter_map(|child| cpu_seconds(child, UTIME))
         .chain(cpu_seconds(pid, CUTIME))
         .sum()

@@ -41,6 +41,8 @@ pub enum FaultKind {
     ClusterFolderDeleted,
     OlderCatalog,
     MistakenRetention,
+    StoreThrottles,
+    KillWorkers,
 }
 
 impl FaultKind {
@@ -50,7 +52,7 @@ impl FaultKind {
     }
 
     /// The accidents, of which the first can overlap others and so comes twice, and the faults that
-    /// lose replies, change the leader or replace files. An overload is not among them: above
+    /// lose replies, change the leader, replace files or cut a query short. An overload is not among them: above
     /// 100,000 records a second, the pieces of a block may be stored twice.
     pub const WITH_ACCIDENTS: &[Self] = &[
         Self::BucketClock,
@@ -71,6 +73,8 @@ impl FaultKind {
         Self::RivalCompactors,
         Self::Expiry,
         Self::DamagedIndex,
+        Self::StoreThrottles,
+        Self::KillWorkers,
     ];
 
     /// What is promised of these depends on when the leader changes and how soon they are undone,
@@ -87,7 +91,9 @@ impl FaultKind {
             KillLeader | KillAll | TerminateLeader | RollingRestart | PauseLeader => KillLeader,
             EmptyCache | OldCache | FullCache => EmptyCache,
             ClockHours | ClockWeeks => ClockHours,
-            StoreErrors | StoreLostReplies | StoreHangs | StoreOutage => StoreErrors,
+            StoreErrors | StoreLostReplies | StoreHangs | StoreOutage | StoreThrottles => {
+                StoreErrors
+            }
             RivalCompactors | BigSwap => BigSwap,
             FlippedBytes | LostFile | DamagedIndex => LostFile,
             other => other,

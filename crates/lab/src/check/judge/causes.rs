@@ -59,7 +59,7 @@ fn fails_reads(kind: FaultKind) -> bool {
         BucketPartition | OneWayBucketPartition | FlippedBytes | LostFile | DamagedIndex
     ) || matches!(
         kind,
-        StoreErrors | StoreLostReplies | StoreHangs | StoreOutage
+        StoreErrors | StoreLostReplies | StoreHangs | StoreOutage | StoreThrottles
     )
 }
 
@@ -81,7 +81,7 @@ fn was_refused_for_its_clock(facts: &Facts, partial: &Reading) -> bool {
 fn stops_a_node_or_a_spill(kind: FaultKind) -> bool {
     matches!(
         kind,
-        KillNode | KillLeader | KillAll | TerminateLeader | RollingRestart
+        KillNode | KillLeader | KillAll | TerminateLeader | RollingRestart | KillWorkers
     ) || matches!(
         kind,
         EmptyCache | OldCache | FullCache | ClockHours | ClockWeeks

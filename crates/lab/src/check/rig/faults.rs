@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::future::join_all;
 use nix::sched::{CpuSet, sched_getaffinity};
-use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -128,6 +129,8 @@ impl Strike<'_> {
             ClusterFolderDeleted => self.delete_cluster_folder(any).await?,
             OlderCatalog => self.restore_older_catalog().await?,
             MistakenRetention => self.mistake_retention().await?,
+            StoreThrottles => self.throttle_store().await?,
+            KillWorkers => self.kill_workers().await,
         };
         Ok(Some(detail))
     }
@@ -297,6 +300,33 @@ impl Strike<'_> {
             .set_faults(&Conditions::cloud().faults)
             .await?;
         Ok(format!("{faults:.2?}"))
+    }
+
+    async fn throttle_store(&mut self) -> anyhow::Result<String> {
+        let control = self.rig.bucket.control()?;
+        let (usual, limit) = (control.conditions().await?, self.rng.random_range(30..400));
+        control
+            .set_conditions(&Conditions {
+                requests_per_second: Some(limit),
+                ..usual.clone()
+            })
+            .await?;
+        self.outlast_everything().await;
+        control.set_conditions(&usual).await?;
+        Ok(format!("{limit} requests a second"))
+    }
+
+    /// Often enough that many die in the middle of a statement.
+    async fn kill_workers(&mut self) -> String {
+        let mut killed = 0;
+        for _ in 0..60 {
+            let member = &self.rig.members[self.rng.random_range(0..SERVERS)];
+            for worker in member.workers() {
+                killed += usize::from(kill(Pid::from_raw(worker as i32), SIGKILL).is_ok());
+            }
+            sleep(self.rng.random_range(0.0..0.25)).await;
+        }
+        format!("{killed} workers")
     }
 
     async fn linger_unless(&mut self, scenario: Scenario) {

@@ -13,6 +13,7 @@ use crate::check::history::{Event, Recorder};
 use crate::check::load::{Target, sleep};
 use crate::client::Client;
 use crate::cluster::Node;
+use crate::process;
 
 /// What Kubernetes allows between SIGTERM and SIGKILL.
 const DRAIN_S_MAX: f64 = 30.0;
@@ -69,9 +70,20 @@ impl Member {
         self.client.is_ready().await
     }
 
+    /// With what its SQL workers hold now. Their peaks between two looks are not seen.
     pub fn resident_bytes(&self) -> (u64, u64) {
         let usage = self.state.lock().node.usage();
-        (usage.rss_bytes, usage.peak_rss_bytes)
+        let bytes = usage.rss_bytes
+            + self
+                .workers()
+                .into_iter()
+                .filter_map(own_bytes)
+                .sum::<u64>();
+        (bytes, usage.peak_rss_bytes.max(bytes))
+    }
+
+    pub fn workers(&self) -> Vec<u32> {
+        self.pid().map(process::children).unwrap_or_default()
     }
 
     pub fn pid(&self) -> Option<u32> {
@@ -183,4 +195,16 @@ impl Member {
         state.node.kill();
         true
     }
+}
+
+/// A worker's memory without the program, which it shares with its node. Nothing for a child that
+/// has yet to become a worker, and so still shows all of its node's.
+fn own_bytes(worker: u32) -> Option<u64> {
+    let command = std::fs::read_to_string(format!("/proc/{worker}/cmdline")).ok()?;
+    let status = std::fs::read_to_string(format!("/proc/{worker}/status")).ok()?;
+    let line = status
+        .lines()
+        .find_map(|line| line.strip_prefix("RssAnon:"))?;
+    let kib: u64 = line.split_whitespace().next()?.parse().ok()?;
+    command.contains("sql-worker").then_some(kib * 1024)
 }
