@@ -55,14 +55,17 @@ impl Detail {
         attributes: true,
     };
 
-    /// The smallest list that is kept, of those with at least this detail. Attributes multiply the
-    /// counts by little, except those of spans by stream and duration, which never have them.
+    /// The smallest list that is kept, of those with at least this content and stream.
+    ///
+    /// Attributes multiply the counts by little, except by stream. So a list of streams alone is
+    /// kept too, and spans by stream and duration never have them.
     pub fn kept(self, signal: Signal) -> Self {
-        let is_too_fine = signal == Signal::Spans && self.content && self.stream;
-        Self {
-            attributes: !is_too_fine,
-            ..self
-        }
+        let attributes = match (self.content, self.stream) {
+            (true, true) => signal == Signal::Logs,
+            (false, true) => self.attributes,
+            (_, false) => true,
+        };
+        Self { attributes, ..self }
     }
 
     fn bits(self) -> u8 {

@@ -161,7 +161,9 @@ impl SummaryPlan {
             attributes: present.attributes,
         }
         .kept(self.signal);
-        let adds = next.content && !last.content || next.stream && !last.stream;
+        let adds = next.content && !last.content
+            || next.stream && !last.stream
+            || next.attributes && !last.attributes;
         (adds && (next.attributes || !present.attributes)).then_some(next)
     }
 

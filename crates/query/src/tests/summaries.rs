@@ -226,6 +226,7 @@ async fn everyday_counts_open_no_data_file() {
     let bars = "date_bin(INTERVAL '2 minutes', time)";
     for (key, rows) in [
         (bars, "logs WHERE has_token(body, 'timeout')"),
+        ("host", "logs WHERE service = 'api'"),
         (
             "service",
             "logs WHERE has_token(body, 'card declined') IS NOT TRUE",

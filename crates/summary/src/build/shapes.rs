@@ -102,107 +102,164 @@ pub(super) fn add(
         }),
         Signal::Spans => Vec::new(),
     };
-    let forget = |mut counts: Vec<Count>, change: &dyn Fn(&mut Count)| {
-        counts.iter_mut().for_each(change);
-        add_up(&mut counts);
-        counts
+    let mut lists = Lists {
+        signal,
+        name,
+        resolutions,
+        rate: worth::rows_per_second(service.seconds()),
+        streams: streams.iter().collect::<HashSet<_>>().len(),
+        is_sparse: worth::sparse_ticks(&full),
+        mark: (
+            omitted,
+            Cell {
+                labels: full[0].1.labels,
+                count: 1,
+                ..Cell::default()
+            },
+        ),
+        bare,
+        draft,
     };
-    let content =
+    let forget_content =
         |count: &mut Count| (count.0, count.1.bucket) = (no_tail, DurationBucket::default());
-    let label =
-        |which: usize, count: &mut Count| count.1.labels[which] = bare[&count.1.labels[which]];
-    let (any_label, is_sparse) = (full[0].1.labels, worth::sparse_ticks(&full));
-    // Sparse counts are never omitted by themselves, or a late row would spoil the period that it joins.
-    let marks = |even_sparse: bool| {
-        let ticks = (0..)
-            .zip(&is_sparse)
-            .filter(|(_, it)| it.is_some_and(|is_sparse| even_sparse || !is_sparse));
-        Vec::from_iter(ticks.map(|(period, _)| {
-            (
-                omitted,
-                Cell {
-                    labels: any_label,
-                    period,
-                    count: 1,
-                    ..Cell::default()
-                },
-            )
-        }))
-    };
-    let (rate, streams) = (
-        worth::rows_per_second(service.seconds()),
-        streams.iter().collect::<HashSet<_>>().len(),
-    );
+    lists.add_all(false, forget(&full, forget_content));
+    if has_content {
+        lists.add_all(true, full);
+    } else {
+        lists.omit_content();
+    }
+    templates
+}
 
-    let mut lists = vec![(false, forget(full.clone(), &content))];
-    lists.push((true, if has_content { full } else { Vec::new() }));
-    for (content, mut counts) in lists {
-        let (mut sparse, marks) = (Vec::new(), marks(content && !has_content));
-        let is_rare = |template: &[Count]| {
-            content
-                && signal == Signal::Logs
-                && template.iter().map(|it| it.1.count).sum::<i64>() <= worth::RARE_MAX as i64
-        };
-        for template in std::mem::take(&mut counts).chunk_by(|a, b| a.0 == b.0) {
-            let is_rare = is_rare(template);
+fn forget(counts: &[Count], change: impl Fn(&mut Count)) -> Vec<Count> {
+    let mut counts = counts.to_vec();
+    counts.iter_mut().for_each(change);
+    add_up(&mut counts);
+    counts
+}
+
+/// Adds one service's lists to the draft.
+struct Lists<'a> {
+    signal: Signal,
+    name: &'a str,
+    resolutions: &'a [Resolution],
+    rate: f64,
+    streams: usize,
+    /// By tick, if it has rows.
+    is_sparse: Vec<Option<bool>>,
+    /// What marks a period as omitted, but for the period.
+    mark: Count,
+    /// For each label, the one with the same fields and all their values hidden.
+    bare: HashMap<u32, u32, RandomState>,
+    draft: &'a mut Draft,
+}
+
+impl Lists<'_> {
+    /// `counts` have streams and attributes, and the content or not.
+    fn add_all(&mut self, content: bool, counts: Vec<Count>) {
+        let (mut sparse, mut dense) = (Vec::new(), Vec::new());
+        for template in counts.chunk_by(|a, b| a.0 == b.0) {
+            let rows: i64 = template.iter().map(|it| it.1.count).sum();
+            let is_rare = content && self.signal == Signal::Logs && rows <= worth::RARE_MAX as i64;
             for &count in template {
-                if is_rare || is_sparse[usize::from(count.1.period)] == Some(true) {
-                    &mut sparse
-                } else {
-                    &mut counts
+                match is_rare || self.is_sparse[usize::from(count.1.period)] == Some(true) {
+                    true => sparse.push(count),
+                    false => dense.push(count),
                 }
-                .push(count);
             }
         }
-        draft.add(
-            List::Shapes(Detail {
-                content,
-                ..Detail::FULL
-            }),
-            name.as_bytes(),
+        let full = Detail {
+            content,
+            ..Detail::FULL
+        };
+        self.draft.add(
+            List::Shapes(full),
+            self.name.as_bytes(),
             [Level::Sparse],
             sparse,
         );
-        let without_stream = forget(counts.clone(), &|count| label(1, count));
-        let by_stream = Detail {
-            content,
-            ..Detail::FULL
+
+        let (signal, bare) = (self.signal, std::mem::take(&mut self.bare));
+        let hide = |which: usize, counts: &[Count]| {
+            forget(counts, |(_, cell)| {
+                cell.labels[which] = bare[&cell.labels[which]]
+            })
+        };
+        let shapes = hide(1, &dense);
+        self.add(
+            Detail {
+                stream: false,
+                ..full
+            },
+            &shapes,
+            &shapes,
+        );
+        if full.kept(signal) == full {
+            self.add(full, &dense, &shapes);
         }
-        .kept(signal);
-        let mut shapes = without_stream.clone();
-        if !by_stream.attributes {
-            (counts, shapes) = (
-                forget(counts, &|count| label(0, count)),
-                forget(shapes, &|count| label(0, count)),
+        let by_stream_alone = Detail {
+            attributes: false,
+            ..full
+        };
+        if by_stream_alone.kept(signal) == by_stream_alone {
+            self.add(by_stream_alone, &hide(0, &dense), &hide(0, &shapes));
+        }
+        self.bare = bare;
+    }
+
+    /// `shapes` are the same counts without their streams.
+    fn add(&mut self, detail: Detail, counts: &[Count], shapes: &[Count]) {
+        let streams = if detail.stream { self.streams } else { 1 };
+        let is_small = |it: &Resolution| worth::is_list_small(shapes, streams, self.rate, *it);
+        let (kept, left_out): (Vec<_>, Vec<_>) =
+            self.resolutions.iter().copied().partition(is_small);
+        // Sparse counts are never omitted, or a late row would spoil the period that it joins.
+        self.write(detail, &left_out, &self.marks(|is_sparse| !is_sparse));
+        self.write(detail, &kept, counts);
+    }
+
+    /// For logs whose templates are not kept at all.
+    fn omit_content(&mut self) {
+        for stream in [false, true] {
+            self.write(
+                Detail {
+                    stream,
+                    ..Detail::FULL
+                },
+                self.resolutions,
+                &self.marks(|_| true),
             );
         }
-        let whole = Detail {
-            stream: false,
-            attributes: true,
-            content,
-        };
-        for (detail, counts, shapes, streams) in [
-            (by_stream, &counts, &shapes, streams),
-            (whole, &without_stream, &without_stream, 1),
-        ] {
-            let is_kept = |it: &Resolution| {
-                (has_content || !content) && worth::is_list_small(shapes, streams, rate, *it)
-            };
-            let (kept, left_out): (Vec<_>, Vec<_>) = resolutions.iter().copied().partition(is_kept);
-            for (resolutions, counts) in [(kept, counts), (left_out, &marks)]
-                .into_iter()
-                .filter(|it| !it.0.is_empty())
-            {
-                draft.add(
-                    List::Shapes(detail),
-                    name.as_bytes(),
-                    resolutions.into_iter().map(Level::At),
-                    counts.iter().copied(),
-                );
-            }
+    }
+
+    fn marks(&self, is_omitted: impl Fn(bool) -> bool) -> Vec<Count> {
+        let ticks = (0..)
+            .zip(&self.is_sparse)
+            .filter(|(_, it)| it.is_some_and(&is_omitted));
+        ticks
+            .map(|(period, _)| {
+                (
+                    self.mark.0,
+                    Cell {
+                        period,
+                        ..self.mark.1
+                    },
+                )
+            })
+            .collect()
+    }
+
+    fn write(&mut self, detail: Detail, resolutions: &[Resolution], counts: &[Count]) {
+        if !resolutions.is_empty() {
+            let levels = resolutions.iter().copied().map(Level::At);
+            self.draft.add(
+                List::Shapes(detail),
+                self.name.as_bytes(),
+                levels,
+                counts.iter().copied(),
+            );
         }
     }
-    templates
 }
 
 fn count_templates(
