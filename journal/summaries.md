@@ -76,3 +76,8 @@ covered only the rows' true times, so a count by minutes found their sparse coun
 token of 14 letters for an id. So `NullPointerException` was a scan. The search now tells such a word from random letters.
 
 **Phrases were cut in ordinary services too,** at one term for 16 rows. A cut after a common word then sent every phrase with that start to the templates.
+
+**Shapes were judged a block at a time,** and each block of durations gave nearly every bucket again. A p95 of every service held a million shapes, and a crowd
+of those took all of a node's memory for queries, so that light ones got a 429. They are now added up for each service first.
+
+**Counts by host went with every attribute,** so a service with many routes had them omitted, and its top hosts were 2,400 GETs. Streams now have a list of their own.

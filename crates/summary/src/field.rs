@@ -25,14 +25,14 @@ enum Source {
 }
 
 /// What a summary knows of one field of some rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum FieldValue<'a> {
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum FieldValue {
     /// They do not have it.
     Null,
     /// They have it, with values that were not kept.
     Hidden,
     /// They all have this.
-    Text(&'a [u8]),
+    Text(String),
 }
 
 impl Field {
@@ -91,19 +91,20 @@ impl Field {
     }
 
     /// Its value in a label's fields. `None` if they make no sense.
-    pub(crate) fn find<'a>(&self, mut fields: &'a [u8]) -> Option<FieldValue<'a>> {
+    pub(crate) fn find(&self, mut fields: &[u8]) -> Option<FieldValue> {
         while let Some((&length, rest)) = fields.split_first() {
             let (name, rest) = rest.split_at_checked(length.into())?;
             let (value, rest) = match rest.split_first()? {
-                (&HIDDEN, rest) => (FieldValue::Hidden, rest),
+                (&HIDDEN, rest) => (None, rest),
                 (&length, rest) => {
                     let (text, rest) = rest.split_at_checked(length.into())?;
-                    (FieldValue::Text(text), rest)
+                    (Some(text), rest)
                 }
             };
             let (&source, rest) = rest.split_first()?;
             if source == self.source as u8 && *name == *self.name {
-                return Some(value);
+                let text = |text| FieldValue::Text(String::from_utf8_lossy(text).into_owned());
+                return Some(value.map_or(FieldValue::Hidden, text));
             }
             fields = rest;
         }

@@ -327,11 +327,11 @@ fn an_access_log_loses_only_its_rare_phrases_and_its_templates() {
             is_wanted: &|_| true,
         };
         let blocks = blocks(&summary, &lookup);
-        Vec::from_iter(
-            blocks
-                .iter()
-                .flat_map(|block| Shapes::read(block, &lookup, &query).unwrap().omitted),
-        )
+        let mut shapes = Shapes::default();
+        blocks
+            .iter()
+            .for_each(|block| shapes.add(block, &lookup, &query).unwrap());
+        shapes.omitted
     };
     assert_eq!((omitted(true), omitted(false)), (vec![START], vec![]));
 }
@@ -389,6 +389,7 @@ fn fuzz_blocks() {
             .lookups(Resolution::Hour, HOURS)
             .next()
             .unwrap();
-        Shapes::read(&block, &lookup, &query).is_ok() & counts.add(0, &totals, &block).is_ok()
+        Shapes::default().add(&block, &lookup, &query).is_ok()
+            & counts.add(0, &totals, &block).is_ok()
     });
 }

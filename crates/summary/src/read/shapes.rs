@@ -1,4 +1,4 @@
-//! One block's shapes, reduced to what a query can tell apart.
+//! One service's shapes, reduced to what a query can tell apart.
 //!
 //! A template matters only by which of the query's phrases it has, and a label only by its values
 //! of the query's fields. So each is looked at once, and thousands of cells become a few.
@@ -28,7 +28,7 @@ pub struct ShapeQuery<'a> {
 }
 
 /// Rows that a query cannot tell apart.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Shape {
     /// The start of their period.
     pub time: Nanos,
@@ -40,114 +40,113 @@ pub struct Shape {
     pub phrases: u32,
     /// The places in [`Shapes::values`] of their own fields, and of their stream's.
     pub values: [u32; 2],
-    /// How many they are.
-    pub rows: i64,
 }
 
-/// What a block has for a look-up in a list of shapes.
+/// The sums of the blocks that have been added, for one service and one query.
 #[derive(Default)]
-pub struct Shapes<'a> {
-    /// In no order.
-    pub shapes: Vec<Shape>,
+pub struct Shapes {
+    /// How many rows have each.
+    pub rows: HashMap<Shape, i64, RandomState>,
     /// Each has a truth for each of the query's phrases.
     pub phrases: Vec<Vec<Truth>>,
     /// Each has a value for each of the query's fields.
-    pub values: Vec<Vec<FieldValue<'a>>>,
+    pub values: Vec<Vec<FieldValue>>,
+    value_numbers: HashMap<Vec<FieldValue>, u32, RandomState>,
     /// The starts of the periods whose shapes were too many to keep.
     pub omitted: Vec<Nanos>,
 }
 
-impl<'a> Shapes<'a> {
-    /// Reads them from `block`.
-    pub fn read(block: &'a Block, lookup: &'a Lookup, query: &ShapeQuery) -> Result<Self, Damage> {
-        let mut found = Self::default();
-        let time = |period| lookup.resolution.times_of(lookup.day, period).min;
-        let mut labels = vec![[None; 2]; block.labels.len() as usize];
-        let (mut value_numbers, mut rows) = (
-            HashMap::with_hasher(RandomState::new()),
-            HashMap::with_hasher(RandomState::new()),
-        );
-        let mut truths = Vec::new();
+impl Shapes {
+    /// Adds what a block has for one of the service's look-ups.
+    pub fn add(
+        &mut self,
+        block: &Block,
+        lookup: &Lookup,
+        query: &ShapeQuery,
+    ) -> Result<(), Damage> {
+        let time = |period: u16| lookup.day + Nanos::from(period) * lookup.resolution.length();
+        let (mut labels, mut truths) = (vec![[None; 2]; block.labels.len() as usize], Vec::new());
         for (tail, row) in block.find(lookup) {
-            let mut cells = row
+            let cells = row
                 .cells
                 .iter()
-                .filter_map(|cell| Some((lookup.period(cell.period)?, cell)))
-                .peekable();
+                .filter_map(|cell| Some((time(lookup.period(cell.period)?), cell)));
+            let mut cells = cells.peekable();
+            if tail == OMITTED {
+                self.omitted.extend(cells.map(|(time, _)| time));
+                continue;
+            }
+            let truth = |phrase: &Phrase| match tail.strip_prefix(&[TEMPLATE]) {
+                _ if !query.has_templates => Truth::ANY,
+                Some(template) => phrase.is_in(template, row.stamps),
+                None => Truth::NULL,
+            };
             if cells.peek().is_none() {
                 continue;
             }
-            if tail == OMITTED {
-                found.omitted.extend(cells.map(|(period, _)| time(period)));
-                continue;
-            }
             truths.clear();
-            truths.extend(query.phrases.iter().map(
-                |phrase| match tail.strip_prefix(&[TEMPLATE]) {
-                    _ if !query.has_templates => Truth::ANY,
-                    Some(template) => phrase.is_in(template, row.stamps),
-                    None => Truth::NULL,
-                },
-            ));
+            truths.extend(query.phrases.iter().map(truth));
             if !(query.is_wanted)(&truths) {
                 continue;
             }
-            let phrases = found
+            let phrases = self
                 .phrases
                 .iter()
                 .position(|known| *known == truths)
                 .unwrap_or_else(|| {
-                    found.phrases.push(truths.clone());
-                    found.phrases.len() - 1
-                });
-            for (period, cell) in cells {
-                let mut project = |which: usize| -> Result<(Severity, u32), Damage> {
-                    let known = &mut labels[cell.labels[which] as usize][which];
-                    if known.is_none() {
-                        let (severity, values) = values_of(
-                            block.labels.get(cell.labels[which]),
-                            which == 1,
-                            query.fields,
-                        )?;
-                        let number = *value_numbers.entry(values).or_insert_with_key(|values| {
-                            found.values.push(values.clone());
-                            found.values.len() as u32 - 1
-                        });
-                        *known = Some((severity, number));
-                    }
-                    known.ok_or_else(senseless_label)
-                };
+                    self.phrases.push(truths.clone());
+                    self.phrases.len() - 1
+                }) as u32;
+            for (time, cell) in cells {
+                let mut project =
+                    |which: usize| match &mut labels[cell.labels[which] as usize][which] {
+                        Some(known) => Ok(*known),
+                        unknown => {
+                            let label = block.labels.get(cell.labels[which]);
+                            self.project(label, which == 1, query.fields)
+                                .map(|it| *unknown.insert(it))
+                        }
+                    };
                 let ((severity, own), (_, stream)) = (project(0)?, project(1)?);
-                let sum: &mut i64 = rows
-                    .entry((phrases as u32, [own, stream], period, cell.bucket, severity))
-                    .or_default();
+                let shape = Shape {
+                    time,
+                    severity,
+                    bucket: cell.bucket,
+                    phrases,
+                    values: [own, stream],
+                };
+                let sum = self.rows.entry(shape).or_default();
                 *sum = sum.wrapping_add(cell.count);
             }
         }
-        found.shapes.extend(rows.into_iter().map(
-            |((phrases, values, period, bucket, severity), rows)| Shape {
-                time: time(period),
-                severity,
-                bucket,
-                phrases,
-                values,
-                rows,
-            },
-        ));
-        Ok(found)
+        Ok(())
     }
-}
 
-fn values_of<'a>(
-    label: &'a [u8],
-    is_stream: bool,
-    fields: &[Field],
-) -> Result<(Severity, Vec<FieldValue<'a>>), Damage> {
-    let (severity, _, listed) = if is_stream {
-        (Severity::default(), true, label)
-    } else {
-        open_label(label)?
-    };
-    let values: Option<_> = fields.iter().map(|field| field.find(listed)).collect();
-    Ok((severity, values.ok_or_else(senseless_label)?))
+    /// About what it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.capacity() * size_of::<(Shape, i64)>() + self.values.len() * 256
+    }
+
+    /// A label's severity, and the place in `values` of what it has in `fields`.
+    fn project(
+        &mut self,
+        label: &[u8],
+        is_stream: bool,
+        fields: &[Field],
+    ) -> Result<(Severity, u32), Damage> {
+        let (severity, _, listed) = if is_stream {
+            (Severity::default(), true, label)
+        } else {
+            open_label(label)?
+        };
+        let values: Option<_> = fields.iter().map(|field| field.find(listed)).collect();
+        let number = self
+            .value_numbers
+            .entry(values.ok_or_else(senseless_label)?)
+            .or_insert_with_key(|values| {
+                self.values.push(values.clone());
+                self.values.len() as u32 - 1
+            });
+        Ok((severity, *number))
+    }
 }

@@ -194,11 +194,10 @@ impl SummaryScan {
         Ok(())
     }
 
-    async fn send(&self, passing: Vec<Weighted>) -> Result<()> {
-        for mut rows in passing.into_iter().filter(|rows| !rows.weights.is_empty()) {
-            let Ok(slot) = self.results.reserve().await else {
-                break;
-            };
+    async fn send(&self, mut rows: Weighted) -> Result<()> {
+        if !rows.weights.is_empty()
+            && let Ok(slot) = self.results.reserve().await
+        {
             let _permit = self.scan.query.cpu_permit().await;
             self.scan
                 .counters

@@ -3,121 +3,101 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, AsArray, BooleanArray, Int64Array, StringViewArray, UInt32Array},
+    array::{ArrayRef, AsArray, Int64Array, StringViewArray, UInt32Array},
     compute::take,
 };
 use stratum_format::{Column, Fixed};
+use stratum_model::TimeRange;
 use stratum_plan::summaries::{LeafKind, Pending, Periods, Tile};
 use stratum_summary::{Detail, FieldValue, List, Lookup, Shape, ShapeQuery, Shapes, Truth};
 
 use super::{Open, SummaryScan, terms::time_column};
 use crate::{QueryError, Result, aggregate::weighted::Weighted, evaluate::Columns};
 
-/// About what a shape that passes takes, until its step ends.
-const BYTES_PER_SHAPE: usize = 96;
-
-/// One block's shapes, judged.
+/// One service's shapes, judged.
 struct Judged {
-    rows: Weighted,
-    /// For each row, its period if it passes.
-    passing: Vec<Option<u8>>,
+    /// Those that pass, in the periods that are decided.
+    passing: Weighted,
     undecided: Periods,
     /// Which kinds of the request's fields the undecided rows have.
     present: Detail,
 }
 
 impl SummaryScan {
-    /// Leaves `open` as it was if it fails. Returns which kinds of the request's fields the rows
-    /// have that are still undecided.
+    /// Leaves `open` as it was if it cannot read. Returns which kinds of the request's fields the
+    /// rows have that are still undecided.
     pub(super) async fn ask_shapes(
         &self,
         tile: Tile,
         detail: Detail,
         open: &mut Open,
     ) -> Result<Detail> {
-        let asked = open
-            .undecided
-            .by_service
-            .iter()
-            .map(|(name, periods)| (name, periods.without(open.missing.of(name))));
-        let (asked, lookups): (Vec<_>, Vec<_>) = asked
-            .filter_map(|(name, periods)| Some((name, periods, tile.hull(periods)?)))
-            .flat_map(|(name, periods, times)| {
-                let lookups = Lookup::all(
-                    List::Shapes(detail),
-                    name.as_bytes(),
-                    tile.resolution,
-                    times,
-                );
-                lookups.map(move |lookup| ((name.clone(), periods), lookup))
-            })
-            .unzip();
-        let (mut undecided, mut missing) = (Pending::default(), open.missing.clone());
-        let (mut found, mut present) = (Vec::new(), Detail::default());
+        let (mut asked, mut lookups, mut askers) = (Vec::new(), Vec::new(), Vec::new());
+        for (name, periods) in &open.undecided.by_service {
+            let periods = periods.without(open.missing.of(name));
+            let Some(times) = tile.hull(periods) else {
+                continue;
+            };
+            lookups.extend(Lookup::all(
+                List::Shapes(detail),
+                name.as_bytes(),
+                tile.resolution,
+                times,
+            ));
+            askers.resize(lookups.len(), asked.len());
+            asked.push((name.clone(), periods, Shapes::default()));
+        }
         let memory = self.scan.query.reserve("shapes");
         let gaps = self.visit_blocks(tile, &lookups, |lookup, block| {
-            let (service, periods) = &asked[lookup];
-            let is_wanted = |phrases: &[Truth]| {
-                let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
-                    LeafKind::Phrase(phrase) => phrases[phrase],
-                    _ => Truth::ANY,
-                };
-                self.plan.test.truth(&of_leaf).may_pass()
-            };
             let query = ShapeQuery {
                 phrases: &self.plan.phrases,
                 has_templates: detail.content,
                 fields: &self.plan.fields,
-                is_wanted: &is_wanted,
+                is_wanted: &|phrases| self.may_pass_with(phrases),
             };
-            let mut shapes = Shapes::read(block, &lookups[lookup], &query)?;
-            let mut omitted = Periods::default();
-            shapes
-                .omitted
-                .iter()
-                .map(|&time| tile.period_of(time))
-                .filter(|&it| periods.contains(it))
-                .for_each(|it| omitted.insert(it));
-            missing.add(service, omitted);
-            shapes
-                .shapes
-                .retain(|shape| periods.contains(tile.period_of(shape.time)));
-            if !shapes.shapes.is_empty() {
-                let mut judged = self.judge_shapes(tile, detail, service, &shapes)?;
-                undecided.add(service, judged.undecided);
-                present.stream |= judged.present.stream;
-                present.attributes |= judged.present.attributes;
-                judged
-                    .rows
-                    .keep(&judged.passing.iter().map(|it| Some(it.is_some())).collect())?;
-                memory
-                    .try_grow(judged.rows.len() * BYTES_PER_SHAPE)
-                    .map_err(QueryError::from)?;
-                found.push((
-                    lookup,
-                    judged.rows,
-                    Vec::from_iter(judged.passing.into_iter().flatten()),
-                ));
-            }
-            Ok(())
+            let shapes = &mut asked[askers[lookup]].2;
+            let before = shapes.memory_bytes();
+            shapes.add(block, &lookups[lookup], &query)?;
+            let more = shapes.memory_bytes().saturating_sub(before);
+            Ok(memory.try_grow(more).map_err(QueryError::from)?)
         });
-        // Earlier steps saw the same gaps, since every part has them, and so have settled nothing there.
+        // Every part has all the gaps, so earlier steps saw these and have settled nothing there.
         for gap in gaps.await?.into_iter().filter(|gap| gap.service.is_none()) {
-            missing.everywhere = missing.everywhere.with(tile.periods_in(gap.times));
+            open.missing.everywhere = open.missing.everywhere.with(tile.periods_in(gap.times));
         }
-        let mut passing = Vec::new();
-        for (lookup, mut rows, periods) in found {
-            let is_open = undecided
-                .of(&asked[lookup].0)
-                .with(missing.of(&asked[lookup].0));
-            rows.keep(&BooleanArray::from_iter(
-                periods.iter().map(|&it| Some(!is_open.contains(it.into()))),
-            ))?;
-            passing.push(rows);
+
+        open.undecided = Pending::default();
+        let mut present = Detail::default();
+        for (name, periods, mut shapes) in asked {
+            let mut kept = periods;
+            for &time in &shapes.omitted {
+                kept = kept.without(tile.periods_in(TimeRange::at(time)));
+            }
+            open.missing.add(&name, periods.without(kept));
+            let wanted = kept.without(open.missing.everywhere);
+            shapes
+                .rows
+                .retain(|shape, _| wanted.contains(tile.period_of(shape.time)));
+            if shapes.rows.is_empty() {
+                continue;
+            }
+            let permit = self.scan.query.cpu_permit().await;
+            let judged = self.judge_shapes(tile, detail, &name, &shapes)?;
+            drop(permit);
+            open.undecided.add(&name, judged.undecided);
+            present.stream |= judged.present.stream;
+            present.attributes |= judged.present.attributes;
+            self.send(judged.passing).await?;
         }
-        *open = Open { undecided, missing };
-        self.send(passing).await?;
         Ok(present)
+    }
+
+    fn may_pass_with(&self, phrases: &[Truth]) -> bool {
+        let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
+            LeafKind::Phrase(phrase) => phrases[phrase],
+            _ => Truth::ANY,
+        };
+        self.plan.test.truth(&of_leaf).may_pass()
     }
 
     fn judge_shapes(
@@ -130,12 +110,12 @@ impl SummaryScan {
         let mut rows = self.columns_of(service, shapes)?;
         let value = |shape: &Shape, field: usize| {
             let values = shape.values[usize::from(self.plan.fields[field].is_of_stream())];
-            shapes.values[values as usize][field]
+            &shapes.values[values as usize][field]
         };
         let hides = |shape: &Shape, fields: &[usize]| {
             fields
                 .iter()
-                .any(|&it| value(shape, it) == FieldValue::Hidden)
+                .any(|&it| *value(shape, it) == FieldValue::Hidden)
         };
         let mut verdicts = Vec::new();
         for formula in &self.formulas {
@@ -148,7 +128,7 @@ impl SummaryScan {
         }
         let (mut passing, mut undecided, mut present) =
             (Vec::new(), Periods::default(), Detail::default());
-        for (row, shape) in shapes.shapes.iter().enumerate() {
+        for (row, shape) in shapes.rows.keys().enumerate() {
             let truth = self.plan.test.truth(&|number| {
                 let leaf = &self.plan.leaves[number];
                 match &leaf.kind {
@@ -170,7 +150,7 @@ impl SummaryScan {
                 tile.period_of(shape.time),
                 truth == Truth::TRUE && has_output,
             );
-            passing.push(passes.then_some(period as u8));
+            passing.push(passes.then_some(period));
             if truth.may_pass() && !passes {
                 undecided.insert(period);
                 for (number, field) in self.plan.fields.iter().enumerate() {
@@ -179,13 +159,15 @@ impl SummaryScan {
                     } else {
                         &mut present.attributes
                     };
-                    *kind |= value(shape, number) != FieldValue::Null;
+                    *kind |= *value(shape, number) != FieldValue::Null;
                 }
             }
         }
+        let is_settled =
+            |period: &Option<usize>| Some(period.is_some_and(|it| !undecided.contains(it)));
+        rows.keep(&passing.iter().map(is_settled).collect())?;
         Ok(Judged {
-            rows,
-            passing,
+            passing: rows,
             undecided,
             present,
         })
@@ -193,7 +175,7 @@ impl SummaryScan {
 
     /// A hidden value is an empty text here, and a duration is the middle of its bucket.
     fn columns_of(&self, service: &str, shapes: &Shapes) -> Result<Weighted> {
-        let all = || shapes.shapes.iter();
+        let all = || shapes.rows.keys();
         let services = StringViewArray::from_iter_values([service]);
         let services = take(&services, &UInt32Array::from_value(0, all().len()), None)?;
         let mut columns: Vec<(Column, ArrayRef)> = vec![
@@ -207,19 +189,20 @@ impl SummaryScan {
         }
         for (number, (column, field)) in self.plan.columns.iter().zip(&self.plan.fields).enumerate()
         {
-            let texts = StringViewArray::from_iter(shapes.values.iter().map(|values| match values
-                [number]
-            {
-                FieldValue::Null => None,
-                FieldValue::Hidden => Some("".into()),
-                FieldValue::Text(text) => Some(String::from_utf8_lossy(text)),
-            }));
+            let texts =
+                StringViewArray::from_iter(shapes.values.iter().map(|values| {
+                    match &values[number] {
+                        FieldValue::Null => None,
+                        FieldValue::Hidden => Some(""),
+                        FieldValue::Text(text) => Some(text.as_str()),
+                    }
+                }));
             let places = all().map(|shape| shape.values[usize::from(field.is_of_stream())]);
             columns.push((
                 column.clone(),
                 take(&texts, &UInt32Array::from_iter_values(places), None)?,
             ));
         }
-        Ok(Weighted::new(columns, all().map(|shape| shape.rows)))
+        Ok(Weighted::new(columns, shapes.rows.values().copied()))
     }
 }

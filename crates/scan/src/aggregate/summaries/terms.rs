@@ -37,7 +37,7 @@ impl SummaryScan {
         let permit = self.scan.query.cpu_permit().await;
         let passing = self.judge_terms(tile, &counts, &mut open)?;
         drop(permit);
-        self.send(vec![passing]).await?;
+        self.send(passing).await?;
         Ok(open)
     }
 
