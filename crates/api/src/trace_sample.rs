@@ -102,6 +102,20 @@ impl Windows {
     }
 }
 
+/// All the rows that [`count`] found. A burst may lie wholly in the part of a step that a range has,
+/// so the range may have this many.
+pub fn rows_at_most(counts: &[RecordBatch]) -> f64 {
+    let rows = |table: &RecordBatch| {
+        table
+            .column(1)
+            .as_primitive::<Int64Type>()
+            .values()
+            .iter()
+            .sum::<i64>()
+    };
+    counts.iter().map(rows).sum::<i64>() as f64
+}
+
 /// In order, with those that touch or overlap made one.
 pub fn joined(mut ranges: Vec<TimeRange>) -> Vec<TimeRange> {
     ranges.sort_by_key(|it| it.min);

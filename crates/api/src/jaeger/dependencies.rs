@@ -64,7 +64,8 @@ pub async fn dependencies(
             )
             .await?;
         let windows = Windows::new(&[past], past, &counted.value.batches);
-        let of_traces = (SPANS_MAX / windows.rows).min(1.0);
+        let spans = trace_sample::rows_at_most(&counted.value.batches) * windows.share;
+        let of_traces = (SPANS_MAX / spans).min(1.0);
         let sql = sql(
             if windows.share < 1.0 {
                 &windows.times
