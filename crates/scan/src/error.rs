@@ -132,8 +132,23 @@ impl From<DataFusionError> for QueryError {
             _ if is_of_the_disk(root) => {
                 Self::Unavailable(format!("could not spill to --cache-dir: {root}"))
             }
+            _ if is_of_a_huge_array(root) => Self::TooLarge(format!(
+                "the query makes too large a value: simplify it ({})",
+                root.strip_backtrace()
+            )),
             _ => Self::Invalid(root.strip_backtrace()),
         }
+    }
+}
+
+/// An array would pass Arrow's 2 GiB, or a range could not be allocated.
+fn is_of_a_huge_array(error: &DataFusionError) -> bool {
+    match error {
+        DataFusionError::ArrowError(error, _) => {
+            matches!(**error, ArrowError::OffsetOverflowError(_))
+        }
+        DataFusionError::Execution(message) => message.starts_with("Range too large"),
+        _ => false,
     }
 }
 

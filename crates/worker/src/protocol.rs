@@ -131,8 +131,9 @@ pub(crate) enum Failure {
     Invalid(String),
     Unavailable(String),
     Internal(String),
+    TooLarge(String),
 }
-oneof!(Failure { 1 Invalid(text), 2 Unavailable(text), 3 Internal(text) });
+oneof!(Failure { 1 Invalid(text), 2 Unavailable(text), 3 Internal(text), 4 TooLarge(text) });
 
 impl From<QueryError> for Report {
     fn from(error: QueryError) -> Self {
@@ -140,6 +141,7 @@ impl From<QueryError> for Report {
             QueryError::Overloaded(_) => return Self::OutOfMemory,
             QueryError::Unavailable(text) => Failure::Unavailable(text),
             QueryError::Internal(text) => Failure::Internal(text),
+            QueryError::TooLarge(text) => Failure::TooLarge(text),
             // It may quote a value of any length.
             other => Failure::Invalid(other.to_string().chars().take(4096).collect()),
         })
@@ -152,6 +154,7 @@ impl From<Failure> for QueryError {
             Failure::Invalid(text) => Self::Invalid(text),
             Failure::Unavailable(text) => Self::Unavailable(text),
             Failure::Internal(text) => Self::Internal(text),
+            Failure::TooLarge(text) => Self::TooLarge(text),
         }
     }
 }

@@ -59,7 +59,7 @@ pub struct Oracle {
     strangers: HashMap<ObjectName, Instant>,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
     pub evidence: Evidence,
-    last_rebuilt: (usize, Option<Version>, usize),
+    last_rebuilt: (usize, Option<Version>, usize, Nanos),
     versions: BTreeMap<Version, Truth>,
     /// The time of each event's latest row, and the version that stored it.
     stored: HashMap<u64, (Nanos, Version)>,
@@ -80,23 +80,23 @@ impl Oracle {
 
     /// Checks what would be rebuilt, were the catalog lost now. Returns the hard cases that it met.
     pub fn check_rebuild(&mut self) -> Vec<&'static str> {
-        // Each step adds or deletes one object, changes the checkpoint, or stores more.
+        let last = self.versions.values().next_back();
+        let dropped_before = last.map_or(Nanos::MIN, |last| last.dropped_before);
+        // Each step adds or deletes one object, changes the checkpoint, or stores or drops more.
         let now = (
             self.objects.len(),
             self.evidence.newest_version(),
             self.stored.len(),
+            dropped_before,
         );
-        let before = std::mem::replace(&mut self.last_rebuilt, now);
-        if now == before {
+        if std::mem::replace(&mut self.last_rebuilt, now) == now {
             return Vec::new();
         }
-        let last = self.versions.values().next_back();
-        let expected = Expected {
+        self.evidence.check(&Expected {
             objects: &self.objects,
             stored: &self.stored,
-            dropped_before: last.map_or(Nanos::MIN, |last| last.dropped_before),
-        };
-        self.evidence.check(&expected, now.0 < before.0)
+            dropped_before,
+        })
     }
 
     pub fn appeared(&mut self, object: ObjectName) {

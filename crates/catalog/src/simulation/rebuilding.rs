@@ -45,7 +45,7 @@ impl Evidence {
     }
 
     /// Returns the hard cases that it met.
-    pub fn check(&self, expected: &Expected, has_deleted: bool) -> Vec<&'static str> {
+    pub fn check(&self, expected: &Expected) -> Vec<&'static str> {
         let checkpoint = self.checkpoints.values().next_back();
         let files = self.rebuild(checkpoint, expected);
         let floor = checkpoint.map_or(Version(0), |it| it.commit_floor);
@@ -58,7 +58,7 @@ impl Evidence {
                 .count();
             assert!(unexcused <= 1, "a rebuild would hold event {event} twice");
         }
-        if checkpoint.is_some() && has_deleted {
+        if checkpoint.is_some() {
             self.check_without_checkpoints(expected);
         }
         let is_cut = files.iter().any(|file| !file.repeats.is_empty());

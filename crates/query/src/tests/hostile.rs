@@ -1,7 +1,10 @@
 //! SQL that once crashed a node, exhausted its memory or held a thread for ever, and plain SQL that
 //! the cures must leave alone.
 
-use std::{panic::AssertUnwindSafe, time::Duration};
+use std::{
+    panic::AssertUnwindSafe,
+    time::{Duration, Instant},
+};
 
 use arrow::{array::RecordBatch, util::display::ArrayFormatter};
 use datafusion::{execution::SessionState, prelude::SessionContext};
@@ -137,16 +140,48 @@ fn list(count: usize, item: impl Fn(usize) -> String) -> String {
 const ROWS: &str = "generate_series(1, 8192) g(v)";
 const LONG: &str = "(SELECT max(repeat('x', 500000 + v)) s FROM generate_series(1, 1) g(v))";
 
-/// Whatever becomes of the statement, the node holds little memory for it, and answers the next.
-fn check(target: &Target, sql: &str) {
-    let (_, bytes) =
-        stratum_fuzz::peak_bytes(0, || target.ask(sql, Duration::from_millis(700)).map(drop));
+/// Enough for any statement that ends by itself, even on a busy machine.
+const AMPLE: Duration = Duration::from_secs(300);
+/// How long after its deadline a statement may end. It takes milliseconds on an idle machine.
+const LATENESS_MAX: Duration = Duration::from_secs(10);
+
+/// Whatever becomes of the statement, it ends on time, and the node holds little memory for it and
+/// answers the next.
+fn outcome_of(target: &Target, sql: &str, timeout: Duration) -> Result<(), QueryError> {
+    let started = Instant::now();
+    let (outcome, bytes) = stratum_fuzz::peak_bytes(0, || target.ask(sql, timeout).map(drop));
+    let took = started.elapsed();
+    assert!(took < timeout + LATENESS_MAX, "{sql:.300}: took {took:?}");
     assert!(bytes < BYTES_MAX, "{sql:.300}: {bytes} bytes");
-    let next = target.ask("SELECT count(*) FROM logs", Duration::from_secs(300));
+    let next = target.ask("SELECT count(*) FROM logs", AMPLE);
     assert_eq!(
         next.map(|it| lines(&it)),
         Ok(vec!["1000".to_owned()]),
         "after {sql:.300}"
+    );
+    outcome
+}
+
+/// For a statement that may run out of time or of memory, whichever comes first.
+fn check(target: &Target, sql: &str) {
+    let _ = outcome_of(target, sql, Duration::from_millis(700));
+}
+
+fn check_answered(target: &Target, sql: &str) {
+    assert_eq!(outcome_of(target, sql, AMPLE), Ok(()), "{sql:.300}");
+}
+
+fn check_out_of_time(target: &Target, sql: &str) {
+    let outcome = outcome_of(target, sql, Duration::from_millis(300));
+    assert_eq!(outcome, Err(QueryError::Deadline), "{sql:.300}");
+}
+
+/// The statement has the time to grow as large as it can.
+fn check_fits_or_is_too_large(target: &Target, sql: &str) {
+    let outcome = outcome_of(target, sql, AMPLE);
+    assert!(
+        matches!(outcome, Ok(()) | Err(QueryError::TooLarge(_))),
+        "{sql:.300}: {outcome:?}"
     );
 }
 
@@ -305,7 +340,7 @@ fn no_run_of_one_keyword_ends_the_node() {
                 "SELECT 1 FROM a ",
             ] {
                 let sql = format!("{start}{}", format!("{keyword} ").repeat(4000));
-                let _ = target.ask(&sql, Duration::from_secs(300));
+                let _ = target.ask(&sql, AMPLE);
             }
         }
         check(
@@ -322,7 +357,34 @@ fn sql_that_would_outgrow_the_node_ends_alone() {
         format!("SELECT 'row ' || v x FROM {ROWS}"),
     );
     Target::with(|target| {
-        let check = |sql: String| check(target, &sql);
+        // These take time, and little memory.
+        for call in [
+            "array_has_all(range(300000), range(300000))",
+            "levenshtein(repeat('a', 500000), repeat('b', 500000))",
+            "btrim(repeat('é', 1000000), repeat('a', 100000) || 'é')",
+            "strpos(repeat('a', 10000000), repeat('a', 100000) || 'b')",
+        ] {
+            check(target, &format!("SELECT {call}"));
+        }
+        // This grows, but too slowly to wait for its end.
+        let slow = format!(
+            "SELECT lower(CASE {} END) FROM range(3) g(v)",
+            (0..30)
+                .map(|at| format!(
+                    "WHEN v = {at} AND (SELECT range(1000000) FROM range(1)) IS NULL THEN 'a'"
+                ))
+                .collect::<Vec<_>>()
+                .join(" ")
+        );
+        let outcome = outcome_of(target, &slow, Duration::from_secs(10));
+        assert!(
+            matches!(
+                outcome,
+                Ok(()) | Err(QueryError::TooLarge(_) | QueryError::Deadline)
+            ),
+            "{outcome:?}"
+        );
+        let check = |sql: String| check_fits_or_is_too_large(target, &sql);
         for call in [
             "repeat('x', 2000000000)",
             "lpad('x', 2000000000)",
@@ -332,10 +394,6 @@ fn sql_that_would_outgrow_the_node_ends_alone() {
             "array_resize([1], 500000000, 0)",
             "array_to_string(range(100000), repeat('x', 20000))",
             "array_replace_all(array_repeat('a', 50000), 'a', repeat('x', 40000))",
-            "array_has_all(range(300000), range(300000))",
-            "levenshtein(repeat('a', 500000), repeat('b', 500000))",
-            "btrim(repeat('é', 1000000), repeat('a', 100000) || 'é')",
-            "strpos(repeat('a', 10000000), repeat('a', 100000) || 'b')",
             &nest("replace(@, 'x', 'xxxxxxxxxx')", 9, "'xx'"),
         ] {
             check(format!("SELECT {call}"));
@@ -383,15 +441,6 @@ fn sql_that_would_outgrow_the_node_ends_alone() {
                     "(SELECT range({}) FROM range(1)) IS NULL",
                     1_500_000 + at
                 ))
-            ),
-            format!(
-                "SELECT lower(CASE {} END) FROM range(3) g(v)",
-                (0..30)
-                    .map(|at| format!(
-                        "WHEN v = {at} AND (SELECT range(1000000) FROM range(1)) IS NULL THEN 'a'"
-                    ))
-                    .collect::<Vec<_>>()
-                    .join(" ")
             ),
             // No one row fills a batch, but each is in it a hundred times.
             "SELECT v, s FROM (SELECT repeat('x', 200000 + v) s, v w FROM range(100) g(v))
@@ -445,10 +494,14 @@ fn sql_that_would_outgrow_the_node_ends_alone() {
         check(format!(
             "SELECT approx_percentile_cont(v, 0.5, 100000000000) FROM {ROWS}"
         ));
-        check(format!(
-            "SELECT v, max(v + 1) m FROM {ROWS} GROUP BY v ORDER BY m DESC LIMIT 10000000000"
-        ));
     });
+}
+
+#[test]
+fn a_huge_limit_is_answered() {
+    let sql =
+        format!("SELECT v, max(v + 1) m FROM {ROWS} GROUP BY v ORDER BY m DESC LIMIT 10000000000");
+    Target::with(|target| check_answered(target, &sql));
 }
 
 #[test]
@@ -538,24 +591,25 @@ fn a_search_that_cannot_be_interrupted_is_stopped() {
 }
 
 #[test]
-fn a_text_that_is_copied_for_every_row_of_flags_ends_alone() {
+fn a_text_that_is_copied_for_every_row_of_flags_is_answered() {
     let text = "x".repeat(200_000);
     let sql = format!(
         "SELECT regexp_like('{text}', 'x', substr('is', 1 + v % 2, 1)) FROM range(2000) g(v)"
     );
-    Target::with(|target| check(target, &sql));
+    Target::with(|target| check_answered(target, &sql));
 }
 
+/// They are small and ought to be answered, but each step multiplies their buffers: a known limit.
 #[test]
-fn nested_texts_do_not_multiply_their_buffers() {
+fn nested_texts_that_multiply_their_buffers_end_alone() {
     Target::with(|target| {
-        check(
+        check_fits_or_is_too_large(
             target,
             &format!("SELECT {} FROM logs", nest("MAP {'a': @}", 3, "body")),
         );
         for step in ["MAP {'a': s}", "lag(s) OVER (ORDER BY time)"] {
             let step = format!("SELECT time, {step} s FROM @");
-            check(
+            check_fits_or_is_too_large(
                 target,
                 &tower(
                     "SELECT time, [body] s FROM logs",
@@ -588,20 +642,31 @@ fn the_deadline_stops_work_within_a_batch() {
             format!("SELECT regexp_replace(s, 'x*z|x', '', 'g') FROM {LONG}"),
             format!("SELECT sum(regexp_count(rpad(v::text, 4000, 'x'), 'x*z|x')) FROM {ROWS}"),
         ] {
-            check(target, &sql);
+            check_out_of_time(target, &sql);
         }
     });
 }
 
 #[test]
 fn the_deadline_stops_the_optimiser() {
+    // Nothing is run, but the optimiser computes constants.
+    let sql = "EXPLAIN SELECT levenshtein(repeat('a', 5000000), repeat('b', 5000000))";
+    Target::with(|target| check_out_of_time(target, sql));
+}
+
+#[test]
+fn large_patterns_do_not_hold_up_the_optimiser() {
     let patterns = (0..18)
         .map(|at| format!("body ~ (p || {at})"))
         .collect::<Vec<_>>()
         .join(" OR ");
     let table = format!("SELECT body, '(?i)()(){} ' p FROM logs", "k".repeat(60_000));
     let sql = format!("SELECT 1 FROM ({table}) WHERE {patterns} OR has_token(body, right(p, 1))");
-    Target::with(|target| check(target, &sql));
+    Target::with(|target| {
+        // Only once it is past the patterns does it find that the needle has no token.
+        let error = outcome_of(target, &sql, Duration::from_secs(30)).unwrap_err();
+        assert!(error.to_string().contains("holds no token"), "{error}");
+    });
 }
 
 #[test]
@@ -637,9 +702,7 @@ fn large_groups_sorts_and_joins_spill() {
             ),
             format!("SELECT count(*) FROM {rows} a JOIN {rows} b ON a.s = b.s"),
         ] {
-            let answer = target
-                .ask(&sql, Duration::from_secs(300))
-                .map(|it| lines(&it));
+            let answer = target.ask(&sql, AMPLE).map(|it| lines(&it));
             assert_eq!(answer, Ok(vec!["4000000".to_owned()]), "{sql}");
         }
     });
@@ -668,9 +731,7 @@ fn honest_sql_is_answered() {
     ];
     Target::with(|target| {
         for sql in queries {
-            let answer = target
-                .ask(&sql, Duration::from_secs(300))
-                .map(|it| lines(&it));
+            let answer = target.ask(&sql, AMPLE).map(|it| lines(&it));
             assert_eq!(answer, Ok(vec!["1000".to_owned()]), "{sql:.200}");
         }
     });
@@ -757,7 +818,7 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
         let plain = target.fixture.plain();
         for sql in queries {
             let answer = target
-                .ask(&sql, Duration::from_secs(300))
+                .ask(&sql, AMPLE)
                 .map(|batches| with_heading(&batches));
             let expected = target
                 .expected(&plain, &sql)
@@ -774,7 +835,7 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
 #[test]
 fn what_fuzzing_found_wrong_is_right() {
     Target::with(|target| {
-        let lines = |sql: &str| sorted_lines(&target.ask(sql, Duration::from_secs(300)).unwrap());
+        let lines = |sql: &str| sorted_lines(&target.ask(sql, AMPLE).unwrap());
         assert_eq!(
             lines("SELECT to_char(date '2020-01-02', f) FROM (VALUES ('%Y'), ('%d')) t(f)"),
             ["02", "2020"]

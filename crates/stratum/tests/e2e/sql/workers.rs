@@ -1,6 +1,6 @@
 //! SQL runs in worker processes, and what happens to those costs no other query.
 
-use std::{fs, time::Duration};
+use std::{cell::Cell, fs, pin::pin, time::Duration};
 
 use futures::{StreamExt, future::select_all, stream};
 use nix::{
@@ -11,7 +11,7 @@ use serde_json::json;
 use stratum_lab::client::Query;
 
 use crate::access::KeyFile;
-use crate::bed::{Bed, eventually, status_of};
+use crate::bed::{Bed, eventually, metric, status_of};
 use crate::records::{CENSUS, census_of, now, numbered};
 
 const ENDLESS: &str = "SELECT levenshtein(repeat('a', 5000000), repeat('b', 5000000))";
@@ -34,6 +34,28 @@ fn workers(bed: &Bed) -> Vec<Pid> {
 
 fn is_running(worker: &Pid) -> bool {
     fs::read_to_string(format!("/proc/{worker}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+/// Whether it has used a second of the processor, which only a dedicated worker is allowed at once.
+fn is_busy(worker: &Pid) -> bool {
+    const TICKS_PER_SECOND: u64 = 100;
+    let ticks = || {
+        let stat = fs::read_to_string(format!("/proc/{worker}/stat")).ok()?;
+        stat.rsplit_once(") ")?.1.split(' ').nth(11)?.parse().ok()
+    };
+    is_running(worker) && ticks() >= Some(TICKS_PER_SECOND)
+}
+
+/// Waits for a busy worker, other than `former`.
+async fn busy_worker(bed: &Bed, former: Option<Pid>) -> Pid {
+    let find = async || {
+        workers(bed)
+            .into_iter()
+            .find(|it| Some(*it) != former && is_busy(it))
+    };
+    eventually("a worker is busy", find, Option::is_some)
+        .await
+        .unwrap()
 }
 
 #[tokio::test]
@@ -60,8 +82,25 @@ async fn a_worker_has_no_credentials_and_ends_at_the_deadline_or_with_its_node()
     )
     .await;
 
+    let endless = Query {
+        timeout_ms: Some(300_000),
+        ..endless
+    };
+    let client = bed.client(0).clone();
+    // It outlives the node, which would kill the worker if its client left.
+    let mut asking = pin!(client.query(&endless));
+    let restart = async {
+        let first = busy_worker(&bed, None).await;
+        kill(first, Signal::SIGKILL).unwrap();
+        busy_worker(&bed, Some(first)).await;
+    };
+    tokio::select! {
+        outcome = &mut asking => panic!("it ended with {}", status_of(outcome)),
+        () = restart => {}
+    }
     bed.rows("SELECT 1").await;
     let orphans = workers(&bed);
+    assert!(orphans.iter().any(is_busy), "{orphans:?}");
     bed.cluster.nodes[0].kill();
     eventually(
         "they end",
@@ -87,6 +126,7 @@ async fn an_answer_is_whole_or_an_error_while_workers_are_killed_and_paused() {
             json!([[ROWS]]),
         ),
     ];
+    let answers = &Cell::new(0);
     let ask = |at: usize| {
         let ((sql, expected), client) = (&cases[at % cases.len()], bed.client(0));
         async move {
@@ -97,7 +137,10 @@ async fn an_answer_is_whole_or_an_error_while_workers_are_killed_and_paused() {
                 })
                 .await
             {
-                Ok(answer) => assert_eq!(json!(answer.rows), *expected, "{sql}"),
+                Ok(answer) => {
+                    assert_eq!(json!(answer.rows), *expected, "{sql}");
+                    answers.set(answers.get() + 1);
+                }
                 Err(failure) => assert!(
                     matches!(failure.status(), Some(429 | 504)),
                     "{sql}: {failure}"
@@ -120,10 +163,19 @@ async fn an_answer_is_whole_or_an_error_while_workers_are_killed_and_paused() {
             }
         }
     };
+    // A worker counts as lost only if a statement was waiting for its report.
+    let lost = async || metric(&bed, r#"stratum_sql_workers_lost_total{cause="killed"}"#).await;
+    let is_proven = &async || answers.get() > 0 && lost().await > 0;
+    // Whether a signal meets a busy worker is chance, so the load goes on until one has.
+    let load = stream::iter(0..450)
+        .take_while(|&at| async move { at < 45 || !is_proven().await })
+        .for_each_concurrent(6, ask);
     tokio::select! {
-        () = stream::iter(0..45).for_each_concurrent(6, ask) => {}
+        () = load => {}
         () = harm => {}
     }
+    assert!(answers.get() > 0, "nothing was answered meanwhile");
+    assert!(lost().await > 0, "no statement lost its worker");
     for (sql, expected) in cases {
         assert_eq!(bed.rows(sql).await, expected, "{sql}");
     }
