@@ -33,7 +33,7 @@ Both were wrong guesses of the first build:
   seconds, and a query reads those beside its own level. Late rows and quiet services go the same way.
 - **A size says little about a record that is not yet whole.** Ten seconds of an hour have a poor ratio, so the cap dropped the templates of all four
   services at ten minutes and above, where they are most wanted. Now the builder predicts a whole period's cells from the service's rate and its
-  shapes' shares (`build/worth.rs`), and merges decide nothing.
+  shapes' shares (`builder/worth.rs`), and merges decide nothing.
 
 The first build was never committed.
 
@@ -68,7 +68,7 @@ covered only the rows' true times, so a count by minutes found their sparse coun
 **On 3,000 services the first commit (498f36d) was far too dear.** First merges wrote 150 bytes a row on `wide` and 200 on `wide-days`, where a row is about 55.
 
 - A merge at the full rate sees one second: 500 rows of the average service, which repeat little. So a merge now looks at its inputs' footers, and summarizes
-  only if each service has enough rows (`build/worth.rs`). Otherwise it leaves them to the next merge, which takes a slice of the services over a longer time.
+  only if each service has enough rows (`builder/worth.rs`). Otherwise it leaves them to the next merge, which takes a slice of the services over a longer time.
 - A store's rate was taken as the sum of its services' rates, each as its rows find it. A trace writes its lines in one second, so every quiet service
   seemed to have a few rows a second, and a thin store kept every level. The rate is now taken over all services together.
 

@@ -1,10 +1,8 @@
 //! A slow query's answer so far, drawn on the terminal and drawn over as it changes.
 
-use std::io;
+use std::io::{self, IsTerminal};
 
 use console::{Term, style, truncate_str};
-
-use crate::output;
 
 /// Leaves nothing on the screen once it is dropped.
 pub struct Preview {
@@ -16,7 +14,7 @@ impl Preview {
     /// `None` in a pipe, which gets only the exact answer.
     pub fn on_terminal() -> Option<Self> {
         let terminal = Term::buffered_stderr();
-        (output::is_terminal() && terminal.features().is_attended())
+        (io::stdout().is_terminal() && terminal.features().is_attended())
             .then_some(Self { terminal, lines: 0 })
     }
 

@@ -20,7 +20,7 @@
 //!            "call to"  "timed out, status 503"  "out, status 503"  "status 503"
 //! ```
 //!
-//! `text` makes templates and terms, and `build` counts rows by them. `table` stores and merges the
+//! `text` makes templates and terms, and `builder` counts rows by them. `table` stores and merges the
 //! counts, and `read` turns blocks of them into what a query needs. There is no I/O here.
 //!
 //! Invariants:
@@ -32,7 +32,7 @@
 
 #![warn(missing_docs)]
 
-mod build;
+mod builder;
 mod duration;
 mod field;
 mod interner;
@@ -45,7 +45,7 @@ mod tests;
 mod text;
 mod truth;
 
-pub use build::{is_worth_summarizing, merge_and_summarize};
+pub use builder::{is_worth_summarizing, merge_and_summarize};
 pub use duration::DurationBucket;
 pub use field::{Field, FieldValue};
 pub use key::{Detail, List, Lookup};

@@ -28,7 +28,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use stratum_model::{Kind, ObjectName, Version};
 
-use super::{clocks::Clocks, service::Surroundings};
+use super::{clocks::Clocks, surroundings::Surroundings};
 use crate::{
     error::Result,
     identity,

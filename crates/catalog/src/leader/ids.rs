@@ -9,7 +9,7 @@ use stratum_dedup::{Archiver, Holds, IdIndex, Ids, Known, Manifest, Now, RowRate
 use stratum_model::{Nanos, Version};
 use tokio::time::{sleep, timeout};
 
-use super::{clocks::Clocks, rows, service::Surroundings};
+use super::{clocks::Clocks, rows, surroundings::Surroundings};
 use crate::{
     error::Result,
     protocol::{Change, Reply},

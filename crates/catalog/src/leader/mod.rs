@@ -13,9 +13,11 @@ mod recovery;
 pub mod rows;
 mod sequencer;
 mod service;
+mod surroundings;
 mod term;
 mod transaction;
 
 pub use leadership::Leadership;
-pub use service::{Leader, Surroundings};
+pub use service::Leader;
+pub use surroundings::Surroundings;
 pub use term::lead;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use stratum_model::{DAY, Nanos, Version};
 
-use super::{rows, service::Surroundings};
+use super::{rows, surroundings::Surroundings};
 use crate::{
     error::{CatalogError, Result},
     identity,

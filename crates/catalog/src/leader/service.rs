@@ -12,32 +12,16 @@ use tokio::time::timeout;
 
 use super::{
     claims::Claims, clocks::Clocks, ids::StoredIds, intake::Intake, leadership::Leadership,
-    membership::Membership, transaction,
+    membership::Membership, surroundings::Surroundings, transaction,
 };
 use crate::{
-    config::Config,
     protocol::{Change, FOLLOW_HOLD, Heartbeat, Reply, Request, least_merge_memory},
-    settings::Settings,
-    state::{Cursor, Page, Replica, State},
-    world::{Bucket, Host},
+    state::{Cursor, Page, State},
 };
 
 /// Some three megabytes, and a few milliseconds of the leader's time. Tests page through small
 /// catalogs too.
 const PAGE_RECORDS_MAX: usize = if cfg!(test) { 16 } else { 20_000 };
-
-/// What a node has whether or not it leads.
-#[derive(Clone)]
-pub struct Surroundings {
-    pub host: Arc<dyn Host>,
-    pub bucket: Arc<dyn Bucket>,
-    pub replica: Arc<Replica>,
-    pub config: Arc<Config>,
-    /// As the store was created. The current retention is in the head.
-    pub settings: Settings,
-    /// Whether this process created the store.
-    pub is_new_store: bool,
-}
 
 pub struct Leader {
     around: Surroundings,

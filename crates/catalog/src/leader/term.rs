@@ -14,7 +14,8 @@ use super::{
     leadership::Leadership,
     recovery::{check_not_lost, recover},
     sequencer::Sequencer,
-    service::{Leader, Surroundings},
+    service::Leader,
+    surroundings::Surroundings,
 };
 use crate::{
     error::{CatalogError, Result},

@@ -8,6 +8,7 @@ use super::{
     Group,
     chunk_writer::{ChunkWriter, EncodedChunk, Paging},
     footer::Filters,
+    group_chunks::{GroupChunks, Presence},
     layout::{Layout, Leaf},
     schema::Schema,
     texts::Texts,
@@ -30,11 +31,6 @@ pub(super) struct GroupBuilder {
     pub maps: [VariantWriter; 2],
 }
 
-/// Which rows have a value. A column is padded with NULLs only when it gets its next value, so a
-/// key that few rows have costs the others nothing.
-#[derive(Default)]
-pub(super) struct Presence(Vec<u8>);
-
 struct FixedBuilder {
     column: Fixed,
     presence: Presence,
@@ -46,14 +42,6 @@ enum FixedValues {
     Integers(Vec<i64>),
     /// With the width of each.
     Ids(Vec<u8>, usize),
-}
-
-/// The chunks of one row group, as they are encoded.
-pub(super) struct GroupChunks<'a> {
-    schema: &'a Schema,
-    paging: Paging,
-    rows: usize,
-    by_leaf: Vec<Option<EncodedChunk>>,
 }
 
 impl GroupBuilder {
@@ -166,42 +154,6 @@ impl GroupBuilder {
         leaves
             .map(|(chunk, column)| chunk.map_or_else(|| nulls(column), Ok))
             .collect()
-    }
-}
-
-impl GroupChunks<'_> {
-    /// A leaf that is not written is all NULL.
-    pub fn write(
-        &mut self,
-        leaf: Option<Leaf>,
-        presence: &mut Presence,
-        write: impl FnOnce(&mut ChunkWriter) -> Result<()>,
-    ) -> Result<&mut EncodedChunk> {
-        let leaf = usize::from(leaf.expect("only the schema's columns are collected"));
-        presence.0.resize(self.rows, 0);
-        let mut chunk =
-            ChunkWriter::new(self.schema.parquet.column(leaf), &presence.0, self.paging);
-        write(&mut chunk)?;
-        Ok(self.by_leaf[leaf].insert(chunk.finish()))
-    }
-}
-
-impl Presence {
-    pub fn of_all(rows: usize) -> Self {
-        Self(vec![1; rows])
-    }
-
-    pub fn clear(&mut self) {
-        self.0.clear();
-    }
-
-    /// False if the row has a value already.
-    #[inline(always)]
-    pub fn mark(&mut self, row: usize) -> bool {
-        if row >= self.0.len() {
-            self.0.resize((row + 1).next_multiple_of(1024), 0);
-        }
-        std::mem::replace(&mut self.0[row], 1) == 0
     }
 }
 

@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use stratum_model::Signal;
 
-use super::schema::NANOS_SUFFIX;
 use crate::{AttributeMap, Fixed, names::Names};
+
+/// Ends the name of the column that has the nanoseconds of a time.
+pub(super) const NANOS_SUFFIX: &str = "_nanos";
 
 /// A leaf's position in its file's schema.
 pub(super) type Leaf = u16;

@@ -19,6 +19,7 @@ mod footer_encoding;
 #[cfg(test)]
 mod fuzz;
 mod gather;
+mod group_chunks;
 mod key_counts;
 mod layout;
 mod lineage;

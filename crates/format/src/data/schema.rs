@@ -30,7 +30,6 @@ use stratum_model::Signal;
 use super::{key_counts::KeyCounts, layout::Layout};
 use crate::{AttributeMap, Fixed, Storage, names::Names};
 
-pub(super) const NANOS_SUFFIX: &str = "_nanos";
 /// A time's nanoseconds have its field id, plus this.
 const NANOS_FIELD_IDS: i32 = 100;
 /// By attribute map.
@@ -75,7 +74,7 @@ fn fixed(column: Fixed) -> Result<Vec<TypePtr>> {
         field.with_repetition(repetition).with_id(Some(id))
     };
     let own = |physical| field(column.name(), physical, column.field_id());
-    let nanos_name = [column.name(), NANOS_SUFFIX].concat();
+    let nanos_name = [column.name(), super::layout::NANOS_SUFFIX].concat();
     let fields = match column.storage() {
         Storage::Time => {
             let micros = LogicalType::timestamp(true, TimeUnit::MICROS);

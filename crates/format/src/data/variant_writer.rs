@@ -13,7 +13,7 @@ use ahash::{AHashMap, AHashSet};
 use parquet::errors::Result;
 
 use super::{
-    gather::{GroupChunks, Presence},
+    group_chunks::{GroupChunks, Presence},
     key_counts::{KeyCount, KeyCounts},
     layout::MapLeaves,
     texts::Texts,
