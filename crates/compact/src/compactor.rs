@@ -33,8 +33,6 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// that lapses.
 const IDLE_PAUSE: Duration = Duration::from_secs(5);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
-/// An unreadable file is tried again after this, in case it has been restored.
-const SET_ASIDE: Duration = Duration::from_secs(300);
 
 pub struct Compactor {
     merger: Merger,
@@ -187,7 +185,7 @@ impl Compactor {
                 .culprit()
                 .is_none_or(|culprit| *culprit == input.object)
         }) {
-            self.watchlist.set_aside(input.object.clone(), SET_ASIDE);
+            self.watchlist.set_aside(input.object.clone());
         }
         PAUSE
     }

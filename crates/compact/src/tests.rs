@@ -202,6 +202,28 @@ async fn unreadable_files_stay_and_hold_up_no_others() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_file_is_merged_soon_after_it_is_restored() {
+    let cluster = Cluster::start().await;
+    let damaged = cluster.flush(&[0]).await.to_string().into();
+    cluster.flush(&[1]).await;
+    let raw = cluster.store.raw();
+    let whole = raw.get_opts(&damaged, Default::default()).await.unwrap();
+    let whole = whole.bytes().await.unwrap();
+    let zeros = vec![0; whole.len()];
+    raw.put(&damaged, zeros.into()).await.unwrap();
+
+    let _compactor = cluster.start_compactor();
+    cluster
+        .until(|snapshot| cluster.backlog(snapshot) == 1)
+        .await;
+    raw.put(&damaged, whole.into()).await.unwrap();
+    let settled = cluster
+        .until(|snapshot| cluster.backlog(snapshot) == 0)
+        .await;
+    assert_eq!(settled.totals_of_all().rows, 2);
+}
+
 #[tokio::test]
 async fn a_merge_that_writes_too_few_rows_is_not_swapped_in() {
     let cluster = Cluster::start().await;

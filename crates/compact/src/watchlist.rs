@@ -11,33 +11,52 @@ use tokio::time::Instant;
 
 use crate::policy::Observer;
 
+/// An unreadable file is tried again, in case it has been restored: after a quarter of the time for
+/// which it has been failing, within these bounds.
+const SHORTEST_WAIT: Duration = Duration::from_secs(10);
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
+
 #[derive(Default)]
 pub(crate) struct Watchlist {
     /// Entries carry no time of arrival, so a file's age runs from when the policy first asked for
     /// it.
     first_seen: HashMap<ObjectName, Instant>,
-    set_aside_until: HashMap<ObjectName, Instant>,
+    unreadable: HashMap<ObjectName, Unreadable>,
+}
+
+struct Unreadable {
+    since: Instant,
+    retry_at: Instant,
 }
 
 impl Watchlist {
-    pub fn set_aside(&mut self, object: ObjectName, duration: Duration) {
-        self.set_aside_until
-            .insert(object, Instant::now() + duration);
+    pub fn set_aside(&mut self, object: ObjectName) {
+        let now = Instant::now();
+        let since = self.unreadable.get(&object).map_or(now, |file| file.since);
+        let retry_at = now + ((now - since) / 4).clamp(SHORTEST_WAIT, LONGEST_WAIT);
+        self.unreadable
+            .insert(object, Unreadable { since, retry_at });
     }
 
     pub fn files_set_aside(&self) -> usize {
-        self.set_aside_until.len()
+        let now = Instant::now();
+        self.unreadable
+            .values()
+            .filter(|file| file.retry_at > now)
+            .count()
     }
 
     /// Whether a plan may find work later, even if no file is added or removed.
     pub fn is_waiting(&self) -> bool {
-        !self.first_seen.is_empty() || !self.set_aside_until.is_empty()
+        !self.first_seen.is_empty() || self.files_set_aside() > 0
     }
 
     /// The observer for one plan. Files that it is not asked about are forgotten.
     pub fn observe(&mut self, claimed: HashSet<ObjectName>) -> impl Observer {
         let now = Instant::now();
-        self.set_aside_until.retain(|_, until| *until > now);
+        // A file that has not failed again by then has been merged, or is gone.
+        self.unreadable
+            .retain(|_, file| file.retry_at + LONGEST_WAIT > now);
         Round {
             earlier: std::mem::take(&mut self.first_seen),
             watchlist: self,
@@ -56,8 +75,8 @@ struct Round<'a> {
 
 impl Observer for Round<'_> {
     fn is_taken(&self, file: &Entry) -> bool {
-        self.claimed.contains(&file.object)
-            || self.watchlist.set_aside_until.contains_key(&file.object)
+        let unreadable = self.watchlist.unreadable.get(&file.object);
+        self.claimed.contains(&file.object) || unreadable.is_some_and(|it| it.retry_at > self.now)
     }
 
     fn age(&mut self, file: &Entry) -> Nanos {
