@@ -15,6 +15,7 @@ mod dialect;
 mod extract;
 mod has_token;
 mod host;
+mod json;
 mod leaf;
 mod lower;
 mod parse;
@@ -81,7 +82,8 @@ impl Planner {
             .with_runtime_env(runtime)
             .with_optimizer_rules(dialect::optimizer_rules())
             .with_physical_optimizer_rules(rules);
-        let context = SessionContext::new_with_state(state.build());
+        let mut context = SessionContext::new_with_state(state.build());
+        json::register(&mut context).expect("a session takes any function");
 
         context.register_udf(ScalarUDF::from(HasToken::default()));
         context.register_udaf(stratum_scan::percentile_function().as_ref().clone());

@@ -11,7 +11,7 @@ use datafusion::{
 use itertools::Itertools;
 use stratum_scan::{QueryError, Result};
 
-use crate::dialect;
+use crate::{dialect, json::TightArrows};
 
 /// Room for 25,000 trace ids.
 const SQL_BYTES_MAX: usize = 1 << 20;
@@ -22,7 +22,10 @@ pub(super) async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan>
             "the SQL is longer than {SQL_BYTES_MAX} bytes"
         )));
     }
-    let statements = DFParserBuilder::new(sql).build()?.parse_statements()?;
+    let statements = DFParserBuilder::new(sql)
+        .with_dialect(&TightArrows)
+        .build()?
+        .parse_statements()?;
     let statement = statements.into_iter().exactly_one();
     let statement =
         statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))?;
