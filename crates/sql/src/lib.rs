@@ -11,6 +11,7 @@
 //! This crate reads no data and knows no tenant. Only requests go out, and Arrow batches come in.
 //! It puts no bound on a statement's time, memory or stack, so a node runs it in a worker process.
 
+mod buffers;
 mod dialect;
 mod extract;
 mod has_token;
@@ -154,7 +155,7 @@ impl Planner {
         plan: &LogicalPlan,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let (lowered, expected) = lower::lower(
-            state.optimize(plan)?,
+            buffers::bound(state.optimize(plan)?)?,
             host,
             self.cores,
             state.execution_props(),

@@ -164,7 +164,14 @@ fn outcome_of(target: &Target, sql: &str, timeout: Duration) -> Result<(), Query
 
 /// For a statement that may run out of time or of memory, whichever comes first.
 fn check(target: &Target, sql: &str) {
-    let _ = outcome_of(target, sql, Duration::from_millis(700));
+    let outcome = outcome_of(target, sql, Duration::from_millis(700));
+    assert!(
+        !matches!(
+            outcome,
+            Err(QueryError::Internal(_) | QueryError::Unavailable(_))
+        ),
+        "{sql:.300}: {outcome:?}"
+    );
 }
 
 fn check_answered(target: &Target, sql: &str) {
@@ -599,17 +606,16 @@ fn a_text_that_is_copied_for_every_row_of_flags_is_answered() {
     Target::with(|target| check_answered(target, &sql));
 }
 
-/// They are small and ought to be answered, but each step multiplies their buffers: a known limit.
 #[test]
-fn nested_texts_that_multiply_their_buffers_end_alone() {
+fn nested_texts_do_not_multiply_their_buffers() {
     Target::with(|target| {
-        check_fits_or_is_too_large(
+        check_answered(
             target,
             &format!("SELECT {} FROM logs", nest("MAP {'a': @}", 3, "body")),
         );
         for step in ["MAP {'a': s}", "lag(s) OVER (ORDER BY time)"] {
             let step = format!("SELECT time, {step} s FROM @");
-            check_fits_or_is_too_large(
+            check_answered(
                 target,
                 &tower(
                     "SELECT time, [body] s FROM logs",
@@ -617,6 +623,22 @@ fn nested_texts_that_multiply_their_buffers_end_alone() {
                     8,
                     "SELECT * FROM @",
                 ),
+            );
+        }
+    });
+}
+
+#[test]
+fn the_optimiser_does_not_parse_a_dear_pattern() {
+    Target::with(|target| {
+        // It would refuse the class, even with no row to search.
+        for search in [r"body ~ '\p{Nothing}'", r"regexp_like(body, '\p{Nothing}')"] {
+            let error =
+                outcome_of(target, &format!("SELECT {search} FROM logs"), AMPLE).unwrap_err();
+            assert!(error.to_string().contains("property not found"), "{error}");
+            check_answered(
+                target,
+                &format!("SELECT {search} FROM logs WHERE service = 'none'"),
             );
         }
     });
