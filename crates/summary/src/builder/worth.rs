@@ -14,8 +14,8 @@ use crate::Resolution;
 /// Real logs have about `n^0.65` templates in `n` rows of a service, times a constant.
 const GROWTH: f64 = 0.65;
 /// The most of those for each row: in one merge, which sets the work, and in one period, which sets
-/// the size. They are met by 5,000 rows of each service, and by 2,000.
-const VARIETY_IN_MERGE_MAX: f64 = 0.05;
+/// the size. They are met by 14,000 rows of each service, and by 2,000.
+const VARIETY_IN_MERGE_MAX: f64 = 0.035;
 const VARIETY_IN_PERIOD_MAX: f64 = 0.07;
 
 /// A template with no more rows than this in one merge is rare, and so is a phrase with no more cells.
