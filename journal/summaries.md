@@ -81,3 +81,21 @@ token of 14 letters for an id. So `NullPointerException` was a scan. The search 
 of those took all of a node's memory for queries, so that light ones got a 429. They are now added up for each service first.
 
 **Counts by host went with every attribute,** so a service with many routes had them omitted, and its top hosts were 2,400 GETs. Streams now have a list of their own.
+
+## Where it stands
+
+[docs/benchmarks.md](../docs/benchmarks.md#with-summaries) has the runs. On `dense`, a count of one term takes a twentieth of the CPU that it did. But the nodes' six cores are
+still full, and every class's p99 is missed. A count that costs 0.1 s alone waits up to 15 s in the crowd, so much of the wait is probably behind
+other people's scans. That has not been profiled.
+
+**A wrong guess: that `wide` gained little because too few of its merges were summarized.** A second merge there has about 5,000 rows of each service, and may be the last.
+Commit ea33b0a let it summarize, and 1e98173 undid that. One run each, on `wide --scale 0.12`:
+
+| rows of each service that a merge needs | bytes a record | µs a record | largest node | queries |
+|---|--:|--:|--:|---|
+| no summaries (52141bb) | 49.7 | 10.5 | 2.0 GB | 8% fail |
+| **14,000** | 64.1 | 17.1 | 5.5 GB | little gain |
+| 5,000 | 84.1 | 18.4 | 10.6 GB, of 8 GiB allowed | 19% fail |
+
+Something that summaries use is not charged to `--memory`, or not enough: the
+compactor's flat 128 bytes for each row that it summarizes is the first suspect. The higher threshold hides that, and does not cure it.
