@@ -298,3 +298,65 @@ A share over 100% is no speed-up. The peak is measured over seconds and varied f
 | M | 4 | 41.4M | 41,383 | 493, 503 | passed |
 
 The servers with a cache level off just under 512 MiB, where sweeping begins, so that may hide a rise. The one without stays below that, and still gained 17 to 40 MiB of the 51 allowed.
+
+## A fifth look: accidents, regrouped retries and summaries
+
+By someone new, from the documents and without reading the server's code. All that is new is in `--scenario accidents`, so old seeds keep their faults and load.
+[docs/checker.md](../docs/checker.md) lists what is still not checked.
+
+**A batch that is sent in pieces** is rightly there in part, which breaks the judge's rule that a request is wholly there or absent. Making each piece a batch would keep the
+rule, but pieces could then not overlap, and that is the case to test. So such a batch may be any part until its last piece is acked, never more, and exact from then on.
+Late batches that first met a mistaken retention are judged the same way.
+
+**Each new check can fail.** Commit 52141bb has the bugs, and got four faults of one kind. The judge's own tests plant wrong counts of words and wrong bounds.
+
+| newly checked | on 52141bb |
+| --- | --- |
+| regrouped and cut retries; repeats that must be kept | seed 6095, which only kills leaders: `Once` 2,121 times, `Distinct` 393 |
+| the bucket's clock | 6045 and 6115: `Durable` 1,895 and 2,084, `Rejections` 915 and 748 |
+| conditions ignored | 6055 and 6105: `StopsWhenUnsafe` 736 and 713, and in 6105 `OneSnapshot` 52 |
+| `cluster/` deleted | 6065 and 6125: `Recovers` |
+| an older `catalog/` | 6075: `Durable` 3,933, `StopsWhenUnsafe` 679 |
+| a mistaken retention | 6085: `Durable` 10 |
+| rounded bounds | `RoundBounds` in each, since it does not round |
+
+No bug was planted for the killed workers, the throttled bucket or the answers in lines. Their answers go through the same judge. Of the counts that were explained,
+about 40% used a summary in the longer runs: words and fields, plain and negated alike. The short run in `make test` is too small to make one.
+
+### Changes by others to the checker
+
+| change | as strict as before? |
+| --- | --- |
+| One batch in a thousand, whose times are whole microseconds, gets a key | Less, by just what the promise gave up. But its large batches still had an identity, by their 16 times, and nothing else tried that rule. Now a writer does |
+| A `--grace` of 2 s, and of 3 s in the end-to-end tests | Yes. No deadline was lengthened for it |
+| `summary/` is counted, verified and damaged | Stricter. `DamagedIndex` strikes indexes less often, and histories from before it can no longer be read |
+| SQL moved into worker processes | `MemoryBound` no longer saw that memory. It now adds the workers', once a second |
+
+### The runs
+
+On virtual machines of 8 cores, three clusters to each, and one alone for the timed scenarios. The first round had seven to each, at a load average of 50 to 115, which was a mistake.
+No record was lost or doubled and no answer was wrong in any run.
+
+| server | runs | faults | acked records | result |
+| --- | --- | --- | --- | --- |
+| 498f36d | 36 mixed, 18 of accidents | 2,340 | 332M | **12 failed** `DamageNamed` (1). It could not round yet, so the accidents were judged without those questions |
+| c914fcd | 9 mixed, 18 of accidents | 1,116 | 152M | **7112 failed** `Settles` (2) |
+| 7a466b6 | 42 of every scenario but the soak and the overload | 847 | 141M | **8112 failed** `Settles` (2) |
+| ea33b0a | 25, with 2 overloads and 2 failovers | 493 | 134M | **10092 failed** `Settles` (2) |
+| | 2 more overloads, after the next row's had failed | 2 | 49M | **12040 failed** `OverloadRate` (3) |
+| 4626a4b | 33 of every scenario but the soak, with ten seeds that had failed | 970 | 154M | **11040 and 11041 failed** `OverloadRate` (3); **11050 failed** `Handover` (4); **5043 failed** `QueryStatus` (5) |
+| 1e98173, the last | 4 mixed, 4 of accidents, 2 overloads, 1 failover | 193 | 63M | **12070 failed** `OverloadRate` (3) |
+
+1. Seeds 5043, 5050, 5072, 5080, 5082, 5090, 5091, 5093, 5102, 5120, 5121 and 5123. The audit ran out of time eight times, and never got as far as an error that names the file.
+   In the 20 s before each damage, 7 to 84% of all queries were already timing out. The check was not changed, and no later run broke it.
+2. **A file that was repaired was not merged again.** If both compactors met a damaged or lost file, each set it aside, and neither had tried it again minutes later.
+   Fixed by 055c8a1. In two later runs both set one file aside, and the backlog still fell to 0.
+3. **Open: acks under overload can fall to under half of their peak.** Eight runs acked 43, 43, 44, 74, 135, 183, 205 and 220% of it, where the 36 of the fourth look had 91% or more.
+   The failed ones acked 72,000 to 134,000 records/s, and one machine both passed and failed with one build. The cause is not known. An untested guess is that the ids of
+   records, which are dropped only at higher rates, keep a slow cluster slow.
+4. **Open: a handover took 3.39 s**, of the 3 allowed. The other 29 on the last two builds took 1.9 to 2.9 s, where the fourth look saw 1.4 to 2.6.
+5. **Open: a left join got a 400** for needing over 614 MiB, though joins on an equality are said to spill. Its 32 s held an overload's flood, and the leader was paused. It came once.
+
+**Seen, and not promised either way:** while the bucket's clock was 30 hours behind, a search of the last hour gave an empty 200, since `now` follows the bucket. The judge leaves such ranges out.
+
+**My own mistake.** The first short run of accidents was called vacuous because no cache reached its disk. That scenario has no faults of the cache, so it is no longer asked to.
