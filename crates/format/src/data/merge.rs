@@ -106,6 +106,16 @@ pub fn merge_files_and_visit(
     outputs.finish()
 }
 
+/// Shows each row group of a whole file to `visit`.
+pub fn visit_file(
+    entry: &Entry,
+    bytes: &Bytes,
+    mut visit: impl FnMut(&Rows),
+) -> Result<(), FormatError> {
+    let file = WholeFile::open(entry, bytes)?;
+    (0..file.footer.groups().len()).try_for_each(|group| file.rows(group).map(|rows| visit(&rows)))
+}
+
 /// The times of about `count` rows, spread evenly over whole files.
 pub fn sample_times(inputs: &[(Arc<Entry>, Bytes)], count: u64) -> Result<Vec<Nanos>, FormatError> {
     let stride = inputs

@@ -41,5 +41,5 @@ mod writer;
 pub use flush::{encode_file, encode_flush};
 pub use footer::{Footer, Group, Segment};
 pub use lineage::{Described, describe};
-pub use merge::{MergeOptions, merge_files, merge_files_and_visit, sample_times};
+pub use merge::{MergeOptions, merge_files, merge_files_and_visit, sample_times, visit_file};
 pub use reader::GroupReader;

@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stratum_format::{
     EncodedFile, Footer, FormatError, MergeOptions, Rows, Severities, derived::verified,
-    merge_files_and_visit,
+    merge_files_and_visit, visit_file,
 };
 use stratum_model::{DAY, Entry, Nanos, Part, Signal, TimeRanges};
 
@@ -62,10 +62,10 @@ pub fn merge_and_summarize(
     let Some((first, _)) = inputs.first() else {
         return Ok(Vec::new());
     };
-    let mut summarizer = Summarizer::new(first.signal);
+    let mut summarizer = Summarizer::new(first.signal, options.keep_since);
     let mut outputs = merge_files_and_visit(inputs, options, &mut |input, rows| {
         if !input.summarized {
-            summarizer.add(rows, options.keep_since);
+            summarizer.add(rows);
         }
     })?;
     outputs.extend(summarizer.finish(rows_per_second));
@@ -73,24 +73,38 @@ pub fn merge_and_summarize(
 }
 
 /// Makes one summary for each UTC day that its rows fall in.
-struct Summarizer {
+pub struct Summarizer {
     signal: Signal,
+    keep_since: Nanos,
     /// By the start of the day.
     days: BTreeMap<Nanos, BTreeMap<String, ServiceRows>>,
     scratch: Scratch,
 }
 
 impl Summarizer {
-    fn new(signal: Signal) -> Self {
+    /// Rows older than `keep_since` have expired, and are left out.
+    pub fn new(signal: Signal, keep_since: Nanos) -> Self {
         Self {
             signal,
+            keep_since,
             days: BTreeMap::new(),
             scratch: Scratch::default(),
         }
     }
 
-    /// Counts those that are not older than `since`. It is quickest if a service's are together.
-    fn add(&mut self, rows: &Rows, since: Nanos) {
+    /// Counts the rows of a whole data file.
+    pub fn add_file(&mut self, entry: &Entry, bytes: &Bytes) -> Result<(), FormatError> {
+        visit_file(entry, bytes, |rows| self.add(rows))
+    }
+
+    /// About the most that it takes, if it is finished now.
+    pub fn memory_bytes(&self) -> usize {
+        let services = self.days.values().flat_map(BTreeMap::values);
+        services.map(ServiceRows::memory_bytes).sum()
+    }
+
+    fn add(&mut self, rows: &Rows) {
+        let since = self.keep_since;
         let place = |row: stratum_format::Row<'_>| row.time().div_euclid(DAY) * DAY;
         let mut rows = rows.iter().filter(|row| row.time() >= since).peekable();
         while let Some(&first) = rows.peek() {
@@ -106,7 +120,8 @@ impl Summarizer {
         }
     }
 
-    fn finish(self, rows_per_second: f64) -> Vec<EncodedFile> {
+    /// `rows_per_second` is how fast the store takes rows of the same times, if that is known.
+    pub fn finish(self, rows_per_second: f64) -> Vec<EncodedFile> {
         let finest = self.finest_resolution(rows_per_second);
         let days = self.days.into_iter();
         days.flat_map(|(day, services)| summarize(self.signal, day, services, finest))

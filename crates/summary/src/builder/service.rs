@@ -221,6 +221,13 @@ impl ServiceRows {
         }
     }
 
+    /// With what its lists and terms will take.
+    pub fn memory_bytes(&self) -> usize {
+        const BYTES_PER_ROW: usize = 128;
+        const BYTES_PER_TEMPLATE_BYTE: usize = 8;
+        self.rows.len() * BYTES_PER_ROW + self.templates.items().len() * BYTES_PER_TEMPLATE_BYTE
+    }
+
     /// Each second that has rows, and how many.
     pub fn seconds(&self) -> impl Iterator<Item = (Nanos, u32)> {
         self.seconds.iter().map(|(&second, &rows)| (second, rows))
