@@ -45,6 +45,11 @@ block of it, which another commit had stored. A third upload of that request was
 one file that held the block was cut too. Now a row is a repeat only if a kept file really holds the row at that place under that id. Two of
 the five were copies stamped on arrival, of which the earlier had expired and still cut the later. An expired request now cuts nothing.
 
+**The second compared two tries of a request row by row.** A record may be too new on one try and accepted on the next, or become too old, and the
+request keeps its id. With different numbers of rows the tries were not compared at all, and were doubled. With equal numbers the wrong rows were cut,
+which could lose an acknowledged record. The simulation's verdicts never changed between tries, so it saw neither. Now they do, and a file says where
+its requests' refused records lay, so that places count records and not rows.
+
 Four planted bugs were each caught, in this many of 100 runs: deleting without a checkpoint half the time, 66; keeping refused files, 81;
 cutting no rows, 99; not opening the recent files that began below the floor, 45.
 

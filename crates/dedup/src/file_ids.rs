@@ -7,6 +7,9 @@
 //! That is too little here. A file may have an id and lack some of its rows, which an earlier
 //! commit had stored, and nobody knows any longer which commit was earlier. So a row is called a
 //! repeat only if another file really holds the row at the same place under the same id.
+//!
+//! Under a request's id, places count the refused records too, since two tries of it may have had
+//! different ones refused. The id of a part covers that already.
 
 use std::{collections::HashMap, ops::Range};
 
@@ -34,8 +37,10 @@ struct RequestIds {
     /// Whether the file has each row. Empty if it has them all.
     kept: Vec<bool>,
     ids: IdRows,
+    /// As in [`Identity::refused`].
+    refused: Vec<u32>,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused });
 
 /// A request's own id and its parts', each with its rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -88,6 +93,7 @@ impl FileIds {
                 rows: request.rows,
                 kept: kept.clone().unwrap_or_default(),
                 ids: IdRows(own.into_iter().chain(parts).collect()),
+                refused: request.refused.clone(),
             }
         };
         let requests = requests.iter().zip(&selection.kept_rows).map(of_request);
@@ -121,21 +127,30 @@ impl RequestIds {
         self.kept.get(row).is_none_or(|&is_kept| is_kept)
     }
 
-    /// With the number of rows in the key, two tries of a request that had different records
-    /// rejected are not compared row by row.
-    fn keys(&self) -> impl Iterator<Item = (Key, Range<usize>)> {
+    /// Each id, with its rows and their places under it.
+    fn keys(&self) -> impl Iterator<Item = (Key, impl Iterator<Item = (usize, usize)>)> {
         self.ids.0.iter().map(|(kind, id, rows)| {
-            (
-                (*kind, *id, rows.len()),
-                rows.start as usize..rows.end as usize,
-            )
+            let refused: &[u32] = if *kind == IdKind::Request {
+                &self.refused
+            } else {
+                &[]
+            };
+            let with_place = move |(rows_before, row): (usize, u32)| {
+                (
+                    row as usize,
+                    rows_before + refused.partition_point(|&it| it <= row),
+                )
+            };
+            let key = (*kind, *id, rows.len() + refused.len());
+            (key, rows.clone().enumerate().map(with_place))
         })
     }
 }
 
+/// An id, and how many places it has.
 type Key = (IdKind, Id, usize);
 
-/// For each id of some files: which of its rows those files hold.
+/// For each id of some files: at which of its places those files hold a row.
 pub struct HeldRows {
     dropped_before: Nanos,
     by_id: HashMap<Key, Vec<bool>>,
@@ -167,13 +182,10 @@ impl HeldRows {
             if request.receipt.newest_row < self.dropped_before {
                 continue;
             }
-            for (key, rows) in request.keys() {
-                let of_id = self
-                    .by_id
-                    .entry(key)
-                    .or_insert_with(|| vec![false; rows.len()]);
-                for (is_held, row) in of_id.iter_mut().zip(rows) {
-                    *is_held |= held[row] || request.is_kept(row);
+            for (key @ (.., places), rows) in request.keys() {
+                let of_id = self.by_id.entry(key).or_insert_with(|| vec![false; places]);
+                for (row, place) in rows {
+                    of_id[place] |= held[row] || request.is_kept(row);
                 }
             }
         }
@@ -183,11 +195,9 @@ impl HeldRows {
     fn held_of(&self, request: &RequestIds) -> Vec<bool> {
         let mut held = vec![false; request.rows as usize];
         for (key, rows) in request.keys() {
-            let of_id = self.by_id.get(&key).into_iter().flatten();
-            held[rows]
-                .iter_mut()
-                .zip(of_id)
-                .for_each(|(held, is_held)| *held |= is_held);
+            if let Some(of_id) = self.by_id.get(&key) {
+                rows.for_each(|(row, place)| held[row] |= of_id[place]);
+            }
         }
         held
     }
@@ -222,6 +232,14 @@ mod tests {
         check(&[("x@1000 | a@1", ""), ("x@1000 | a@1", "")], &["++", "--"]);
         check(&[("x@1000 | a@1", ""), ("a@1 | x@1000", "")], &["++", "-+"]);
         check(&[("a@1 b@2 c@3", ""), ("b@2 c@3 d@4", "")], &["+++", "--+"]);
+    }
+
+    #[test]
+    fn tries_that_had_different_records_refused_share_only_the_others() {
+        check(&[("a@1 !b@2", ""), ("a@1 b@2", "")], &["+", "-+"]);
+        check(&[("!a@1 b@2", ""), ("a@1 b@2", "")], &["+", "+-"]);
+        check(&[("a@1 b@2", ""), ("!a@1 b@2", "")], &["++", "-"]);
+        check(&[("a@1 b@2 !c@3", ""), ("!a@1 b@2 c@3", "")], &["++", "-+"]);
     }
 
     #[test]

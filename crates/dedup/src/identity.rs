@@ -58,6 +58,9 @@ pub struct Identity {
     pub request: Option<Id>,
     pub receipt: Receipt,
     pub rows: u32,
+    /// For each record that was too old or too new, the rows before it. Another try of the request
+    /// may have a row for it.
+    pub refused: Vec<u32>,
     /// Rows that would be stored twice if their block came again in another request. None if there
     /// is a key.
     pub doubtful_rows: u32,
@@ -78,7 +81,7 @@ pub struct Part {
 
 impl Identity {
     pub fn memory_bytes(&self) -> usize {
-        self.parts.capacity() * size_of::<Part>()
+        self.parts.capacity() * size_of::<Part>() + self.refused.capacity() * size_of::<u32>()
     }
 }
 
@@ -262,6 +265,8 @@ impl IdentityBuilder {
                 self.identity.parts.extend(self.part_ending_with(record));
             }
             self.identity.rows += 1;
+        } else {
+            self.identity.refused.push(self.identity.rows);
         }
         self.request = self.request.then_word(record.digest.0);
         self.block.add(record);
@@ -323,11 +328,12 @@ pub(crate) mod tests {
 
     /// Blocks are separated by `|`, and records by spaces. A record is a body, `@` and a time in
     /// nanoseconds. These bodies are special: `span`; `uid`, a log that has one; `instance`, a log
-    /// of a resource that names its instance; `seen`, a log that was observed at 5,000; and
-    /// `refused`.
+    /// of a resource that names its instance; and `seen`, a log that was observed at 5,000. A log
+    /// that is refused has `!` before it.
     pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identity {
         for block in request.split('|') {
             for record in block.split_whitespace() {
+                let (is_accepted, record) = (!record.starts_with('!'), record.trim_matches('!'));
                 let (body, time) = record.split_once('@').expect("a record has a time");
                 let (time, digest) = (
                     time.parse().unwrap(),
@@ -358,7 +364,7 @@ pub(crate) mod tests {
                         attributes,
                         ..Log::default()
                     };
-                    builder.add_log(&origin, &log, digest, body != "refused");
+                    builder.add_log(&origin, &log, digest, is_accepted);
                 }
             }
             builder.end_block();
@@ -432,7 +438,7 @@ pub(crate) mod tests {
         check("a@1001 b@1001 c@1002", &[(1, 3)]);
         check("a@1000 a@2000 a@2001", &[(1, 3)]);
         check("a@1001 | a@1002", &[]);
-        check("a@1001 refused@1002 a@1003", &[]);
+        check("a@1001 !a@1002 a@1003", &[]);
         check("span@1000 span@1000 | uid@0", &[(0, 1), (1, 2), (2, 3)]);
     }
 
@@ -450,7 +456,7 @@ pub(crate) mod tests {
             ),
             (true, 0, 0)
         );
-        let mixed = identity("a@1000 | refused@1001");
+        let mixed = identity("a@1000 | !a@1001");
         assert_eq!(
             (
                 mixed.request.is_some(),

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use stratum_dedup::{Digest, Identity, IdentityBuilder, Receipt};
-use stratum_model::{Log, Nanos, Origin, SECOND, Signal, Tenant};
+use stratum_model::{Log, Nanos, Origin, Rejection, Rejections, SECOND, Signal, Tenant};
 use tokio::time::Instant;
 
 use super::{oracle::Row, universe::Universe};
@@ -23,6 +23,8 @@ struct Event {
     has_uid: bool,
     /// Its time is out of every range, so it has no row.
     is_refused: bool,
+    /// Its time is at the edge of what is accepted, so some tries are refused for this reason.
+    marginal: Option<Rejection>,
 }
 
 #[derive(Clone, Default)]
@@ -33,7 +35,12 @@ pub struct Request {
 
 impl Request {
     /// As an ingester decodes it at the time `now`.
-    pub fn decode(&self, now: Nanos, with_record_ids: bool) -> (Identity, Vec<Row>) {
+    pub fn decode(
+        &self,
+        universe: &Universe,
+        now: Nanos,
+        with_record_ids: bool,
+    ) -> (Identity, Vec<Row>) {
         let key = self.key.map(u64::to_le_bytes);
         let mut builder = IdentityBuilder::new(
             &Tenant::default(),
@@ -41,9 +48,12 @@ impl Request {
             key.as_ref().map(|key| &key[..]),
             with_record_ids,
         );
-        let mut rows = Vec::new();
+        let (mut rows, mut rejections) = (Vec::new(), Rejections::default());
         for block in &self.blocks {
             for event in block {
+                let rejection = event.marginal.filter(|_| universe.chance(0.5));
+                rejection.into_iter().for_each(|it| rejections.add(it));
+                let is_accepted = !event.is_refused && rejection.is_none();
                 let time = event.time.unwrap_or(0);
                 let attributes =
                     Vec::from_iter(event.has_uid.then(|| ("log.record.uid".into(), "x".into())));
@@ -58,9 +68,9 @@ impl Request {
                         ..Log::default()
                     },
                     digest,
-                    !event.is_refused,
+                    is_accepted,
                 );
-                rows.extend((!event.is_refused).then_some(Row {
+                rows.extend(is_accepted.then_some(Row {
                     event: event.number,
                     time: event.time.unwrap_or(now),
                 }));
@@ -71,7 +81,7 @@ impl Request {
         (
             builder.finish(Receipt {
                 newest_row,
-                ..Receipt::default()
+                rejections,
             }),
             rows,
         )
@@ -129,7 +139,8 @@ impl Senders {
 
     /// Known by the id of the request alone, since its times are coarse. That id must last as long
     /// as its row, whatever time the request states: none, the row's own, or that of an ancient or
-    /// an absurd record beside a log that is stamped on arrival.
+    /// an absurd record beside a log that is stamped on arrival. Its tries may have different
+    /// records refused.
     fn with_key(&mut self, universe: &Universe, now: Nanos) -> Request {
         let late = now - universe.roll(0..30) as Nanos * SECOND;
         let coarse = |time: Nanos| Some(time / 1000 * 1000);
@@ -143,7 +154,14 @@ impl Senders {
             is_refused: true,
             ..self.event(1, Some(time))
         });
-        let block = refused.into_iter().chain([self.event(0, time)]).collect();
+        let mut block: Vec<_> = refused.into_iter().chain([self.event(0, time)]).collect();
+        if universe.chance(0.5) {
+            let [first, last] = [Rejection::TooOld, Rejection::TooNew].map(|rejection| Event {
+                marginal: Some(rejection),
+                ..self.event(1, time)
+            });
+            block = [vec![first], block, vec![last]].concat();
+        }
         Request {
             key: Some(self.events),
             blocks: vec![block],
@@ -228,6 +246,7 @@ impl Senders {
             time,
             has_uid: false,
             is_refused: false,
+            marginal: None,
         }
     }
 }

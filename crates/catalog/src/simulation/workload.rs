@@ -51,7 +51,11 @@ impl Worker {
             }
             for request in requests.extract_if(.., |it| known.receipt(&it.0).is_some()) {
                 universe.note("stored request");
-                self.acknowledge(&request);
+                // A retry is told which records the stored try had refused, and is promised no more.
+                let told = known.receipt(&request.0).map(|it| it.rejections);
+                if told == Some(request.0.receipt.rejections) {
+                    self.acknowledge(&request);
+                }
             }
             if requests.iter().any(|it| known.is_held(&it.0)) && universe.chance(0.5) {
                 universe.note("hold");
@@ -95,7 +99,7 @@ impl Worker {
         for _ in 0..universe.roll(1..4) {
             let senders = &mut self.clients.lock().senders;
             let request = senders.next_request(universe, universe.true_time());
-            let (identity, rows) = request.decode(clock.now, !senders.without_record_ids);
+            let (identity, rows) = request.decode(universe, clock.now, !senders.without_record_ids);
             let is_copy = identity.request.is_some()
                 && batch.iter().any(|it| it.0.request == identity.request);
             if !is_copy
