@@ -442,6 +442,7 @@ impl Engine {
                 started + timeout,
                 partial_at,
             ));
+            stopwatch.watch(&query);
             let _interrupt = query.interrupt.on_drop();
             let scans = match &options.watch {
                 Some(Watch::Record(progress)) => {
@@ -474,7 +475,7 @@ impl Engine {
             Ok(answer) => answer,
             Err(_) => Err(QueryError::Deadline),
         };
-        stopwatch.stop(answer.as_ref().map(|answer| &answer.stats));
+        stopwatch.stop(answer.as_ref().map(drop));
         let outcome = if answer.is_ok() { "answered" } else { "failed" };
         metrics::histogram!("stratum_query_seconds", "kind" => terms.kind, "outcome" => outcome)
             .record(started.elapsed());

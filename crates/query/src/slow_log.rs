@@ -1,9 +1,12 @@
 //! The slow-query log.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use stratum_model::Tenant;
-use stratum_scan::{QueryError, Stats};
+use stratum_scan::{Execution, QueryError};
 use tokio::time::Instant;
 
 const TEXT_BYTES_MAX: usize = 2000;
@@ -15,7 +18,8 @@ pub(crate) struct Stopwatch<'a> {
     tenant: &'a Tenant,
     kind: &'static str,
     text: &'a str,
-    outcome: Option<Result<Stats, QueryError>>,
+    query: OnceLock<Arc<Execution>>,
+    outcome: Option<Result<(), QueryError>>,
 }
 
 impl<'a> Stopwatch<'a> {
@@ -31,12 +35,18 @@ impl<'a> Stopwatch<'a> {
             tenant,
             kind,
             text,
+            query: OnceLock::new(),
             outcome: None,
         }
     }
 
-    pub fn stop(mut self, outcome: Result<&Stats, &QueryError>) {
-        self.outcome = Some(outcome.cloned().map_err(Clone::clone));
+    /// From now on it can tell what the query has cost, however that ends.
+    pub fn watch(&self, query: &Arc<Execution>) {
+        self.query.get_or_init(|| query.clone());
+    }
+
+    pub fn stop(mut self, outcome: Result<(), &QueryError>) {
+        self.outcome = Some(outcome.map_err(Clone::clone));
     }
 }
 
@@ -47,14 +57,13 @@ impl Drop for Stopwatch<'_> {
             return;
         }
         let outcome = match &self.outcome {
-            Some(Ok(_)) => "answered".to_owned(),
+            Some(Ok(())) => "answered".to_owned(),
             Some(Err(error)) => error.to_string(),
             None => "abandoned".to_owned(),
         };
-        let stats = self
-            .outcome
-            .as_ref()
-            .and_then(|outcome| outcome.as_ref().ok());
+        let query = self.query.get();
+        let stats = query.map(|query| query.stats(elapsed));
+        let stats = stats.as_ref();
         tracing::warn!(
             tenant = %self.tenant,
             kind = self.kind,
@@ -63,6 +72,8 @@ impl Drop for Stopwatch<'_> {
             files_read = stats.map(|stats| stats.files_read),
             bytes_read = stats.map(|stats| stats.bytes_read),
             requests = stats.map(|stats| stats.requests),
+            cpu_ms = query.map(|query| query.account.used().as_millis() as u64),
+            steps = query.map(|query| query.steps().to_string()),
             text = shortened(self.text),
             "slow query"
         );

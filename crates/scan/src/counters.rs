@@ -1,8 +1,11 @@
 //! What each step of a scan skipped and read, as `EXPLAIN ANALYZE` shows it.
 
+use std::fmt;
+
 use datafusion::physical_plan::metrics::{
     Count, ExecutionPlanMetricsSet, MetricBuilder, MetricsSet,
 };
+use itertools::Itertools;
 
 macro_rules! counters {
     ($($name:ident),+ $(,)?) => {
@@ -68,5 +71,14 @@ impl Counters {
                 .filter(|(step, _)| step == name)
                 .for_each(|(_, count)| count.add(*more));
         }
+    }
+}
+
+/// Those that are not zero, as `name=count`.
+impl fmt::Display for Counters {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let counts = self.counts().into_iter();
+        let each = counts.format_with(" ", |(name, count), f| f(&format_args!("{name}={count}")));
+        write!(formatter, "{each}")
     }
 }

@@ -149,6 +149,11 @@ impl Account {
             .unwrap_or_else(Handle::current)
     }
 
+    /// How long it has held permits.
+    pub fn used(&self) -> Duration {
+        Duration::from_micros(self.used_micros.load(Relaxed))
+    }
+
     fn rank(&self) -> u32 {
         rank(Duration::from_micros(
             self.used_micros

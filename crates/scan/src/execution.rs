@@ -22,12 +22,15 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    AggregateCache, Cluster, Interrupt,
+    AggregateCache, Cluster, Counters, Interrupt,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},
     footer_cache::FooterCache,
     repairs::Repairs,
 };
+
+/// A recursive query may have any number of scans.
+const COUNTED_SCANS_MAX: usize = 64;
 
 /// What all of a node's queries share.
 pub struct Resources {
@@ -86,6 +89,8 @@ pub struct Execution {
     /// Cancelled when the bucket first fails to deliver some rows.
     whole: CancellationToken,
     files_read: Mutex<HashSet<ObjectName>>,
+    /// Of its first scans.
+    counters: Mutex<Vec<Arc<Counters>>>,
 }
 
 impl Execution {
@@ -96,7 +101,7 @@ impl Execution {
         deadline: Instant,
         partial_at: Option<Instant>,
     ) -> Self {
-        let (reads, rows_searched, rows_left, whole, files_read) = Default::default();
+        let (reads, rows_searched, rows_left, whole, files_read, counters) = Default::default();
         let account = Arc::new(resources.scheduler.open_account());
         Self {
             resources,
@@ -111,6 +116,7 @@ impl Execution {
             rows_left,
             whole,
             files_read,
+            counters,
         }
     }
 
@@ -152,6 +158,22 @@ impl Execution {
 
     pub fn files_read(&self) -> Vec<ObjectName> {
         self.files_read.lock().iter().cloned().collect()
+    }
+
+    pub(crate) fn count_steps_of(&self, scan: &Arc<Counters>) {
+        let mut known = self.counters.lock();
+        if known.len() < COUNTED_SCANS_MAX && !known.iter().any(|it| Arc::ptr_eq(it, scan)) {
+            known.push(scan.clone());
+        }
+    }
+
+    /// What its scans have skipped and read so far, added up.
+    pub fn steps(&self) -> Counters {
+        let all = Counters::default();
+        for scan in self.counters.lock().iter() {
+            all.add(&scan.counts());
+        }
+        all
     }
 
     /// Each of these rows is left until it is counted as ruled out or as searched.

@@ -42,6 +42,7 @@ impl Scan {
         counters: Arc<Counters>,
     ) -> Result<Self> {
         request.check()?;
+        query.count_steps_of(&counters);
         let unexpired = TimeRange::since(query.snapshot.expired_before());
         request.times = request.times.intersection(unexpired);
         let compiler = &mut Compiler::default();
