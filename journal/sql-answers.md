@@ -33,12 +33,28 @@ Of the 100,000 queries from seed 1,000,000, 90,630 agree and none is wrong. 8,72
 with a `LIMIT` or a window inside, and DuckDB refuses 638. An earlier run of these seeds found two wrong answers, which are fixed:
 `a = 1 AND 1 = a` was false, and `-0.0 IN (0.0)` too. So each further 100,000 may well find another.
 
-Four still fail with a 400 in DataFusion's own words, so `make fuzz-sql` can be expected to report a few:
+Four of them failed with a 400 in DataFusion's own words:
 
-| seeds | |
+| seeds | | cure |
+|---|---|---|
+| 1025087, 1039112 | `concat` dropped every argument, when all simplified to NULL | The simplifier cannot see them |
+| 1018114 | A rule that makes up columns mixed up two names, in `CUBE` of a column and a cast of it | A plan that fails is optimised again without any such rule |
+| 1073512 | `CUBE` of one column under two names | Refused by name |
+
+## Overflow
+
+DataFusion's integers wrap around: `9223372036854775807 + 1` was negative. We had documented that, but it is a wrong answer, and an easy one to
+meet. At 400,000 spans a second of 50 ms each, `sum(duration_ns)` passes 2⁶³ in six days.
+
+| | |
 |---|---|
-| 1025087, 1039112 | `concat` or `concat_ws`, when every argument simplifies to NULL |
-| 1018114, 1073512 | `CUBE` of a column and a cast of it, or of one column under two names |
+| Widen results, as DuckDB does for sums | Changes the type of every sum for Flight SQL's clients |
+| DataFusion's own `fail_on_overflow` | It is on the physical operator only. Constants have been folded by then |
+| Check every addition of a sum | Whether it fails would depend on the order of the rows, and so on the cache and on the nodes |
+| **Checked functions in place of `+`, `-` and `*`; sums in 128 bits, checked at the end** | A partial sum takes 16 bytes and not 8 |
+
+`sum` and `avg` of durations, and sums of wide decimals, had the same fault. A tenth of the random queries now have literals near 2⁶³, and two of the
+first 1,500 were answered wrongly before the cure. Where DuckDB overflows and we do not, since we never needed the value, we must agree with DuckDB in 128 bits.
 
 ## Options
 
@@ -62,6 +78,6 @@ Four still fail with a 400 in DataFusion's own words, so `make fuzz-sql` can be 
 
 ## Not covered
 
-The generator has some 40 scalar functions of DataFusion's 250, and no lists, structs, decimals, time zones or recursion. Integer overflow
-wraps around, where DuckDB fails or widens. Its tables are small, so plans have one partition; one run of 25,000 was made with a build
+The generator has some 40 scalar functions of DataFusion's 250, and no lists, structs, decimals, time zones or recursion. Arithmetic in the arguments
+of `range` and `generate_series` still wraps around, since DataFusion folds those before we see them. Its tables are small, so plans have one partition; one run of 25,000 was made with a build
 that used up to eight, and found no wrong answer.

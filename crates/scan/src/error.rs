@@ -120,6 +120,21 @@ impl From<DataFusionError> for QueryError {
                 "the query needs more memory than this node has free: narrow it, or try again"
                     .to_owned(),
             ),
+            DataFusionError::ArrowError(error, _)
+                if let ArrowError::ArithmeticOverflow(what) = &**error =>
+            {
+                let what = what.trim_start_matches("Overflow happened on: ");
+                Self::Invalid(format!(
+                    "overflow: {what} is too large for its type. Cast an operand to BIGINT, DECIMAL(38) or DOUBLE"
+                ))
+            }
+            DataFusionError::SchemaError(error, _)
+                if let SchemaError::DuplicateQualifiedField { qualifier, name } = &**error =>
+            {
+                Self::Invalid(format!(
+                    "one column twice in CUBE or ROLLUP, or one name for two tables, is not supported: there are two of {qualifier}.{name}. Leave one out, or give it an alias"
+                ))
+            }
             // DataFusion knows an expression by its text, from which it leaves casts out.
             DataFusionError::SchemaError(error, _)
                 if let SchemaError::DuplicateUnqualifiedField { name } = &**error =>

@@ -48,7 +48,10 @@ mod top_k;
 mod trace_bloom;
 
 pub use self::{
-    aggregate::{AggregateCache, percentile_function, state_schema},
+    aggregate::{
+        AggregateCache, WIDE_INTEGER, average_function, percentile_function, state_schema,
+        sum_function,
+    },
     counters::Counters,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},

@@ -81,6 +81,7 @@ impl Planner {
         let state = SessionStateBuilder::new_with_default_features()
             .with_config(config)
             .with_runtime_env(runtime)
+            .with_analyzer_rule(Arc::new(dialect::CheckOverflow))
             .with_optimizer_rules(dialect::optimizer_rules())
             .with_physical_optimizer_rules(rules);
         let mut context = SessionContext::new_with_state(state.build());
@@ -88,6 +89,8 @@ impl Planner {
 
         context.register_udf(ScalarUDF::from(HasToken::default()));
         context.register_udaf(stratum_scan::percentile_function().as_ref().clone());
+        context.register_udaf(stratum_scan::sum_function().as_ref().clone());
+        context.register_udaf(stratum_scan::average_function());
         extract::functions().for_each(|function| context.register_udf(function));
         for signal in Signal::ALL {
             context
@@ -131,12 +134,9 @@ impl Planner {
         let physical = match self.prepare(&mut state, &host, &plan).await {
             Ok(physical) => physical,
             Err(_) => {
-                // This young rule spoils some valid plans. Without it they only read more.
-                state
-                    .config_mut()
-                    .options_mut()
-                    .optimizer
-                    .enable_leaf_expression_pushdown = false;
+                state = SessionStateBuilder::from(state)
+                    .with_optimizer_rules(dialect::cautious_rules())
+                    .build();
                 self.prepare(&mut state, &host, &plan).await?
             }
         };

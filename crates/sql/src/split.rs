@@ -22,7 +22,8 @@ use arrow::{
 use datafusion::{
     common::{DFSchema, Result},
     logical_expr::{
-        Expr, ExprSchemable, execution_props::ExecutionProps, expr::AggregateFunction, lit, when,
+        Expr, ExprSchemable, cast, execution_props::ExecutionProps, expr::AggregateFunction, lit,
+        when,
     },
     physical_expr::{PhysicalExpr, create_physical_expr, expressions},
 };
@@ -31,7 +32,7 @@ use stratum_model::{Signal, TimeRange};
 use stratum_plan::{
     Column, Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey, table,
 };
-use stratum_scan::{compacted, state_schema};
+use stratum_scan::{WIDE_INTEGER, compacted, state_schema};
 
 use crate::{
     pipeline::{Aggregation, Pipeline},
@@ -284,7 +285,9 @@ impl State {
         };
         let state = match (self.argument.clone(), self.function) {
             (Some(value), Some(Function::Count)) => only_if(value.is_not_null(), measured)?,
-            (Some(value), Some(Function::Sum)) => value * measured,
+            (Some(value), Some(Function::Sum)) => {
+                cast(value, WIDE_INTEGER) * cast(measured, WIDE_INTEGER)
+            }
             (Some(value), _) => value,
             (None, _) => measured,
         };

@@ -16,8 +16,14 @@ mod percentile;
 mod rollups;
 mod summaries;
 mod weighted;
+mod widened;
 
-pub use self::{cache::AggregateCache, operators::state_schema, percentile::percentile_function};
+pub use self::{
+    cache::AggregateCache,
+    operators::state_schema,
+    percentile::percentile_function,
+    widened::{WIDE_INTEGER, average_function, sum_function},
+};
 pub(crate) use self::{
     operators::Operators,
     partial::Aggregation,

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::datatypes::{Field, Fields, Schema, SchemaRef};
 use datafusion::{
-    functions_aggregate::{average, count, min_max, sum},
+    functions_aggregate::{average, count, min_max},
     physical_expr::{
         PhysicalExpr,
         aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
@@ -35,7 +35,7 @@ pub(crate) struct Operators {
 
 /// The schema of the partial results of a request for groups, and the columns that each measure
 /// has in it. The keys come first. A count, a sum, a least and a greatest value are one column, of
-/// the type that they have in the answer.
+/// the type that they have in the answer. Only a sum of integers is wider, as [`super::WIDE_INTEGER`].
 pub fn state_schema(request: &ScanRequest) -> Result<(SchemaRef, Vec<Range<usize>>)> {
     Operators::new(&request.output).map(|operators| (operators.states, operators.places))
 }
@@ -103,7 +103,7 @@ fn call(measure: &Measure, argument: Arc<dyn PhysicalExpr>) -> AggregateExprBuil
     match measure {
         Measure::CountRows | Measure::Count(_) => of(count::count_udaf()),
         Measure::CountDistinct(_) => of(count::count_udaf()).distinct(),
-        Measure::Sum(_) => of(sum::sum_udaf()),
+        Measure::Sum(_) => of(super::sum_function()),
         Measure::Min(_) => of(min_max::min_udaf()),
         Measure::Max(_) => of(min_max::max_udaf()),
         Measure::Average(_) => of(average::avg_udaf()),

@@ -3,7 +3,7 @@
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch},
-    compute::{concat_batches, kernels::numeric::mul_wrapping},
+    compute::concat_batches,
     datatypes::Int64Type,
 };
 use datafusion::{
@@ -16,7 +16,7 @@ use stratum_plan::{Measure, ScanRequest};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{AggregateCache, Operators, percentile, weighted::Weighted};
+use super::{AggregateCache, Operators, percentile, weighted::Weighted, widened::weighted_sums};
 use crate::{Compiler, Interrupt, Morsel, Result, compacted, projection::Projection};
 
 /// The keys and measures of a request, compiled.
@@ -107,7 +107,7 @@ impl Aggregation {
             columns.push(match (measure, argument) {
                 (_, None) => weights.clone(),
                 (Measure::Count(_), Some(values)) => where_not_null(weights, &values),
-                (Measure::Sum(_), Some(values)) => mul_wrapping(&values, weights)?,
+                (Measure::Sum(_), Some(values)) => weighted_sums(&values, weights)?,
                 (Measure::Percentile(..), Some(values)) => {
                     percentile::states(values.as_primitive(), weights.as_primitive())
                 }

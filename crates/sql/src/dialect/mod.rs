@@ -9,6 +9,7 @@
 //! | `subqueries` | forgets that `IN` can be NULL, and moves conditions past any operator | we turn subqueries into joins ourselves, for a closed list of shapes |
 //! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies | copies are numbered |
 //! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
+//! | `overflow` | lets integers wrap around | they are checked |
 //! | `distinct_on` | filters before it picks | it becomes a window |
 //! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
 //! | `rules` | moves filters and joins where they mean something else | those rules skip such plans |
@@ -20,6 +21,7 @@ mod correlation;
 mod distinct_on;
 mod equivalences;
 mod opaque;
+mod overflow;
 mod rules;
 mod set_operations;
 mod simplifier;
@@ -35,7 +37,8 @@ use stratum_scan::QueryError;
 
 pub(super) use self::{
     clauses::check_clauses,
-    rules::{optimizer_rules, physical_rules},
+    overflow::CheckOverflow,
+    rules::{cautious_rules, optimizer_rules, physical_rules},
 };
 
 /// Corrects a plan as it comes from the SQL planner, before its types are coerced.

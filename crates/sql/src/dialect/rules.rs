@@ -41,6 +41,20 @@ pub(crate) fn optimizer_rules() -> Vec<Rule> {
     rules.chain([Arc::new(QualifyJoinKeys) as Rule]).collect()
 }
 
+/// For a valid plan that [`optimizer_rules`] have spoilt. It leaves out those that make up columns,
+/// whose names can clash or get lost. They only save work.
+pub(crate) fn cautious_rules() -> Vec<Rule> {
+    const NAMING: [&str; 4] = [
+        "common_sub_expression_eliminate",
+        "extract_leaf_expressions",
+        "push_down_leaf_projections",
+        "single_distinct_aggregation_to_group_by",
+    ];
+    let mut rules = optimizer_rules();
+    rules.retain(|rule| !NAMING.contains(&rule.name()));
+    rules
+}
+
 pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     // It answers from exact statistics, which our tables do not have, and can misplace columns.

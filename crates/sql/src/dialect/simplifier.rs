@@ -105,6 +105,10 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
         Expr::InList(_) => hide(expr),
         // It would compare what is cast instead, even if the cast gives NULL.
         Expr::TryCast(_) => hide(expr),
+        // It drops their NULL arguments, even if none is left.
+        Expr::ScalarFunction(call) if matches!(call.name(), "concat" | "concat_ws") => {
+            expr.map_children(hide)
+        }
         _ => Ok(Transformed::no(expr)),
     }
 }

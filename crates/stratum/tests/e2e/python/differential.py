@@ -3,7 +3,8 @@
     differential.py URL FIRST_SEED COUNT
 
 The store must be empty. A query passes if both give the same rows, or if Stratum refuses it with a 400 that names what it does not
-support. Any other is cut down to a small one that still fails, and printed. The last line is a tally, in JSON.
+support. Where DuckDB finds an overflow Stratum must too, unless it has no need of that value: it must then agree with DuckDB in 128
+bits. Any other is cut down to a small one that still fails, and printed. The last line is a tally, in JSON.
 """
 
 import collections
@@ -21,7 +22,7 @@ import duckdb
 import requests
 
 import random_sql
-from random_sql import LEVELS, NUMBERS, OFFSETS, SERVICES, SPANS, STATUSES, TRACES, WORDS
+from random_sql import HUGE, LEVELS, NUMBERS, OFFSETS, SERVICES, SPANS, STATUSES, TRACES, WORDS
 
 # Stratum's own refusals, and those of DataFusion that name the construct.
 REFUSAL = re.compile(
@@ -29,6 +30,8 @@ REFUSAL = re.compile(
     r"|This feature is not implemented: (Aggregate can not be used as a sliding accumulator|Conflicting ordering requirements)"
     r"|Schema error: (Ambiguous reference to unqualified field)|Error during planning: (Projections require unique expression names)"
 )
+# Stratum's own words, and DataFusion's for `abs` and for a cast.
+OVERFLOW = re.compile(r"overflow: |.*overflow on abs|.*Can't cast value .* to type Int64")
 BATCHES, ROWS_PER_BATCH = 4, 6
 FAILURES_SHOWN = int(os.environ.get("FAILURES_SHOWN", 10))
 
@@ -86,14 +89,14 @@ def store(url, tables):
             response.raise_for_status()
 
 
-def open_duckdb(tables):
+def open_duckdb(tables, integer):
     db = duckdb.connect(config={"threads": 1})
     # Where SQL leaves the choice to the engine, these are PostgreSQL's, as DataFusion's are.
     db.execute("SET integer_division = true; SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
     db.execute("CREATE MACRO regexp_like(text, pattern) AS regexp_matches(text, pattern)")
     for table, rows in tables.items():
         stored = [column for column in random_sql.TABLES[table] if "[" not in column.sql]
-        db.execute(f"CREATE TABLE {table} ({', '.join(f'{column.sql} {column.type}' for column in stored)}, attributes MAP(VARCHAR, VARCHAR))")
+        db.execute(f"CREATE TABLE {table} ({', '.join(f'{column.sql} {column.type}'.replace('BIGINT', integer) for column in stored)}, attributes MAP(VARCHAR, VARCHAR))")
         values = [[timestamp(row["time"]), *(row[column.sql] for column in stored[1:]), row["k"]] for row in rows]
         db.executemany(f"INSERT INTO {table} VALUES ({'?, ' * len(stored)}MAP {{'k': ?}})", values)
     return db
@@ -102,6 +105,8 @@ def open_duckdb(tables):
 def comparable(value):
     if isinstance(value, datetime.datetime):
         return value.strftime("%Y-%m-%dT%H:%M:%S.%f000Z")
+    if isinstance(value, int) and abs(value) > 10**12:
+        return value
     return value if value is None or isinstance(value, bool | str) else float(f"{value:.12g}") + 0.0
 
 
@@ -110,13 +115,16 @@ def as_text(rows, is_ordered):
     return lines if is_ordered else sorted(lines)
 
 
-def ask_duckdb(start, sql, is_ordered, optimizer):
-    """The rows as text, or None. This runs in a process of its own, since DuckDB can crash."""
-    if start not in databases:
-        databases[start] = open_duckdb(make_rows(start))
+def ask_duckdb(start, sql, is_ordered, optimizer, integer):
+    """The rows as text, "overflow" or None. This runs in a process of its own, since DuckDB can crash."""
+    if integer not in databases:
+        databases[integer] = open_duckdb(make_rows(start), integer)
     try:
-        databases[start].execute(f"PRAGMA {optimizer}_optimizer")
-        return as_text(databases[start].execute(re.sub("LEFT (SEMI|ANTI)", r"\1", sql)).fetchall(), is_ordered)
+        databases[integer].execute(f"PRAGMA {optimizer}_optimizer")
+        sql = re.sub("LEFT (SEMI|ANTI)", r"\1", sql).replace("BIGINT", integer)
+        return as_text(databases[integer].execute(sql).fetchall(), is_ordered)
+    except (duckdb.OutOfRangeException, duckdb.ConversionException) as error:
+        return "overflow" if re.search("overflow|out of range", str(error).partition(":")[2], re.IGNORECASE) else None
     except duckdb.Error as error:
         if isinstance(error, duckdb.InternalException | duckdb.FatalException):
             databases.clear()
@@ -129,9 +137,9 @@ class Judge:
         self.session.trust_env = False
         self.duckdb, self.times = processes(1), [timestamp(start + offset) for offset in OFFSETS]
 
-    def expected(self, sql, is_ordered, optimizer="enable"):
+    def expected(self, sql, is_ordered, optimizer="enable", integer="BIGINT"):
         try:
-            return self.duckdb.submit(ask_duckdb, self.start, sql, is_ordered, optimizer).result()
+            return self.duckdb.submit(ask_duckdb, self.start, sql, is_ordered, optimizer, integer).result()
         except BrokenProcessPool:
             self.duckdb = processes(1)
             return None
@@ -146,8 +154,16 @@ class Judge:
             message = response.json()["error"]
             if response.status_code == 400 and (refusal := REFUSAL.match(message)):
                 return f"refused: {refusal[refusal.lastindex]}", None
+            # SQL does not say which rows an expression is worked out for, so either may meet an overflow that the other does not.
+            if response.status_code == 400 and OVERFLOW.match(message) and any(huge in sql for huge in HUGE):
+                return "overflow in both" if expected == "overflow" else "overflow in Stratum alone", None
             return f"failed: {response.status_code} {re.sub(r'[^A-Za-z ]', '', message)[:28]}", message[:300]
         answer = as_text(response.json()["rows"], is_ordered)
+        if expected == "overflow":
+            if (expected := self.expected(sql, is_ordered, integer="HUGEINT")) in (None, "overflow"):
+                return "DuckDB refuses it", None
+            if answer == expected:
+                return "agreed, in 128 bits", None
         if answer == expected:
             return "agreed" if answer else "agreed, with no rows", None
         # DuckDB's optimiser has bugs too.

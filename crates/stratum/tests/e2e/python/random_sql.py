@@ -15,6 +15,8 @@ SERVICES = ["a", "b", "shop"]
 LEVELS = ["INFO", "WARN", "ERROR", "FATAL"]
 STATUSES = ["UNSET", "OK", "ERROR"]
 NUMBERS = [0, 1, 2, 3, 9, 17]
+# Sums and products of these do not fit in a BIGINT.
+HUGE = ["9223372036854775807", "(-9223372036854775807 - 1)", "4611686018427387904", "(-4611686018427387904)", "3037000500"]
 # Seconds after the start of the data. Some are on the edges of minutes and hours.
 OFFSETS = [0, 1, 59, 60, 61, 1800, 3599, 3600, 3601, 7200]
 
@@ -134,6 +136,7 @@ class Generator:
         self.pick = self.random.choice
         # Reusing what was made before gives the optimiser's rules on equal operands something to match.
         self.made = []
+        self.has_huge = seed % 10 == 0
 
     def chance(self, probability):
         return self.random.random() < probability
@@ -156,6 +159,8 @@ class Generator:
     def literal(self, type, values=()):
         if self.chance(0.1):
             return node(type, f"CAST(NULL AS {type})")
+        if type == INT and self.has_huge and self.chance(0.4):
+            return node(type, f"CAST({self.pick(HUGE)} AS BIGINT)")
         if type == TEXT:
             return node(type, f"'{self.pick(values or WORDS)}'")
         if type == TIME:
@@ -177,6 +182,8 @@ class Generator:
         return made
 
     def new_expr(self, type, scope, depth):
+        if type == INT and self.has_huge and self.chance(0.25):
+            return node(type, f"(@ {self.pick('+-*')} @)", self.expr(INT, scope, depth - 1), self.literal(INT))
         if type == BOOL and depth > 0 and self.chance(0.75):
             return self.predicate(scope, depth)
         if depth <= 0 or self.chance(0.45):
@@ -261,6 +268,8 @@ class Generator:
         calls[TEXT] = ["string_agg(@, ',' ORDER BY @)"] * (over is None and self.chance(0.3))
         call = self.pick(calls.get(type, []) + ["min(@)", "max(@)"])
         plain = scope.plain()
+        if self.has_huge and type == INT and "sum" in call:
+            plain = Scope(plain.columns + [Column(f"CAST({self.pick(HUGE)} AS BIGINT)", INT)] * 2, (), False)
         arguments = [self.expr(self.type() if "count" in call else type, plain, 1)] * call.count("@")
         only = self.optional(0.15, " FILTER (WHERE @)", lambda: self.predicate(plain, 1))
         call = node(type, call + "@@", *arguments, only, over or NOTHING)

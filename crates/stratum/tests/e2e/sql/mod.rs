@@ -120,4 +120,6 @@ async fn random_queries_agree_with_duckdb_or_are_refused_by_name() {
     assert!(!tally.keys().any(|verdict| verdict.starts_with("failed")));
     // Or refusing everything would pass.
     assert!(tally["agreed"] * 2 > count.parse().unwrap());
+    let alone = tally.get("overflow in Stratum alone").unwrap_or(&0);
+    assert!(tally["overflow in both"] > *alone);
 }

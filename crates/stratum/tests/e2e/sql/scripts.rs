@@ -150,5 +150,5 @@ macro_rules! scripts {
 }
 
 scripts!(
-    attributes, ids, json, levels, nulls, optimizer, refusals, subqueries, tokens
+    attributes, ids, json, levels, nulls, optimizer, overflow, refusals, subqueries, tokens
 );
