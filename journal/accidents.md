@@ -43,6 +43,9 @@ Wrong guesses:
   turning away records that were still due. It now stands still between heartbeats.
 - I let a new store start from the earlier of the bucket's clock and the machine's. With the bucket's 40 days *behind*, 6 runs in 1,000 called
   timely records too new. It now starts a day before both, which puts it in doubt either way.
+- I let a query's `now` be the node's clock if it agreed with either of the two times. But the cluster's own lags after a day off, or once a wrong
+  time has been believed, so with the bucket's 30 hours behind a search of the last hour found nothing. The catalog now also keeps the last time
+  on which the bucket and a leader agreed, which only queries use.
 - I meant to give SlateDB the cluster's time as well. It dates its garbage by `Last-Modified`, so after a week off it would have kept a day of its log,
   a million objects. From its source, a clock that is ahead only makes it collect sooner what its fences and watermarks already protect. That was read, not tested over hours.
 

@@ -110,9 +110,10 @@ pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
 pub struct Heartbeat {
     pub version: Version,
     pub uptime: Duration,
-    /// These three are explained in `state::cluster_clock`.
+    /// These four are explained in `state::cluster_clock`.
     pub now: Nanos,
     pub earliest: Nanos,
+    pub corroborated: Nanos,
     pub clock_went_back: bool,
     pub retention: Duration,
     pub expired_before: Nanos,
@@ -134,6 +135,7 @@ message!(Heartbeat {
     9 earliest,
     10 clock_went_back,
     11 commits_per_second,
+    12 corroborated,
 });
 
 #[derive(Clone, Debug)]

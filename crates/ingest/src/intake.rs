@@ -242,6 +242,7 @@ mod tests {
             oldest_accepted: 70 * DAY,
             oldest_retryable: 70 * DAY,
             newest_accepted: 101 * DAY,
+            corroborated: 100 * DAY,
         };
         let check = |time, expected| assert_eq!(judge(stated(time).unwrap(), &clock), expected);
         check(70 * DAY - 1, Err(Rejection::TooOld));

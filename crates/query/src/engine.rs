@@ -362,9 +362,7 @@ impl Engine {
             .await
     }
 
-    /// What `now` means in SQL and in searches. The bucket's clock is the one to trust, but it lags
-    /// by up to a second, which would hide the newest rows from `time <= now()`. So this node's
-    /// clock is used for as long as it agrees, with either time if the cluster has two.
+    /// What `now` means in SQL and in searches.
     pub async fn now(&self) -> Result<DateTime<Utc>> {
         let catalog = &self.0.catalog;
         if !catalog.is_ready() {
@@ -372,13 +370,10 @@ impl Engine {
             // would.
             catalog.snapshot(None).await?;
         }
-        let (own, clock) = (Utc::now(), catalog.clock()?);
-        let times = [clock.now, clock.earliest].map(DateTime::from_timestamp_nanos);
-        let is_near = |time: &DateTime<Utc>, seconds| (own - *time).num_seconds().abs() <= seconds;
-        // The cluster's own time loses up to a minute at each change of leader.
-        let agrees = is_near(&times[0], 5)
-            || clock.is_in_doubt && times.iter().any(|time| is_near(time, 300));
-        Ok(if agrees { own } else { times[0] })
+        let own = Utc::now().timestamp_nanos_opt().unwrap_or_default();
+        Ok(DateTime::from_timestamp_nanos(
+            catalog.clock()?.now_for_query(own),
+        ))
     }
 
     async fn answer<T, F: Future<Output = Result<T>>>(

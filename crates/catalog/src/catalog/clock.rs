@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use stratum_model::{DAY, Nanos, nanos};
+use stratum_model::{DAY, Nanos, SECOND, nanos};
 
 use crate::{protocol::Heartbeat, state::DISAGREEMENT_MIN};
 
@@ -27,12 +27,15 @@ pub struct Clock {
     pub oldest_retryable: Nanos,
     /// Newer records have a wrong time.
     pub newest_accepted: Nanos,
+    /// The last time on which the bucket and a leader agreed, carried on.
+    pub corroborated: Nanos,
 }
 
 impl Clock {
     pub(super) fn after(heartbeat: &Heartbeat, elapsed: Duration) -> Self {
-        let [now, earliest] =
-            [heartbeat.now, heartbeat.earliest].map(|time| time.saturating_add(nanos(elapsed)));
+        let [now, earliest, corroborated] =
+            [heartbeat.now, heartbeat.earliest, heartbeat.corroborated]
+                .map(|time| time.saturating_add(nanos(elapsed)));
         let is_in_doubt = now.saturating_sub(earliest) > DISAGREEMENT_MIN;
         // Not carried on, so that a node that is cut off turns nothing away by its own clock.
         let oldest_retained = heartbeat
@@ -50,6 +53,26 @@ impl Clock {
                 oldest_accepted
             },
             newest_accepted: now.saturating_add(if is_in_doubt { FUTURE_IN_DOUBT } else { DAY }),
+            corroborated,
         }
+    }
+
+    /// What `now` means in a query, on a node whose own clock says `wall_clock`.
+    ///
+    /// The bucket's clock lags by up to a second, which would hide the newest rows from `time <= now()`.
+    /// So the node's is used for as long as it agrees. It is also used if the bucket's has jumped away
+    /// from a time that the node still agrees with.
+    pub fn now_for_query(&self, wall_clock: Nanos) -> Nanos {
+        let are_near = |one: Nanos, other, within: Nanos| one.abs_diff(other) <= within as u64;
+        let outvotes_bucket = |time: Nanos| {
+            !are_near(time, self.now, DISAGREEMENT_MIN)
+                && are_near(time, wall_clock, DISAGREEMENT_MIN)
+        };
+        let is_right = are_near(self.now, wall_clock, 5 * SECOND)
+            || self.is_in_doubt && are_near(self.now, wall_clock, DISAGREEMENT_MIN)
+            || [self.earliest, self.corroborated]
+                .into_iter()
+                .any(outvotes_bucket);
+        if is_right { wall_clock } else { self.now }
     }
 }

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use stratum_model::{Nanos, nanos};
+use stratum_model::{MINUTE, Nanos, nanos};
 use tokio::time::Instant;
 
 use crate::{
@@ -64,11 +64,10 @@ impl Clocks {
     pub fn observation(&self) -> Observation {
         let (latest, uptime) = (*self.latest.lock(), self.uptime());
         let age = self.host.since(latest.arrived);
+        let time = latest.time.saturating_add(nanos(age));
         Observation {
-            offset: latest
-                .time
-                .saturating_add(nanos(age))
-                .saturating_sub(nanos(uptime)),
+            offset: time.saturating_sub(nanos(uptime)),
+            is_corroborated: time.abs_diff(self.host.wall_clock()) <= MINUTE as u64,
             uptime: uptime.saturating_sub(age),
         }
     }

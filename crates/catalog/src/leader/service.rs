@@ -162,6 +162,7 @@ impl Leader {
             uptime,
             now: times.now,
             earliest: times.earliest.min(self.clocks.time_for_expiry()),
+            corroborated: times.corroborated,
             clock_went_back: times.went_back,
             retention: state.head().retention,
             expired_before: state.head().expired_before(),

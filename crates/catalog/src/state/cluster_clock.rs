@@ -5,6 +5,9 @@
 //! has two times, and cannot tell which is right: a clock that is a week ahead looks just like a week without a
 //! leader. So each decision takes the one that keeps more. Rows expire by the earlier time, and are stamped and
 //! accepted by the later.
+//!
+//! A query's `now` has no safe side, so it needs a witness. The clock also keeps the last offset on which the bucket
+//! and a leader's own clock agreed. Nothing expires by that.
 
 use std::time::Duration;
 
@@ -24,6 +27,8 @@ pub struct Observation {
     /// The bucket's time less the uptime.
     pub offset: Nanos,
     pub uptime: Duration,
+    /// Whether the leader's own clock said the same.
+    pub is_corroborated: bool,
 }
 
 /// Stored with every version.
@@ -34,8 +39,10 @@ pub struct ClusterClock {
     behind_since: Option<Duration>,
     /// The latest time that rows ever expired by.
     furthest: Nanos,
+    /// The last offset that was corroborated.
+    corroborated: Nanos,
 }
-message!(ClusterClock { 1 offset, 2 behind_since, 3 furthest });
+message!(ClusterClock { 1 offset, 2 behind_since, 3 furthest, 4 corroborated });
 
 /// The time, as far as the cluster can tell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,17 +51,20 @@ pub struct Times {
     pub earliest: Nanos,
     /// The bucket's time, unless that is far behind the cluster's own.
     pub now: Nanos,
+    /// The last time on which two clocks agreed, carried on by the uptime.
+    pub corroborated: Nanos,
     /// Whether rows have expired by a much later time than `earliest`, so that some may have gone too soon.
     pub went_back: bool,
 }
 
 impl ClusterClock {
-    /// For a new store, whose uptime is zero.
-    pub fn starting_at(time: Nanos) -> Self {
+    /// For a new store, whose uptime is zero. `wall_clock` is that of the machine that creates it.
+    pub fn starting_at(time: Nanos, wall_clock: Nanos) -> Self {
         Self {
             offset: Delayed::at(time),
             behind_since: None,
             furthest: time,
+            corroborated: wall_clock,
         }
     }
 
@@ -66,7 +76,11 @@ impl ClusterClock {
     }
 
     /// May be given the same observation again: only a later one can show that a time has held.
-    pub fn observe(&mut self, Observation { offset, uptime }: Observation, grace: Duration) {
+    pub fn observe(&mut self, observation: Observation, grace: Duration) {
+        let Observation { offset, uptime, .. } = observation;
+        if observation.is_corroborated {
+            self.corroborated = offset;
+        }
         self.offset.propose(offset, uptime, grace);
         if Some(offset.saturating_add(READING_LAG_MAX)) >= self.offset.settled() {
             self.behind_since = None;
@@ -97,6 +111,7 @@ impl ClusterClock {
             } else {
                 bucket_time
             },
+            corroborated: self.corroborated.saturating_add(nanos(uptime)),
             went_back: self.furthest.saturating_sub(earliest) > DISAGREEMENT_MIN,
         }
     }
@@ -110,10 +125,17 @@ mod tests {
 
     /// A reading an hour, each so many days off, under a grace of three hours. How far off the two times then are.
     fn check(readings: &[Nanos], expected: (Nanos, Nanos)) {
-        let mut clock = ClusterClock::starting_at(0);
+        let mut clock = ClusterClock::starting_at(0, 0);
         let off = readings.iter().zip(0..).map(|(days, hour)| {
             let (offset, uptime) = (days * DAY, Duration::from_hours(hour));
-            clock.observe(Observation { offset, uptime }, Duration::from_hours(3));
+            clock.observe(
+                Observation {
+                    offset,
+                    uptime,
+                    is_corroborated: *days == 0,
+                },
+                Duration::from_hours(3),
+            );
             let Times { earliest, now, .. } = clock.times(offset + nanos(uptime), uptime);
             (
                 (earliest - nanos(uptime)) / DAY,

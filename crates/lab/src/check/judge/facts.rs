@@ -12,14 +12,10 @@ use rayon::prelude::*;
 
 use crate::check::batch::{Batch, BatchId, Identity, SECOND_NS};
 use crate::check::history::{Answer, Attempt, Event, Fault, Moment, Outcome, Reading, Settings};
-use crate::check::plan::FaultKind;
 use crate::check::question::Question;
-use crate::check::route::Route;
 
 /// The cluster's idea of the time may be this far ahead of the checker's.
 const CLOCK_SLACK_S: f64 = 60.0;
-/// For every node to hear that the bucket's clock is right again.
-const CLOCK_HEARD_S: f64 = 15.0;
 
 pub struct Facts<'a> {
     pub settings: &'a Settings,
@@ -240,16 +236,6 @@ impl<'a> Facts<'a> {
         }
     }
 
-    /// `now` is the bucket's, and nothing is promised of it while that clock is wrong.
-    pub fn has_wrong_now(&self, reading: &Reading) -> bool {
-        matches!(reading.route, Route::SqlFromNow | Route::SearchFromNow)
-            && self.faults.iter().any(|fault| {
-                fault.kind == FaultKind::BucketClock
-                    && fault.during.start < reading.during.end
-                    && reading.during.start < fault.during.end + CLOCK_HEARD_S
-            })
-    }
-
     pub fn answers(&self) -> impl Iterator<Item = (&'a Reading, &'a Answer)> {
         self.readings
             .iter()
@@ -331,7 +317,7 @@ impl<'a> Facts<'a> {
                 | Question::Pages { .. }
                 | Question::Tail { .. }
         );
-        if !answer.partial && !may_leave_out && !self.has_wrong_now(reading) {
+        if !answer.partial && !may_leave_out {
             let horizon_ns = self.view(reading, answer).horizon_ns;
             let unseen = self
                 .concerned(&reading.question)

@@ -151,7 +151,6 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
 /// `widen` is given the findings about each answer.
 fn check_tenant(facts: &Facts, widen: fn(Findings) -> Findings) -> Findings {
     let mut findings = (facts.readings.par_iter())
-        .filter(|reading| !facts.has_wrong_now(reading))
         .filter_map(|reading| Some(widen(answers::check(facts, reading, reading.answer()?))))
         .reduce(Findings::default, Findings::merge);
     protocol::check_writes(facts, &mut findings);

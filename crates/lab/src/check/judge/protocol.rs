@@ -108,10 +108,7 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
                     );
                     findings.observe(Promise::FilesOutliveReaders, 1);
                 }
-                if let (Some(snapshot), false) = (
-                    answer.snapshot,
-                    answer.partial || facts.has_wrong_now(reading),
-                ) {
+                if let (Some(snapshot), false) = (answer.snapshot, answer.partial) {
                     let mut lines: Vec<_> = answer.lines.iter().collect();
                     lines.sort();
                     // The server may choose a histogram's bins and bounds.

@@ -130,3 +130,17 @@ async fn a_jump_under_a_running_leader_loses_nothing() {
     };
     tokio::join!(check(40), check(-40));
 }
+
+#[tokio::test]
+async fn now_stays_right_after_a_wrong_clock_outlasted_the_grace() {
+    let check = async |hours_ahead: i32| {
+        let bed = Bed::start([node_with_grace("all", "1s")]).await;
+        store_batch(&bed, 0).await;
+        bed.bucket.shift_clock(hours_ahead * 3600).await.unwrap();
+        until_logged(&bed, "the bucket's clock disagrees").await;
+        until_logged(&bed, "agree again").await;
+        let recent = "logs WHERE time BETWEEN now() - INTERVAL '1 hour' AND now()";
+        assert_eq!(bed.count(recent).await, 10);
+    };
+    tokio::join!(check(30), check(-30));
+}
