@@ -65,6 +65,17 @@ taken while no node ran is older than every later file.
 The listing reads the 64 folders of `data/` at once, beside the ledger. With an almost empty catalog and the stand-in's usual latency, on a busy machine,
 opening took 1.2 to 1.7 s with no files (four runs) and 4.0 to 4.9 s with 600,000 (three runs), for 2.5 to 3.1 s of CPU.
 
+That left a hole. Copy an idle store's `catalog/` and `cluster/`, write one batch, and put both back: the lease is as old as the catalog, and the file's name holds the copy's own version.
+The bucket is then exactly as it would be had the leader died between upload and commit. So no check can tell, unless something is written elsewhere *after* the commit.
+
+| option | why not |
+|---|---|
+| write a witness before each ack | a third PUT in a row, 60 ms of a lone client's 150 |
+| commit whatever flushed files a cold leader finds | right in both worlds, but doubles each unacknowledged request that has no identity, after every crash |
+| **a high-water mark under a new name each time, just after the ack** | chosen: $2.60 a month under load, nothing idle. It leaves the last second before a crash of every node |
+
+A node that had been paused since the copy was made also trusted its replica and skipped the listing. It now skips that only if a leader confirmed it in the last 20 s.
+
 A catalog can also be neither older nor whole. The head now holds the totals of the live entries, and a leader or follower whose entries do not add up to them
 does not use them.
 
@@ -107,8 +118,18 @@ and at first those runs simply ended there. In a scenario that aims at that mome
 | probe beside the opening of the ledger | the opening writes to that log too |
 | **probe again after writing the lease, and lead only if that passes** | chosen: one more round trip in a takeover |
 
-With it, 169 of the 500 runs still have such a write of the lease. None has a second writer, and all go on to serve every acknowledged record once. What is left, and
-not simulated, is a PUT that was already on its way, and conditions that stop, return for the probe and stop again.
+With it, 169 of the 500 runs still have such a write of the lease. None has a second writer, and all go on to serve every acknowledged record once.
+
+### When two leaders do write
+
+`simulation/two_leaders.rs` lets the simulated log be overwritten as SlateDB's would be, and `catalog::tests` does it to the real one. I had counted on the totals to notice.
+
+- A deposed leader's PUT that was on its way overwrites its successor's fence. In 300 runs that harmed nothing or stopped the next leader, but only because the successor's rows happened to shadow it.
+  A leader now flushes its memtable with its first write, after which the fence is never read again.
+- A suspended leader wakes and writes beside its successor. **The totals missed that:** runs lost acknowledged requests, doubled them, and had their files collected by the leader that went on.
+
+Each leader now has a row that no other writes, with its first and last version, and these must follow each other. One leader can overwrite every trace of the other, so the high-water
+mark names its leader too. A mark that is not in the catalog's history is never removed, ends the running term before its next sweep, and stops every later one.
 
 ## The hunt
 

@@ -439,3 +439,50 @@ async fn peers_need_the_secret() {
             .is_err()
     );
 }
+
+/// The deposed leader's last write is made on a copy of the store, and arrives after its successor
+/// has written the same version, with a file of the same size.
+#[tokio::test]
+async fn no_node_leads_after_a_late_write_has_overwritten_the_log() {
+    let paths = async |store: &Store| -> Vec<_> {
+        let listing = store.raw().list(Some(&"catalog/wal".into()));
+        listing
+            .map_ok(|object| object.location)
+            .try_collect()
+            .await
+            .unwrap()
+    };
+    let copy = async |from: &Store, to: &Store, path| {
+        let bytes = from.raw().get(&path).await.unwrap().bytes().await.unwrap();
+        to.raw().put(&path, bytes.into()).await.unwrap();
+    };
+    let (deposed_store, store) = (Store::in_memory(), Store::in_memory());
+    let deposed = join(&deposed_store, Config::default()).await;
+    commit(&deposed, &entry(&deposed, 0), &[1]).await;
+    let objects: Vec<_> = deposed_store.raw().list(None).try_collect().await.unwrap();
+    for object in objects {
+        copy(&deposed_store, &store, object.location).await;
+    }
+    let before = paths(&store).await;
+    commit(&deposed, &entry(&deposed, 0), &[2]).await;
+    let late = paths(&deposed_store)
+        .await
+        .into_iter()
+        .find(|path| !before.contains(path));
+
+    let successor = join(&store, Config::default()).await;
+    commit(&successor, &entry(&successor, 0), &[3]).await;
+    successor.shutdown().await;
+    copy(&deposed_store, &store, late.unwrap()).await;
+
+    let next = Catalog::start(store, Config::default(), CancellationToken::new());
+    let next = next.await.unwrap();
+    match next.ready_or_unusable().await {
+        Err(refusal) => assert!(refusal.to_string().contains("two leaders"), "{refusal}"),
+        Ok(()) => {
+            // Its sender was never answered, and tries again.
+            commit(&next, &entry(&next, 0), &[2]).await;
+            assert_eq!(live(&next).await.len(), 3);
+        }
+    }
+}

@@ -4,6 +4,7 @@
 mod claims;
 mod clocks;
 mod collector;
+mod epochs;
 mod ids;
 mod intake;
 mod key_locks;
@@ -16,6 +17,7 @@ mod service;
 mod surroundings;
 mod term;
 mod transaction;
+mod watermark;
 
 pub use leadership::Leadership;
 pub use service::Leader;

@@ -2,23 +2,27 @@
 //! store's newest.
 //!
 //! A catalog that was replaced with an older copy would answer without the newer records, and take
-//! their files for garbage. Three things outside `catalog/` give it away:
+//! their files for garbage. These things outside `catalog/` give it away:
 //! - the version in the lease;
-//! - this node's own replica, if it has been following;
-//! - otherwise the names of the data files, each of which holds a version that its writer had seen.
+//! - the high-water mark and the newest checkpoint, should the lease have been put back too;
+//! - this node's own replica, if it has one;
+//! - the names of the data files, each of which holds a version that its writer had seen. They are
+//!   listed unless this node was following a moment ago.
 //!
 //! A catalog that is partly one history and partly another, as after half a copy or two leaders at
-//! once, has entries that do not add up to the totals in its head.
+//! once, has epochs that do not fit each other or the marks, or entries that do not add up to the
+//! totals in its head.
 
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use stratum_model::{DAY, Nanos, Version};
 
-use super::{rows, surroundings::Surroundings};
+use super::{epochs::Epochs, rows, surroundings::Surroundings, watermark::Mark};
 use crate::{
     error::{CatalogError, Result},
     identity,
+    rebuild::Checkpoint,
     state::{ClusterClock, DISAGREEMENT_MIN, Head, Position, State},
     world::{Bucket, Ledger},
 };
@@ -40,56 +44,88 @@ async fn check_new(bucket: &dyn Bucket, version_min: Version) -> Result<()> {
     }
 }
 
-/// A node that has been following reads only what came after the state that is `known` to it. The
-/// catalog had reached `version_min` before the ledger was opened, and `now` is the bucket's time.
+/// What a node knew of the catalog before it opened the ledger.
+pub struct Known {
+    /// Only what came after it is read.
+    pub state: Option<State>,
+    /// Whether a leader confirmed that state a moment ago.
+    pub is_recent: bool,
+    /// The catalog had reached it.
+    pub version_min: Version,
+}
+
+/// `now` is the bucket's time.
 pub async fn recover(
     around: &Surroundings,
     ledger: &dyn Ledger,
-    known: Option<State>,
-    version_min: Version,
+    known: Known,
     now: Nanos,
-) -> Result<State> {
-    let bucket = &*around.bucket;
+) -> Result<(State, Epochs)> {
+    let (bucket, epoch) = (&*around.bucket, around.host.random());
     let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
-        check_new(bucket, version_min).await?;
-        return Ok(empty(around, now));
+        check_new(bucket, known.version_min).await?;
+        return Ok((
+            empty(around, now),
+            Epochs::read(ledger, Version(0), epoch).await?,
+        ));
     };
     let head: Arc<Head> = Arc::new(rows::decode(&head)?);
     let version = head.version;
-    let older = |evidence: String| {
-        CatalogError::Unusable(format!(
-            "catalog/ is older than the rest of the store: it ends at version {version}, but \
-             {evidence}. Nothing has been deleted. Stop every node, and replace the whole of \
-             catalog/ with its newest copy"
-        ))
-    };
-    let version_min = version_min.max(known.as_ref().map(State::version).unwrap_or_default());
-    if version < version_min {
-        return Err(older(format!("a leader has written version {version_min}")));
-    }
-    let has_followed = known.is_some();
-    let check_files = async {
-        let newest = if has_followed {
-            None
+    let newest_file = async {
+        if known.is_recent {
+            Ok(None)
         } else {
-            bucket.newest_data_file().await?
-        };
-        match newest.filter(|file| file.began > version) {
-            Some(file) => Err(older(format!("{file} is newer, or of another store"))),
-            None => Ok(()),
+            bucket.newest_data_file().await
         }
     };
-    let checks = futures::future::try_join(identity::check_unmixed(bucket), check_files);
-    Ok(futures::future::try_join(read(ledger, known, head), checks)
-        .await?
-        .0)
+    let (epochs, marks, checkpoint, file, _, state) = futures::try_join!(
+        Epochs::read(ledger, version, epoch),
+        Mark::list(bucket),
+        Checkpoint::newest_version(bucket),
+        newest_file,
+        identity::check_unmixed(bucket),
+        read(ledger, known.state.clone(), head.clone()),
+    )?;
+
+    epochs.check_one_history()?;
+    for mark in marks.iter().filter(|mark| mark.version <= version) {
+        epochs.check_writer(mark.version, mark.epoch)?;
+    }
+    let replica = known.state.as_ref().map(State::version);
+    let witnesses = [
+        Some((known.version_min, "the lease".to_owned())),
+        replica.map(|version| (version, "this node".to_owned())),
+        marks.last().map(|mark| (mark.version, mark.path())),
+        checkpoint.map(|version| (version, "a checkpoint".to_owned())),
+        file.map(|file| {
+            (
+                file.began,
+                format!("{file}, unless it is of another store,"),
+            )
+        }),
+    ];
+    if let Some((newer, witness)) = witnesses.into_iter().flatten().find(|it| it.0 > version) {
+        return Err(CatalogError::Unusable(format!(
+            "catalog/ is older than the rest of the store: it ends at version {version}, but \
+             {witness} knows of version {newer}. Nothing has been deleted. Stop every node, and \
+             replace the whole of catalog/ with its newest copy"
+        )));
+    }
+    if state.file_index().totals != head.totals {
+        return Err(CatalogError::Unusable(
+            "the entries in catalog/ do not add up: part of it is missing or of another copy, or \
+             two leaders wrote at once while the bucket ignored conditional PUTs. Nothing has \
+             been deleted. Stop every node, and keep the bucket as it is"
+                .into(),
+        ));
+    }
+    Ok((state, epochs))
 }
 
 async fn read(ledger: &dyn Ledger, known: Option<State>, head: Arc<Head>) -> Result<State> {
     let mut state = known
         .filter(|known| known.version() >= head.timeline.read_floor)
         .unwrap_or_default();
-    let totals = head.totals;
     if state.version() < head.version {
         let first = rows::record_key(Position::after(state.version()));
         let mut records = ledger.scan(first).await?;
@@ -98,14 +134,6 @@ async fn read(ledger: &dyn Ledger, known: Option<State>, head: Arc<Head>) -> Res
             tokio::task::consume_budget().await;
         }
         state.seal(head);
-    }
-    if state.file_index().totals != totals {
-        return Err(CatalogError::Unusable(
-            "the entries in catalog/ do not add up: part of it is missing or of another copy, or \
-             two leaders wrote at once while the bucket ignored conditional PUTs. Nothing has \
-             been deleted. Stop every node, and keep the bucket as it is"
-                .into(),
-        ));
     }
     Ok(state)
 }

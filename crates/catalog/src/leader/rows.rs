@@ -7,6 +7,7 @@
 //! | `d`, version | the ids that this version added, packed |
 //! | `e`, position | a record |
 //! | `h` | the head |
+//! | `h`, first version, id | an epoch |
 //! | `o`, began, unique | an operation's outcome |
 //!
 //! Packs and outcomes are never deleted one by one, which would double the writes: the ledger drops
@@ -36,6 +37,12 @@ pub fn record_key(position: Position) -> Bytes {
     ]
     .concat()
     .into()
+}
+
+pub fn epoch_key(first: Version, id: u64) -> Bytes {
+    [&HEAD_KEY[..], &first.0.to_be_bytes(), &id.to_be_bytes()]
+        .concat()
+        .into()
 }
 
 pub fn id_pack_key(version: Version) -> Bytes {

@@ -16,6 +16,7 @@ use super::{
     intake::Prepared,
     leadership::Leadership,
     transaction::{Tick, Transaction},
+    watermark::Watermark,
 };
 use crate::{
     error::Result,
@@ -37,6 +38,7 @@ pub struct Sequencer {
     pub clocks: Arc<Clocks>,
     pub leadership: Arc<Leadership>,
     pub garbage: Arc<Garbage>,
+    pub watermark: Arc<Watermark>,
     pub settings: Settings,
     pub has_more_to_expire: bool,
     /// Whether the next step must write a version, though nothing has changed.
@@ -104,7 +106,8 @@ impl Sequencer {
         self.has_more_to_expire = transaction.expire(self.has_more_to_expire);
 
         let refused = std::mem::take(&mut transaction.refused);
-        if let Some((state, batch)) = transaction.finish() {
+        if let Some((state, mut batch)) = transaction.finish() {
+            batch.extend(self.watermark.epochs.rows(state.version()));
             within(
                 WRITE_TIMEOUT,
                 "writing the catalog",
@@ -116,6 +119,9 @@ impl Sequencer {
             self.leadership.wait().await?;
             self.garbage.add_refused(refused);
             self.state = state;
+            if !group.is_empty() {
+                self.watermark.raise(self.state.version());
+            }
             metrics::counter!("stratum_catalog_writes_total").increment(1);
             metrics::counter!("stratum_catalog_operations_total").increment(group.len() as u64);
             metrics::gauge!("stratum_catalog_uncompacted_files")

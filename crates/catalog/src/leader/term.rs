@@ -12,10 +12,11 @@ use super::{
     ids::StoredIds,
     intake::Intake,
     leadership::Leadership,
-    recovery::{check_not_lost, recover},
+    recovery::{Known, check_not_lost, recover},
     sequencer::Sequencer,
     service::Leader,
     surroundings::Surroundings,
+    watermark::Watermark,
 };
 use crate::{
     error::{CatalogError, Result},
@@ -28,10 +29,11 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 const RECOVERY_TIMEOUT: Duration = Duration::from_mins(3);
 
 /// Leads until the leadership ends or the ledger fails, which ends it. Calls `announce` once it can
-/// answer.
+/// answer. `was_following` tells whether a leader confirmed this node's replica a moment ago.
 pub async fn lead(
     around: Surroundings,
     leadership: Arc<Leadership>,
+    was_following: bool,
     announce: impl FnOnce(Arc<Leader>),
 ) -> Result<()> {
     let _end_on_exit = leadership.ended.clone().drop_guard();
@@ -43,8 +45,13 @@ pub async fn lead(
             .await
             .unwrap_or_default()
     }));
-    let (known, version_min) = (around.replica.get(), leadership.version_min);
-    let is_cold = known.is_none();
+    let (state, version_min) = (around.replica.get(), leadership.version_min);
+    let is_cold = state.is_none();
+    let known = Known {
+        state,
+        is_recent: was_following,
+        version_min,
+    };
     let open = within(OPEN_TIMEOUT, "opening the catalog", async {
         if is_cold {
             check_not_lost(&*around.bucket, version_min).await?;
@@ -65,10 +72,14 @@ pub async fn lead(
         return Ok(());
     };
 
+    let mut last_watermark = None;
     let serve = async {
-        let recovery = recover(&around, &*ledger, known, version_min, reading.time);
+        let recovery = recover(&around, &*ledger, known, reading.time);
         let recovery = futures::future::try_join(recovery, ids.recover(&*ledger));
-        let (state, ()) = within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
+        let ((state, epochs), ()) =
+            within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
+        let watermark = Arc::new(Watermark::new(around.clone(), epochs));
+        last_watermark = Some(watermark.clone());
 
         let garbage = Arc::new(Garbage::default());
         let clocks = Arc::new(Clocks::new(
@@ -84,6 +95,7 @@ pub async fn lead(
             clocks: clocks.clone(),
             leadership: leadership.clone(),
             garbage: garbage.clone(),
+            watermark: watermark.clone(),
             settings: around.settings,
             has_more_to_expire: false,
             // So that every file from now on is newer than a copy made while no node ran.
@@ -102,10 +114,11 @@ pub async fn lead(
         )));
         let (ended, chores) = (
             leadership.ended.clone(),
-            do_chores(around.clone(), ids, clocks, garbage),
+            do_chores(around.clone(), ids, clocks, garbage, watermark),
         );
         around.host.spawn(Box::pin(async move {
-            ended.run_until_cancelled(chores).await.unwrap_or_default()
+            ended.run_until_cancelled(chores).await;
+            ended.cancel();
         }));
         sequencer.run(queue).await
     };
@@ -123,7 +136,12 @@ pub async fn lead(
         }
     });
     leadership.ended.cancel();
-    ledger.close().await;
+    let mark = async {
+        if let Some(watermark) = last_watermark {
+            watermark.write().await.ok();
+        }
+    };
+    futures::join!(ledger.close(), mark);
     result
 }
 
@@ -160,28 +178,37 @@ async fn keep_time(around: &Surroundings, clocks: &Clocks) {
     }
 }
 
-async fn collect(around: &Surroundings, mut collector: Collector) {
+/// Returns if another leader has written beside this one. The next to open the ledger judges that.
+async fn collect(around: &Surroundings, mut collector: Collector, watermark: &Watermark) {
     // The first sweep comes soon, or leaders that each last less than a period would never collect.
     sleep(around.settings.sweep_period() / 8).await;
     while let Some(state) = around.replica.get() {
-        if let Err(error) = collector.sweep(state).await {
+        let swept = match watermark.check_and_tidy().await {
+            Ok(()) => collector.sweep(state).await,
+            Err(error) if error.is_retryable() => Err(error),
+            Err(_) => return tracing::warn!("another node has led since this one began to"),
+        };
+        if let Err(error) = swept {
             tracing::warn!(%error, "could not delete unused objects; the next sweep will try");
         }
         sleep(around.settings.sweep_period()).await;
     }
 }
 
+/// Returns only if the term must end.
 async fn do_chores(
     around: Surroundings,
     ids: Arc<StoredIds>,
     clocks: Arc<Clocks>,
     garbage: Arc<Garbage>,
+    watermark: Arc<Watermark>,
 ) {
     let collector = Collector::new(around.clone(), clocks.clone(), garbage);
-    futures::future::join3(
-        ids.archive(&clocks),
-        keep_time(&around, &clocks),
-        collect(&around, collector),
-    )
-    .await;
+    tokio::select! {
+        biased;
+        () = ids.archive(&clocks) => {}
+        () = keep_time(&around, &clocks) => {}
+        () = watermark.keep_writing() => {}
+        () = collect(&around, collector, &watermark) => {}
+    }
 }

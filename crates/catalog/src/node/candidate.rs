@@ -28,6 +28,8 @@ const REST_AFTER_FAILURE: Duration = Duration::from_millis(700);
 const REST_AFTER_COMPLAINT: Duration = Duration::from_secs(3);
 /// Opening a catalog writes to it, which would get in the way of whoever is restoring it.
 const REST_AFTER_UNUSABLE_CATALOG: Duration = Duration::from_mins(1);
+/// Longer than any takeover, and too short for anyone to restore a store in.
+const FOLLOWED_WITHIN: Duration = Duration::from_secs(20);
 /// For leaving the lead and closing the ledger, neither of which is needed for safety.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1200);
 
@@ -141,13 +143,15 @@ async fn hold(
 /// Fails only if the catalog cannot be used.
 async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) -> Result<()> {
     let began = link.around.host.now();
+    let confirmed = link.contact.read(|contact| contact.confirmed);
+    let was_following = confirmed.is_some_and(|heard| began < heard.asked + FOLLOWED_WITHIN);
     let announce = |leader| {
         link.point_at(Target::Local(leader));
         tracing::info!(opening_took = ?link.around.host.since(began), "leading the catalog");
         metrics::gauge!("stratum_catalog_leader").set(1);
         metrics::counter!("stratum_catalog_terms_total").increment(1);
     };
-    match leader::lead(link.around.clone(), leadership, announce).await {
+    match leader::lead(link.around.clone(), leadership, was_following, announce).await {
         Err(error) if error.is_retryable() => {
             tracing::warn!(%error, "cannot go on leading");
             Ok(())

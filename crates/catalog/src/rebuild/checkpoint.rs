@@ -96,6 +96,14 @@ impl Checkpoint {
         bytes
     }
 
+    pub(crate) async fn newest_version(bucket: &dyn Bucket) -> Result<Option<Version>> {
+        let version = |path: &String| {
+            let name = path.rsplit_once('/')?.1.strip_suffix(".checkpoint")?;
+            name.parse().ok().map(Version)
+        };
+        Ok(bucket.list(FOLDER).await?.iter().filter_map(version).max())
+    }
+
     /// `state` must be durable.
     pub(crate) async fn save(bucket: &dyn Bucket, state: &State) -> Result<()> {
         let path = format!("{FOLDER}/{:020}.checkpoint", state.version().0);

@@ -165,9 +165,13 @@ impl Bucket for SimulatedBucket {
         let objects = objects.to_vec();
         self.request(move |universe| {
             universe.note("deletion");
-            for object in objects.iter().filter(|_| universe.is_judged()) {
-                universe.oracle.lock().deleted(object);
-                universe.check_rebuild();
+            for object in &objects {
+                if universe.is_judged() {
+                    universe.oracle.lock().deleted(object);
+                    universe.check_rebuild();
+                } else {
+                    universe.oracle.lock().objects.remove(object);
+                }
             }
         })
         .await

@@ -1,5 +1,8 @@
 //! Stands in for SlateDB, and is as unhelpful as its contract allows: once fenced it goes on
 //! serving its own old view, and it drops obsolete rows at random times.
+//!
+//! It fences as SlateDB does. Each write creates the next object of a log, and an opening takes the
+//! object that its predecessor would have created. Without conditions that is overwritten instead.
 
 use std::sync::Arc;
 
@@ -23,6 +26,8 @@ pub struct SimulatedLedger {
     universe: Arc<Universe>,
     route: (Place, Place),
     epoch: u64,
+    /// The object of the log that it writes next.
+    next: Arc<Mutex<usize>>,
     view: Mutex<OrdMap<Bytes, Bytes>>,
 }
 
@@ -32,11 +37,13 @@ impl SimulatedLedger {
         let fence = async move {
             let stored = &mut *opened.stored.lock();
             stored.ledger_epoch += 1;
+            stored.log.push((stored.ledger.clone(), Batch::new()));
             let (epoch, view) = (stored.ledger_epoch, Mutex::new(stored.ledger.clone()));
             Ok(Self {
                 universe: opened.clone(),
                 route,
                 epoch,
+                next: Arc::new(Mutex::new(stored.log.len())),
                 view,
             })
         };
@@ -72,15 +79,25 @@ impl Ledger for SimulatedLedger {
     }
 
     async fn write(&self, batch: Batch) -> Result<()> {
-        let (universe, epoch) = (self.universe.clone(), self.epoch);
+        let (universe, next, written) = (self.universe.clone(), self.next.clone(), batch.clone());
         let apply = async move {
             let stored = &mut *universe.stored.lock();
-            if stored.ledger_epoch != epoch {
-                let is_fenced = stored.ignores_conditions_since.is_none();
-                assert!(is_fenced, "a deposed leader overwrote the ledger");
-                universe.note("fenced write");
-                return Err(CatalogError::unavailable("fenced"));
+            let position = *next.lock();
+            if position < stored.log.len() {
+                if stored.ignores_conditions_since.is_none() {
+                    universe.note("fenced write");
+                    return Err(CatalogError::unavailable("fenced"));
+                }
+                assert!(
+                    stored.allows_two_writers,
+                    "a deposed leader overwrote the ledger"
+                );
+                universe.note("overwritten log");
+                stored.log[position].1 = batch.clone();
+            } else {
+                stored.log.push((stored.ledger.clone(), batch.clone()));
             }
+            *next.lock() += 1;
             if universe.is_judged() {
                 universe
                     .oracle
@@ -88,16 +105,15 @@ impl Ledger for SimulatedLedger {
                     .became_durable(&batch, universe.true_time());
                 universe.check_rebuild();
             }
-            for (key, value) in batch {
-                match value {
-                    Some(value) => stored.ledger.insert(key, value),
-                    None => stored.ledger.remove(&key),
-                };
+            stored.ledger = stored.log[position].0.clone();
+            for (before, batch) in &mut stored.log[position..] {
+                *before = stored.ledger.clone();
+                replay(&mut stored.ledger, batch);
             }
-            Ok(stored.ledger.clone())
+            Ok(())
         };
-        let durable = self.universe.exchange(self.route, 10..90, apply).await?;
-        *self.view.lock() = durable;
+        self.universe.exchange(self.route, 10..90, apply).await?;
+        replay(&mut self.view.lock(), &written);
         Ok(())
     }
 
@@ -119,4 +135,13 @@ impl Ledger for SimulatedLedger {
     }
 
     async fn close(&self) {}
+}
+
+fn replay(rows: &mut OrdMap<Bytes, Bytes>, batch: &Batch) {
+    for (key, value) in batch.clone() {
+        match value {
+            Some(value) => rows.insert(key, value),
+            None => rows.remove(&key),
+        };
+    }
 }

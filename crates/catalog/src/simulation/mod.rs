@@ -24,5 +24,6 @@ mod rebuilding;
 mod scenarios;
 mod seeds;
 mod senders;
+mod two_leaders;
 mod universe;
 mod workload;

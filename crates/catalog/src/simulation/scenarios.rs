@@ -20,20 +20,20 @@ use crate::{
     protocol::{Reply, Request},
 };
 
-const LEADER: usize = 0;
-const STANDBY: usize = 1;
-const QUERY: usize = 2;
-const INGEST: usize = 3;
+pub const LEADER: usize = 0;
+pub const STANDBY: usize = 1;
+pub const QUERY: usize = 2;
+pub const INGEST: usize = 3;
 
-fn seconds(count: u64) -> Duration {
+pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-fn check<F: Future<Output = ()> + Send + 'static>(seeds: u64, scenario: fn(Cluster) -> F) {
+pub fn check<F: Future<Output = ()> + Send + 'static>(seeds: u64, scenario: fn(Cluster) -> F) {
     check_with(Settings::default(), seeds, scenario);
 }
 
-fn check_with<F: Future<Output = ()> + Send + 'static>(
+pub fn check_with<F: Future<Output = ()> + Send + 'static>(
     settings: Settings,
     seeds: u64,
     scenario: fn(Cluster) -> F,
@@ -303,6 +303,52 @@ fn an_older_catalog_is_not_served_though_no_file_is_newer() {
     });
 }
 
+/// The one file that the copy lacks was named before the copy's last version was superseded, so it
+/// could as well be an upload that was never committed. With `has_followed`, the next leader is a
+/// node that has been paused since the copy was made.
+async fn restore_the_catalog_and_the_lease(cluster: Cluster, has_followed: bool) {
+    let universe = &cluster.universe;
+    sleep(universe.millis(0..8000)).await;
+    universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(STANDBY));
+    cluster.member(STANDBY).process.pause();
+    let (ledger, mut control) = {
+        let stored = universe.stored.lock();
+        (stored.ledger.clone(), stored.control.clone())
+    };
+    while cluster.member(INGEST).worker.ingest().await != Ok(true) {}
+    sleep(seconds(2)).await;
+    for node in [LEADER, QUERY, INGEST] {
+        cluster.member(node).process.kill();
+    }
+    control.retain(|path, _| path.starts_with("cluster/"));
+    universe.stored.lock().control.extend(control);
+    universe.stored.lock().ledger = ledger.clone();
+    if has_followed {
+        cluster.member(STANDBY).process.resume(false);
+    } else {
+        cluster.start(STANDBY, Role::All);
+    }
+    sleep(seconds(20)).await;
+    let link = cluster.member(STANDBY).worker.catalog.link;
+    let refusal = link.check_unobstructed().unwrap_err().to_string();
+    assert!(refusal.contains("catalog/ is older"), "{refusal}");
+    assert!(universe.stored.lock().ledger == ledger);
+}
+
+#[test]
+fn nor_is_one_whose_lease_was_restored_with_it() {
+    check(20, |cluster| {
+        restore_the_catalog_and_the_lease(cluster, false)
+    });
+}
+
+#[test]
+fn not_even_by_a_node_whose_replica_is_as_old() {
+    check(20, |cluster| {
+        restore_the_catalog_and_the_lease(cluster, true)
+    });
+}
+
 /// The standby saw no lease long ago, and sees none now, but there was one in between.
 #[test]
 fn a_lease_that_is_deleted_twice_has_one_holder() {
@@ -329,7 +375,7 @@ fn a_lease_that_is_deleted_twice_has_one_holder() {
     });
 }
 
-fn soon_collected() -> Settings {
+pub fn soon_collected() -> Settings {
     Settings {
         grace: seconds(5),
         snapshot_lifetime: seconds(2),

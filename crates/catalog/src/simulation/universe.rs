@@ -24,7 +24,10 @@ use tokio::{
 };
 
 use super::oracle::Oracle;
-use crate::error::{CatalogError, Result};
+use crate::{
+    error::{CatalogError, Result},
+    world::Batch,
+};
 
 /// Either end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +42,8 @@ pub struct Network {
     pub cuts: Vec<(Place, Place)>,
     /// The chance that any one message is lost, and again that it is delayed by seconds.
     pub flakiness: f64,
+    /// What is added to the time of each message in one direction.
+    pub delays: BTreeMap<(Place, Place), Duration>,
     pub bucket_requests: u64,
 }
 
@@ -48,6 +53,10 @@ pub struct Stored {
     pub control: BTreeMap<String, Bytes>,
     pub ledger: OrdMap<Bytes, Bytes>,
     pub ledger_epoch: u64,
+    /// The objects of the ledger's write-ahead log, each with what the ledger held before it.
+    pub log: Vec<(OrdMap<Bytes, Bytes>, Batch)>,
+    /// Otherwise a write that only an ignored condition lets through fails the run.
+    pub allows_two_writers: bool,
     pub id_segments: BTreeMap<SegmentName, Bytes>,
     /// How far the bucket's clock is ahead of the true time.
     pub clock_shift: Nanos,
@@ -189,14 +198,15 @@ impl Universe {
     }
 
     async fn travel(&self, from: Place, to: Place, millis: Range<u64>) -> Result<()> {
-        let (is_cut, flakiness) = {
+        let (is_cut, flakiness, delay) = {
             let network = self.network.lock();
-            (network.cuts.contains(&(from, to)), network.flakiness)
+            let delay = network.delays.get(&(from, to)).copied().unwrap_or_default();
+            (network.cuts.contains(&(from, to)), network.flakiness, delay)
         };
         let is_lost = is_cut || self.chance(flakiness);
         // A loss is sometimes a reset, and sometimes silence until the connection times out.
         let is_slow = self.chance(if is_lost { 0.5 } else { flakiness });
-        sleep(self.millis(if is_slow { 500..8000 } else { millis })).await;
+        sleep(delay + self.millis(if is_slow { 500..8000 } else { millis })).await;
         if is_lost {
             Err(CatalogError::unavailable("lost"))
         } else {

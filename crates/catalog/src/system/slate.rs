@@ -87,9 +87,10 @@ impl Slate {
             .with_block_cache_policy(table_cache::policy())
             .with_db_cache(table_cache::new(), 0);
         let db = db.build().await.map_err(CatalogError::unavailable)?;
-        // What was replayed is unflushed too, and must not pile up over many short terms.
+        // The first write flushes. What was replayed must not pile up over many short terms, and
+        // once the fence is never read again, no late write of a predecessor's can matter.
         let unflushed = Mutex::new(Unflushed {
-            writes: FLUSH_AFTER.0,
+            writes: 0,
             since: Instant::now(),
             flush: None,
         });
@@ -122,7 +123,11 @@ impl Slate {
         unflushed.writes += 1;
         let is_due =
             unflushed.writes >= FLUSH_AFTER.0 && unflushed.since.elapsed() >= FLUSH_AFTER.1;
-        if is_due && unflushed.flush.as_ref().is_none_or(JoinHandle::is_finished) {
+        if unflushed
+            .flush
+            .as_ref()
+            .is_none_or(|last| is_due && last.is_finished())
+        {
             let db = self.db.clone();
             // A failure closes the database, so the next write reports it.
             let flush = async move {

@@ -55,6 +55,24 @@ async fn an_older_catalog_is_found_out_though_its_lease_was_restored_too() {
     check_older_copy(&["catalog/", "cluster/"]).await;
 }
 
+/// The copy is of an idle, running store, so the name of the one file that it lacks proves nothing.
+#[tokio::test]
+async fn an_older_catalog_is_found_out_though_no_lease_and_no_name_is_newer() {
+    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+    store_batch(&bed, 0).await;
+    let mut older = copy_of(&bed, "catalog/").await;
+    older.extend(copy_of(&bed, "cluster/").await);
+    store_batch(&bed, 1).await;
+    stop(&mut bed).await;
+    let files = data_files(&bed).await;
+
+    lose_all(&bed, "catalog/").await;
+    lose_all(&bed, "cluster/").await;
+    put_all(&bed, &older).await;
+    check_refusal(&mut bed, &[OLDER, "Nothing has been deleted"]).await;
+    assert_eq!(data_files(&bed).await, files);
+}
+
 #[tokio::test]
 async fn an_older_catalog_that_is_put_under_running_nodes_stops_them() {
     let mut bed = stopped_store(0..1).await;

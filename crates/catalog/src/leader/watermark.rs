@@ -1,0 +1,134 @@
+//! The high-water mark: an empty object outside `catalog/` and `cluster/`, whose name says that a
+//! leader has acknowledged a version.
+//!
+//! The ledger cannot vouch for itself. It may be replaced with an older copy, lease and all, or
+//! overwritten by a second leader. So after it has applied an operation, a leader creates
+//! `watermark/<version>-<epoch>` and removes its previous one. A mark that is not in the ledger's
+//! history stops every later leader, and is never removed.
+//!
+//! No ack waits for it. After a quiet spell it is written at once; otherwise when operations pause,
+//! every few seconds while they do not, and when the term ends.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stratum_model::Version;
+use tokio::time::{sleep, timeout};
+
+use super::{epochs::Epochs, surroundings::Surroundings};
+use crate::{
+    error::Result,
+    watched::Watched,
+    world::{Bucket, Condition, within},
+};
+
+const FOLDER: &str = "watermark";
+/// Under steady load, when the names of data files are witnesses too. It costs $2.60 a month.
+const PERIOD: Duration = Duration::from_secs(5);
+const QUIET: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark {
+    pub version: Version,
+    pub epoch: u64,
+}
+
+impl Mark {
+    /// Lowest first.
+    pub async fn list(bucket: &dyn Bucket) -> Result<Vec<Self>> {
+        let paths = bucket.list(FOLDER).await?;
+        Ok(paths.iter().filter_map(|path| Self::parse(path)).collect())
+    }
+
+    fn parse(path: &str) -> Option<Self> {
+        let (version, epoch) = path.rsplit_once('/')?.1.split_once('-')?;
+        Some(Self {
+            version: Version(version.parse().ok()?),
+            epoch: u64::from_str_radix(epoch, 16).ok()?,
+        })
+    }
+
+    pub fn path(self) -> String {
+        format!("{FOLDER}/{:020}-{:016x}", self.version.0, self.epoch)
+    }
+}
+
+/// One leader's marks.
+pub struct Watermark {
+    around: Surroundings,
+    pub epochs: Epochs,
+    acknowledged: Watched<Option<Version>>,
+    written: Mutex<Option<Mark>>,
+}
+
+impl Watermark {
+    pub fn new(around: Surroundings, epochs: Epochs) -> Self {
+        Self {
+            around,
+            epochs,
+            acknowledged: Watched::default(),
+            written: Mutex::default(),
+        }
+    }
+
+    /// `version` must be durable.
+    pub fn raise(&self, version: Version) {
+        self.acknowledged.update(|it| *it = Some(version));
+    }
+
+    pub async fn keep_writing(&self) {
+        let mut due = self.around.host.now();
+        loop {
+            let mut seen = self.written.lock().map(|mark| mark.version);
+            let newer_than = |seen| self.acknowledged.wait(move |it| it.filter(|_| *it > seen));
+            seen = Some(newer_than(seen).await);
+            while self.around.host.now() < due
+                && let Ok(newer) = timeout(QUIET, newer_than(seen)).await
+            {
+                seen = Some(newer);
+            }
+            due = self.around.host.now() + PERIOD;
+            if let Err(error) = self.write().await {
+                tracing::debug!(%error, "could not write the high-water mark");
+                sleep(QUIET).await;
+            }
+        }
+    }
+
+    /// Needs no lease: what it says stays true.
+    pub async fn write(&self) -> Result<()> {
+        let (bucket, epoch) = (&self.around.bucket, self.epochs.own_id);
+        let mark = self
+            .acknowledged
+            .read(|it| it.map(|version| Mark { version, epoch }));
+        let Some(mark) = mark.filter(|_| mark != *self.written.lock()) else {
+            return Ok(());
+        };
+        within(REQUEST_TIMEOUT, "writing the high-water mark", async {
+            bucket
+                .write(&mark.path(), Bytes::new(), Condition::Always)
+                .await?;
+            let previous = self.written.lock().replace(mark);
+            match previous {
+                Some(previous) => bucket.remove(&previous.path()).await,
+                None => Ok(()),
+            }
+        })
+        .await
+    }
+
+    /// Removes the marks that are not the highest, if all are of this leader's history. An error
+    /// that is not retryable means that another has led since this one began.
+    pub async fn check_and_tidy(&self) -> Result<()> {
+        let marks = Mark::list(&*self.around.bucket).await?;
+        for mark in &marks {
+            self.epochs.check_writer(mark.version, mark.epoch)?;
+        }
+        for mark in marks.iter().rev().skip(1) {
+            self.around.bucket.remove(&mark.path()).await?;
+        }
+        Ok(())
+    }
+}
