@@ -119,6 +119,8 @@ fixed_columns! {
     27 Types "_types" Label;
     /// The resource's signature, and what else of the resource and scope has no column.
     28 Origin "_origin" Label;
+    /// The body's [template](crate::template), in the row groups where those repeat.
+    29 Template "_template" Label;
 }
 
 stratum_wire::convert!(Fixed as String, |column| column.name().to_owned(), |name| {
@@ -152,6 +154,7 @@ impl Fixed {
                 ScopeVersion,
                 Types,
                 Origin,
+                Template,
             ],
             Signal::Spans => &[
                 Time,
@@ -192,7 +195,7 @@ impl Fixed {
         !matches!(self, Fixed::Time | Fixed::Service)
     }
 
-    /// Whether it only serves to rebuild records, and is hidden from SQL.
+    /// Whether it only serves Stratum, and is hidden from SQL.
     pub fn is_internal(self) -> bool {
         self.name().starts_with('_')
     }

@@ -5,27 +5,50 @@
 
 use std::cell::RefCell;
 
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::{
+    bulk::{Compressor, Decompressor},
+    zstd_safe::CParameter,
+};
 
 use crate::error::Damage;
 
+/// How hard to compress. journal/write-cost.md has the numbers.
+#[derive(Clone, Copy)]
+pub(crate) enum Effort {
+    /// With no Huffman coding, which saves little of packed bits and is slow to read.
+    Least,
+    Usual,
+    /// For lines of text. It passes over the shortest matches, which mostly hide longer ones.
+    Prose,
+}
+
+impl Effort {
+    fn compressor(self) -> Compressor<'static> {
+        let level = [-1, 1, 3][self as usize];
+        let mut compressor = Compressor::new(level).expect("it is a level");
+        if let Self::Prose = self {
+            (compressor.set_parameter(CParameter::MinMatch(6))).expect("it is in range");
+        }
+        compressor
+    }
+}
+
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(1).expect("1 is a level").into();
+    /// By effort.
+    static COMPRESSORS: RefCell<[Option<Compressor<'static>>; 3]> = RefCell::default();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
 pub fn compress(plain: &[u8]) -> Vec<u8> {
-    compress_at(1, plain)
+    compress_with(Effort::Usual, plain)
 }
 
-pub(crate) fn compress_at(level: i32, plain: &[u8]) -> Vec<u8> {
-    let compress = |compressor: &mut Compressor| {
-        compressor.set_compression_level(level)?;
+pub(crate) fn compress_with(effort: Effort, plain: &[u8]) -> Vec<u8> {
+    let compressed = COMPRESSORS.with_borrow_mut(|compressors| {
+        let compressor = compressors[effort as usize].get_or_insert_with(|| effort.compressor());
         compressor.compress(plain)
-    };
-    COMPRESSOR
-        .with_borrow_mut(compress)
-        .expect("compressing in memory cannot fail")
+    });
+    compressed.expect("compressing in memory cannot fail")
 }
 
 /// `bytes_max` keeps damaged bytes from asking for all the memory.

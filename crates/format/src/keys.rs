@@ -14,7 +14,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     AttributeMap,
-    tokens::{Token, for_each_token},
+    template::maskable,
+    tokens::{Token, Window, for_each_token},
 };
 
 /// A hash, whose two lowest bits say what of.
@@ -29,7 +30,8 @@ pub enum KeyClass {
     /// An attribute's name or a resource's value. These recur, so the index says only roughly
     /// where.
     Trait,
-    /// A token of a body, without digits. Only row groups' filters have these.
+    /// A token of a body that is never masked, so that its template has it too. Only row groups'
+    /// filters have these.
     Word,
 }
 
@@ -137,7 +139,7 @@ impl Key {
 fn for_each_word_range(text: &[u8], mut visit: impl FnMut(Range<usize>)) {
     for_each_token(
         text,
-        |ends| ends.with_letter & !ends.with_digit,
+        |window| window.with_letter() & !maskable(window),
         |token| visit(token.range),
     );
 }
@@ -150,44 +152,57 @@ fn as_number(text: &[u8], word: &Range<usize>) -> Option<u128> {
 }
 
 fn for_each_id_text<'a>(text: &'a [u8], mut visit: impl FnMut(&'a [u8])) {
-    // The starts of the last four numbers, how many have come in a row with only a dot between, and
-    // where they end.
-    let (mut starts, mut dotted, mut dotted_end) = ([0; 4], 0, 0);
-    let judge = |Token {
-                     range: Range { start, end },
-                     has_digit,
-                     has_letter,
-                 }| {
-        if end - start
-            >= if has_digit {
-                ID_BYTES_MIN
-            } else {
-                ID_WITHOUT_DIGIT_BYTES_MIN
-            }
-        {
-            visit(&text[start..end]);
-        } else if has_digit
-            && end - start >= SUFFIX_BYTES_MIN
+    let judge = |token: Token| {
+        let (Range { start, end }, length) = (token.range.clone(), token.range.len());
+        if length >= ID_WITHOUT_DIGIT_BYTES_MIN || token.has_digit && length >= ID_BYTES_MIN {
+            return visit(&text[start..end]);
+        }
+        if length >= SUFFIX_BYTES_MIN
             && let Some(prefix) = prefix_start(&text[..start])
         {
             visit(&text[prefix..end]);
         }
-        if !has_letter && end - start <= 3 {
-            dotted = if dotted_end + 1 == start && text[dotted_end] == b'.' {
-                dotted + 1
-            } else {
-                1
-            };
-            (starts, dotted_end) = ([starts[1], starts[2], starts[3], start], end);
-            if dotted >= 4 {
-                visit(&text[starts[0]..end]);
-            }
+        if !token.has_letter
+            && let Some(address) = address_start(&text[..end])
+        {
+            visit(&text[address..end]);
         }
     };
     // No id is shorter than `a_123`.
     if text.len() >= SUFFIX_BYTES_MIN + 2 {
-        for_each_token(text, |ends| ends.with_digit | ends.long, judge);
+        for_each_token(text, may_end_id, judge);
     }
+}
+
+/// Leaves out most numbers, such as those of a timestamp.
+#[inline(always)]
+fn may_end_id(window: &Window) -> u64 {
+    let at_least = |bytes: usize| window.at_least(bytes as u32);
+    let (with_digit, digits) = (window.with_digit(), window.digits());
+    // Bytes before the window are not known, and so may be anything.
+    let unknown = if window.continues() { u64::MAX } else { 0 };
+    let after = |bytes: u64| window.after(bytes) | window.with(unknown & 1);
+    let dashes = (window.bytes(b'-') | window.bytes(b'_')) & !(digits << 1);
+    let dots = window.bytes(b'.');
+    let next_dots = |known: u64| dots & (known << 2 | known << 3 | known << 4 | unknown & 0xf);
+    with_digit & at_least(ID_BYTES_MIN)
+        | at_least(ID_WITHOUT_DIGIT_BYTES_MIN)
+        | with_digit & at_least(SUFFIX_BYTES_MIN) & after(dashes)
+        | with_digit & after(next_dots(next_dots(dots)))
+}
+
+/// Where the `10.2.0.17` starts that `text` ends with, if it does: four tokens of up to three
+/// digits, with a dot between.
+fn address_start(mut text: &[u8]) -> Option<usize> {
+    for number in 0..4 {
+        if number > 0 {
+            text = text.strip_suffix(b".")?;
+        }
+        let digits = text.iter().rev().take_while(|it| it.is_ascii_digit());
+        let digits = Some(digits.count()).filter(|count| (1..=3).contains(count))?;
+        text = &text[..text.len() - digits];
+    }
+    (!text.last().is_some_and(|&byte| is_token_byte(byte))).then_some(text.len())
 }
 
 /// Where the `user_` starts that `before` ends with, if it does: a token without digits, and `_` or
@@ -234,10 +249,13 @@ mod tests {
         fn a_text_has_the_keys_of_every_needle_in_it(
             text in "([aB]{1,15}|[12]{1,4}|[1a]{5,7}|[._ -]{1,2}|[12]\\.[12]\\.|é|É|—|支|\x1b\\[1m|\\\\n){1,10}",
             is_json: bool,
+            indent in 0..64usize,
             (from, length) in (0..30usize, 1..30usize),
         ) {
             let text = if is_json { format!("[\"{text}\"]") } else { text };
             let part: String = text.chars().skip(from).take(length).collect();
+            // So that it lies across the end of a window.
+            let text = if is_json { text } else { " ".repeat(indent) + &text };
             if let Ok(needle) = Needle::new(&part) && needle.is_in(&text, &mut Vec::new()) {
                 let mut keys = Vec::new();
                 Key::for_each_id(text.as_bytes(), |key| keys.push(key));

@@ -21,6 +21,7 @@ mod rollup;
 mod rows;
 mod sealed;
 mod severity;
+pub mod template;
 pub mod tokens;
 
 pub use bloom::Bloom;

@@ -177,12 +177,15 @@ fn a_template_never_contradicts_its_body() {
         let Some(phrase) = Phrase::new(&needle) else {
             continue;
         };
-        masker.mask(body[0].as_bytes());
+        let mut template = Vec::new();
+        masker.mask(body[0].as_bytes(), &mut template);
         let (truth, is_in) = (
-            phrase.is_in(&masker.template, &masker.stamps),
+            phrase.is_in(&template, &masker.stamps),
             matches(&body, &needle) == 1,
         );
         assert_eq!(truth | Some(is_in).into(), truth, "{needle:?} in {body:?}");
+        let unstamped = phrase.is_in_template(&template);
+        assert_eq!(unstamped | truth, unstamped, "{needle:?} in {body:?}");
         decided[usize::from(is_in)] += usize::from(truth.is_decided());
     }
     assert!(decided.iter().all(|&count| count > 10_000), "{decided:?}");

@@ -23,16 +23,18 @@ use parquet::{
 };
 
 use super::{Group, encoding};
-use crate::compression;
+use crate::compression::{self, Effort};
 
 /// More than a row group ever holds.
 pub(super) const PAGE_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct Paging {
-    pub zstd_level: i32,
     /// For a chunk without a dictionary.
     pub rows_max: usize,
+    /// For bodies, events and links, which are most of a file.
+    pub prose_rows_max: usize,
+    pub prose_effort: Effort,
 }
 
 /// The least and greatest value of a page, for other readers.
@@ -61,6 +63,7 @@ pub(super) struct ChunkWriter<'a> {
     /// For each row, 1 if it has a value and 0 if it is NULL.
     presence: &'a [u8],
     paging: Paging,
+    effort: Effort,
 }
 
 impl<'a> ChunkWriter<'a> {
@@ -69,13 +72,20 @@ impl<'a> ChunkWriter<'a> {
             chunk: EncodedChunk::empty(column, Compression::ZSTD(Default::default())),
             presence,
             paging,
+            effort: Effort::Usual,
         }
+    }
+
+    pub fn of_prose(&mut self) -> &mut Self {
+        (self.paging.rows_max, self.effort) =
+            (self.paging.prose_rows_max, self.paging.prose_effort);
+        self
     }
 
     /// A dictionary of `count` values in their plain encoding, and one page of codes.
     pub fn write_coded(&mut self, dictionary: &[u8], count: usize, codes: &[u32]) -> Result<()> {
         let page = Page::DictionaryPage {
-            buf: compression::compress_at(self.paging.zstd_level, dictionary).into(),
+            buf: compression::compress_with(self.effort, dictionary).into(),
             num_values: count as u32,
             encoding: Encoding::PLAIN,
             is_sorted: false,
@@ -90,9 +100,7 @@ impl<'a> ChunkWriter<'a> {
     }
 
     pub fn write_deltas(&mut self, integers: &[i64]) -> Result<()> {
-        // A negative level has no Huffman coding, which saves little of packed bits and is slow to
-        // read.
-        self.paging.zstd_level = -1;
+        self.effort = Effort::Least;
         self.write(Encoding::DELTA_BINARY_PACKED, |values, page| {
             encoding::deltas(&integers[values], page)
         })
@@ -121,7 +129,7 @@ impl<'a> ChunkWriter<'a> {
                 }
             }
             encode(values.clone(), &mut plain);
-            let stored = compression::compress_at(self.paging.zstd_level, &plain);
+            let stored = compression::compress_with(self.effort, &plain);
             self.chunk.push_rows(stored, plain.len(), presence.len())?;
         }
         Ok(())

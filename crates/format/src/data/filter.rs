@@ -31,7 +31,7 @@ pub(super) fn of_group(group: &GroupBuilder, filters: Filters) -> Option<Vec<u8>
                 Key::for_each_id(text, |key| _ = keys.insert(key));
             }
         }
-        Filters::Words => Key::for_each_new_word(group.bodies(), |key| _ = keys.insert(key)),
+        Filters::Words => Key::for_each_new_word(group.words(), |key| _ = keys.insert(key)),
         Filters::Nothing => {}
     }
     let if_small = if filters == Filters::Ids {

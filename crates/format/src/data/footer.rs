@@ -329,6 +329,11 @@ impl Footer {
         self.chunks(group, column).next().is_some()
     }
 
+    /// Whether the row group has the template of each body, in [`Fixed::Template`].
+    pub fn has_templates(&self, group: usize) -> bool {
+        self.may_have(group, &Column::Fixed(Fixed::Template))
+    }
+
     /// Every column, as is needed to rebuild whole records.
     pub fn all_columns(signal: Signal) -> Vec<Column> {
         Fixed::of(signal)

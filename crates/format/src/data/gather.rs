@@ -11,6 +11,7 @@ use super::{
     group_chunks::{GroupChunks, Presence},
     layout::{Layout, Leaf},
     schema::Schema,
+    templates::Templates,
     texts::Texts,
     variant_writer::VariantWriter,
 };
@@ -26,7 +27,10 @@ const TRACE_FILTER_ERROR_RATE: f64 = 0.05;
 
 pub(super) struct GroupBuilder {
     rows: usize,
+    filters: Filters,
     fixed: Vec<FixedBuilder>,
+    has_templates: bool,
+    templates: Templates,
     /// By attribute map.
     pub maps: [VariantWriter; 2],
 }
@@ -45,11 +49,17 @@ enum FixedValues {
 }
 
 impl GroupBuilder {
-    pub fn new(layout: &Layout) -> Self {
+    /// Templates are worked out if the filters are of words, which is in merges.
+    pub fn new(layout: &Layout, filters: Filters) -> Self {
+        let has_templates = filters == Filters::Words && layout.fixed(Fixed::Template).is_some();
         let columns = Fixed::of(layout.signal).iter().copied();
-        let columns = columns.filter(|&column| layout.fixed(column).is_some());
+        let columns =
+            columns.filter(|&column| column != Fixed::Template && layout.fixed(column).is_some());
         Self {
             rows: 0,
+            filters,
+            has_templates,
+            templates: Templates::new(has_templates),
             fixed: columns.map(FixedBuilder::new).collect(),
             maps: AttributeMap::ALL.map(|map| VariantWriter::new(map, layout.map(map).clone())),
         }
@@ -62,6 +72,7 @@ impl GroupBuilder {
     /// Keeps about the room that the last rows took.
     pub fn clear(&mut self) {
         self.rows = 0;
+        self.templates = Templates::new(self.has_templates);
         self.fixed.iter_mut().for_each(FixedBuilder::clear);
         self.maps.iter_mut().for_each(VariantWriter::clear);
     }
@@ -87,6 +98,7 @@ impl GroupBuilder {
             };
             rows().for_each(|(source, row)| source.table().warm(row));
             used.iter_mut().for_each(|builder| builder.append(rows()));
+            self.templates.append(rows());
             for map in &mut self.maps {
                 rows().for_each(|(source, row)| map.append(source, row));
             }
@@ -103,12 +115,21 @@ impl GroupBuilder {
     }
 
     pub fn bodies(&self) -> impl Iterator<Item = &[u8]> {
-        let bodies = if let Some(FixedValues::Texts(texts)) = self.values(Fixed::Body) {
-            Some(texts)
-        } else {
-            None
-        };
-        bodies.into_iter().flat_map(Texts::distinct)
+        self.body_texts().into_iter().flat_map(Texts::distinct)
+    }
+
+    /// Texts that together have every word of the bodies.
+    pub fn words(&self) -> impl Iterator<Item = &[u8]> {
+        let templates = self.templates.distinct();
+        let bodies = templates.is_none().then(|| self.bodies());
+        (templates.into_iter().flatten()).chain(bodies.into_iter().flatten())
+    }
+
+    fn body_texts(&self) -> Option<&Texts> {
+        match self.values(Fixed::Body) {
+            Some(FixedValues::Texts(texts)) => Some(texts),
+            _ => None,
+        }
     }
 
     pub fn trace_ids(&self) -> impl Iterator<Item = &[u8]> {
@@ -131,12 +152,7 @@ impl GroupBuilder {
     }
 
     /// A chunk for each leaf of `schema`.
-    pub fn encode(
-        &mut self,
-        schema: &Schema,
-        paging: Paging,
-        filters: Filters,
-    ) -> Result<Vec<EncodedChunk>> {
+    pub fn encode(&mut self, schema: &Schema, paging: Paging) -> Result<Vec<EncodedChunk>> {
         let mut chunks = GroupChunks {
             schema,
             paging,
@@ -144,8 +160,10 @@ impl GroupBuilder {
             by_leaf: schema.parquet.columns().iter().map(|_| None).collect(),
         };
         for builder in &mut self.fixed {
-            builder.encode(&mut chunks, filters)?;
+            builder.encode(&mut chunks, self.filters)?;
         }
+        let body_bytes = self.body_texts().map_or(0, Texts::bytes);
+        self.templates.encode(&mut chunks, body_bytes)?;
         for map in &mut self.maps {
             map.encode(&mut chunks)?;
         }
@@ -222,6 +240,9 @@ impl FixedBuilder {
         let leaf = layout.fixed(column);
         match &mut self.values {
             _ if !presence.0.contains(&1) => {}
+            FixedValues::Texts(texts) if column.storage() == Storage::Prose => {
+                chunks.write(leaf, presence, |chunk| texts.write(chunk.of_prose()))?;
+            }
             FixedValues::Texts(texts) => {
                 let chunk = chunks.write(leaf, presence, |chunk| texts.write(chunk))?;
                 if column == Fixed::Service {

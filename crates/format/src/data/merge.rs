@@ -275,15 +275,10 @@ impl Outputs<'_> {
         self.cover
             .iter_mut()
             .for_each(|cover| cover.add(sources, places));
-        let purpose = if self.cover.is_some() {
-            Purpose::FirstMerge
-        } else {
-            Purpose::LaterMerge
-        };
         while !places.is_empty() {
             let mut writer = match self.open.entry(window) {
                 btree_map::Entry::Occupied(open) => open,
-                vacant => vacant.insert_entry(FileWriter::new(self.schema.clone(), purpose)),
+                vacant => vacant.insert_entry(FileWriter::new(self.schema.clone(), Purpose::Merge)),
             };
             places = writer.get_mut().append(sources, places)?;
             if writer.get().bytes_written() >= self.options.file_bytes_max {

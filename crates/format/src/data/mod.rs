@@ -29,6 +29,7 @@ mod reader;
 mod schema;
 #[cfg(test)]
 mod stock_tests;
+mod templates;
 #[cfg(test)]
 mod tests;
 mod texts;

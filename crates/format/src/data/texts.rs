@@ -94,6 +94,11 @@ impl Texts {
         self.plain.len()
     }
 
+    /// Of what [`Self::distinct`] gives.
+    pub fn bytes(&self) -> usize {
+        self.plain.bytes.len()
+    }
+
     /// Without a dictionary, there may be repeats.
     pub fn distinct(&self) -> impl Iterator<Item = &[u8]> {
         (0..self.plain.len()).map(|position| self.plain.get(position))
@@ -154,6 +159,24 @@ impl Texts {
                 dictionary: None,
             };
         }
+    }
+
+    /// As [`Self::write`], with the dictionary in order. Long texts that start alike then compress
+    /// better.
+    pub fn write_sorted(&mut self, chunk: &mut ChunkWriter) -> Result<()> {
+        let Some(dictionary) = self.dictionary.as_ref() else {
+            return self.write(chunk);
+        };
+        let mut order = Vec::from_iter(self.distinct().zip(0..));
+        order.sort_unstable();
+        let mut sorted = Plain::with_capacity(order.len(), self.bytes());
+        let mut ranks = vec![0; order.len()];
+        for (rank, (text, code)) in (0..).zip(order) {
+            sorted.push(text);
+            ranks[code] = rank;
+        }
+        let codes = Vec::from_iter(dictionary.codes.iter().map(|&code| ranks[code as usize]));
+        chunk.write_coded(&sorted.bytes, sorted.len(), &codes)
     }
 
     pub fn write(&mut self, chunk: &mut ChunkWriter) -> Result<()> {

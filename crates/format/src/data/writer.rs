@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     AttributeMap, EncodedFile, Fixed, FormatError, Severities,
+    compression::Effort,
     names::Names,
     rows::{RowRef, Source},
     sealed,
@@ -27,8 +28,10 @@ const GROUP_WEIGHT_MAX: usize = 16 << 20;
 const GROUP_ROWS_MIN: usize = 4096;
 /// Spans are mostly fetched a few at a time with all their columns.
 const SPAN_GROUP_ROWS_MAX: usize = 8192;
-/// Pages without a wanted row are not decompressed. Half as many rows would make logs 3.5% larger.
+/// Pages without a wanted row are not decompressed.
 const LOG_PAGE_ROWS_MAX: usize = 4096;
+/// Each page spells out every template again, so half as many rows make bodies 2 to 9% larger.
+const BODY_PAGE_ROWS_MAX: usize = 8192;
 /// Spans are mostly random ids, so small pages cost them little.
 const SPAN_PAGE_ROWS_MAX: usize = 1024;
 /// Stripes start at multiples of this, as do the row groups that a scan fetches together.
@@ -44,9 +47,7 @@ pub(super) enum Purpose {
     Flush,
     /// Writes are being refused for want of that time.
     DegradedFlush,
-    /// The file is likely to be merged again.
-    FirstMerge,
-    LaterMerge,
+    Merge,
 }
 
 pub(super) struct FileWriter {
@@ -72,25 +73,24 @@ pub(super) struct FileWriter {
 
 impl FileWriter {
     pub fn new(schema: Schema, purpose: Purpose) -> Self {
-        let (zstd_level, filters) = match purpose {
-            Purpose::Flush => (1, Filters::Ids),
-            Purpose::DegradedFlush => (1, Filters::Nothing),
-            Purpose::FirstMerge => (1, Filters::Words),
-            Purpose::LaterMerge => (3, Filters::Words),
+        let (prose_effort, filters) = match purpose {
+            Purpose::Flush => (Effort::Usual, Filters::Ids),
+            Purpose::DegradedFlush => (Effort::Usual, Filters::Nothing),
+            Purpose::Merge => (Effort::Prose, Filters::Words),
         };
-        let rows_max = if schema.layout.signal == Signal::Spans {
-            SPAN_PAGE_ROWS_MAX
-        } else {
-            LOG_PAGE_ROWS_MAX
+        let (rows_max, prose_rows_max) = match schema.layout.signal {
+            Signal::Logs => (LOG_PAGE_ROWS_MAX, BODY_PAGE_ROWS_MAX),
+            Signal::Spans => (SPAN_PAGE_ROWS_MAX, SPAN_PAGE_ROWS_MAX),
         };
         Self {
             paging: Paging {
-                zstd_level,
                 rows_max,
+                prose_rows_max,
+                prose_effort,
             },
             open_weight: 0,
             open_segments: Vec::new(),
-            open_group: GroupBuilder::new(&schema.layout),
+            open_group: GroupBuilder::new(&schema.layout, filters),
             filters,
             groups: Vec::new(),
             blooms: Vec::new(),
@@ -187,9 +187,7 @@ impl FileWriter {
     }
 
     fn close_group(&mut self) -> Result<(), FormatError> {
-        let chunks = self
-            .open_group
-            .encode(&self.schema, self.paging, self.filters)?;
+        let chunks = self.open_group.encode(&self.schema, self.paging)?;
         self.chunk_bytes += chunks.iter().map(|it| it.bytes.len() as u64).sum::<u64>();
         self.chunks.push(chunks);
         let segments = std::mem::take(&mut self.open_segments);

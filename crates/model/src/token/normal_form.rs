@@ -26,11 +26,20 @@ const SECOND_READING: u8 = 0x03;
 /// The form in which `text` is cut into tokens. ASCII case is left as it is.
 #[inline]
 pub fn normalize(text: &[u8]) -> Cow<'_, [u8]> {
-    let is_special = text.iter().fold(false, |any, &it| any | is_special(it));
-    if is_special || may_hide_words(text) {
+    if has_special(text) || may_hide_words(text) {
         Cow::Owned(rewrite(text))
     } else {
         Cow::Borrowed(text)
+    }
+}
+
+/// Written so that the compiler tests many bytes at once, those at the end too.
+#[inline(always)]
+fn has_special(text: &[u8]) -> bool {
+    let any = |bytes: &[u8]| bytes.iter().fold(false, |any, &it| any | is_special(it));
+    match text.last_chunk::<32>() {
+        Some(last) => any(last) || text.as_chunks::<32>().0.iter().any(|chunk| any(chunk)),
+        None => any(text),
     }
 }
 

@@ -123,7 +123,7 @@ fn has_id(value: &[u8]) -> bool {
     let mut has_id = false;
     for_each_token(
         value,
-        |ends| ends.with_digit,
+        |window| window.with_digit(),
         |token| has_id |= token.range.len() >= ID_BYTES_MIN,
     );
     has_id

@@ -12,7 +12,7 @@ use crate::{
     interner::{Arena, Interner},
     key,
     read::NO_BODY,
-    text::{Masker, ShortToken, TermFinder},
+    text::{Masker, ShortToken},
 };
 
 const TICKS_PER_DAY: usize = 8_640;
@@ -29,10 +29,8 @@ pub(super) struct ServiceRows {
     pub templates: Interner<u8>,
     /// By template.
     pub stamps: Arena<u32>,
-    /// By template: the short tokens that it shows, in order.
-    shown: Arena<ShortToken>,
-    /// How many rows have a short token only in a slot, by severity and tick.
-    pub masked_tokens: HashMap<(ShortToken, u8, u16), i64, RandomState>,
+    /// By short token, tick and severity, in one number: how many rows have it, and the last.
+    short_tokens: HashMap<u64, (u32, usize), RandomState>,
     /// A bit for each tick that has a row.
     ticks: Vec<u64>,
     /// How many rows each second has.
@@ -54,7 +52,6 @@ pub(super) struct RowCode {
 #[derive(Default)]
 pub(super) struct Scratch {
     masker: Masker,
-    finder: TermFinder,
     tail: Vec<u8>,
     pairs: Vec<Pair>,
     /// These two hold for one call of `add`. Rows of one resource share its text, so its addresses
@@ -175,50 +172,46 @@ impl ServiceRows {
     }
 
     fn read_body(&mut self, body: Option<&str>, code: &mut RowCode, scratch: &mut Scratch) {
-        let Scratch {
-            masker,
-            finder,
-            tail,
-            ..
-        } = scratch;
-        masker.mask(body.unwrap_or_default().as_bytes());
+        let Scratch { masker, tail, .. } = scratch;
         tail.clear();
         match body {
-            Some(_) => {
-                tail.push(key::TEMPLATE);
-                tail.extend(&masker.template);
-            }
+            Some(_) => tail.push(key::TEMPLATE),
             None => {
                 tail.extend(key::NO_TEMPLATE);
                 code.severity |= NO_BODY;
             }
         }
+        masker.mask(body.unwrap_or_default().as_bytes(), tail);
         code.template = self.templates.intern(tail);
         if code.template == self.stamps.len() {
             self.stamps.push(&masker.stamps);
-            finder.read(&masker.template);
-            let mut shown = Vec::from_iter(finder.words().filter_map(ShortToken::of));
-            shown.sort_unstable();
-            self.shown.push(&shown);
         }
         let stamps = self.stamps.get_mut(code.template).iter_mut();
         stamps
             .zip(&masker.stamps)
             .for_each(|(all, more)| *all |= more);
 
-        masker.short_tokens.sort_unstable();
-        masker.short_tokens.dedup();
-        let shown = self.shown.get(code.template);
-        for &token in masker
-            .short_tokens
-            .iter()
-            .filter(|it| shown.binary_search(it).is_err())
-        {
-            *self
-                .masked_tokens
-                .entry((token, code.severity, code.tick))
-                .or_default() += 1;
+        let (row, place) = (
+            self.rows.len(),
+            u64::from(code.tick) << 8 | u64::from(code.severity),
+        );
+        for token in &masker.short_tokens {
+            let key = u64::from(token.0) << 32 | place;
+            let (rows, last) = self.short_tokens.entry(key).or_insert((0, usize::MAX));
+            *rows += u32::from(std::mem::replace(last, row) != row);
         }
+    }
+
+    /// Each with a severity, a tick, and how many such rows have it.
+    pub fn short_tokens(&self) -> impl Iterator<Item = (ShortToken, u8, u16, i64)> {
+        self.short_tokens.iter().map(|(&key, &(rows, _))| {
+            (
+                ShortToken((key >> 32) as u32),
+                key as u8,
+                (key >> 8) as u16,
+                rows.into(),
+            )
+        })
     }
 
     /// With what its lists and terms will take.

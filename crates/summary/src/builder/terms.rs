@@ -8,6 +8,7 @@
 use std::collections::HashMap;
 
 use ahash::RandomState;
+use stratum_format::template::stamp_of;
 
 use super::{
     draft::{Count, Draft, add_up},
@@ -231,6 +232,7 @@ impl Tally {
             terms.extend(
                 finder
                     .words()
+                    .filter(|word| stamp_of(word) == 0)
                     .map(|word| (self.term(WORD, |key| key.extend(word)), 1)),
             );
             terms.sort_unstable();
@@ -264,7 +266,7 @@ impl Tally {
                 }
             }
         }
-        for (&(token, severity, tick), &rows) in &service.masked_tokens {
+        for (token, severity, tick, rows) in service.short_tokens() {
             let term = self.term(WORD, |key| key.extend(token.bytes()));
             self.count(term, severity, tick, rows);
         }

@@ -1,7 +1,7 @@
 //! What summaries keep of a body: its template (`template`) and its terms (`terms`), and what those
 //! can tell of a word or a phrase that is searched for (`phrase`).
 //!
-//! All text here is normalized (`stratum_model::token`) and in lower case.
+//! All text here is normalized (`stratum_model::token`). Terms are in lower case too.
 
 mod phrase;
 mod template;

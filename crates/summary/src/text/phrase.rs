@@ -1,11 +1,9 @@
 //! A word or a phrase that is searched for, and what terms and templates can tell of it.
 
+use stratum_format::template::{NOT_A_SLOT, SLOT, joins, mask_needle, stamp_of};
 use stratum_model::token::{Needle, is_token_byte};
 
-use super::{
-    END, Masker, ShortToken, TermFinder,
-    template::{NOT_A_SLOT, SLOT, joined_token, leading_token, stamp_of},
-};
+use super::{END, ShortToken, TermFinder};
 use crate::{Term, Truth};
 
 /// The needle of a `has_token(body, …)`.
@@ -25,10 +23,11 @@ impl Phrase {
         if text.contains(&SLOT) || text.contains(&NOT_A_SLOT) {
             return None;
         }
-        let tokens = text.split(|&byte| !is_token_byte(byte));
-        let may_be_masked = tokens.map(stamp_of).any(|stamp| stamp != 0);
+        let template = mask_needle(&needle);
+        // If it starts with a word, it is masked alike wherever it occurs.
+        let may_be_masked = stamp_of(leading_token(text)) != 0 || template != text;
         Some(Self {
-            term: best_term(text),
+            term: best_term(text, &template),
             may_be_masked,
             needle,
         })
@@ -39,8 +38,14 @@ impl Phrase {
         self.term.as_ref()
     }
 
-    /// Whether the rows of a template hold it.
+    /// Whether the rows hold it that have this value in a data file's column of templates.
+    pub fn is_in_template(&self, template: &[u8]) -> Truth {
+        self.is_in(template, &[])
+    }
+
+    /// Whether the rows of a template hold it. A slot without a stamp may hide anything.
     pub(crate) fn is_in(&self, template: &[u8], stamps: &[u32]) -> Truth {
+        let template = &template.to_ascii_lowercase()[..];
         if self.needle.is_in_lower_case(template) {
             return Truth::TRUE;
         }
@@ -88,19 +93,29 @@ fn may_start_with(template: &[u8], stamps: &[u32], mut needle: &[u8]) -> bool {
     needle.is_empty()
 }
 
+/// The token that joins a slot which has reached the start of `text`, if one does.
+fn joined_token(text: &[u8]) -> Option<&[u8]> {
+    let (_, rest) = text.split_first().filter(|(byte, _)| joins(**byte))?;
+    Some(leading_token(rest)).filter(|token| stamp_of(token) != 0)
+}
+
+fn leading_token(text: &[u8]) -> &[u8] {
+    &text[..text.iter().take_while(|&&byte| is_token_byte(byte)).count()]
+}
+
 /// Only a term that is counted wherever it occurs will do: a word that is never masked, a short
 /// token, or a run that starts with such a word and that masking leaves whole.
-fn best_term(needle: &[u8]) -> Option<Term> {
-    let (mut masker, mut finder) = (Masker::default(), TermFinder::default());
-    masker.mask_normal(needle);
+fn best_term(needle: &[u8], template: &[u8]) -> Option<Term> {
+    let mut finder = TermFinder::default();
     finder.read(needle);
-    let is_counted = |word: &&[u8]| stamp_of(word) == 0 || ShortToken::of(word).is_some();
+    let is_counted =
+        |word: &&[u8]| stamp_of(word) == 0 || ShortToken::of(word, stamp_of(word)).is_some();
     let word = finder
         .words()
         .filter(is_counted)
         .max_by_key(|word| word.len());
     let word = word.map(|word| Term::word(word, word == needle));
-    finder.read(&masker.template);
+    finder.read(template);
     let run = finder
         .runs()
         .max_by_key(ExactSizeIterator::len)

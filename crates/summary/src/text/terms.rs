@@ -15,9 +15,10 @@
 
 use std::ops::Range;
 
-use stratum_format::tokens::for_each_token;
-
-use super::template::{NOT_A_SLOT, SLOT, stamp_of};
+use stratum_format::{
+    template::{NOT_A_SLOT, SLOT, stamp_of},
+    tokens::for_each_token,
+};
 
 /// Follows each token of a phrase's key, so that `time` is no prefix of `timed`.
 pub(crate) const END: u8 = 0;
@@ -53,7 +54,7 @@ impl TermFinder {
         let mut last_end = None;
         for_each_token(
             template,
-            |ends| ends.with_digit | ends.with_letter,
+            |window| window.at_least(1),
             |token| {
                 if token.range.len() > TOKEN_BYTES_MAX {
                     last_end = None;
@@ -78,6 +79,7 @@ impl TermFinder {
                 });
             },
         );
+        text.make_ascii_lowercase();
     }
 
     /// With repeats.
