@@ -26,6 +26,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
 | [acks.md](acks.md) | flushing at once while a budget of PUTs lasts |
 | [compaction.md](compaction.md) | which files merge, and when |
+| [deriving.md](deriving.md) | summarizing files, and replacing lost indexes, without rewriting data |
 | [small-files.md](small-files.md) | 500 ingesters, and ten minutes without a compactor |
 | [throttling.md](throttling.md) | a bucket that says to slow down, and why a refusal is not damage |
 | [cache.md](cache.md) | reading the bucket |

@@ -165,11 +165,14 @@ pub enum Change {
         add: Vec<Arc<Entry>>,
     },
     SetRetention(Duration),
+    /// Starts to replace this derived object. The leader works out what else that takes.
+    Rederive(Arc<Entry>),
 }
 oneof!(Change {
     1 Commit { 1 entry, 3 ids },
     2 Swap { 1 remove, 2 add },
     3 SetRetention(retention),
+    4 Rederive(object),
 });
 
 /// What became of an operation. The ledger keeps it, to answer a copy alike.

@@ -21,10 +21,11 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Config,
     backlog::Backlog,
-    merge::{MergeError, Merger},
+    error::JobError,
     policy::{self, Job, Limits},
     slots::{self, Slot},
     watchlist::Watchlist,
+    worker::Worker,
 };
 
 /// Between plans while there is work. Each asks the leader two questions.
@@ -35,11 +36,11 @@ const IDLE_PAUSE: Duration = Duration::from_secs(5);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Compactor {
-    merger: Merger,
+    worker: Worker,
     config: Config,
     backlog: Arc<Backlog>,
     watchlist: Watchlist,
-    tasks: JoinSet<Result<(), MergeError>>,
+    tasks: JoinSet<Result<(), JobError>>,
     running: HashMap<task::Id, Running>,
 }
 
@@ -60,7 +61,7 @@ impl Running {
 impl Compactor {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         let cores = Arc::new(Semaphore::new(config.cores));
-        let merger = Merger {
+        let worker = Worker {
             catalog,
             store,
             limits: Limits::within(config.memory_bytes),
@@ -68,7 +69,7 @@ impl Compactor {
         };
         let backlog = Arc::new(Backlog::new(config));
         Self {
-            merger,
+            worker,
             config,
             backlog,
             watchlist: Watchlist::default(),
@@ -85,7 +86,7 @@ impl Compactor {
     }
 
     async fn work(&mut self) {
-        let mut changes = self.merger.catalog.changes();
+        let mut changes = self.worker.catalog.changes();
         loop {
             changes.mark_unchanged();
             let mut pause = PAUSE;
@@ -112,14 +113,14 @@ impl Compactor {
 
     /// Returns how long the policy took.
     async fn start_merges(&mut self) -> Result<Duration, CatalogError> {
-        let catalog = &self.merger.catalog;
+        let catalog = &self.worker.catalog;
         // In this order, another compactor's inputs are either claimed or gone.
         let mut claimed = catalog.claimed().await;
         let snapshot = catalog.snapshot(None).await?;
         let (now, keep_since, limits) = (
             catalog.clock()?.now,
             snapshot.dropped_before(),
-            self.merger.limits,
+            self.worker.limits,
         );
         claimed.extend(
             self.running
@@ -154,22 +155,19 @@ impl Compactor {
                 slot,
                 wants_core: wants_core.clone(),
             };
-            let merger = self.merger.clone();
+            let worker = self.worker.clone();
             let task = self
                 .tasks
-                .spawn(async move { merger.merge(&job, keep_since, &wants_core).await });
+                .spawn(async move { worker.run(&job, keep_since, &wants_core).await });
             self.running.insert(task.id(), running);
         }
         Ok(started.elapsed())
     }
 
     /// Returns how long to pause.
-    fn conclude(
-        &mut self,
-        ended: Result<(task::Id, Result<(), MergeError>), JoinError>,
-    ) -> Duration {
+    fn conclude(&mut self, ended: Result<(task::Id, Result<(), JobError>), JoinError>) -> Duration {
         let (id, outcome) =
-            ended.unwrap_or_else(|panic| (panic.id(), Err(MergeError::Bug(panic.to_string()))));
+            ended.unwrap_or_else(|panic| (panic.id(), Err(JobError::Bug(panic.to_string()))));
         let (Some(Running { job, .. }), Err(error)) = (self.running.remove(&id), outcome) else {
             return PAUSE;
         };

@@ -1,8 +1,9 @@
-//! Merges small files into large ones, and indexes and rolls up their rows, while writes and
-//! queries go on.
+//! Merges small files into large ones, and indexes, rolls up and summarizes their rows, while
+//! writes and queries go on.
 //!
-//! `backlog` knows which days have work, `policy` decides what to merge, `slots` what there is room
-//! for, `merge` does one job, and `compactor` is the loop. Any number of compactors may run: each
+//! `backlog` knows which days have work, `policy` decides on jobs, and `slots` which there is room
+//! for. `worker` does one: a `merge` rewrites its inputs, and `derive` only reads them. `compactor` is
+//! the loop. Any number of compactors may run: each
 //! plans alike from its own snapshot, and claims keep them off each other's work.
 //!
 //! Invariant: a row leaves the store only by expiring. Outputs replace their inputs in one swap,
@@ -12,10 +13,13 @@
 mod backlog;
 mod compactor;
 mod config;
+mod derive;
+mod error;
 mod merge;
 mod policy;
 mod slots;
 mod watchlist;
+mod worker;
 
 pub use backlog::ClusterBacklog;
 pub use compactor::Compactor;

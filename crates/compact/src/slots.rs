@@ -1,5 +1,5 @@
 //! Which of the planned merges a compactor has room for. Long ones never take all of it, so short
-//! ones never wait long.
+//! ones never wait long. Deriving again comes after all else, and has at most half the cores.
 //!
 //! A merge of 256 tiny files is mostly round trips. So a small merge counts against the cores only
 //! while it computes.
@@ -19,6 +19,7 @@ const MERGES_PER_CORE_MAX: usize = 4;
 pub(crate) struct Slot {
     memory_bytes: u64,
     lane: Lane,
+    step: Step,
     /// Whether it has a core, waits for one, or is so large that one is kept for it.
     pub wants_core: bool,
 }
@@ -27,20 +28,23 @@ pub(crate) struct Slot {
 enum Lane {
     /// Short merges of merged files.
     Short,
-    First,
+    /// What every query waits for: first merges and summaries.
+    Live,
     Long,
 }
 
 impl Slot {
     fn of(job: &Job) -> Self {
         let lane = match job.step {
-            Step::First => Lane::First,
+            Step::First | Step::Summarize => Lane::Live,
+            Step::Rederive => Lane::Long,
             _ if job.bytes() <= SHORT_BYTES_MAX => Lane::Short,
             _ => Lane::Long,
         };
         Self {
             memory_bytes: job.memory_bytes(),
             lane,
+            step: job.step,
             wants_core: job.bytes() > SHORT_BYTES_MAX,
         }
     }
@@ -49,19 +53,21 @@ impl Slot {
 /// The jobs to start beside those that are running.
 pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> Vec<(Job, Slot)> {
     let mut jobs: Vec<_> = jobs.into_iter().map(|job| (Slot::of(&job), job)).collect();
-    // First merges go by age, or after an outage one signal or tenant would wait until another had
+    // Live work goes by age, or after an outage one signal or tenant would wait until another had
     // no backlog.
     jobs.sort_by_key(|(slot, job)| {
         (
             slot.lane,
+            (slot.lane == Lane::Live).then(|| job.inputs[0].object.began),
             job.step,
-            (job.step == Step::First).then(|| job.inputs[0].object.began),
         )
     });
     // One long merge goes first if none is running. Under a flood of small ones it would otherwise
     // never find memory.
     if running.iter().all(|slot| slot.lane != Lane::Long)
-        && let Some(first_long) = jobs.iter().position(|(slot, _)| slot.lane == Lane::Long)
+        && let Some(first_long) = jobs
+            .iter()
+            .position(|(slot, _)| slot.lane == Lane::Long && slot.step != Step::Rederive)
     {
         jobs[..=first_long].rotate_right(1);
     }
@@ -81,6 +87,10 @@ pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> V
         if slot.lane == Lane::Long
             && !fits(&long, config.cores * 3 / 4, config.memory_bytes / 4 * 3)
         {
+            continue;
+        }
+        let repairs = long.iter().filter(|slot| slot.step == Step::Rederive);
+        if slot.step == Step::Rederive && repairs.count() >= config.cores.div_ceil(2) {
             continue;
         }
         let has_free_core = running.iter().filter(|slot| slot.wants_core).count() < config.cores;
@@ -107,9 +117,8 @@ mod tests {
     /// Jobs are a step and the MiB that they read. Each needs twice that of the 1,000 MiB there
     /// are.
     fn check(running: &[(Step, u64)], planned: &[(Step, u64)], expected: &[(Step, u64)]) {
-        let job = |&(step, mebibytes): &(Step, u64)| Job {
-            step,
-            inputs: vec![made_up_file(0, mebibytes << 20).into()],
+        let job = |&(step, mebibytes): &(Step, u64)| {
+            Job::new(step, &[&made_up_file(0, mebibytes << 20).into()])
         };
         let running = running
             .iter()
@@ -158,10 +167,7 @@ mod tests {
 
     #[test]
     fn the_oldest_flushed_files_go_first() {
-        let job = |began| Job {
-            step: First,
-            inputs: vec![made_up_file(began, 50 << 20).into()],
-        };
+        let job = |began| Job::new(First, &[&made_up_file(began, 50 << 20).into()]);
         let admitted = admit(
             [7, 8, 1, 9].map(job).into(),
             Vec::new(),
@@ -174,6 +180,14 @@ mod tests {
             admitted.into_iter().map(|(job, _)| job).collect::<Vec<_>>(),
             [1, 7].map(job)
         );
+    }
+
+    #[test]
+    fn deriving_again_takes_only_what_is_left() {
+        let repairs = [(Rederive, 50); 9];
+        check(&[], &repairs, &[(Rederive, 50); 2]);
+        let live = [(First, 50), (First, 50), (Summarize, 50), (Summarize, 50)];
+        check(&[], &[&repairs[..], &live].concat(), &live);
     }
 
     #[test]

@@ -12,7 +12,7 @@ pub struct EncodedFile {
     pub kind: Kind,
     pub(crate) signal: Signal,
     pub(crate) rows: u64,
-    pub(crate) times: TimeRanges,
+    pub times: TimeRanges,
     pub(crate) services: ServiceRange,
     pub(crate) part: Part,
     pub(crate) footer: Extent,
@@ -32,6 +32,7 @@ impl EncodedFile {
             merges: 0,
             covered: false,
             summarized: false,
+            rederiving: None,
             footer: self.footer,
         }
     }

@@ -28,7 +28,7 @@ pub use bloom::Bloom;
 pub use column::{AttributeMap, Column, Fixed, Storage};
 pub use data::{
     Described, Footer, Group, GroupReader, MergeOptions, Segment, describe, encode_file,
-    encode_flush, merge_files, merge_files_and_visit, sample_times, visit_file,
+    encode_flush, index_and_roll_up, merge_files, rows_by_service, sample_times, visit_file,
 };
 pub use encoded::EncodedFile;
 pub use error::FormatError;

@@ -398,6 +398,7 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         merges: 0,
         covered: false,
         summarized: false,
+        rederiving: None,
         footer: Default::default(),
     };
     cluster

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use stratum_wire::message;
+use stratum_wire::{message, oneof};
 
-use crate::{Extent, ObjectName, Signal, TimeRanges};
+use crate::{Extent, Kind, ObjectName, Signal, TimeRanges};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -25,6 +25,8 @@ pub struct Entry {
     pub covered: bool,
     /// For covered data: whether its rows are in the summaries too, which hold no other rows.
     pub summarized: bool,
+    /// Its part in replacing derived objects, while that is under way.
+    pub rederiving: Option<Rederiving>,
     /// Where the object's table of contents is.
     pub footer: Extent,
 }
@@ -40,12 +42,55 @@ message!(Entry {
     9 covered,
     10 footer,
     11 summarized,
+    12 rederiving,
 });
 
 impl Entry {
+    /// What has yet to be derived again from this data file.
+    pub fn wanted(&self) -> Derivatives {
+        match self.rederiving {
+            Some(Rederiving::Source(wanted)) => wanted,
+            _ => Derivatives::default(),
+        }
+    }
+
     /// Whether all of `extents` lie within the object.
     pub fn holds(&self, mut extents: impl Iterator<Item = Extent>) -> bool {
         extents.all(|extent| extent.range().end <= self.bytes)
+    }
+}
+
+/// An entry's part in deriving indexes, rollups or summaries again, from data files that stay as
+/// they are. The old objects answer queries until the new ones are complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Rederiving {
+    /// A data file that has yet to be read for these. It is not merged until it has been.
+    Source(Derivatives),
+    /// A derived object that is being replaced. Queries read it, and merges leave it alone.
+    Outgoing,
+    /// A rollup or summary of the sources read so far. Queries do not see it.
+    Incoming,
+}
+oneof!(Rederiving { 1 Source(wanted), 2 Outgoing, 3 Incoming });
+
+/// What to derive from a data file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Derivatives {
+    /// The postings of the keys in this part.
+    pub index: Option<Part>,
+    pub rollup: bool,
+    pub summary: bool,
+}
+message!(Derivatives { 1 index, 2 rollup, 3 summary });
+
+impl Derivatives {
+    pub fn includes(self, kind: Kind) -> bool {
+        match kind {
+            Kind::Data => false,
+            Kind::Index => self.index.is_some(),
+            Kind::Rollup => self.rollup,
+            Kind::Summary => self.summary,
+        }
     }
 }
 

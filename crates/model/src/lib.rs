@@ -13,7 +13,7 @@ mod time;
 pub mod token;
 mod value;
 
-pub use entry::{Entry, Part, ServiceRange};
+pub use entry::{Derivatives, Entry, Part, Rederiving, ServiceRange};
 pub use ids::{InvalidTenant, SpanId, Tenant, TraceId, Version};
 pub use lineage::Lineage;
 pub use object::{Extent, Kind, ObjectName, checksum};

@@ -1,4 +1,4 @@
-//! Has a damaged index or rollup rebuilt, once a query has run into it.
+//! Has a damaged index, rollup or summary derived again, once a query has run into it.
 
 use std::sync::Arc;
 
@@ -28,7 +28,7 @@ impl Repairs {
         let catalog = self.catalog.clone();
         // It outlives the query, and ends by the catalog's own deadlines.
         tokio::spawn(async move {
-            if let Err(error) = catalog.uncover(&damaged).await {
+            if let Err(error) = catalog.rederive(&damaged).await {
                 tracing::warn!(%error, object = %damaged.object, "could not ask for a rebuild");
             }
             drop(busy);

@@ -22,7 +22,7 @@ pub struct Args {
     /// The store, whether or not any node is running on it
     #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
     store: String,
-    /// Drops damaged indexes and rollups, for a compactor to build again. Data files are never
+    /// Has compactors build damaged indexes, rollups and summaries again. Data files are never
     /// touched
     #[arg(long)]
     repair: bool,
@@ -76,8 +76,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             );
             left += 1;
         } else if args.repair {
-            direct::with_catalog(&store, async |catalog| catalog.uncover(file).await).await?;
-            println!("  Dropped. A compactor will build it again.");
+            direct::with_catalog(&store, async |catalog| catalog.rederive(file).await).await?;
+            println!("  A compactor will build it again.");
         } else {
             println!("  No rows are lost: run this with --repair to have it built again.");
             left += 1;

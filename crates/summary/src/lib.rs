@@ -45,7 +45,7 @@ mod tests;
 mod text;
 mod truth;
 
-pub use builder::{Summarizer, is_worth_summarizing, merge_and_summarize};
+pub use builder::Summarizer;
 pub use duration::DurationBucket;
 pub use field::{Field, FieldValue};
 pub use key::{Detail, List, Lookup};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use stratum_format::{EncodedFile, MergeOptions, RowsBuilder, derived, encode_file};
+use stratum_format::{EncodedFile, RowsBuilder, derived, encode_file};
 use stratum_model::{token::Needle, *};
 
 use crate::{text::Masker, *};
@@ -104,19 +104,10 @@ fn summarize(bodies: &[String], times: TimeRange) -> Stored {
             ..Log::default()
         });
     }
-    let options = MergeOptions {
-        keep_since: 0,
-        window_of: &|time| TimeRange::window(time, DAY),
-        file_bytes_max: u64::MAX,
-    };
-    let file = stored(encode_file(&[rows.finish()]).unwrap());
-    let outputs = merge_and_summarize(&[file], &options, 1e6).unwrap();
-    stored(
-        outputs
-            .into_iter()
-            .find(|output| output.kind == Kind::Summary)
-            .unwrap(),
-    )
+    let (entry, bytes) = stored(encode_file(&[rows.finish()]).unwrap());
+    let mut summarizer = Summarizer::new(Signal::Logs, 0);
+    summarizer.add_file(&entry, &bytes).unwrap();
+    stored(summarizer.finish(1e6).remove(0))
 }
 
 fn footer((entry, bytes): &Stored) -> SummaryFooter {

@@ -7,7 +7,6 @@ mod holding;
 mod status;
 #[cfg(test)]
 mod tests;
-mod uncovering;
 mod writing;
 
 pub use claiming::Claim;

@@ -44,6 +44,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         merges: 0,
         covered: false,
         summarized: false,
+        rederiving: None,
         footer: Default::default(),
     }
 }

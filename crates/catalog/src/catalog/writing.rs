@@ -7,7 +7,7 @@
 use std::{collections::HashSet, hash::Hash, sync::Arc, time::Duration};
 
 use stratum_dedup::Ids;
-use stratum_model::{Entry, Kind, ObjectName, Tenant, Version};
+use stratum_model::{Entry, Kind, ObjectName, Rederiving, Tenant, Version};
 
 use super::handle::Catalog;
 use crate::{
@@ -133,6 +133,31 @@ impl Catalog {
             Outcome::AlreadyStored | Outcome::Backlogged | Outcome::Forgotten => {
                 Err(Link::misunderstood())
             }
+        }
+    }
+
+    /// Has compactors replace a derived object, by reading the data files behind it. It stays in
+    /// use until they have. Does nothing if it is gone, or is being replaced already.
+    pub async fn rederive(&self, object: &Arc<Entry>) -> Result<()> {
+        require(
+            object.object.kind != Kind::Data,
+            "a data file cannot be derived",
+        )?;
+        if object.rederiving == Some(Rederiving::Outgoing) {
+            return Ok(());
+        }
+        let change = Change::Rederive(object.clone());
+        match self.apply(self.new_id()?, change).await? {
+            Outcome::Applied(_) => {
+                let (object, times) = (&object.object, object.times.hull());
+                tracing::warn!(%object, ?times, "it will be derived again from the data files");
+                metrics::counter!("stratum_catalog_rederivations_total").increment(1);
+                Ok(())
+            }
+            Outcome::InputsGone => Ok(()),
+            _ => Err(CatalogError::unavailable(
+                "this node has been out of touch with the leader",
+            )),
         }
     }
 

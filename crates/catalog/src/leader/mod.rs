@@ -11,6 +11,7 @@ mod key_locks;
 mod leadership;
 mod membership;
 mod recovery;
+mod rederive;
 pub mod rows;
 mod sequencer;
 mod service;

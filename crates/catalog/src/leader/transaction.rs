@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use stratum_model::{Entry, Nanos, ObjectName, TimeRange, Version, nanos};
 
-use super::rows;
+use super::{rederive, rows};
 use crate::{
     protocol::{Change, Operation, Outcome},
     settings::Settings,
@@ -71,6 +71,7 @@ impl Transaction {
             Change::Commit { .. } if has_stored_id => Err(Outcome::AlreadyStored),
             Change::Commit { entry, .. } => entry.iter().try_for_each(|entry| self.commit(entry)),
             Change::Swap { remove, add } => self.swap(remove, add),
+            Change::Rederive(object) => self.rederive(object),
             Change::SetRetention(retention) => {
                 self.head.retention = *retention;
                 Ok(())
@@ -87,7 +88,7 @@ impl Transaction {
                 self.refused
                     .extend(objects.filter(|it| !removed.contains(it)).cloned());
             }
-            Change::SetRetention(_) => {}
+            Change::Rederive(_) | Change::SetRetention(_) => {}
         }
         let outcome = applied.err().unwrap_or(Outcome::Applied(self.head.version));
         self.batch.insert(
@@ -132,6 +133,13 @@ impl Transaction {
             self.add(entry);
         }
         Ok(())
+    }
+
+    fn rederive(&mut self, object: &Entry) -> Result<(), Outcome> {
+        let files = self.state.file_index();
+        files.find(object).ok_or(Outcome::InputsGone)?;
+        let rederive::Marks { remove, add } = rederive::start(&self.state.snapshot(), object);
+        self.swap(&remove, &add)
     }
 
     /// Advances the floors and the expiry, if a period has passed, the retention has changed or the

@@ -286,6 +286,7 @@ impl Worker {
             merges,
             covered: merges > 0,
             summarized: false,
+            rederiving: None,
             footer: Default::default(),
         };
         self.dawdle().await;

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Add, sync::Arc};
 
 use imbl::OrdMap;
-use stratum_model::{DAY, Entry, Kind, Nanos, Signal, Tenant, TimeRange, checksum};
+use stratum_model::{DAY, Entry, Kind, Nanos, Rederiving, Signal, Tenant, TimeRange, checksum};
 use stratum_wire::message;
 
 use super::{parts::Parts, record::Position};
@@ -76,10 +76,18 @@ pub fn day_of(entry: &Entry) -> Option<TimeRange> {
 
 #[derive(Clone, Default)]
 pub struct FileIndex {
-    by_tenant: OrdMap<Tenant, BTreeMap<(Signal, Kind), EntrySet>>,
+    by_tenant: OrdMap<Tenant, BTreeMap<SetKey, EntrySet>>,
     pub totals: Totals,
     /// Data files that are as an ingester flushed them.
     pub uncompacted: u64,
+}
+
+/// With whether they are [incoming](Rederiving::Incoming). Queries must not find those.
+type SetKey = (Signal, Kind, bool);
+
+fn set_key(entry: &Entry) -> SetKey {
+    let is_incoming = entry.rederiving == Some(Rederiving::Incoming);
+    (entry.signal, entry.object.kind, is_incoming)
 }
 
 /// The entries of one tenant, signal and kind.
@@ -148,12 +156,26 @@ impl FileIndex {
     }
 
     pub fn get(&self, tenant: &Tenant, signal: Signal, kind: Kind) -> Option<&EntrySet> {
-        self.by_tenant.get(tenant)?.get(&(signal, kind))
+        self.by_tenant.get(tenant)?.get(&(signal, kind, false))
+    }
+
+    /// The entries of every kind, incoming ones too.
+    pub fn of_signal<'a>(
+        &'a self,
+        tenant: &Tenant,
+        signal: Signal,
+    ) -> impl Iterator<Item = &'a EntrySet> + use<'a> {
+        let sets = self.by_tenant.get(tenant).into_iter().flatten();
+        sets.filter(move |(key, _)| key.0 == signal)
+            .map(|(_, entry_set)| entry_set)
     }
 
     /// Where the live entry that equals `entry` was added.
     pub fn find(&self, entry: &Entry) -> Option<Position> {
-        let entry_set = self.get(&entry.object.tenant, entry.signal, entry.object.kind)?;
+        let entry_set = self
+            .by_tenant
+            .get(&entry.object.tenant)?
+            .get(&set_key(entry))?;
         let mut alike = entry_set
             .slots
             .range(Slot::of(entry, Position::FIRST)..=Slot::of(entry, Position::LAST));
@@ -167,9 +189,7 @@ impl FileIndex {
             .by_tenant
             .entry(entry.object.tenant.clone())
             .or_default();
-        let entry_set = file_index
-            .entry((entry.signal, entry.object.kind))
-            .or_default();
+        let entry_set = file_index.entry(set_key(entry)).or_default();
         entry_set.insert(added, entry);
         self.count(entry, 1);
     }
@@ -179,7 +199,7 @@ impl FileIndex {
         let Some(file_index) = self.by_tenant.get_mut(&entry.object.tenant) else {
             return;
         };
-        let Some(entry_set) = file_index.get_mut(&(entry.signal, entry.object.kind)) else {
+        let Some(entry_set) = file_index.get_mut(&set_key(entry)) else {
             return;
         };
         if !entry_set.remove(added, entry) {

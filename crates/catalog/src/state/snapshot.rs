@@ -156,10 +156,7 @@ impl Snapshot {
     /// finds.
     pub fn days(&self, tenant: &Tenant, signal: Signal) -> BTreeMap<TimeRange, Fingerprint> {
         let mut days = BTreeMap::new();
-        for entry_set in Kind::ALL
-            .into_iter()
-            .filter_map(|kind| self.file_index.get(tenant, signal, kind))
-        {
+        for entry_set in self.file_index.of_signal(tenant, signal) {
             for (&day, &fingerprint) in &entry_set.days {
                 days.entry(day)
                     .and_modify(|sum| *sum = *sum + fingerprint)
@@ -169,17 +166,18 @@ impl Snapshot {
         days
     }
 
-    /// The covered files, indexes and rollups that start in `day`.
+    /// The covered files and derived objects that start in `day`. Only this finds incoming ones.
     pub fn of_day(
         &self,
         tenant: &Tenant,
         signal: Signal,
         day: TimeRange,
     ) -> impl Iterator<Item = Arc<Entry>> {
-        let entries = Kind::ALL
-            .into_iter()
-            .flat_map(move |kind| self.covered(tenant, signal, kind, day));
-        entries.filter(move |entry| day_of(entry) == Some(day))
+        let entry_sets = self.file_index.of_signal(tenant, signal);
+        let entries = entry_sets.flat_map(move |it| it.overlapping_among(false, day));
+        entries
+            .filter(move |(_, entry)| day_of(entry) == Some(day))
+            .map(|(_, entry)| entry.clone())
     }
 
     pub(crate) fn into_stale(self) -> Self {

@@ -1,66 +1,85 @@
-//! Where a merge divides its rows among its outputs.
+//! Where a merge divides its rows among its outputs: by time, and then by service.
+//!
+//! A first merge parts days, and strays from the bulk. Each day costs it three PUTs and leads to
+//! later merges, however few rows it has. So where a few rows trickle into each of many past days,
+//! they all go into one file that stays uncovered. Queries scan that, and the next first merge takes
+//! it in again, until a day has enough rows or no more come.
 
-use stratum_model::{DAY, Nanos, SECOND, TimeRange};
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use stratum_format::MergeOptions;
+use stratum_model::{DAY, HOUR, Nanos, SECOND, TimeRange};
 
 use super::{
     job::{Job, Step},
+    levels::FAN_IN,
     limits::Limits,
-    pools::WINDOW_MIN,
-    tiers::RUNS_MAX,
+    ranges::{self, Boundary},
+    waiting::DENSE_SUMMARY_WAIT,
 };
 
 /// Exporters batch for some seconds, so a row that far from the others is ordinary.
 const MARGIN_MIN: Nanos = 10 * SECOND;
-/// A few row groups.
-const SLICE_BYTES_MIN: u64 = 2 << 20;
+/// A day with fewer rows in a first merge is thin. A month of such days is rewritten in 15 ms.
+const THIN_DAY_ROWS: u64 = 256;
+/// Fewer thin days cost little more than the file that would hold them back.
+const THIN_DAYS_MIN: usize = 3;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Cuts {
     /// Rows before and after this go into files of their own.
     bulk: TimeRange,
-    /// A window with more is cut by service.
-    pub file_bytes_max: u64,
+    /// The days whose rows are covered, by number. `None` for all.
+    covered_days: Option<BTreeSet<Nanos>>,
+    /// Between the bulk's services.
+    boundaries: Vec<Boundary>,
 }
 
 impl Cuts {
-    /// For rows that will never be merged again.
-    const NONE: Self = Self {
-        bulk: TimeRange::ALL,
-        file_bytes_max: u64::MAX,
-    };
-
     /// `times` is an even sample of the job's rows. Entries would not do: they do not say where
-    /// most of their rows are.
-    pub fn new(job: &Job, mut times: Vec<Nanos>, limits: Limits) -> Self {
-        if job.step == Step::Settle || times.is_empty() {
-            return Self::NONE;
-        }
-        times.sort_unstable();
-        let (early, late) = (times[times.len() / 10], times[times.len() * 9 / 10]);
-        let span = late.saturating_sub(early);
-
-        let slice_bytes = slice_bytes(job.bytes(), span, limits);
-        if job.step == Step::First {
+    /// most of their rows are. `services` are in order, each with its rows.
+    pub fn new(
+        job: &Job,
+        mut times: Vec<Nanos>,
+        services: &[(String, u64)],
+        limits: Limits,
+    ) -> Self {
+        let (mut bulk, mut covered_days) = (TimeRange::ALL, None);
+        let mut range_bytes_max = job.range_bytes_max;
+        if job.step == Step::First && !times.is_empty() {
+            times.sort_unstable();
+            let (early, late) = (times[times.len() / 10], times[times.len() * 9 / 10]);
+            let span = late.saturating_sub(early);
             let margin = span.saturating_mul(2).max(MARGIN_MIN);
-            let bulk = TimeRange {
+            bulk = TimeRange {
                 min: early.saturating_sub(margin),
                 max: late.saturating_add(margin),
             };
-            return Self {
-                bulk,
-                file_bytes_max: slice_bytes,
-            };
+            covered_days = days_to_cover(job, &times);
+            range_bytes_max = first_range_bytes(span, limits);
         }
-        // Fewer files must come out than go in, or merging might never end.
-        let outputs_max = job.inputs.len().saturating_sub(2).max(1) as u64;
+        let share = range_bytes_max as f64 / job.bytes() as f64;
+        let by_size = ranges::boundaries(services, (job.rows() as f64 * share) as u64);
+        let boundaries = by_size.into_iter().merge(job.boundaries.iter().cloned());
         Self {
-            bulk: TimeRange::ALL,
-            file_bytes_max: slice_bytes.max(job.bytes() / outputs_max),
+            bulk,
+            covered_days,
+            boundaries: boundaries.collect(),
         }
     }
 
-    /// Windows never overlap, and none crosses a UTC day.
+    /// Whether a row of this time is in an index and a rollup after the merge.
+    pub fn covers(&self, time: Nanos) -> bool {
+        let days = self.covered_days.as_ref();
+        days.is_none_or(|days| days.contains(&time.div_euclid(DAY)))
+    }
+
+    /// Windows never overlap, and none crosses a UTC day, but for that of the rows left uncovered.
     pub fn window_of(&self, time: Nanos) -> TimeRange {
+        if !self.covers(time) {
+            return MergeOptions::LEFT_UNCOVERED;
+        }
         let side = if time < self.bulk.min {
             TimeRange::until(self.bulk.min - 1)
         } else if time > self.bulk.max {
@@ -70,18 +89,39 @@ impl Cuts {
         };
         side.intersection(TimeRange::window(time, DAY))
     }
+
+    /// Strays are too few to be cut by service.
+    pub fn range_of(&self, window: TimeRange, service: &str) -> usize {
+        if window == MergeOptions::LEFT_UNCOVERED || !self.bulk.covers(window) {
+            return 0;
+        }
+        self.boundaries
+            .partition_point(|boundary| **boundary <= *service.as_bytes())
+    }
 }
 
-/// Dense data is cut into slices, so that the next merge can take the same services from many runs
-/// and still fit.
-fn slice_bytes(run_bytes: u64, span: Nanos, limits: Limits) -> u64 {
-    let runs_in_next_merge = (WINDOW_MIN / span.max(1)).clamp(1, RUNS_MAX as i64) as u64;
-    // With only two files to a window, slices save a service's queries nothing and cost all the
-    // others.
-    if run_bytes * runs_in_next_merge <= 2 * limits.file_bytes {
-        return u64::MAX;
-    }
-    // Runs are not cut at the same services. With two slices of each, a merge overlaps its
-    // neighbours less.
-    (limits.file_bytes / runs_in_next_merge / 2).max(SLICE_BYTES_MIN)
+/// `times` are in order. Only flushed inputs bring thin days, so a merge without any covers all.
+fn days_to_cover(job: &Job, times: &[Nanos]) -> Option<BTreeSet<Nanos>> {
+    let day_of = |time: &Nanos| time.div_euclid(DAY);
+    let rows_each = job.rows().div_ceil(times.len() as u64);
+    let days = times.iter().map(day_of).dedup_with_count();
+    let full = days.filter(|&(count, _)| count as u64 * rows_each >= THIN_DAY_ROWS);
+    // The day of the bulk is never held back.
+    let middle = day_of(&times[times.len() / 2]);
+    let full: BTreeSet<_> = full.map(|(_, day)| day).chain([middle]).collect();
+
+    let flushed = job.inputs.iter().filter(|input| input.merges == 0);
+    let ranges = flushed.flat_map(|input| input.times.ranges());
+    let days = ranges.flat_map(|range| (day_of(&range.min)..=day_of(&range.max)).take(64));
+    let thin = days.filter(|day| !full.contains(day)).unique();
+    (thin.take(THIN_DAYS_MIN).count() == THIN_DAYS_MIN).then_some(full)
+}
+
+/// Dense data is cut into ranges of services, so that one job can take a range from all the first
+/// merges that wait for their summary, and one merge from [`FAN_IN`] of them.
+fn first_range_bytes(span: Nanos, limits: Limits) -> u64 {
+    let others_within = |time: Nanos| (time / span.max(1)).clamp(1, 2 * FAN_IN as i64) as u64;
+    let together =
+        others_within(DENSE_SUMMARY_WAIT * 3 / 2).max(others_within(HOUR).min(FAN_IN as u64));
+    limits.file_bytes / together
 }

@@ -38,15 +38,12 @@ pub(super) fn plan(
             object.object.kind,
             object.times.hull().min.div_euclid(DAY),
             object.part.peers(),
+            object.rederiving,
         )
     };
-    let wait = if is_writing {
-        QUIET_WAIT.writing
-    } else {
-        QUIET_WAIT.idle
-    };
+    let wait = QUIET_WAIT.of(is_writing);
     let mut jobs = Vec::new();
-    for ((kind, day, peers), entry_set) in objects
+    for ((kind, day, peers, _), entry_set) in objects
         .into_iter()
         .into_group_map_by(entry_set)
         .into_iter()

@@ -1,38 +1,43 @@
-//! One merge, as the policy asks for it.
+//! One job, as the policy asks for it.
 
 use std::sync::Arc;
 
-use stratum_model::Entry;
+use stratum_model::{Derivatives, Entry};
 
-use super::limits;
+use super::{limits, ranges::Boundary};
 
 pub(super) type Files<'a> = Vec<&'a Arc<Entry>>;
 
-/// Fewer are scanned in about the time of a look-up in a summary, and repeat too little to make a
-/// small one.
-const ROWS_TO_SUMMARIZE: u64 = 100_000;
-
-/// Why files are merged, most urgent first.
+/// What a job is for, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Step {
-    /// Of files that are not covered, as those are that ingesters flushed. It indexes their rows
+    /// Merges files that are not covered, as those are that ingesters flushed. It indexes their rows
     /// and rolls them up.
     First,
-    /// Of indexes, of rollups or of summaries.
+    /// Summarizes files, which stay as they are.
+    Summarize,
+    /// Drops outgoing objects, and puts incoming ones into use. It reads nothing.
+    Replace,
+    /// Merges indexes, rollups or summaries.
     Derived,
-    /// In a pool that is still growing. A later merge will read the outputs.
+    /// Merges files whose outputs a later merge will read.
     Grow,
-    /// Into files that should never be rewritten.
+    /// Merges into files that should never be rewritten.
     Settle,
+    /// Derives from files what their entries say is wanted again.
+    Rederive,
 }
 
 impl Step {
     pub fn name(self) -> &'static str {
         match self {
             Step::First => "first",
+            Step::Summarize => "summarize",
+            Step::Replace => "replace",
             Step::Derived => "derived",
             Step::Grow => "grow",
             Step::Settle => "settle",
+            Step::Rederive => "rederive",
         }
     }
 }
@@ -40,44 +45,62 @@ impl Step {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Job {
     pub step: Step,
-    /// Of one tenant and signal, and of one kind. Data files are either all covered, or none is.
+    /// Of one tenant and signal, and of one kind. Data files are alike in whether they are covered
+    /// and in what is wanted of them. Those of a merge are all summarized, or none is.
     pub inputs: Vec<Arc<Entry>>,
+    /// A merge of covered files cuts its output into ranges of services of no more than this.
+    pub range_bytes_max: u64,
+    /// It cuts at these as well. They are in order.
+    pub boundaries: Arc<[Boundary]>,
 }
 
 impl Job {
-    pub(super) fn new(step: Step, inputs: &[&Arc<Entry>]) -> Self {
+    pub fn new(step: Step, inputs: &[&Arc<Entry>]) -> Self {
         Self {
             step,
             inputs: inputs.iter().copied().cloned().collect(),
+            range_bytes_max: u64::MAX,
+            boundaries: Arc::default(),
         }
     }
 
+    /// What it reads.
     pub fn bytes(&self) -> u64 {
-        bytes(&self.inputs)
+        match self.step {
+            Step::Replace => 0,
+            _ => bytes(&self.inputs),
+        }
     }
 
     pub fn rows(&self) -> u64 {
         self.inputs.iter().map(|input| input.rows).sum()
     }
 
-    /// Whether it has enough rows to be worth a summary. A few are quicker scanned.
-    pub fn may_summarize(&self) -> bool {
-        self.step != Step::Derived && self.rows() >= ROWS_TO_SUMMARIZE
+    /// How many merges lie behind its outputs. Rows that were left uncovered start afresh.
+    pub fn merges(&self) -> u8 {
+        let inputs = self.inputs.iter().filter(|_| self.step != Step::First);
+        let behind = inputs.map(|input| input.merges).max();
+        behind.unwrap_or(0).saturating_add(1)
     }
 
-    /// A file is summarized whole or not at all, so the outputs are if any input is.
-    pub fn must_summarize(&self) -> bool {
-        self.inputs.iter().any(|input| input.summarized)
+    /// What a job that derives is to make.
+    pub fn wanted(&self) -> Derivatives {
+        limits::wanted_of(&self.inputs[0])
+    }
+
+    /// What its summary may take while it is built.
+    pub fn summary_memory_bytes(&self) -> u64 {
+        limits::summary_memory(self.rows())
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        let being_written = limits::row_group_memory(self.rows());
-        being_written
-            + self
-                .inputs
-                .iter()
-                .map(|input| limits::memory_to_merge(input))
-                .sum::<u64>()
+        let memory_of = match self.step {
+            Step::Replace => return 0,
+            Step::Summarize | Step::Rederive => limits::memory_to_derive,
+            _ => limits::memory_to_merge,
+        };
+        let of_inputs: u64 = self.inputs.iter().map(|input| memory_of(input)).sum();
+        limits::row_group_memory(self.rows()) + of_inputs
     }
 }
 

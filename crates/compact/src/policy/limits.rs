@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stratum_model::{Entry, Kind};
+use stratum_model::{Derivatives, Entry, Kind};
 
 /// About 7M rows, which one core merges in 15 s. Larger files would keep a burst of writes from
 /// settling in half a minute.
@@ -18,6 +18,8 @@ const MEMORY_PER_CELL: u64 = 64;
 const MEMORY_PER_SUMMARY_WEIGHT: u64 = 16;
 /// For the postings and cells of a row, while its first merge runs.
 const MEMORY_TO_COVER_A_ROW: u64 = 96;
+/// An allowance, not an estimate: a summary takes memory by the template and the term, so a job that
+/// has used this up finishes the summary and starts another.
 const MEMORY_TO_SUMMARIZE_A_ROW: u64 = 128;
 
 #[derive(Clone, Copy, Debug)]
@@ -56,25 +58,20 @@ impl Limits {
         }
     }
 
-    /// Whether a file is large enough to be left alone, in a pool that cannot become one file
-    /// anyway.
-    pub fn is_full(self, file: &Entry) -> bool {
-        file.bytes >= self.file_bytes / 8 * 3
-    }
-
     /// Cuts `files`, in their order, into groups that one merge can take. A file that is too large
     /// stands alone.
     pub fn pack<'a, 'e>(
         self,
         mut files: &'a [&'e Arc<Entry>],
         bytes_max: u64,
+        memory_of: fn(&Entry) -> u64,
     ) -> Vec<&'a [&'e Arc<Entry>]> {
         let mut groups = Vec::new();
         while !files.is_empty() {
             let (mut bytes, mut memory) = (0, 0);
             let fitting = files.iter().take(Self::INPUTS_MAX).take_while(|file| {
                 bytes += file.bytes;
-                memory += memory_to_merge(file);
+                memory += memory_of(file);
                 bytes <= bytes_max && memory <= self.job_memory_bytes
             });
             groups.extend(files.split_off(..fitting.count().max(1)));
@@ -96,10 +93,30 @@ pub(super) fn memory_to_merge(file: &Entry) -> u64 {
             } else {
                 file.rows * MEMORY_TO_COVER_A_ROW
             };
-            let to_summarize = u64::from(!file.summarized) * file.rows * MEMORY_TO_SUMMARIZE_A_ROW;
-            2 * file.bytes + row_group_memory(file.rows) + to_cover + to_summarize
+            2 * file.bytes + row_group_memory(file.rows) + to_cover
         }
     }
+}
+
+/// What is derived from a file that is read without being rewritten.
+pub(super) fn wanted_of(file: &Entry) -> Derivatives {
+    Derivatives {
+        summary: file.rederiving.is_none() || file.wanted().summary,
+        ..file.wanted()
+    }
+}
+
+/// What one such file adds to a job's memory. They are decoded one after another.
+pub(super) fn memory_to_derive(file: &Entry) -> u64 {
+    let wanted = wanted_of(file);
+    let covers = wanted.index.is_some() || wanted.rollup;
+    file.bytes
+        + u64::from(covers) * file.rows * MEMORY_TO_COVER_A_ROW
+        + u64::from(wanted.summary) * summary_memory(file.rows)
+}
+
+pub(super) fn summary_memory(rows: u64) -> u64 {
+    rows * MEMORY_TO_SUMMARIZE_A_ROW
 }
 
 /// A decoded row is about 420 bytes. The rest is for sorting it, and for what the allocator holds

@@ -5,91 +5,154 @@
 //!
 //! 1. Flushed files are merged within seconds, in order of arrival. That first merge splits its
 //!    rows by day, and strays from the bulk ([`Cuts`]).
-//! 2. Merged files fall into *pools*: a day where data is thin, down to five minutes where it is
-//!    dense (`pools`).
-//! 3. While files keep coming to a pool, they merge only when that makes them several times larger.
-//!    Fast data reaches full size in fewer such steps, so it is rewritten less often (`tiers`).
-//! 4. When they stop coming, the pool *settles* into as few files as is worth it.
+//! 2. The outputs are summarized some seconds later, without being rewritten (`deriving`).
+//! 3. Merged files fall into *pools*: a day where data is thin, down to an hour where it is dense
+//!    (`pools`).
+//! 4. While files keep coming to a pool, they merge only when that makes them several times larger
+//!    (`tiers`). A pool too large for one file is divided by service as well (`levels`, `ranges`).
+//! 5. When they stop coming, the pool *settles*: each service ends in as few files as is worth it.
 //!
-//! Indexes and rollups merge by rules of their own (`derived`).
+//! Indexes, rollups and summaries merge by rules of their own (`derived`).
 //! `simulation` plays workloads against it, and journal/compaction.md has the numbers.
 //!
-//! Invariant: merging ends. A first merge leaves fewer flushed files, and every other merge leaves
-//! fewer files.
+//! Invariant: merging ends. A first merge leaves fewer flushed files. Once a pool is quiet, each merge
+//! in it leaves fewer files, or cuts some at a boundary that they lay across.
 
 mod cuts;
 mod derived;
+mod deriving;
 mod job;
+mod levels;
 mod limits;
 mod pools;
+mod ranges;
 #[cfg(test)]
 mod simulation;
-mod slices;
 mod tiers;
 mod waiting;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 pub(crate) use cuts::Cuts;
 pub(crate) use derived::should_cut;
+use deriving::Unsummarized;
 use itertools::Itertools;
 use job::{Files, bytes};
 pub(crate) use job::{Job, Step};
 pub(crate) use limits::Limits;
+use limits::memory_to_merge;
 use stratum_model::{DAY, Entry, Kind, Nanos};
 pub(crate) use waiting::Observer;
 use waiting::{
-    FLUSHED_WAIT, LOPSIDED_WAIT, QUIET_DIVISOR, QUIET_WAIT, THIN_FILES, THIN_FLUSHED_WAIT,
-    THIN_ROWS,
+    FLUSHED_WAIT, LARGE_QUIET_DIVISOR, LOPSIDED_WAIT, QUIET_DIVISOR, QUIET_WAIT, THIN_FILES,
+    THIN_FLUSHED_WAIT, THIN_ROWS,
 };
 
-/// The merges to start now among the objects of one tenant and signal. No file is in two of them.
+/// The jobs to start now among the objects of one tenant and signal. No file is in two of them.
 pub(crate) fn plan(
     files: &[Arc<Entry>],
     now: Nanos,
     limits: Limits,
     observer: &mut impl Observer,
 ) -> Vec<Job> {
-    let (mut flushed, mut derived) = (Vec::new(), Vec::new());
-    let mut days = BTreeMap::<_, Vec<_>>::new();
-    for file in files {
-        if file.object.kind != Kind::Data {
-            derived.push(file);
-        } else if file.covered {
-            days.entry(file.times.hull().min.div_euclid(DAY))
-                .or_default()
-                .push(file);
-        } else if !observer.is_taken(file) {
-            flushed.push(file);
-        }
-    }
     let is_writing = files.iter().any(|file| file.merges == 0);
+    let is_data = |entry: &&Arc<Entry>| entry.object.kind == Kind::Data;
+    let (mut flushed, rest): (Files, Files) =
+        files.iter().partition(|it| is_data(it) && !it.covered);
+    flushed.retain(|file| !observer.is_taken(file));
     let mut jobs = first_merges(flushed, limits, observer);
-    jobs.extend(derived::plan(derived, now, limits, is_writing, observer));
-    for (day, files) in days {
-        for pool in pools::of_day(files, limits) {
-            let free = pool
-                .iter()
-                .copied()
-                .filter(|file| !observer.is_taken(file))
-                .collect();
-            let to_settle = tiers::to_settle(&free, day < now.div_euclid(DAY));
-            if to_settle.is_empty() {
-                continue;
-            }
-            let (step, files) = if is_quiet(&pool, &to_settle, is_writing, observer) {
-                (Step::Settle, to_settle)
-            } else {
-                tiers::to_merge_while_growing(free, limits)
-            };
-            jobs.extend(
-                slices::by_service(files, limits)
-                    .iter()
-                    .map(|inputs| Job::new(step, inputs)),
-            );
-        }
+
+    let days = rest
+        .into_iter()
+        .into_group_map_by(|entry| entry.times.hull().min.div_euclid(DAY));
+    for (day, entries) in days.into_iter().sorted_by_key(|(day, _)| -day) {
+        jobs.extend(deriving::rederive(&entries, limits, observer));
+        let (files, mut derived): (Files, Files) = entries.into_iter().partition(is_data);
+        let is_wanted = Kind::ALL.map(|kind| files.iter().any(|it| it.wanted().includes(kind)));
+        derived.retain(|object| deriving::may_merge(object, |kind| is_wanted[kind as usize]));
+        jobs.extend(derived::plan(derived, now, limits, is_writing, observer));
+
+        let day = Day {
+            is_over: day < now.div_euclid(DAY),
+            is_writing,
+            limits,
+        };
+        jobs.extend(day.plan(files, observer));
     }
     jobs
+}
+
+/// What the plan for one day's covered files goes by.
+#[derive(Clone, Copy)]
+struct Day {
+    is_over: bool,
+    is_writing: bool,
+    limits: Limits,
+}
+
+impl Day {
+    fn plan(self, files: Files, observer: &mut impl Observer) -> Vec<Job> {
+        let unsummarized = Unsummarized::among(&files, self.limits);
+        let mut jobs = unsummarized.plan(self.is_writing, self.limits, observer);
+        let are_held = unsummarized.are_dense() || !jobs.is_empty();
+        for pool in pools::of_day(files, self.limits) {
+            let is_free = |file: &Entry, observer: &dyn Observer| {
+                (file.summarized || !are_held)
+                    && file.rederiving.is_none()
+                    && !observer.is_taken(file)
+            };
+            if bytes(pool.iter().copied()) > self.limits.file_bytes {
+                let is_quiet = self.is_large_pool_quiet(&pool, observer);
+                let is_free = |file: &Entry| file.summarized && is_free(file, observer);
+                jobs.extend(self.plan_large_pool(pool, is_quiet, is_free));
+                continue;
+            }
+            // A file is summarized whole or not at all.
+            for summarized in [false, true] {
+                let alike = pool.iter().filter(|file| file.summarized == summarized);
+                let free = alike.copied().filter(|it| is_free(it, observer)).collect();
+                jobs.extend(self.plan_small_pool(&pool, free, observer));
+            }
+        }
+        jobs
+    }
+
+    fn plan_small_pool(self, pool: &Files, free: Files, observer: &mut impl Observer) -> Vec<Job> {
+        let to_settle = tiers::to_settle(&free, self.is_over);
+        if to_settle.is_empty() {
+            return Vec::new();
+        }
+        let (step, files) = if is_quiet(pool, &to_settle, self.is_writing, observer) {
+            (Step::Settle, to_settle)
+        } else {
+            (Step::Grow, tiers::to_grow(free, self.limits))
+        };
+        let batches = self.limits.pack(&files, u64::MAX, memory_to_merge);
+        let batches = batches.into_iter().filter(|batch| batch.len() > 1);
+        batches.map(|batch| Job::new(step, batch)).collect()
+    }
+
+    fn plan_large_pool(
+        self,
+        mut pool: Files,
+        is_quiet: bool,
+        is_free: impl Fn(&Entry) -> bool,
+    ) -> Vec<Job> {
+        pool.retain(|file| !levels::is_final(file, self.limits));
+        if is_quiet {
+            return levels::settle(pool, is_free, self.is_over, self.limits);
+        }
+        pool.retain(|file| is_free(file));
+        levels::grow(pool, self.limits)
+    }
+
+    /// Only first merges' outputs count, since settling takes long and makes new files all the while.
+    fn is_large_pool_quiet(self, pool: &Files, observer: &mut impl Observer) -> bool {
+        let wait = QUIET_WAIT.of(self.is_writing);
+        let arrivals = pool.iter().copied().filter(|file| file.merges == 1);
+        bytes(arrivals.filter(|file| observer.age(file) < wait))
+            <= bytes(pool.iter().copied()) / LARGE_QUIET_DIVISOR
+    }
 }
 
 /// How many of these files are yet to be merged if nothing more is written.
@@ -112,7 +175,7 @@ pub(crate) fn backlog(files: &[Arc<Entry>], now: Nanos, limits: Limits) -> usize
 fn first_merges(mut flushed: Files, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
     // Files that arrived together are close in time, whether they are live or history.
     flushed.sort_unstable_by_key(|file| (file.object.began, file.object.unique));
-    let mut batches = limits.pack(&flushed, limits.first_merge_bytes());
+    let mut batches = limits.pack(&flushed, limits.first_merge_bytes(), memory_to_merge);
     // Only the last batch has room for more.
     batches.pop_if(|last| !has_waited(last, observer));
     batches
@@ -148,11 +211,7 @@ fn is_quiet(
     } else {
         QUIET_WAIT
     };
-    let wait = if is_writing {
-        waits.writing
-    } else {
-        waits.idle
-    };
+    let wait = waits.of(is_writing);
     bytes(
         pool.iter()
             .copied()
@@ -180,6 +239,7 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         merges: 0,
         covered: false,
         summarized: false,
+        rederiving: None,
         footer: Default::default(),
     }
 }

@@ -8,30 +8,19 @@
 
 use std::collections::BTreeMap;
 
-use stratum_model::{DAY, HOUR, MINUTE, Nanos};
+use stratum_model::{DAY, HOUR, Nanos};
 
 use super::{
     job::{Files, bytes},
     limits::Limits,
 };
 
-/// Dense data is divided no further in time, but by service.
-pub(super) const WINDOW_MIN: Nanos = 5 * MINUTE;
-/// Each divides the one before.
-const WINDOWS: [Nanos; 8] = [
-    DAY,
-    12 * HOUR,
-    6 * HOUR,
-    3 * HOUR,
-    HOUR,
-    30 * MINUTE,
-    15 * MINUTE,
-    WINDOW_MIN,
-];
+/// Each divides the one before. Dense data is divided no further in time, but by service.
+const WINDOWS: [Nanos; 5] = [DAY, 12 * HOUR, 6 * HOUR, 3 * HOUR, HOUR];
 /// A window's smallest file is a stray if it is this many times smaller than the next.
 const STRAY_RATIO: u64 = 16;
 
-/// Every pool with something to merge. Files that are full are left out.
+/// Every pool with something to merge.
 pub(super) fn of_day(files: Files, limits: Limits) -> Vec<Files> {
     let mut sorter = Sorter {
         limits,
@@ -82,14 +71,13 @@ impl<'a> Sorter<'a> {
     }
 
     fn add_pool(&mut self, mut files: Files<'a>, may_shed: bool) {
-        let fit_in_one = self.fit_in_one(&files);
+        let may_shed = may_shed && self.fit_in_one(&files);
         files.sort_unstable_by_key(|file| std::cmp::Reverse(file.bytes));
         if let (Some(strays), [.., next, smallest], true) = (&mut self.strays, &files[..], may_shed)
             && smallest.bytes * STRAY_RATIO < next.bytes
         {
             strays.extend(files.pop());
         }
-        files.retain(|file| fit_in_one || !self.limits.is_full(file));
         if files.len() > 1 {
             self.pools.push(files);
         }

@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 use itertools::Itertools;
@@ -15,16 +15,17 @@ use stratum_model::{
     DAY, Entry, HOUR, MINUTE, Nanos, SECOND, ServiceRange, TimeRange, TimeRanges, Version,
 };
 
-use super::{Cuts, Job, Limits, Observer, backlog, made_up_file, plan};
+use super::{Cuts, Job, Limits, Observer, Step, backlog, made_up_file, plan};
 use crate::{
     Config,
+    derive::described_anew,
     slots::{Slot, admit},
 };
 
 const START: Nanos = 20_000 * DAY + 13 * HOUR + 77 * SECOND;
-const TICK: Nanos = SECOND / 4;
 const ROW_BYTES: u64 = 35;
 const MERGE_NANOS_PER_ROW: i64 = 2_000;
+const SUMMARY_NANOS_PER_ROW: i64 = 2_000;
 /// GETs, a PUT and a swap.
 const MERGE_WAITS: Nanos = SECOND / 2;
 const SERVICES: u32 = 3_000;
@@ -50,6 +51,8 @@ struct Workload {
     wrong_clocks: bool,
     compactors: usize,
     memory_bytes: u64,
+    /// Between plans.
+    tick: Nanos,
 }
 
 #[derive(Clone, Copy)]
@@ -71,6 +74,7 @@ const LIVE: Workload = Workload {
     wrong_clocks: true,
     compactors: 2,
     memory_bytes: 2 << 30,
+    tick: SECOND / 4,
 };
 
 #[derive(Debug, Default)]
@@ -83,6 +87,14 @@ struct Report {
     settled_files: usize,
     /// The same, once settled, for any 15 minutes that hold data.
     settled_files_per_query: usize,
+    /// The same, for all the time that a quiet service has data.
+    settled_files_per_quiet_service: usize,
+    /// The same, for one instant of four services, as a trace is.
+    settled_files_per_trace: usize,
+    /// From its first merge until a row is summarized, in 9 cases of 10.
+    summary_seconds: usize,
+    /// Of data files that merges wrote.
+    puts_per_second: u64,
 }
 
 #[derive(Default)]
@@ -98,6 +110,7 @@ struct World {
     files_made: u64,
     rows_written: u64,
     rows_rewritten: u64,
+    summary_seconds: Vec<usize>,
 }
 
 struct Knowledge<'a>(&'a World);
@@ -113,7 +126,7 @@ impl Observer for Knowledge<'_> {
 }
 
 impl World {
-    fn add(&mut self, grains: Vec<Grain>, merges: u8) {
+    fn add(&mut self, mut grains: Vec<Grain>, state: &Entry) {
         self.files_made += 1;
         let (rows, unique) = (grains.iter().map(|grain| grain.rows).sum(), self.files_made);
         let services = || grains.iter().map(|grain| grain.service);
@@ -121,16 +134,23 @@ impl World {
             rows,
             times: TimeRanges::of_times(grains.iter().map(|grain| grain.time)),
             services: ServiceRange::new(
-                &name(services().min().unwrap()),
-                &name(services().max().unwrap()),
+                &NAMES[services().min().unwrap() as usize],
+                &NAMES[services().max().unwrap() as usize],
             ),
-            covered: merges > 0,
-            summarized: merges > 0,
-            merges,
+            covered: state.covered,
+            summarized: state.summarized,
+            merges: state.merges,
             ..made_up_file(unique, rows * ROW_BYTES)
         };
         file.object.began = Version(self.version);
         self.files.push(file.into());
+        // A long run would otherwise hold too many.
+        grains.dedup_by(|next, last| {
+            let is_alike = (next.service, next.time / MINUTE) == (last.service, last.time / MINUTE);
+            let joins = is_alike && state.merges > 2;
+            last.rows += u64::from(joins) * next.rows;
+            joins
+        });
         self.contents.insert(unique, (self.now, grains));
     }
 
@@ -139,41 +159,45 @@ impl World {
         let inputs: HashSet<_> = job.inputs.iter().map(|input| input.object.unique).collect();
         self.files
             .retain(|file| !inputs.contains(&file.object.unique));
+        self.taken.retain(|unique| !inputs.contains(unique));
+        if job.step == Step::Summarize {
+            let waited = |it: &u64| ((self.now - self.contents[it].0) / SECOND) as usize;
+            self.summary_seconds.extend(inputs.iter().map(waited));
+            return self.files.extend(described_anew(job).map(Arc::new));
+        }
+        assert!(job.inputs.iter().map(|it| it.summarized).all_equal());
         let mut grains: Vec<_> = inputs
             .iter()
             .flat_map(|input| self.contents.remove(input).unwrap().1)
             .collect();
         grains.sort_unstable();
-        let cuts = Cuts::new(job, grains.iter().map(|grain| grain.time).collect(), limits);
-        let mut windows = BTreeMap::<_, Vec<(u64, Vec<Grain>)>>::new();
+        let by_service = grains.chunk_by(|one, other| one.service == other.service);
+        let services = by_service.map(|same| {
+            let rows = same.iter().map(|grain| grain.rows).sum();
+            (NAMES[same[0].service as usize].clone(), rows)
+        });
+        let times = grains.iter().map(|grain| grain.time).collect();
+        let cuts = Cuts::new(job, times, &services.collect_vec(), limits);
+        let mut outputs = BTreeMap::<_, Vec<Grain>>::new();
         for grain in grains {
             self.rows_rewritten += grain.rows;
-            let files = windows.entry(cuts.window_of(grain.time)).or_default();
-            if files
-                .last()
-                .is_none_or(|(bytes, _)| *bytes >= cuts.file_bytes_max)
-            {
-                files.push(Default::default());
-            }
-            let (bytes, grains) = files.last_mut().unwrap();
-            *bytes += grain.rows * ROW_BYTES;
-            grains.push(grain);
+            let window = cuts.window_of(grain.time);
+            let range = cuts.range_of(window, &NAMES[grain.service as usize]);
+            outputs.entry((window, range)).or_default().push(grain);
         }
-        let merges = job
-            .inputs
-            .iter()
-            .map(|input| input.merges)
-            .max()
-            .unwrap()
-            .saturating_add(1);
-        windows
-            .into_values()
-            .flatten()
-            .for_each(|(_, grains)| self.add(grains, merges));
+        for grains in outputs.into_values() {
+            let state = Entry {
+                covered: cuts.covers(grains[0].time),
+                summarized: job.inputs[0].summarized,
+                merges: job.merges(),
+                ..made_up_file(0, 0)
+            };
+            self.add(grains, &state);
+        }
     }
 
-    fn tick(&mut self, config: Config) {
-        self.now += TICK;
+    fn tick(&mut self, config: Config, tick: Nanos) {
+        self.now += tick;
         let (now, limits) = (self.now, Limits::within(config.memory_bytes));
         for compactor in 0..self.running.len() {
             let ended: Vec<_> = self.running[compactor]
@@ -182,12 +206,15 @@ impl World {
             ended
                 .iter()
                 .for_each(|(_, job, _)| self.finish(job, limits));
-            let jobs = plan(&self.files, now, limits, &mut Knowledge(self));
+        }
+        let mut jobs = plan(&self.files, now, limits, &mut Knowledge(self));
+        for compactor in 0..self.running.len() {
+            jobs.retain(|job| !self.taken.contains(&job.inputs[0].object.unique));
             for (busy, _, slot) in &mut self.running[compactor] {
                 slot.wants_core = now < busy.end && (slot.wants_core || busy.start <= now);
             }
             for (job, slot) in admit(
-                jobs,
+                jobs.clone(),
                 self.running[compactor].iter().map(|job| job.2).collect(),
                 config,
             ) {
@@ -206,7 +233,12 @@ impl World {
                     .rev()
                     .nth(config.cores - 1)
                     .map_or(fetched, |core_free| core_free.max(fetched));
-                let end = start + (job.bytes() / ROW_BYTES) as i64 * MERGE_NANOS_PER_ROW;
+                let end = start
+                    + job.rows() as i64
+                        * match job.step {
+                            Step::Summarize => SUMMARY_NANOS_PER_ROW,
+                            _ => MERGE_NANOS_PER_ROW,
+                        };
                 self.running[compactor].push((fetched..end, job, slot));
             }
             let memory_bytes: u64 = self.running[compactor]
@@ -224,7 +256,7 @@ impl World {
         );
         for file in &self.files {
             assert!(
-                file.merges > 0
+                file.covered
                     && TimeRange::window(file.times.hull().min, DAY).covers(file.times.hull())
             );
         }
@@ -232,7 +264,7 @@ impl World {
 
     fn files_to_read(&self, service: u32, until: Nanos, length: Nanos) -> usize {
         let (name, times) = (
-            name(service),
+            &NAMES[service as usize],
             TimeRange {
                 min: until - length,
                 max: until,
@@ -240,18 +272,29 @@ impl World {
         );
         self.files
             .iter()
-            .filter(|file| file.times.overlaps(times) && file.services.may_contain(&name))
+            .filter(|file| file.times.overlaps(times) && file.services.may_contain(name))
             .count()
     }
 }
 
-fn name(service: u32) -> String {
-    format!("{service:04}")
+/// In order. Like real ones, they share beginnings and use few letters.
+static NAMES: LazyLock<Vec<String>> = LazyLock::new(|| {
+    let teams = "auth billing card checkout data fraud fx infra kyc ledger loan mobile notify \
+                 payments payout risk search settlement tax wallet";
+    let jobs = "api cache consumer db export gateway indexer proxy scheduler worker";
+    let names = itertools::iproduct!(teams.split(' '), jobs.split(' '), 0..SERVICES / 200);
+    let names = names.map(|(team, job, number)| format!("{team}-{job}-{number}"));
+    names.sorted().collect()
+});
+
+/// Zipf traffic.
+fn service(random: &mut SmallRng) -> u32 {
+    service_of_rank(f64::from(SERVICES).powf(random.random()) as u32)
 }
 
-/// Zipf traffic, with the busy services anywhere in the alphabet.
-fn service(random: &mut SmallRng) -> u32 {
-    (f64::from(SERVICES).powf(random.random()) as u32 * 1_237) % SERVICES
+/// The busy ones are anywhere in the alphabet.
+fn service_of_rank(rank: u32) -> u32 {
+    rank * 1_237 % SERVICES
 }
 
 impl Workload {
@@ -294,7 +337,7 @@ impl Workload {
         let random = &mut SmallRng::seed_from_u64(seed);
         let config = Config {
             memory_bytes: self.memory_bytes,
-            cores: 4,
+            cores: if self.memory_bytes < 8 << 30 { 4 } else { 8 },
         };
         let mut world = World {
             now: START,
@@ -317,9 +360,9 @@ impl Workload {
                 let grains = self.flush(world.now, place, random);
                 world.rows_written += grains.iter().map(|grain| grain.rows).sum::<u64>();
                 world.version += 1;
-                world.add(grains, 0);
+                world.add(grains, &made_up_file(0, 0));
             }
-            world.tick(config);
+            world.tick(config, self.tick);
             if places.len() < self.flushes() / 5 {
                 newest[0].push(world.files_to_read(service(random), world.now, 15 * MINUTE));
                 newest[1].push(world.files_to_read(service(random), world.now, HOUR));
@@ -331,7 +374,7 @@ impl Workload {
             + world.running.iter().flatten().count()
             > 0
         {
-            world.tick(config);
+            world.tick(config, self.tick);
             assert!(world.now < last_write + HOUR, "merging does not end");
         }
         world.check_settled();
@@ -340,7 +383,13 @@ impl Workload {
             .iter()
             .flat_map(|file| &world.contents[&file.object.unique].1)
             .collect();
-        let grains = (0..1_000).map(|_| grains[random.random_range(0..grains.len())]);
+        let grains =
+            Vec::from_iter((0..1_000).map(|_| grains[random.random_range(0..grains.len())]));
+        let of_quiet = |rank| world.files_to_read(service_of_rank(rank), last_write, DAY);
+        let of_trace = |four: &[&Grain]| {
+            let of_service = |it: &&Grain| world.files_to_read(it.service, four[0].time, 0);
+            four.iter().map(of_service).sum()
+        };
         Report {
             rewrites: (world.rows_rewritten as f64 / world.rows_written as f64 * 100.0).round()
                 / 100.0,
@@ -349,19 +398,24 @@ impl Workload {
             settled_files: world.files.len(),
             settled_files_per_query: ninth_decile(
                 grains
+                    .iter()
                     .map(|grain| world.files_to_read(grain.service, grain.time, 15 * MINUTE))
                     .collect(),
             ),
+            settled_files_per_quiet_service: ninth_decile((1_000..1_200).map(of_quiet).collect()),
+            settled_files_per_trace: ninth_decile(grains.chunks(4).map(of_trace).collect()),
+            summary_seconds: ninth_decile(world.summary_seconds.clone()),
+            puts_per_second: (world.files_made - self.flushes() as u64) / self.seconds as u64,
         }
     }
 }
 
 fn ninth_decile(mut values: Vec<usize>) -> usize {
     values.sort_unstable();
-    values[values.len() * 9 / 10]
+    values.get(values.len() * 9 / 10).copied().unwrap_or(0)
 }
 
-/// The bounds are in the order of [`Report`]'s fields.
+/// The bounds are in the order of [`Report`]'s first fields.
 #[track_caller]
 fn check(
     workload: Workload,
@@ -370,7 +424,7 @@ fn check(
     seconds: i64,
     files: usize,
     per_query: usize,
-) {
+) -> Report {
     let outcome = workload.run(1);
     println!(
         "{}: {outcome:?}",
@@ -382,6 +436,7 @@ fn check(
     );
     assert!(outcome.settle_seconds <= seconds);
     assert!(outcome.settled_files <= files && outcome.settled_files_per_query <= per_query);
+    outcome
 }
 
 const HISTORY: Workload = Workload {
@@ -435,10 +490,10 @@ fn live_40k() {
             ..LIVE
         },
         4.1,
-        [40, 60],
+        [60, 80],
         25,
         35,
-        14,
+        6,
     );
 }
 
@@ -449,11 +504,11 @@ fn live_120k() {
             live_rows_per_second: 120_000,
             ..LIVE
         },
-        3.2,
-        [60, 90],
-        25,
-        80,
-        20,
+        4.0,
+        [75, 95],
+        220,
+        95,
+        6,
     );
 }
 
@@ -465,11 +520,11 @@ fn live_320k() {
             compactors: 3,
             ..LIVE
         },
-        2.3,
-        [100, 200],
-        25,
-        220,
-        48,
+        3.9,
+        [95, 120],
+        420,
+        240,
+        8,
     );
 }
 
@@ -482,17 +537,37 @@ fn kestrel() {
         memory_bytes: 8 << 30,
         ..LIVE
     };
-    check(
+    let report = check(
         Workload {
             live_rows_per_second: 1_500_000,
             ..kestrel
         },
-        2.1,
-        [300, 320],
-        25,
-        270,
-        60,
+        3.7,
+        [260, 280],
+        180,
+        360,
+        4,
     );
+    assert!(report.settled_files_per_quiet_service <= 3 && report.settled_files_per_trace <= 12);
+    assert!(report.summary_seconds <= 30 && report.puts_per_second <= 22);
+}
+
+/// The policy treats each day by itself, so a month is thirty of these. docs/sizing.md has the figures.
+#[test]
+#[ignore = "takes a quarter of an hour"]
+fn a_whole_day_of_kestrel() {
+    let hours = std::env::var("STRATUM_HOURS").map_or(24, |hours| hours.parse().unwrap());
+    let day = Workload {
+        seconds: hours * 3_600,
+        flushes_per_second: 32.0,
+        live_rows_per_second: 1_500_000,
+        wrong_clocks: false,
+        compactors: 4,
+        memory_bytes: 8 << 30,
+        tick: SECOND,
+        ..LIVE
+    };
+    println!("{:?}", day.run(1));
 }
 
 #[test]
@@ -507,11 +582,11 @@ fn five_hundred_ingesters() {
             flushes_per_second: 500.0 / 30.0,
             ..swarm
         },
-        3.2,
+        4.0,
         [95, 100],
-        25,
+        180,
         40,
-        16,
+        4,
     );
     check(
         Workload {
@@ -519,19 +594,19 @@ fn five_hundred_ingesters() {
             ..swarm
         },
         4.1,
-        [560, 560],
-        25,
+        [580, 590],
+        180,
         40,
-        18,
+        4,
     );
 }
 
 #[test]
 fn history_in_any_order() {
     let cases = [
-        (Order::Oldest, 2.2, 25, 40),
-        (Order::Shuffled, 3.4, 40, 56),
-        (Order::Scattered, 3.4, 45, 50),
+        (Order::Oldest, 2.4, 35, 40),
+        (Order::Shuffled, 3.4, 45, 56),
+        (Order::Scattered, 3.1, 90, 35),
     ];
     for (history_order, rewrites, seconds, files) in cases {
         check(
@@ -552,7 +627,7 @@ fn history_in_any_order() {
                 ..HISTORY
             },
             rewrites,
-            [52, 52],
+            [60, 60],
             seconds,
             files,
             4,
@@ -575,6 +650,7 @@ fn any_workload_settles_with_every_row() {
             wrong_clocks: seed % 2 == 0,
             compactors: magnitude(0.6) as usize,
             memory_bytes: (64 << 20) * magnitude(2.0) as u64,
+            ..LIVE
         };
         workload.run(seed);
     }

@@ -1,15 +1,8 @@
 //! Which files of a pool are worth merging. Always the smallest, so that large ones are seldom
 //! rewritten.
 
-use itertools::Itertools;
+use super::{job::Files, limits::Limits};
 
-use super::{
-    job::{Files, Step, bytes},
-    limits::Limits,
-};
-
-/// How many runs may wait in a dense pool before they are merged straight into full files.
-pub(super) const RUNS_MAX: u64 = 32;
 /// Rewriting this much takes about as long as fetching it, so any saving in files is worth it.
 const FREE_BYTES: u64 = 256 << 10;
 /// Up to this size, a merge is worth it sooner. It is a second of CPU.
@@ -34,40 +27,18 @@ pub(super) fn to_settle<'a>(pool: &Files<'a>, day_is_over: bool) -> Files<'a> {
     files
 }
 
-/// For a pool that is still growing.
-///
-/// This counts *runs*, the outputs of one merge. They divide the services among them, so a query
-/// reads one of each run.
-pub(super) fn to_merge_while_growing(pool: Files, limits: Limits) -> (Step, Files) {
-    let runs = pool
-        .into_iter()
-        .into_group_map_by(|file| (file.object.began, file.merges));
-    let mut runs: Vec<_> = runs
-        .into_iter()
-        .map(|(key, run)| (bytes(run.iter().copied()), key, run))
-        .collect();
-    runs.sort_unstable_by_key(|&(bytes, key, _)| (bytes, key));
-    let sizes = || runs.iter().map(|run| run.0);
-
+/// For a pool that is still growing, and would fit into one file.
+pub(super) fn to_grow(mut pool: Files, limits: Limits) -> Files {
+    pool.sort_unstable_by_key(|&file| (file.bytes, &file.object));
     // Beyond this, one more step on the way to a full file would be one too many.
     let grown_bytes_max = limits.file_bytes / 2;
-    let (step, count) = if runs.len() as u64 >= RUNS_MAX && sizes().sum::<u64>() > grown_bytes_max {
-        (Step::Settle, runs.len())
-    } else {
-        let is_worth_it = |count, total, largest| {
-            total <= FREE_BYTES && count >= 3
-                || total <= CHEAP_BYTES.min(grown_bytes_max) && total >= 4 * largest
-                || total <= grown_bytes_max && total >= 7 * largest
-        };
-        (Step::Grow, longest_prefix(sizes(), is_worth_it))
+    let is_worth_it = |count, total, largest| {
+        total <= FREE_BYTES && count >= 3
+            || total <= CHEAP_BYTES.min(grown_bytes_max) && total >= 4 * largest
+            || total <= grown_bytes_max && total >= 7 * largest
     };
-    (
-        step,
-        runs.into_iter()
-            .take(count)
-            .flat_map(|(.., run)| run)
-            .collect(),
-    )
+    pool.truncate(longest_prefix(pool.iter().map(|it| it.bytes), is_worth_it));
+    pool
 }
 
 /// The length of the longest start of ascending `sizes` whose count, total and largest size

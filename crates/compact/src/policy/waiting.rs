@@ -27,10 +27,25 @@ pub(super) const LOPSIDED_WAIT: Waits = Waits {
 /// Next to nothing is this fraction of what the largest file would take in. One slow clock must not
 /// hold a pool open.
 pub(super) const QUIET_DIVISOR: u64 = 100;
+/// The same, of all of a pool that is too large for one file. What comes at an even rate for six
+/// hours is more than this in every quiet wait.
+pub(super) const LARGE_QUIET_DIVISOR: u64 = 5_000;
+/// How long a file waits for others of its services, to be summarized with them. Every query scans
+/// it meanwhile.
+pub(super) const DENSE_SUMMARY_WAIT: Nanos = 20 * SECOND;
+/// The same, while a day has fewer than [`DENSE_ROWS`] waiting, which take milliseconds to scan.
+pub(super) const THIN_SUMMARY_WAIT: Nanos = 60 * SECOND;
+pub(super) const DENSE_ROWS: u64 = 200_000;
 
 pub(super) struct Waits {
     pub writing: Nanos,
     pub idle: Nanos,
+}
+
+impl Waits {
+    pub fn of(&self, is_writing: bool) -> Nanos {
+        if is_writing { self.writing } else { self.idle }
+    }
 }
 
 /// What a compactor knows of a file, beyond its entry.

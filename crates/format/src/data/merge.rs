@@ -1,13 +1,10 @@
 //! Makes data files by merging other files.
 
-use std::{
-    collections::{BTreeMap, btree_map},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
 use bytes::Bytes;
-use stratum_model::{Entry, Lineage, Nanos, TimeRange};
+use stratum_model::{DAY, Entry, Lineage, Nanos, TimeRange};
 
 use super::{
     Footer, GroupReader,
@@ -19,7 +16,7 @@ use super::{
     writer::{FileWriter, Purpose},
 };
 use crate::{
-    AttributeMap, Column, EncodedFile, Fixed, FormatError, Rows,
+    AttributeMap, Column, EncodedFile, Fixed, FormatError, Rows, Severities,
     encoded::verified,
     names::first_where,
     rows::{RowRef, SortKey, Source, sorted},
@@ -28,11 +25,25 @@ use crate::{
 pub struct MergeOptions<'a> {
     /// Older rows have expired, and are left out.
     pub keep_since: Nanos,
-    /// The window that holds a time. No output has rows of two windows, and no window may cross a
-    /// UTC day.
+    /// The window that holds a time. No output has rows of two windows. None may cross a UTC day
+    /// but [`Self::LEFT_UNCOVERED`].
     pub window_of: &'a dyn Fn(Nanos) -> TimeRange,
     /// A file ends with the row group that passes this, and the window goes on in another.
     pub file_bytes_max: u64,
+    /// The number of the range that a service lies in, within a window. No output has two ranges.
+    pub range_of: &'a dyn Fn(TimeRange, &str) -> usize,
+}
+
+impl MergeOptions<'_> {
+    /// Keeps every row, in one file for each day.
+    pub const BY_DAY: Self = Self {
+        keep_since: Nanos::MIN,
+        window_of: &|time| TimeRange::window(time, DAY),
+        file_bytes_max: u64::MAX,
+        range_of: &|_, _| 0,
+    };
+    /// The window of rows that a first merge leaves for a later one. Their file is like a flushed one.
+    pub const LEFT_UNCOVERED: TimeRange = TimeRange::ALL;
 }
 
 /// Merges whole files of one signal, holding one row group of each in memory at a time.
@@ -42,15 +53,6 @@ pub struct MergeOptions<'a> {
 pub fn merge_files(
     inputs: &[(Arc<Entry>, Bytes)],
     options: &MergeOptions,
-) -> Result<Vec<EncodedFile>, FormatError> {
-    merge_files_and_visit(inputs, options, &mut |_, _| ())
-}
-
-/// As [`merge_files`], and shows each row group of each input to `visit` while it is decoded.
-pub fn merge_files_and_visit(
-    inputs: &[(Arc<Entry>, Bytes)],
-    options: &MergeOptions,
-    visit: &mut dyn FnMut(&Entry, &Rows),
 ) -> Result<Vec<EncodedFile>, FormatError> {
     let Some((first, _)) = inputs.first() else {
         return Ok(Vec::new());
@@ -71,7 +73,7 @@ pub fn merge_files_and_visit(
     let layout = &schema.layout;
     let lineage = Lineage::of_merge(inputs.iter().map(|(entry, _)| entry));
 
-    let cover = (!first.covered).then(Cover::default);
+    let cover = (!first.covered).then(Cover::whole);
     let mut outputs = Outputs {
         schema: &schema,
         lineage: lineage::seal(&lineage, std::iter::empty()),
@@ -82,7 +84,7 @@ pub fn merge_files_and_visit(
     };
     let mut cursors = Vec::new();
     for file in &files {
-        cursors.extend(Cursor::at(file, 0, layout, visit)?);
+        cursors.extend(Cursor::at(file, 0, layout)?);
     }
     // Whatever is still unread sorts after the end of some cursor's row group, so all up to the
     // earliest end is final.
@@ -100,7 +102,7 @@ pub fn merge_files_and_visit(
             sorted(&ready),
         )?;
         for (cursor, end) in std::mem::take(&mut cursors).into_iter().zip(ends) {
-            cursors.extend(cursor.advance(end, layout, visit)?);
+            cursors.extend(cursor.advance(end, layout)?);
         }
     }
     outputs.finish()
@@ -144,24 +146,36 @@ pub fn sample_times(inputs: &[(Arc<Entry>, Bytes)], count: u64) -> Result<Vec<Na
     Ok(sample)
 }
 
+/// How many rows each service has in whole files. Only their footers are decoded.
+pub fn rows_by_service(
+    inputs: &[(Arc<Entry>, Bytes)],
+) -> Result<BTreeMap<String, u64>, FormatError> {
+    let mut rows = BTreeMap::<String, u64>::new();
+    for (entry, bytes) in inputs {
+        let file = WholeFile::open(entry, bytes)?;
+        for (_, segment) in file.footer.segments(Severities::of(entry.signal)) {
+            *rows.entry(segment.service.to_owned()).or_default() += segment.rows.len() as u64;
+        }
+    }
+    Ok(rows)
+}
+
 /// A data file that is wholly in memory.
-struct WholeFile<'a> {
-    entry: &'a Entry,
-    footer: Arc<Footer>,
+pub(super) struct WholeFile<'a> {
+    pub footer: Arc<Footer>,
     bytes: &'a Bytes,
 }
 
 impl<'a> WholeFile<'a> {
-    fn open(entry: &'a Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
+    pub fn open(entry: &Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
         let footer = verified(&entry.object, bytes, entry.footer)?;
         Ok(Self {
-            entry,
             footer: Footer::decode_for_merging(entry, &footer)?.into(),
             bytes,
         })
     }
 
-    fn rows(&self, group: usize) -> Result<Rows, FormatError> {
+    pub fn rows(&self, group: usize) -> Result<Rows, FormatError> {
         self.reader(group, &Footer::all_columns(self.footer.signal()))?
             .read_rows()
     }
@@ -189,17 +203,11 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn at(
-        file: &'a WholeFile,
-        group: usize,
-        layout: &Layout,
-        visit: &mut dyn FnMut(&Entry, &Rows),
-    ) -> Result<Option<Self>, FormatError> {
+    fn at(file: &'a WholeFile, group: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
         if group == file.footer.groups().len() {
             return Ok(None);
         }
         let rows = file.rows(group)?;
-        visit(file.entry, &rows);
         Ok(Some(Self {
             file,
             group,
@@ -221,16 +229,11 @@ impl<'a> Cursor<'a> {
         first_where(self.row..table.len(), |row| SortKey::of(table, row) > bound)
     }
 
-    fn advance(
-        self,
-        row: usize,
-        layout: &Layout,
-        visit: &mut dyn FnMut(&Entry, &Rows),
-    ) -> Result<Option<Self>, FormatError> {
+    fn advance(self, row: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
         if row < self.source.table().len() {
             return Ok(Some(Self { row, ..self }));
         }
-        Self::at(self.file, self.group + 1, layout, visit)
+        Self::at(self.file, self.group + 1, layout)
     }
 }
 
@@ -240,7 +243,8 @@ struct Outputs<'a> {
     lineage: Vec<u8>,
     options: &'a MergeOptions<'a>,
     cover: Option<Cover>,
-    open: BTreeMap<TimeRange, FileWriter>,
+    /// Each with its range of services.
+    open: BTreeMap<TimeRange, (usize, FileWriter)>,
     finished: Vec<EncodedFile>,
 }
 
@@ -251,9 +255,10 @@ impl Outputs<'_> {
         let mut rest = &places[..];
         while let Some(first) = rest.first() {
             let window = (self.options.window_of)(first.time);
+            let alike = window.intersection(TimeRange::window(first.time, DAY));
             let run = 1 + rest[1..]
                 .iter()
-                .take_while(|place| window.contains(place.time))
+                .take_while(|place| alike.contains(place.time))
                 .count();
             by_window
                 .entry(window)
@@ -272,29 +277,44 @@ impl Outputs<'_> {
         sources: &[&Source],
         mut places: &[RowRef],
     ) -> Result<(), FormatError> {
-        self.cover
-            .iter_mut()
-            .for_each(|cover| cover.add(sources, places));
-        while !places.is_empty() {
-            let mut writer = match self.open.entry(window) {
-                btree_map::Entry::Occupied(open) => open,
-                vacant => vacant.insert_entry(FileWriter::new(self.schema.clone(), Purpose::Merge)),
-            };
-            places = writer.get_mut().append(sources, places)?;
-            if writer.get().bytes_written() >= self.options.file_bytes_max {
-                self.finished.push(writer.remove().finish(&self.lineage)?);
+        let purpose = match &mut self.cover {
+            Some(_) if window == MergeOptions::LEFT_UNCOVERED => Purpose::Flush,
+            Some(cover) => {
+                cover.add(sources, places);
+                Purpose::Merge
+            }
+            None => Purpose::Merge,
+        };
+        let range_of = |place: &RowRef| {
+            let table = sources[place.source as usize].table();
+            (self.options.range_of)(window, table.service_at(place.row as usize))
+        };
+        while let Some(range) = places.first().map(range_of) {
+            let (open_range, writer) = self
+                .open
+                .entry(window)
+                .or_insert_with(|| (range, FileWriter::new(self.schema.clone(), purpose)));
+            if *open_range == range {
+                let in_range = places.partition_point(|place| range_of(place) == range);
+                let left = writer.append(sources, &places[..in_range])?.len();
+                places = &places[in_range - left..];
+            }
+            if *open_range != range || writer.bytes_written() >= self.options.file_bytes_max {
+                let (_, writer) = self.open.remove(&window).expect("it is open");
+                self.finished.push(writer.finish(&self.lineage)?);
             }
         }
         Ok(())
     }
 
     fn finish(mut self) -> Result<Vec<EncodedFile>, FormatError> {
-        for writer in self.open.into_values() {
+        for (_, writer) in self.open.into_values() {
             self.finished.push(writer.finish(&self.lineage)?);
         }
-        let derived = self
-            .cover
-            .map(|cover| cover.finish(self.schema.layout.signal, &self.finished));
+        let derived = self.cover.map(|cover| {
+            let times = self.finished.iter().map(|file| &file.times);
+            cover.finish(self.schema.layout.signal, times)
+        });
         self.finished.extend(derived.into_iter().flatten());
         Ok(self.finished)
     }

@@ -39,8 +39,9 @@ mod variant_reader;
 mod variant_writer;
 mod writer;
 
+pub use cover::index_and_roll_up;
 pub use flush::{encode_file, encode_flush};
 pub use footer::{Footer, Group, Segment};
 pub use lineage::{Described, describe};
-pub use merge::{MergeOptions, merge_files, merge_files_and_visit, sample_times, visit_file};
+pub use merge::{MergeOptions, merge_files, rows_by_service, sample_times, visit_file};
 pub use reader::GroupReader;

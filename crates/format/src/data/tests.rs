@@ -177,6 +177,7 @@ pub(super) fn hourly(keep_since: Nanos, file_bytes_max: u64) -> MergeOptions<'st
         keep_since,
         window_of: &|time| TimeRange::window(time, HOUR),
         file_bytes_max,
+        ..MergeOptions::BY_DAY
     }
 }
 

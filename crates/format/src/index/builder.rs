@@ -136,16 +136,19 @@ impl IndexBuilder {
         }
     }
 
-    /// `times` are those of the rows. `None` if they have no keys.
-    pub fn finish(self, signal: Signal, times: &TimeRanges) -> Option<EncodedFile> {
+    /// `times` are those of the rows. `None` if they have no keys in `part`.
+    pub fn finish(self, signal: Signal, times: &TimeRanges, part: Part) -> Option<EncodedFile> {
         let mut postings = self.postings.all;
+        if part != Part::WHOLE {
+            postings.retain(|posting| part.contains(posting.key.position()));
+        }
         // By key and then within each, which is quicker than comparing whole postings throughout.
         postings.sort_unstable_by_key(|posting| posting.key);
         postings
             .chunk_by_mut(|a, b| a.key == b.key)
             .for_each(<[_]>::sort_unstable);
-        normalise(&mut postings, Part::WHOLE);
-        let mut writer = IndexWriter::new(signal, Part::WHOLE);
+        normalise(&mut postings, part);
+        let mut writer = IndexWriter::new(signal, part);
         writer.append(&postings);
         writer.finish(&self.services.names, times)
     }

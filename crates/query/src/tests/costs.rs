@@ -193,7 +193,7 @@ async fn an_aggregate_is_cached_but_for_its_edges() {
 }
 
 #[tokio::test]
-async fn a_lost_index_or_rollup_costs_time_and_is_given_up_for_rebuilding() {
+async fn a_lost_index_or_rollup_costs_time_and_is_marked_to_be_derived_again() {
     for (kind, sql) in [
         (
             Kind::Index,
@@ -220,7 +220,7 @@ async fn a_lost_index_or_rollup_costs_time_and_is_given_up_for_rebuilding() {
             .entries(Signal::Logs, Kind::Data)
             .await
             .iter()
-            .any(|file| file.covered)
+            .all(|file| !file.wanted().includes(kind))
         {
             changes.changed().await.unwrap();
         }

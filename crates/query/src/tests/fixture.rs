@@ -21,7 +21,7 @@ use stratum_format::{
 use stratum_model::*;
 use stratum_sql::HasToken;
 use stratum_store::{CacheConfig, Store};
-use stratum_summary::{merge_and_summarize, merge_summaries};
+use stratum_summary::{Summarizer, merge_summaries};
 
 use super::records::{Record, record};
 use crate::{Answer, Config, Engine, QueryError, SqlRequest, Table};
@@ -170,30 +170,27 @@ impl Fixture {
         }
         let summarizes = self.summarizes || inputs.iter().any(|input| input.summarized);
         let window_of = &|time| TimeRange::window(time, if cut { HOUR } else { DAY });
+        let options = || MergeOptions {
+            window_of,
+            ..MergeOptions::BY_DAY
+        };
         let outputs = match inputs[0].object.kind {
-            // At one of the rates that keep different resolutions.
-            Kind::Data if summarizes => {
-                let options = MergeOptions {
-                    keep_since: 0,
-                    window_of,
-                    file_bytes_max: u64::MAX,
-                };
-                merge_and_summarize(&whole, &options, [1e6, 1e6, 1e3, 20.0][inputs.len() % 4])
-            }
-            Kind::Summary => merge_summaries(&whole, cut),
-            Kind::Data => merge_files(
-                &whole,
-                &MergeOptions {
-                    keep_since: 0,
-                    window_of,
-                    file_bytes_max: u64::MAX,
-                },
-            ),
+            Kind::Data => merge_files(&whole, &options()),
             Kind::Index => merge_indexes(&whole, cut),
             Kind::Rollup => merge_rollups(&whole, cut),
+            Kind::Summary => merge_summaries(&whole, cut),
         };
+        let mut outputs = outputs.unwrap();
+        if summarizes && inputs[0].object.kind == Kind::Data {
+            let mut summarizer = Summarizer::new(inputs[0].signal, 0);
+            for (entry, bytes) in whole.iter().filter(|(entry, _)| !entry.summarized) {
+                summarizer.add_file(entry, bytes).unwrap();
+            }
+            // At one of the rates that keep different resolutions.
+            outputs.extend(summarizer.finish([1e6, 1e6, 1e3, 20.0][inputs.len() % 4]));
+        }
         let mut entries = Vec::new();
-        for output in outputs.unwrap() {
+        for output in outputs {
             let object = self
                 .catalog
                 .new_object(&Tenant::default(), output.kind)

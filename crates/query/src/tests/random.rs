@@ -241,6 +241,11 @@ async fn disturb(fixture: &mut Fixture) {
         return;
     };
     if kind != Kind::Data && fixture.random.random_bool(0.15) {
+        let whole = fixture
+            .store
+            .get(&chosen.object, chosen.bytes)
+            .await
+            .unwrap();
         fixture
             .store
             .delete(std::slice::from_ref(&chosen.object))
@@ -250,7 +255,9 @@ async fn disturb(fixture: &mut Fixture) {
             let sql = query(fixture);
             compare(fixture, &fixture.plain(), &sql).await;
         }
-        return fixture.catalog.uncover(&chosen).await.unwrap();
+        fixture.catalog.rederive(&chosen).await.unwrap();
+        // There is no compactor here to replace it.
+        return fixture.store.put(&chosen.object, whole).await.unwrap();
     }
     let day = |entry: &Entry| entry.times.hull().min.div_euclid(DAY);
     let is_alike = |entry: &Entry| {

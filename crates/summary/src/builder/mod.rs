@@ -15,13 +15,10 @@ mod shapes;
 mod terms;
 mod worth;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use stratum_format::{
-    EncodedFile, Footer, FormatError, MergeOptions, Rows, Severities, derived::verified,
-    merge_files_and_visit, visit_file,
-};
+use stratum_format::{EncodedFile, FormatError, Rows, visit_file};
 use stratum_model::{DAY, Entry, Nanos, Part, Signal, TimeRanges};
 
 use self::{
@@ -30,47 +27,6 @@ use self::{
     terms::Terms,
 };
 use crate::{Gap, Resolution, table::Writer};
-
-/// Whether a merge of these data files should summarize them. It reads only their footers.
-///
-/// A summary costs by the template, so it pays only if each service has enough rows to repeat its
-/// templates: in the merge, and in an hour. Where it does not pay yet, a later merge may have more.
-pub fn is_worth_summarizing(
-    inputs: &[(Arc<Entry>, Bytes)],
-    rows_per_second: f64,
-) -> Result<bool, FormatError> {
-    let mut rows = BTreeMap::<String, usize>::new();
-    for (entry, bytes) in inputs {
-        let footer = Footer::decode(entry, &verified(&entry.object, bytes, entry.footer)?)?;
-        for (_, segment) in footer.segments(Severities::of(entry.signal)) {
-            *rows.entry(segment.service.to_owned()).or_default() += segment.rows.len();
-        }
-    }
-    let rows = Vec::from_iter(rows.into_values());
-    Ok(worth::repeats_enough(&rows) && worth::finest_resolution(&rows, rows_per_second).is_some())
-}
-
-/// Merges data files as [`stratum_format::merge_files`] does. The outputs include a summary of the
-/// rows of those inputs that are not summarized yet, so every data file among them is.
-///
-/// `rows_per_second` is how fast the store takes rows of the same times, if that is known.
-pub fn merge_and_summarize(
-    inputs: &[(Arc<Entry>, Bytes)],
-    options: &MergeOptions,
-    rows_per_second: f64,
-) -> Result<Vec<EncodedFile>, FormatError> {
-    let Some((first, _)) = inputs.first() else {
-        return Ok(Vec::new());
-    };
-    let mut summarizer = Summarizer::new(first.signal, options.keep_since);
-    let mut outputs = merge_files_and_visit(inputs, options, &mut |input, rows| {
-        if !input.summarized {
-            summarizer.add(rows);
-        }
-    })?;
-    outputs.extend(summarizer.finish(rows_per_second));
-    Ok(outputs)
-}
 
 /// Makes one summary for each UTC day that its rows fall in.
 pub struct Summarizer {

@@ -13,9 +13,7 @@ use crate::Resolution;
 
 /// Real logs have about `n^0.65` templates in `n` rows of a service, times a constant.
 const GROWTH: f64 = 0.65;
-/// The most of those for each row: in one merge, which sets the work, and in one period, which sets
-/// the size. They are met by 14,000 rows of each service, and by 2,000.
-const VARIETY_IN_MERGE_MAX: f64 = 0.035;
+/// The most of those for each row of one period. It is met by 2,000 rows of each service.
 const VARIETY_IN_PERIOD_MAX: f64 = 0.07;
 
 /// A template with no more rows than this in one merge is rare, and so is a phrase with no more cells.
@@ -29,11 +27,6 @@ const CELLS_PER_ROW_MAX: f64 = 0.4;
 /// Fewer rows are mostly different in any service.
 const ROWS_TO_JUDGE_TEMPLATES: usize = 1_000;
 const TEMPLATES_PER_ROW_MAX: f64 = 0.35;
-
-/// `rows` are those of each service in a merge.
-pub(super) fn repeats_enough(rows: &[usize]) -> bool {
-    variety(rows, 1.0) <= VARIETY_IN_MERGE_MAX
-}
 
 /// `rows` give each service's share of the rate. `None` if even an hour has too few rows.
 pub(super) fn finest_resolution(rows: &[usize], rows_per_second: f64) -> Option<Resolution> {
@@ -126,14 +119,6 @@ mod tests {
         weights()
             .map(|weight| (rows * weight / all).ceil() as usize)
             .collect()
-    }
-
-    #[test]
-    fn a_merge_summarizes_only_rows_that_repeat() {
-        assert!(repeats_enough(&rows(4, 100e3)));
-        // One second of a large company, and then a minute.
-        assert!(!repeats_enough(&rows(3_000, 1.5e6)));
-        assert!(repeats_enough(&rows(3_000, 90e6)));
     }
 
     #[test]

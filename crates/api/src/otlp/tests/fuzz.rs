@@ -113,6 +113,7 @@ fn store_and_read(rows: Rows) {
         keep_since: 0,
         window_of: &|time| TimeRange::window(time, HOUR),
         file_bytes_max: 1 << 20,
+        ..MergeOptions::BY_DAY
     };
     let merged = merge_files(
         &[(Arc::new(flushed.entry(name.clone())), flushed.bytes)],

@@ -63,15 +63,10 @@ async fn damage_is_found_in_every_kind_of_file_and_what_is_derived_is_rebuilt() 
     }
     let (is_sound, said) = verify(&bed, &["--repair"]).await;
     assert!(
-        is_sound && said.contains("is missing") && said.contains("Dropped"),
+        is_sound && said.contains("is missing") && said.contains("will build it again"),
         "{said}"
     );
-    assert!(
-        verify(&bed, &[])
-            .await
-            .1
-            .contains("4 data files, 0 indexes and 0 rollups")
-    );
+    assert!(!verify(&bed, &[]).await.0, "no compactor has run");
     check_answers(&bed).await;
 
     bed.cluster.add(node("compact")).unwrap();
@@ -101,7 +96,7 @@ async fn what_cannot_be_read_is_neither_sound_nor_damaged() {
     bed.bucket.set_faults(&outage).await.unwrap();
     let (is_sound, said) = verify(&bed, &["--repair"]).await;
     assert!(
-        !is_sound && said.contains("unavailable") && !said.contains("Dropped"),
+        !is_sound && said.contains("unavailable") && !said.contains("will build it again"),
         "{said}"
     );
 }

@@ -1,5 +1,7 @@
 //! Compactors at work on a real catalog and real files.
 
+mod stepping;
+
 use std::{collections::BTreeSet, iter::repeat_n, sync::Arc, time::Duration};
 
 use object_store::ObjectStoreExt;
@@ -17,8 +19,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
     backlog::Backlog,
-    merge::{MergeError, Merger},
+    error::JobError,
     policy::{Job, Limits, Step},
+    worker::Worker,
     *,
 };
 
@@ -72,14 +75,17 @@ impl Cluster {
 
     /// Commits a file with one row at each of these times after noon.
     async fn flush(&self, times: &[Nanos]) -> ObjectName {
+        let log = |time: &Nanos| Log {
+            time: self.noon + time,
+            ..Log::default()
+        };
+        self.flush_logs(times.iter().map(log)).await
+    }
+
+    async fn flush_logs(&self, logs: impl Iterator<Item = Log<'_>>) -> ObjectName {
         let mut rows = RowsBuilder::new(Signal::Logs);
         rows.set_origin(&Origin::default());
-        times.iter().for_each(|time| {
-            rows.push_log(&Log {
-                time: self.noon + time,
-                ..Log::default()
-            })
-        });
+        logs.for_each(|log| rows.push_log(&log));
         let file = encode_file(&[rows.finish()]).unwrap();
         let object = self
             .catalog
@@ -240,20 +246,17 @@ async fn a_merge_that_writes_too_few_rows_is_not_swapped_in() {
     };
     cluster.catalog.swap(flushed, vec![untrue]).await.unwrap();
 
-    let job = Job {
-        step: Step::First,
-        inputs: files().await,
-    };
+    let job = Job::new(Step::First, &[&files().await[0]]);
     let (catalog, store) = (cluster.catalog.clone(), cluster.store.clone());
-    let merger = Merger {
+    let worker = Worker {
         catalog,
         store,
         limits: Limits::within(CONFIG.memory_bytes),
         cores: Semaphore::new(1).into(),
     };
-    let outcome = merger.merge(&job, keep_since, &Default::default()).await;
+    let outcome = worker.run(&job, keep_since, &Default::default()).await;
     assert!(
-        matches!(&outcome, Err(MergeError::Bug(why)) if why == "a merge of 2 rows wrote 1"),
+        matches!(&outcome, Err(JobError::Bug(why)) if why == "a merge of 2 rows wrote 1"),
         "{outcome:?}"
     );
     assert_eq!(files().await, job.inputs);
@@ -312,7 +315,7 @@ async fn the_backlog_is_counted_by_the_compactors_memory_and_not_the_counters() 
         times: TimeRange::at(cluster.noon).into(),
         merges: 1,
         covered: true,
-        summarized: false,
+        summarized: true,
         ..crate::policy::made_up_file(0, 30 << 20)
     };
     cluster

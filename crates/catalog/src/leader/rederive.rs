@@ -1,0 +1,102 @@
+//! Marks what it takes to replace one derived object. Compactors then do the work.
+//!
+//! Derived objects name no files, so the rows behind one are found by its times:
+//!
+//! - **An index** may hold a posting twice. So only the object itself is *outgoing*, and the files
+//!   that overlap it become *sources* of its part of the keys.
+//! - **Rollups and summaries** must count each row once. So the times are widened until no file or
+//!   object of that kind reaches out of them. Those objects then count exactly those files' rows,
+//!   and all become outgoing, and all the files sources.
+//!
+//! The leader does this, since a node could not: on a busy day some merge would always finish
+//! between its look at the files and its swap.
+
+use std::sync::Arc;
+
+use stratum_model::{DAY, Entry, Kind, Part, Rederiving, TimeRange};
+
+use crate::state::Snapshot;
+
+/// A swap, nearly all of which describes objects anew.
+#[derive(Default)]
+pub struct Marks {
+    pub remove: Vec<Arc<Entry>>,
+    pub add: Vec<Arc<Entry>>,
+}
+
+impl Marks {
+    fn set(&mut self, entry: &Arc<Entry>, rederiving: Rederiving) {
+        if entry.rederiving != Some(rederiving) {
+            self.remove.push(entry.clone());
+            self.add.push(Arc::new(Entry {
+                rederiving: Some(rederiving),
+                ..Entry::clone(entry)
+            }));
+        }
+    }
+}
+
+/// `object` is live.
+pub fn start(snapshot: &Snapshot, object: &Entry) -> Marks {
+    let (kind, day) = (
+        object.object.kind,
+        TimeRange::window(object.times.hull().min, DAY),
+    );
+    let is_concerned = |entry: &Arc<Entry>| match entry.object.kind {
+        Kind::Data => kind != Kind::Summary || entry.summarized,
+        other => other == kind && (kind != Kind::Index || **entry == *object),
+    };
+    let of_day = snapshot.of_day(&object.object.tenant, object.signal, day);
+    // An earlier attempt's sources may have merged with other files since, so its work is dropped.
+    let (incoming, entries): (Vec<_>, Vec<_>) = of_day
+        .filter(is_concerned)
+        .partition(|entry| entry.rederiving == Some(Rederiving::Incoming));
+    let times = match kind {
+        Kind::Index => object.times.ranges().to_vec(),
+        _ => vec![closure(object.times.hull(), &entries)],
+    };
+
+    let mut marks = Marks {
+        remove: incoming,
+        ..Marks::default()
+    };
+    for entry in &entries {
+        if !times.iter().any(|&times| entry.times.overlaps(times)) {
+            continue;
+        }
+        let mut wanted = entry.wanted();
+        match kind {
+            Kind::Index if wanted.index.is_some_and(|part| part != object.part) => {
+                wanted.index = Some(Part::WHOLE)
+            }
+            Kind::Index => wanted.index = Some(object.part),
+            Kind::Rollup => wanted.rollup = true,
+            Kind::Summary => wanted.summary = true,
+            Kind::Data => {}
+        }
+        match entry.object.kind {
+            Kind::Data => marks.set(entry, Rederiving::Source(wanted)),
+            _ => marks.set(entry, Rederiving::Outgoing),
+        }
+    }
+    marks
+}
+
+/// The least range that holds `times` and the outgoing objects, and that no entry reaches out of.
+fn closure(times: TimeRange, entries: &[Arc<Entry>]) -> TimeRange {
+    let outgoing = entries
+        .iter()
+        .filter(|entry| entry.rederiving == Some(Rederiving::Outgoing));
+    let times = outgoing.fold(times, |times, entry| times.hull(entry.times.hull()));
+    let mut hulls: Vec<_> = entries.iter().map(|entry| entry.times.hull()).collect();
+    hulls.sort_unstable();
+    hulls.dedup_by(|next, last| {
+        let overlaps = next.overlaps(*last);
+        if overlaps {
+            *last = last.hull(*next);
+        }
+        overlaps
+    });
+    let met = hulls.into_iter().filter(|hull| hull.overlaps(times));
+    met.fold(times, TimeRange::hull)
+}

@@ -1,0 +1,61 @@
+//! Indexes, rollups and summaries of data files that stay as they are. No I/O.
+//!
+//! The swap that adds them also describes the files anew, so it fails if another job has read the
+//! same files first. That is what keeps a row from being counted twice.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratum_format::{EncodedFile, FormatError, index_and_roll_up};
+use stratum_model::{Entry, Kind, Nanos, Rederiving};
+use stratum_summary::Summarizer;
+
+use crate::{
+    merge::Output,
+    policy::{Job, Step},
+};
+
+/// `rows_per_second` is how fast the store takes rows of the same times.
+pub(crate) fn derive(
+    job: &Job,
+    mut inputs: Vec<(Arc<Entry>, Bytes)>,
+    keep_since: Nanos,
+    rows_per_second: f64,
+) -> Result<Vec<Output>, FormatError> {
+    let (wanted, mut files) = (job.wanted(), Vec::new());
+    if wanted.index.is_some() || wanted.rollup {
+        files = index_and_roll_up(&inputs, wanted)?;
+    }
+    if wanted.summary {
+        // If memory runs out before the files do, each summary still has all of some services.
+        inputs.sort_by(|(one, _), (other, _)| one.services.bounds().cmp(&other.services.bounds()));
+        let mut inputs = inputs.into_iter().peekable();
+        while inputs.peek().is_some() {
+            let mut summarizer = Summarizer::new(job.inputs[0].signal, keep_since);
+            for (entry, bytes) in &mut inputs {
+                summarizer.add_file(&entry, &bytes)?;
+                if summarizer.memory_bytes() as u64 > job.summary_memory_bytes() {
+                    break;
+                }
+            }
+            files.extend(summarizer.finish(rows_per_second));
+        }
+    }
+    // An index may hold a posting twice, so a new one need not wait for the old one to go.
+    let output = |file: EncodedFile| {
+        let is_incoming = job.step == Step::Rederive && file.kind != Kind::Index;
+        Output::derived(file, 1, is_incoming.then_some(Rederiving::Incoming))
+    };
+    Ok(files.into_iter().map(output).collect())
+}
+
+/// The entries of those inputs that outlive a job that rewrites nothing.
+pub(crate) fn described_anew(job: &Job) -> impl Iterator<Item = Entry> {
+    let inputs = job.inputs.iter();
+    let kept = inputs.filter(|input| input.rederiving != Some(Rederiving::Outgoing));
+    kept.map(|input| Entry {
+        summarized: input.summarized || job.step == Step::Summarize,
+        rederiving: None,
+        ..Entry::clone(input)
+    })
+}

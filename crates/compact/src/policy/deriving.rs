@@ -1,0 +1,103 @@
+//! Which data files to read without rewriting them: to summarize them, or to replace derived objects.
+//!
+//! A summary costs by the template, so it is best made from many rows of few services. First merges
+//! cut their outputs into ranges of services, and these wait some seconds for others of their range.
+//!
+//! The catalog marks what it takes to replace a derived object ([`Rederiving`]). Here its sources
+//! are read a file's worth at a time, and when none is left, one swap ends the work.
+
+use std::cmp::Reverse;
+
+use itertools::Itertools;
+use stratum_model::{Entry, Kind, Rederiving};
+
+use super::{
+    job::{Files, Job, Step, bytes},
+    limits::{Limits, memory_to_derive},
+    ranges::{self, Division},
+    waiting::{DENSE_ROWS, DENSE_SUMMARY_WAIT, Observer, QUIET_WAIT, THIN_SUMMARY_WAIT},
+};
+
+/// A day with fewer is scanned in about the time of a look-up in a summary.
+const ROWS_TO_SUMMARIZE: u64 = 100_000;
+
+/// The covered files of one day that are to be summarized.
+pub(super) struct Unsummarized<'a>(Files<'a>);
+
+impl<'a> Unsummarized<'a> {
+    pub fn among(files: &Files<'a>, limits: Limits) -> Self {
+        let is_wanted = files.iter().any(|file| file.summarized)
+            || rows(files) >= ROWS_TO_SUMMARIZE
+            || bytes(files.iter().copied()) > limits.file_bytes;
+        let files = files.iter().filter(|file| is_wanted && !file.summarized);
+        Self(files.copied().collect())
+    }
+
+    /// Whether they are so many that they are soon summarized, and should not be merged before.
+    pub fn are_dense(&self) -> bool {
+        rows(&self.0) >= DENSE_ROWS
+    }
+
+    pub fn plan(&self, is_writing: bool, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
+        let wait = match self.are_dense() {
+            true => DENSE_SUMMARY_WAIT,
+            false => THIN_SUMMARY_WAIT,
+        };
+        let free = self.0.iter().copied();
+        let free = free.filter(|file| file.rederiving.is_none() && !observer.is_taken(file));
+        // Smaller than a merge, so as to take only a few seconds.
+        let target = limits.file_bytes / 4;
+        let groups = Division::of(free.collect(), target, limits.file_bytes).into_groups();
+        let due = groups.filter(|group| {
+            let ages = group.iter().map(|file| observer.age(file));
+            let (newest, oldest) = ages.minmax().into_option().unwrap_or_default();
+            oldest >= wait || !is_writing && newest >= QUIET_WAIT.idle
+        });
+        let groups = ranges::join(due.collect(), target).into_iter();
+        groups
+            .flat_map(|it| jobs(Step::Summarize, it, limits))
+            .collect()
+    }
+}
+
+/// The entries are all of one day's. The newest files go first, since they are the likeliest to be
+/// wanted for a merge.
+pub(super) fn rederive(entries: &Files, limits: Limits, observer: &impl Observer) -> Vec<Job> {
+    let marked = entries.iter().copied().filter(|it| it.rederiving.is_some());
+    let (sources, derived): (Files, Files) = marked.partition(|it| it.object.kind == Kind::Data);
+    let mut planned = Vec::new();
+    let by_kind = derived.into_iter().into_group_map_by(|it| it.object.kind);
+    for (kind, objects) in by_kind {
+        let is_complete = !sources.iter().any(|file| file.wanted().includes(kind));
+        if is_complete && !objects.iter().any(|object| observer.is_taken(object)) {
+            planned.push(Job::new(Step::Replace, &objects));
+        }
+    }
+    let free = sources.into_iter().filter(|file| !observer.is_taken(file));
+    for alike in free.into_group_map_by(|file| file.wanted()).into_values() {
+        let groups = Division::of(alike, limits.file_bytes, limits.file_bytes).into_groups();
+        planned.extend(groups.flat_map(|group| jobs(Step::Rederive, group, limits)));
+    }
+    planned.sort_by_key(|job| Reverse(job.inputs[0].times.hull()));
+    planned
+}
+
+/// Whether a derived object may be merged with its like. Incoming ones stop once no source
+/// `is_wanted` for their kind, or the swap that ends the work might never find them all free.
+pub(super) fn may_merge(object: &Entry, is_wanted: impl Fn(Kind) -> bool) -> bool {
+    match object.rederiving {
+        None => true,
+        Some(Rederiving::Incoming) => is_wanted(object.object.kind),
+        Some(_) => false,
+    }
+}
+
+fn jobs(step: Step, mut files: Files, limits: Limits) -> Vec<Job> {
+    files.sort_unstable_by_key(|&file| (file.object.began, file.object.unique));
+    let batches = limits.pack(&files, limits.file_bytes, memory_to_derive);
+    batches.iter().map(|batch| Job::new(step, batch)).collect()
+}
+
+fn rows(files: &Files) -> u64 {
+    files.iter().map(|file| file.rows).sum()
+}

@@ -1,0 +1,42 @@
+# Deriving from data files without rewriting them
+
+## The problem
+Indexes, rollups and summaries were made only as a side effect of merges. That failed in two ways.
+
+- **One lost object undid its day.** Derived objects name no files, so all of the day's were dropped, and every file went through a first merge again,
+  oldest first and so ahead of new data. Unmerged live files rose from 18 to 336 in 100 s and never fell. A day of Kestrel's logs is 101 core-hours.
+- **Many files were never summarized.** Only a merge with 14,000 rows of each service did that, and among 3,000 services most merges have fewer.
+
+## How it works now
+A job reads some data files, builds what is wanted of them, and swaps that in together with the files' own entries, described anew. The swap fails if
+another job has done the same files, so no row is counted twice.
+
+- **Summaries** always come from such a job. It takes 20 seconds of first merges, for one range of services ([compaction.md](compaction.md)).
+- **To replace an object,** the leader marks it *outgoing*, and the files behind it as *sources*. Jobs read the sources, after all other work and on at most
+  half the cores. Their rollups and summaries are *incoming*, which queries do not see. When no source is left, one swap drops the outgoing and shows the
+  incoming. All of that is in the catalog, so any number of compactors share the work, and a crash loses one job.
+
+Until then queries use the old objects, and only those that need the damaged bytes scan.
+
+| what is lost | what is read | what is built |
+|---|---|---|
+| an index | the files that overlap its times | its own part of the keys. A posting may be there twice, so nothing else is dropped |
+| a rollup or a summary | the files of the shortest stretch of time that no file or such object reaches out of | all of that kind for that stretch |
+
+## The options
+
+| | |
+|---|---|
+| Clear the day's `summarized` flags, and let the ordinary job do the rest | Simplest. But one part in 4,096 is lost, and every query of that day scans for hours |
+| Build only the lost part of a summary | Unsound. Which of a key's counts are stored as rare depends on the rows that were built together, and the two kinds may lie in different parts |
+| One long job that holds the new objects in memory | No new state in the catalog. But it is 100 core-hours on one node, and starts again after a crash |
+| A node marks the files with an ordinary swap | As before. At the full rate some merge of the day finishes several times a second, so the swap would never find its inputs |
+| **The leader marks them, and small jobs do the rest** | Chosen |
+
+None of the others was built.
+
+## Known limits
+- **A dense day's oldest objects span the day,** so losing one of those still reads the day, though it rewrites nothing and delays nothing. Only redundancy can
+  cure that. Hourly copies would double the index. Parity over each 16 parts would add 6%, and repair any one from the other 15. Neither is built.
+- A second loss among the same day's rollups or summaries starts their replacement again.
+- Sources are not merged until they have been read.
