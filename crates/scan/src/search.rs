@@ -47,6 +47,9 @@ pub(crate) struct Automata {
     regex: Regex,
     /// The most steps that a byte can take.
     width: usize,
+    /// Whether a search may stop at the first match to end. Not if that can be an empty one inside a
+    /// character: the library would discard it, and with it a longer match that began earlier.
+    stops_early: bool,
     /// For long texts. `None` if the pattern is too large for one.
     stepped: OnceLock<Option<DFA>>,
 }
@@ -85,7 +88,9 @@ impl Search {
         let regex = regex.map_err(|error| invalid(&error))?;
         // A state takes more than this many bytes, counting its twin for searching backwards.
         let width = 1 + regex.memory_usage() / 32;
+        let parsed = regex_syntax::parse(&pattern);
         Ok(Self::Regex(Box::new(Automata {
+            stops_early: parsed.is_ok_and(|it| it.properties().minimum_len() != Some(0)),
             pattern,
             regex,
             width,
@@ -122,7 +127,7 @@ impl Search {
                             None => {}
                         }
                     }
-                    let input = Input::new(text).earliest(true);
+                    let input = Input::new(text).earliest(automata.stops_early);
                     Ok(automata
                         .regex
                         .search_half_with(&mut cache, &input)
@@ -285,11 +290,18 @@ mod tests {
             pattern in r"(a|é|\.|\.\*|\^|\$|\\b|\(\?-u:\\B\)|\||a\?|\[\^a\]){0,5}",
             text in "[aé b]{0,6}",
         ) {
-            let Ok(Search::Regex(automata)) = Search::regex(pattern) else { return Ok(()) };
+            let Ok(Search::Regex(automata)) = Search::regex(pattern.clone()) else { return Ok(()) };
             let stepped = automata.step_through(&text, &patient()).unwrap();
             prop_assert!(stepped.is_some() || !text.is_ascii());
-            prop_assert!(stepped.is_none_or(|is_found| is_found == automata.regex.is_match(&text)));
+            let searched = search(Pattern::Regex(pattern), &text, &patient()).unwrap();
+            prop_assert!(stepped.is_none_or(|is_found| is_found == searched));
         }
+    }
+
+    #[test]
+    fn an_empty_match_inside_a_character_hides_no_other() {
+        let pattern = Pattern::Regex(r"(?-u:\B)|é".to_owned());
+        assert_eq!(search(pattern, "aéa", &patient()), Ok(true));
     }
 
     #[test]
