@@ -53,7 +53,8 @@ type Columns = (Vec<IdKind>, Vec<i64>, Bytes);
 
 impl IdRows {
     fn to_columns(&self) -> Columns {
-        let (mut steps, mut hashes, mut before) = (Vec::new(), Vec::new(), [0; 3]);
+        let (ids, mut before) = (self.0.len(), [0; 3]);
+        let (mut steps, mut hashes) = (Vec::with_capacity(3 * ids), Vec::with_capacity(8 * ids));
         for (_, id, rows) in &self.0 {
             let numbers = [id.time, rows.start.into(), rows.end.into()];
             steps.extend([0, 1, 2].map(|at| numbers[at].wrapping_sub(before[at])));

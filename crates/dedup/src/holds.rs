@@ -5,6 +5,9 @@
 //! Holds are only hints: a commit is checked whoever holds its ids. So they live in the leader's
 //! memory alone, and are never released. One whose batch was committed is outranked by the stored
 //! id, and every one lapses.
+//!
+//! One held id is enough to make a request wait. So of the ids of records, which are the most, only
+//! a sample is held.
 
 use std::time::Duration;
 
@@ -17,6 +20,9 @@ use crate::{Id, IdKind, IdSet, Ids};
 const PERIOD: Duration = Duration::from_millis(1500);
 /// The longest that a hold lasts.
 pub const HOLD_LIFETIME_MAX: Duration = PERIOD.saturating_mul(2);
+/// One id of a record in this many is held. Two requests that share 100 records then meet in all
+/// but 2 cases of 1,000.
+const RECORD_SAMPLING: u64 = 16;
 
 /// The holder of each id that was asked for lately.
 #[derive(Default)]
@@ -48,9 +54,11 @@ impl Holds {
                     .copied()
                     .unwrap_or_else(|| *current.entry(id).or_insert(holder))
             };
+            let is_sampled =
+                |id: Id| kind != IdKind::Record || id.hash.is_multiple_of(RECORD_SAMPLING);
             let new = ids[kind]
                 .iter()
-                .filter(|&(id, _)| !stored[kind].contains(id));
+                .filter(|&(id, _)| is_sampled(id) && !stored[kind].contains(id));
             IdSet::from_sorted(new.filter(|&(id, _)| holder_of(id) != holder))
         })
     }
@@ -66,7 +74,15 @@ mod tests {
             Ids::from_fn(|_| {
                 hashes
                     .iter()
-                    .map(|&hash| (Id { time: 0, hash }, None))
+                    .map(|&hash| {
+                        (
+                            Id {
+                                time: 0,
+                                hash: hash * RECORD_SAMPLING,
+                            },
+                            None,
+                        )
+                    })
                     .collect()
             })
         };

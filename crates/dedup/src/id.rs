@@ -26,16 +26,27 @@ impl Id {
     /// a century.
     const COARSE_TIME_SHIFT: u32 = 26;
 
-    pub(crate) fn new(kind: IdKind, newest: Option<Nanos>, hash: blake3::Hash) -> Self {
-        let word = |at: usize| u64::from_le_bytes(hash.as_bytes().as_chunks().0[at]);
+    pub(crate) fn new(kind: IdKind, newest: Option<Nanos>, hash: u128) -> Self {
         let shift = if kind == IdKind::Request {
             0
         } else {
             Self::COARSE_TIME_SHIFT
         };
         Self {
-            time: newest.map_or(word(1) as i64 | i64::MIN, |newest| newest >> shift),
-            hash: word(0),
+            time: newest.map_or((hash >> 64) as i64 | i64::MIN, |newest| newest >> shift),
+            hash: hash as u64,
+        }
+    }
+
+    /// One integer that is ordered as ids are, and sorts without branches.
+    pub(crate) fn to_key(self) -> i128 {
+        i128::from(self.time) << 64 | i128::from(self.hash)
+    }
+
+    pub(crate) fn from_key(key: i128) -> Self {
+        Self {
+            time: (key >> 64) as i64,
+            hash: key as u64,
         }
     }
 }

@@ -22,6 +22,10 @@
 
 use std::ops::Range;
 
+use aes::{
+    Aes128Enc,
+    cipher::{BlockCipherEncrypt, KeyInit},
+};
 use stratum_model::{Attributes, Log, Nanos, Origin, Signal, Span, Tenant, Value, attribute};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -87,7 +91,8 @@ impl Identity {
 
 /// Works out an [`Identity`] from a request's records, in the order in which they were sent.
 pub struct IdentityBuilder {
-    hash_key: [u8; 32],
+    /// Its key is a hash of the tenant, the signal and the idempotency key.
+    cipher: Aes128Enc,
     has_idempotency_key: bool,
     with_record_ids: bool,
     /// Of the blocks that have ended. It ignores which records were accepted, since that changes
@@ -180,8 +185,10 @@ impl IdentityBuilder {
                 .update(&(part.len() as u64).to_le_bytes())
                 .update(part);
         }
+        let mut key = [0; 16];
+        hasher.finalize_xof().fill(&mut key);
         Self {
-            hash_key: hasher.finalize().into(),
+            cipher: Aes128Enc::new(&key.into()),
             has_idempotency_key: idempotency_key.is_some(),
             with_record_ids,
             request: Digest::default(),
@@ -301,12 +308,13 @@ impl IdentityBuilder {
         }
     }
 
+    /// The digest is padded with zeros and encrypted, and the id keeps half of that. Knowing the
+    /// key does not help to find a digest for a given id, since only one decryption in 2^64 has the
+    /// padding. A hash function would cost ten times as much.
     fn id(&self, kind: IdKind, newest: Option<Nanos>, digest: Digest) -> Id {
-        Id::new(
-            kind,
-            newest,
-            blake3::keyed_hash(&self.hash_key, &digest.0.to_le_bytes()),
-        )
+        let mut block = u128::from(digest.0).to_le_bytes().into();
+        self.cipher.encrypt_block(&mut block);
+        Id::new(kind, newest, u128::from_le_bytes(block.into()))
     }
 }
 

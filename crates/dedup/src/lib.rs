@@ -29,7 +29,8 @@ pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use id::{Id, IdKind, Receipt};
 pub use identity::{Digest, Identity, IdentityBuilder, Part};
 pub use index::{
-    Archiver, IdIndex, Manifest, Now, Pack, SegmentName, SegmentStore, Unavailable, Update,
+    Archiver, IdIndex, Lookup, Manifest, NextPack, Now, Pack, SegmentName, SegmentStore,
+    Unavailable, Update,
 };
 pub use rate::RowRate;
 pub use selection::{Known, Selection};

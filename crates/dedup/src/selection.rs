@@ -9,10 +9,10 @@
 
 use std::sync::Arc;
 
-use itertools::Itertools;
+use ahash::AHashMap;
 use stratum_wire::message;
 
-use crate::{IdKind, IdSet, Identity, Ids, Receipt};
+use crate::{Id, IdKind, IdSet, Identity, Ids, Part, Receipt};
 
 /// What the leader knows of the ids that an ingester is about to store.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -83,31 +83,45 @@ fn new_ids(
 ) -> IdSet {
     let parts = requests.iter().enumerate().flat_map(|(request, identity)| {
         let parts = identity.parts.iter().filter(|part| part.kind == kind);
-        parts.map(move |part| (part.id, (request as u32, part.group), &part.rows))
+        parts.map(move |part| (request, part))
     });
-    let parts = parts
-        .sorted_unstable_by_key(|&(id, group, _)| (id, group))
-        .collect_vec();
-    let mut new = Vec::new();
-    for copies in parts.chunk_by(|a, b| a.0 == b.0) {
-        let (id, first_group, _) = copies[0];
-        let is_new = !stored.contains(id);
-        for &(_, (request, _), rows) in copies
-            .iter()
-            .filter(|copy| !is_new || copy.1 != first_group)
+    let mut ids = Vec::new();
+    parts
+        .clone()
+        .for_each(|(_, part)| ids.push(part.id.to_key()));
+    ids.sort_unstable();
+    // For each id that comes twice: the request and group that came first.
+    let repeated = ids.windows(2).filter(|pair| pair[0] == pair[1]);
+    let mut firsts: AHashMap<_, _> = repeated.map(|pair| (Id::from_key(pair[0]), None)).collect();
+    ids.dedup();
+
+    if !firsts.is_empty() || !stored.is_empty() {
+        for (
+            request,
+            Part {
+                id, group, rows, ..
+            },
+        ) in parts
         {
-            let all = || vec![true; requests[request as usize].rows as usize];
-            kept_rows[request as usize].get_or_insert_with(all)
-                [rows.start as usize..rows.end as usize]
-                .fill(false);
+            let place = (request, *group);
+            let first = firsts.get_mut(id).map(|first| *first.get_or_insert(place));
+            if first.is_some_and(|first| first != place) || stored.contains(*id) {
+                let all = || vec![true; requests[request].rows as usize];
+                kept_rows[request].get_or_insert_with(all)[rows.start as usize..rows.end as usize]
+                    .fill(false);
+            }
         }
-        new.extend(is_new.then_some(id));
     }
-    IdSet::from_sorted(new.into_iter().map(|id| (id, None)))
+    let new = ids
+        .into_iter()
+        .map(Id::from_key)
+        .filter(|&id| !stored.contains(id));
+    IdSet::from_sorted(new.map(|id| (id, None)))
 }
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
     use stratum_model::{Signal, Tenant};
 
     use super::*;

@@ -7,7 +7,7 @@
 use std::ops::{Index, IndexMut, Range, RangeInclusive};
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{EitherOrBoth, Itertools};
 use stratum_model::Rejections;
 use stratum_wire::{Error, convert, message};
 
@@ -114,6 +114,45 @@ impl IdSet {
         items
     }
 
+    pub(crate) fn intersects(&self, other: &Self) -> bool {
+        !self.matching(other).is_empty()
+    }
+
+    /// As [`Self::union`], but several times faster for sets without receipts.
+    pub(crate) fn merged(&self, other: &Self) -> Self {
+        if !self.receipts.is_empty() || !other.receipts.is_empty() {
+            return Self::from_sorted(Self::union([self, other]));
+        }
+        let mut set = Self {
+            hashes: Vec::with_capacity(self.len() + other.len()),
+            ..Self::default()
+        };
+        for runs in self
+            .runs()
+            .merge_join_by(other.runs(), |a, b| a.0.cmp(&b.0))
+        {
+            let time = match runs {
+                EitherOrBoth::Left((time, hashes)) | EitherOrBoth::Right((time, hashes)) => {
+                    set.hashes.extend_from_slice(hashes);
+                    time
+                }
+                EitherOrBoth::Both((time, left), (_, right)) => {
+                    merge_hashes(left, right, &mut set.hashes);
+                    time
+                }
+            };
+            set.times.push(time);
+            set.ends.push(set.hashes.len() as u32);
+        }
+        set
+    }
+
+    /// Each time, with its hashes.
+    pub(crate) fn runs(&self) -> impl Iterator<Item = (i64, &[u64])> {
+        let runs = self.times.iter().enumerate();
+        runs.map(|(run, &time)| (time, &self.hashes[self.span(run)]))
+    }
+
     /// The items of all of `sets`, in order. An id that is in several comes once.
     pub(crate) fn union<'a>(
         sets: impl IntoIterator<Item = &'a Self>,
@@ -157,10 +196,33 @@ impl IdSet {
     }
 }
 
-/// Calls `visit` with the two positions of each value that both sorted lists have. It searches the
-/// longer for each of the shorter: a batch has hundreds of ids at a time where most segments have
-/// one, from a clock that was wrong.
+/// Appends the union of two sorted lists. No branch could be predicted, so it has none.
+fn merge_hashes(left: &[u64], right: &[u64], out: &mut Vec<u64>) {
+    let (mut at_left, mut at_right) = (0, 0);
+    while let (Some(&a), Some(&b)) = (left.get(at_left), right.get(at_right)) {
+        out.push(a.min(b));
+        at_left += usize::from(a <= b);
+        at_right += usize::from(b <= a);
+    }
+    out.extend_from_slice(&left[at_left..]);
+    out.extend_from_slice(&right[at_right..]);
+}
+
+/// Calls `visit` with the two positions of each value that both sorted lists have. Lists of like
+/// lengths are walked side by side. Otherwise it searches the longer for each of the shorter: a
+/// batch has hundreds of ids at a time where most segments have one, from a clock that was wrong.
 fn intersect<T: Ord>(left: &[T], right: &[T], mut visit: impl FnMut(usize, usize)) {
+    if left.len().max(right.len()) <= 4 * left.len().min(right.len()) {
+        let (mut at_left, mut at_right) = (0, 0);
+        while let (Some(a), Some(b)) = (left.get(at_left), right.get(at_right)) {
+            if a == b {
+                visit(at_left, at_right);
+            }
+            at_left += usize::from(a <= b);
+            at_right += usize::from(b <= a);
+        }
+        return;
+    }
     let is_left_shorter = left.len() < right.len();
     let (shorter, longer) = if is_left_shorter {
         (left, right)
@@ -389,6 +451,9 @@ mod tests {
             let (set_a, set_b) = (set_of(&a), set_of(&b));
             prop_assert!(set_a.matching(&set_b).into_iter().eq(set_of(&(&a & &b)).iter()));
             prop_assert_eq!(IdSet::from_sorted(IdSet::union([&set_a, &set_b])), set_of(&(&a | &b)));
+            let bare = |ids: &BTreeSet<Id>| IdSet::from_iter(ids.iter().map(|&id| (id, None)));
+            prop_assert_eq!(bare(&a).merged(&bare(&b)), bare(&(&a | &b)));
+            prop_assert_eq!(set_a.merged(&set_b), set_of(&(&a | &b)));
             prop_assert_eq!(set_a.contains(from), a.contains(&from));
             prop_assert_eq!(set_a.has_any_in(from..=to), a.iter().any(|id| (from..=to).contains(id)));
         }

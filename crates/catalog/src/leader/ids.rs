@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use stratum_dedup::{Archiver, Holds, IdIndex, Ids, Known, Manifest, Now, RowRate, Update};
+use stratum_dedup::{
+    Archiver, Holds, IdIndex, Ids, Known, Lookup, Manifest, NextPack, Now, RowRate, Unavailable,
+    Update,
+};
 use stratum_model::{Nanos, Version};
 use tokio::time::{sleep, timeout};
 
@@ -73,17 +76,14 @@ impl StoredIds {
         Ok(())
     }
 
-    /// Those of `ids` that are stored, or `None` if that cannot be told just now.
-    pub async fn find(&self, ids: &Ids) -> Option<Ids> {
-        let found = self.index.find(ids, self.dropped_before()).await;
-        found
-            .inspect_err(|error| tracing::warn!(%error, "could not look up ids"))
-            .ok()
+    /// For a commit of `ids`. `None` if they cannot be looked up just now.
+    pub async fn look_up(&self, ids: &Ids) -> Option<Lookup> {
+        logged(self.index.look_up(ids, self.dropped_before()).await)
     }
 
     /// An id that another batch commits after the look-up is still held by that batch.
     pub async fn hold(&self, holder: u64, ids: &Ids, clocks: &Clocks) -> Reply {
-        let Some(stored) = self.find(ids).await else {
+        let Some(stored) = logged(self.index.find(ids, self.dropped_before()).await) else {
             return Reply::Overloaded;
         };
         let held = self
@@ -101,23 +101,18 @@ impl StoredIds {
         self.rate.lock().allows_record_ids(uptime)
     }
 
-    /// The rows to write with `version`, in which the changes were `applied`.
-    pub fn prepare<'a>(
-        &self,
-        version: Version,
-        applied: impl Iterator<Item = &'a Change>,
-        uptime: Duration,
-    ) -> (Update, Batch) {
-        let mut added = Vec::new();
-        for change in applied {
-            if let Change::Commit { entry, ids } = change {
-                self.rate
-                    .lock()
-                    .add(entry.as_ref().map_or(0, |entry| entry.rows), uptime);
-                added.push(&**ids);
-            }
+    /// Adds the ids of a `change` that was applied, if it has any.
+    pub fn add(&self, next: &mut NextPack, change: &Change, uptime: Duration) {
+        if let Change::Commit { entry, ids } = change {
+            let rows = entry.as_ref().map_or(0, |entry| entry.rows);
+            self.rate.lock().add(rows, uptime);
+            next.add(ids);
         }
-        let update = self.index.prepare(version, &added);
+    }
+
+    /// The rows to write with `version`.
+    pub fn prepare(&self, version: Version, next: NextPack) -> (Update, Batch) {
+        let update = self.index.prepare(version, next);
         let pack = update
             .pack
             .iter()
@@ -178,4 +173,10 @@ impl StoredIds {
             .get()
             .map_or(Nanos::MIN, |state| state.head().timeline.dropped_before())
     }
+}
+
+fn logged<T>(found: std::result::Result<T, Unavailable>) -> Option<T> {
+    found
+        .inspect_err(|error| tracing::warn!(%error, "could not look up ids"))
+        .ok()
 }

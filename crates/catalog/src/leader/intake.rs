@@ -1,14 +1,14 @@
-//! Readies an operation for the sequencer: locks its keys and looks them up, alongside all the
-//! others.
+//! Readies an operation for the sequencer: looks for an earlier outcome and for its ids, alongside
+//! all the others.
 
 use std::sync::Arc;
 
-use stratum_dedup::Ids;
+use stratum_dedup::{Lookup, NextPack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{
     ids::StoredIds,
-    key_locks::{Key, KeyLocks, LockedKeys},
+    operation_locks::{OperationLock, OperationLocks},
     rows,
 };
 use crate::{
@@ -20,19 +20,30 @@ use crate::{
 /// Four seconds of the busiest cluster that we design for. More are told to come back.
 const OPERATIONS_IN_FLIGHT_MAX: usize = 4096;
 
-/// An operation with all that is needed to decide it. It carries its locks, so they outlast a
+/// An operation with all that is needed to decide it. It carries its lock, so that outlasts a
 /// caller that gives up.
 pub struct Prepared {
     pub operation: Arc<Operation>,
-    pub has_stored_id: bool,
+    /// `None` unless it is a commit.
+    lookup: Option<Lookup>,
     pub outcome: oneshot::Sender<Outcome>,
-    _held: (LockedKeys, OwnedSemaphorePermit),
+    _held: (OperationLock, OwnedSemaphorePermit),
+}
+
+impl Prepared {
+    /// Whether it has an id that is stored, or is to be with the `next` version.
+    pub fn has_stored_id(&self, next: &NextPack) -> bool {
+        match (&self.operation.change, &self.lookup) {
+            (Change::Commit { ids, .. }, Some(lookup)) => lookup.has_stored(ids, next),
+            _ => false,
+        }
+    }
 }
 
 pub struct Intake {
     ledger: Arc<dyn Ledger>,
     ids: Arc<StoredIds>,
-    locks: KeyLocks,
+    locks: OperationLocks,
     room: Arc<Semaphore>,
     queue: mpsc::Sender<Prepared>,
 }
@@ -45,7 +56,7 @@ impl Intake {
             Self {
                 ledger,
                 ids,
-                locks: KeyLocks::default(),
+                locks: OperationLocks::default(),
                 room,
                 queue,
             },
@@ -58,26 +69,19 @@ impl Intake {
         let Ok(permit) = self.room.clone().try_acquire_owned() else {
             return Ok(Reply::Overloaded);
         };
-        let ids = match &operation.change {
-            Change::Commit { .. } if self.ids.is_backlogged() => return Ok(Reply::Overloaded),
-            Change::Commit { ids, .. } => &**ids,
-            _ => &Ids::default(),
-        };
-        let keys = ids.iter().map(|(kind, id)| Key::Id(kind, id));
-        let locked = self
-            .locks
-            .lock(
-                std::iter::once(Key::Operation(operation.id))
-                    .chain(keys)
-                    .collect(),
-            )
-            .await;
-
+        if matches!(operation.change, Change::Commit { .. }) && self.ids.is_backlogged() {
+            return Ok(Reply::Overloaded);
+        }
+        let locked = self.locks.lock(operation.id).await;
         if let Some(earlier) = self.ledger.get(&rows::outcome_key(operation.id)).await? {
             return Ok(Reply::Outcome(rows::decode(&earlier)?));
         }
-        let Some(stored) = self.ids.find(ids).await else {
-            return Ok(Reply::Overloaded);
+        let lookup = match &operation.change {
+            Change::Commit { ids, .. } => match self.ids.look_up(ids).await {
+                None => return Ok(Reply::Overloaded),
+                lookup => lookup,
+            },
+            _ => None,
         };
 
         let (outcome, decided) = oneshot::channel();
@@ -85,7 +89,7 @@ impl Intake {
         self.queue
             .send(Prepared {
                 operation,
-                has_stored_id: !stored.is_empty(),
+                lookup,
                 outcome,
                 _held: (locked, permit),
             })

@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use stratum_dedup::NextPack;
 use stratum_model::Version;
 use tokio::{sync::mpsc, time::timeout};
 
@@ -81,19 +82,16 @@ impl Sequencer {
         // successor did. Fencing does not stop that node's writes; this does.
         self.leadership.wait().await?;
         let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
-        let outcomes: Vec<_> = group
-            .iter()
-            .map(|it| transaction.decide(&it.operation, it.has_stored_id))
-            .collect();
-        let applied = group
-            .iter()
-            .zip(&outcomes)
-            .filter(|(_, outcome)| matches!(outcome, Outcome::Applied(_)));
-        let (id_update, id_rows) = self.ids.prepare(
-            Version(self.state.version().0 + 1),
-            applied.map(|(it, _)| &it.operation.change),
-            self.clocks.uptime(),
-        );
+        let (mut outcomes, mut pack) = (Vec::new(), NextPack::default());
+        for it in &group {
+            let outcome = transaction.decide(&it.operation, it.has_stored_id(&pack));
+            if matches!(outcome, Outcome::Applied(_)) {
+                self.ids
+                    .add(&mut pack, &it.operation.change, self.clocks.uptime());
+            }
+            outcomes.push(outcome);
+        }
+        let (id_update, id_rows) = self.ids.prepare(Version(self.state.version().0 + 1), pack);
         transaction.include(id_rows);
 
         let tick = Tick {

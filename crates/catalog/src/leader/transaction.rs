@@ -58,8 +58,8 @@ impl Transaction {
         }
     }
 
-    /// The caller has found no earlier outcome, has looked up the operation's ids, and has kept all
-    /// others from writing either since.
+    /// The caller has found no earlier outcome, and has kept all others from writing one since.
+    /// `has_stored_id` covers the operations that this transaction has applied.
     ///
     /// Refusals are kept like successes. Otherwise a delayed copy of a refused operation could
     /// succeed after its sender had moved on.

@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use itertools::Itertools;
 use stratum_model::Version;
 
 use crate::{IdKind, IdSet, Ids};
 
-/// Merging two sets holds up a commit, and for this many ids it takes about a millisecond.
+/// Merging two sets holds up a commit, and for this many ids it takes a fraction of a millisecond.
 const MERGED_IDS_MAX: usize = 64 << 10;
 
 /// Clones share their sets, so a look-up takes one and needs no lock.
@@ -23,7 +24,14 @@ pub struct Memtable {
 }
 
 impl Memtable {
-    pub fn add(&mut self, version: Version, mut ids: Ids) {
+    pub fn add(&mut self, version: Version, ids: Ids) {
+        self.insert(ids);
+        self.versions += 1;
+        self.last_version = version;
+    }
+
+    /// Counts no version.
+    pub fn insert(&mut self, mut ids: Ids) {
         for kind in IdKind::ALL {
             let (sets, mut set) = (
                 &mut self.sets[kind as usize],
@@ -32,12 +40,20 @@ impl Memtable {
             while let Some(last) = sets.pop_if(|last| {
                 last.len() <= 2 * set.len() && last.len() + set.len() <= MERGED_IDS_MAX
             }) {
-                set = IdSet::from_sorted(IdSet::union([&*last, &set]));
+                set = last.merged(&set);
             }
             sets.extend((!set.is_empty()).then(|| Arc::new(set)));
         }
-        self.versions += 1;
-        self.last_version = version;
+    }
+
+    pub fn into_ids(mut self) -> Ids {
+        Ids::from_fn(|kind| {
+            let sets = self.sets[kind as usize]
+                .drain(..)
+                .rev()
+                .map(Arc::unwrap_or_clone);
+            sets.tree_reduce(|a, b| a.merged(&b)).unwrap_or_default()
+        })
     }
 
     pub fn sets(&self, kind: IdKind) -> impl Iterator<Item = &IdSet> {

@@ -27,6 +27,7 @@ mod reader;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod validation;
 
 use std::{sync::Arc, time::Duration};
 
@@ -40,9 +41,10 @@ pub use self::{
     archiver::Archiver,
     manifest::{Manifest, Now},
     objects::{SegmentName, SegmentStore, Unavailable},
+    validation::{Lookup, NextPack},
 };
-use self::{memtable::Memtable, objects::Result, reader::Reader};
-use crate::{IdKind, IdSet, Ids};
+use self::{memtable::Memtable, objects::Result, reader::Reader, validation::PackList};
+use crate::{IdKind, Ids};
 
 /// Two minutes of the busiest cluster that we design for, in which segments could not be written.
 const UNARCHIVED_BYTES_MAX: usize = 256 << 20;
@@ -92,6 +94,8 @@ struct Tables {
     /// On its way into segments.
     frozen: Memtable,
     manifest: Arc<Manifest>,
+    /// The packs that are yet to be published.
+    later: Arc<PackList>,
 }
 
 impl IdIndex {
@@ -125,11 +129,9 @@ impl IdIndex {
         self.tables.lock().active.add(pack.version, pack.ids);
     }
 
-    /// What to write with `version`, whose applied commits bring `added`.
-    pub fn prepare(&self, version: Version, added: &[&Ids]) -> Update {
-        let ids = Ids::from_fn(|kind| {
-            IdSet::from_sorted(IdSet::union(added.iter().map(|ids| &ids[kind])))
-        });
+    /// What to write with `version`.
+    pub fn prepare(&self, version: Version, next: NextPack) -> Update {
+        let ids = next.0.into_ids();
         let pack = (!ids.is_empty()).then_some(Pack { version, ids });
         Update {
             pack,
@@ -142,6 +144,7 @@ impl IdIndex {
         let mut tables = self.tables.lock();
         tables.version = version;
         if let Some(pack) = update.pack {
+            PackList::append(&mut tables.later, pack.ids.clone());
             tables.active.add(pack.version, pack.ids);
         }
         if tables.active.versions > 0 {
@@ -175,6 +178,13 @@ impl IdIndex {
             Err(_) => self.find_once(wanted, dropped_before).await,
             found => found,
         }
+    }
+
+    /// The first step of checking a commit of `ids`.
+    pub async fn look_up(&self, ids: &Ids, dropped_before: Nanos) -> Result<Lookup> {
+        let later = self.tables.lock().later.clone();
+        let found_any = !self.find(ids, dropped_before).await?.is_empty();
+        Ok(Lookup { found_any, later })
     }
 
     async fn find_once(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Ids> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stratum_wire::{decode, encode};
 
 use super::*;
-use crate::{Id, Receipt};
+use crate::{Id, IdSet, Receipt};
 
 #[derive(Default)]
 struct Bucket {
@@ -67,7 +67,9 @@ struct Ledger {
 impl Ledger {
     fn write(&mut self, index: &IdIndex, added: &[&Ids], now: Now) {
         self.version.0 += 1;
-        let update = index.prepare(self.version, added);
+        let mut next = NextPack::default();
+        added.iter().for_each(|ids| next.add(ids));
+        let update = index.prepare(self.version, next);
         self.packs
             .extend(update.pack.iter().map(|pack| (pack.version, encode(pack))));
         update
@@ -311,4 +313,21 @@ async fn a_sweep_spares_what_a_later_leader_has_written() {
         [orphan, successors].map(|name| leader.bucket.objects.lock().contains_key(&name)),
         [false, true]
     );
+}
+
+#[tokio::test]
+async fn a_commit_meets_the_ids_of_every_commit_that_was_decided_after_its_look_up() {
+    let mut leader = Leader::new(1 << 20);
+    let mut lookups = Vec::new();
+    for first in [0, 10, 20, 30] {
+        let wanted = ids(first..first + 10);
+        lookups.push((leader.index.look_up(&wanted, 0).await.unwrap(), wanted));
+    }
+    // The first is archived before the others are decided.
+    leader.commit(&ids(9..10), 600).await;
+    leader.commit(&ids(15..16), 0).await;
+    let mut next = NextPack::default();
+    next.add(&ids(20..21));
+    let stored = lookups.iter().map(|(it, ids)| it.has_stored(ids, &next));
+    assert_eq!(Vec::from_iter(stored), [true, true, true, false]);
 }
