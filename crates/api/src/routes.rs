@@ -30,60 +30,10 @@ pub fn http_routes(node: Node) -> Router {
         gate: node.gate(),
         refuse: refuse_over_http,
     };
-    DescribedRouter::default()
+    search::routes(DescribedRouter::default())
         .post("/v1/logs", export(Signal::Logs), otlp::http::about_logs)
         .post("/v1/traces", export(Signal::Spans), otlp::http::about_spans)
         .post("/api/v1/sql", sql::run, sql::about)
-        .post(
-            "/api/v1/search",
-            search::rows::page,
-            search::rows::about_page,
-        )
-        .post(
-            "/api/v1/search/tail",
-            search::rows::tail,
-            search::rows::about_tail,
-        )
-        .post(
-            "/api/v1/search/histogram",
-            search::counts::histogram,
-            search::counts::about_histogram,
-        )
-        .post(
-            "/api/v1/search/values",
-            search::counts::values,
-            search::counts::about_values,
-        )
-        .post(
-            "/api/v1/search/fields",
-            search::samples::fields,
-            search::samples::about_fields,
-        )
-        .post(
-            "/api/v1/search/difference",
-            search::samples::difference,
-            search::samples::about_difference,
-        )
-        .post(
-            "/api/v1/search/table",
-            search::table::table,
-            search::table::about_table,
-        )
-        .post(
-            "/api/v1/search/patterns",
-            search::patterns::patterns,
-            search::patterns::about_patterns,
-        )
-        .post(
-            "/api/v1/search/suspects",
-            search::suspects::suspects,
-            search::suspects::about_suspects,
-        )
-        .post(
-            "/api/v1/search/hints",
-            search::hints::hints,
-            search::hints::about_hints,
-        )
         .get("/api/services", jaeger::services, jaeger::about::services)
         .get(
             "/api/services/{service}/operations",

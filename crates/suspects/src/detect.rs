@@ -2,17 +2,26 @@
 //!
 //! What an operation does is always measured among the traces in which it ran. So a change in the
 //! mix of requests, which makes whole operations come and go, is no change at all.
+//!
+//! That something stopped is weaker evidence than an error, since it has innocent causes too. It is
+//! not reported where what stopped was itself part of failing, such as an error handler, or where
+//! the same traces have an error that the baseline has in bursts as well.
 
 use std::collections::BTreeMap;
 
+use ahash::HashSet;
 use itertools::Itertools;
 use stratum_model::Nanos;
 
 use crate::{
     Change, Operation,
-    observe::{Event, Observations, Run, Timing, operation},
-    series::{Moments, Point, Threshold},
+    observe::{Event, Observations, Run, Size, operation},
+    series::{Moments, Point, SWINGS_MIN, Threshold},
 };
+
+/// Of an operation's runs that make a call, the share that may usually end with it, for ending
+/// there to be early.
+const EARLY_END_SHARE_MAX: f64 = 0.1;
 
 /// A measure that has changed.
 pub(crate) struct Anomaly<'a> {
@@ -50,75 +59,124 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
         .values()
         .map(|runs| count_events(runs))
         .collect_vec();
-    let events = counts
-        .iter()
-        .flat_map(BTreeMap::values)
-        .filter(|[selected, _]| *selected > 0);
-    let threshold = Threshold::for_tests(2 * seen.timings.len() + events.count());
-    let slow = seen
-        .timings
-        .iter()
-        .filter_map(|(&timing, points)| slowed(seen, timing, points, threshold));
-    let mut anomalies = slow.collect_vec();
+    let events = counts.iter().flat_map(BTreeMap::values);
+    let events = events.filter(|[selected, _]| *selected > 0).count();
+    let varies = |points: &&Vec<Point>| !points.iter().map(|it| it.value).all_equal();
+    let threshold = Threshold::for_tests(2 * seen.sizes.values().filter(varies).count() + events);
+    let grown = |(&size, points): (_, &Vec<_>)| grown(seen, size, points, threshold);
+    let mut anomalies = seen.sizes.iter().filter_map(grown).collect_vec();
+    // The traces in which a service has an error that rose, but no more than it does at other times.
+    let (mut excused, mut stops) = (HashSet::default(), Vec::new());
     for ((&operation, runs), counts) in seen.runs.iter().zip(counts) {
         let selected = runs.iter().filter(|run| run.point.is_selected()).count();
-        for (event, [now, usual]) in counts {
-            // Lines outside spans have no run in which a message could be missed.
-            if operation.name.is_empty() && !is_bad(event) {
-                continue;
-            }
-            let share = |times: usize, runs: usize| {
-                Moments::of_share(if is_bad(event) { times } else { runs - times }, runs)
+        for (&event, &times) in &counts {
+            let chances = match event {
+                Event::EndedAfter(call) => counts[&Event::Called(call)],
+                _ => [selected, runs.len() - selected],
             };
             // Most events end here, before their points are listed.
-            if share(now, selected).excess_over(share(usual, runs.len() - selected)) > threshold.0 {
-                let points = runs.iter().map(|run| point_of(run, event)).collect_vec();
-                let strength = threshold.share_rose(&points);
-                let change = change_of(seen, operation, event);
-                anomalies.extend(strength.map(|strength| Anomaly {
-                    operation,
-                    change,
-                    strength,
-                    points,
-                }));
+            if !may_have_changed(operation, event, times, chances) {
+                continue;
+            }
+            let points = points_of(runs, event);
+            let Some(strength) = threshold.share_rose(&points) else {
+                if is_bad(event) && times[1] > 0 {
+                    let hits = points.iter().filter(|it| it.is_selected() && it.is_hit());
+                    excused.extend(hits.map(|it| (it.trace, operation.service)));
+                }
+                continue;
+            };
+            let change = change_of(seen, operation, event);
+            let anomaly = Anomaly {
+                operation,
+                change,
+                strength,
+                points,
+            };
+            if is_bad(event) {
+                anomalies.push(anomaly);
+            } else if !is_part_of_failing(runs, event) {
+                stops.push(anomaly);
             }
         }
     }
+    stops.retain(|stop| {
+        let is_excused = |hit: &&Point| excused.contains(&(hit.trace, stop.operation.service));
+        2 * stop.hits().filter(is_excused).count() <= stop.hits().count()
+    });
+    anomalies.extend(stops);
     anomalies
 }
 
-fn slowed<'a>(
+/// `times` and `chances` are of the selection and of the baseline.
+fn may_have_changed(
+    operation: Operation,
+    event: Event,
+    times: [usize; 2],
+    chances: [usize; 2],
+) -> bool {
+    let [now, usual] = [0, 1].map(|side| match is_missed(event) {
+        true => Moments::of_share(chances[side] - times[side], chances[side]),
+        false => Moments::of_share(times[side], chances[side]),
+    });
+    let is_measurable = match event {
+        Event::EndedAfter(_) => usual.mean <= EARLY_END_SHARE_MAX,
+        // Lines outside spans have no run in which a message could be missed.
+        _ => is_bad(event) || !operation.name.is_empty(),
+    };
+    is_measurable && now.excess_over(usual) > SWINGS_MIN
+}
+
+/// Whether most of the baseline's runs that had it also had something bad.
+fn is_part_of_failing(runs: &[Run], event: Event) -> bool {
+    let with_it = runs
+        .iter()
+        .filter(|run| !run.point.is_selected() && run.span_of(event).is_some());
+    let failed = with_it
+        .clone()
+        .filter(|run| run.events.iter().any(|it| is_bad(it.0)));
+    is_missed(event) && 2 * failed.count() > with_it.count()
+}
+
+fn grown<'a>(
     seen: &Observations<'a>,
-    timing: Timing<'a>,
+    size: Size<'a>,
     points: &[Point],
     threshold: Threshold,
 ) -> Option<Anomaly<'a>> {
-    let (strength, slow) = threshold.time_rose(points)?;
+    let (strength, large) = threshold.size_rose(points)?;
     let hits = points
         .iter()
-        .zip(&slow)
+        .zip(&large)
         .filter(|(_, it)| it.is_selected() && it.is_hit());
     let hits = hits.map(|(point, _)| point).collect_vec();
-    let usual = median_time(points.iter().filter(|it| !it.is_selected()));
-    let now = median_time(hits.iter().copied());
-    let change = match timing {
-        Timing::Call { callee, .. } => Change::SlowCall { callee, usual, now },
-        Timing::Work(_) => Change::SlowWork { usual, now },
+    let medians = [
+        median(points.iter().filter(|it| !it.is_selected())),
+        median(hits.iter().copied()),
+    ];
+    let [usual, now] = medians.map(|it| (it.exp_m1() * 1e6).round() as Nanos);
+    let change = match size {
+        Size::Call { callee, .. } => Change::SlowCall { callee, usual, now },
+        Size::Work(_) => Change::SlowWork { usual, now },
+        Size::Repeats { callee, .. } => {
+            let [usual, now] = medians.map(f64::exp);
+            Change::Repeats { callee, usual, now }
+        }
     };
     Some(Anomaly {
         operation: operation(&seen.spans[hits[0].span]),
         change,
         strength,
-        points: slow,
+        points: large,
     })
 }
 
-fn median_time<'p>(points: impl Iterator<Item = &'p Point>) -> Nanos {
+fn median<'p>(points: impl Iterator<Item = &'p Point>) -> f64 {
     let values = points
         .map(|it| it.value)
         .sorted_by(f64::total_cmp)
         .collect_vec();
-    (values[values.len() / 2].exp_m1() * 1e6).round() as Nanos
+    values[values.len() / 2]
 }
 
 /// In how many runs of the selection and of the baseline each event occurred.
@@ -133,23 +191,31 @@ fn count_events<'a>(runs: &[Run<'a>]) -> BTreeMap<Event<'a>, [usize; 2]> {
     counts
 }
 
-/// Of the other events, it is the absence that is bad.
 fn is_bad(event: Event) -> bool {
     matches!(event, Event::Error(_) | Event::Failed | Event::Unanswered)
 }
 
-fn point_of(run: &Run, event: Event) -> Point {
-    let found = run
-        .events
-        .binary_search_by_key(&event, |it| it.0)
-        .ok()
-        .map(|at| run.events[at].1);
-    let value = f64::from(found.is_some() == is_bad(event));
-    Point {
-        span: found.unwrap_or(run.point.span),
-        value,
-        ..run.point
-    }
+/// Whether it is its absence that is measured.
+fn is_missed(event: Event) -> bool {
+    matches!(event, Event::Called(_) | Event::Logged(_))
+}
+
+/// One for each run that could have had the event. One name may stand for many kinds of request, so
+/// an early end is measured only among the runs that got as far.
+fn points_of(runs: &[Run], event: Event) -> Vec<Point> {
+    let could = |run: &&Run| match event {
+        Event::EndedAfter(call) => run.span_of(Event::Called(call)).is_some(),
+        _ => true,
+    };
+    let point = |run: &Run| {
+        let found = run.span_of(event);
+        Point {
+            span: found.unwrap_or(run.point.span),
+            value: f64::from(found.is_some() != is_missed(event)),
+            ..run.point
+        }
+    };
+    runs.iter().filter(could).map(point).collect()
 }
 
 fn change_of<'a>(
@@ -163,6 +229,7 @@ fn change_of<'a>(
         Event::Unanswered => Change::Unanswered {
             callee: seen.callees[&operation].iter().copied().exactly_one().ok(),
         },
+        Event::EndedAfter(callee) => Change::EndsAfter(callee),
         Event::Called(callee) => Change::StopsCalling(callee),
         Event::Logged(message) => Change::StopsLogging(seen.messages[message]),
     }

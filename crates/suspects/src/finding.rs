@@ -51,16 +51,24 @@ pub enum Change<'a> {
     },
     /// It takes longer, not counting its children.
     SlowWork { usual: Nanos, now: Nanos },
+    /// Each of its spans makes this call so many times.
+    Repeats {
+        callee: Operation<'a>,
+        usual: f64,
+        now: f64,
+    },
     /// Its spans fail, although none of their children did.
     Fails,
     /// Its client spans have no server span. The callee is known if it has only ever had one.
     Unanswered { callee: Option<&'a str> },
-    /// It logs this error, which is masked.
+    /// It logs this error or warning, which is masked.
     LogsError(&'a str),
     /// It no longer logs this message, which is masked.
     StopsLogging(&'a str),
     /// It no longer makes this call.
     StopsCalling(Operation<'a>),
+    /// It makes no further call after this one.
+    EndsAfter(Operation<'a>),
 }
 
 /// What sets the affected traces apart from the service's others.
@@ -84,6 +92,10 @@ impl Display for Finding<'_> {
             Some(Cause::Host(host)) => write!(f, "Only host {host} is affected: ")?,
             None => {}
         }
+        let call = |callee: &Operation| match callee.service == service {
+            true => callee.name.to_owned(),
+            false => format!("{} in {}", callee.name, callee.service),
+        };
         match &self.change {
             Change::SlowCall {
                 callee,
@@ -102,6 +114,16 @@ impl Display for Finding<'_> {
                 duration(*slow),
                 duration(*usual)
             ),
+            Change::Repeats {
+                callee,
+                usual,
+                now: many,
+            } => write!(
+                f,
+                "{subject} calls {} about {many:.0} times in {now} of its traces, against \
+                 {usual:.0} usually",
+                call(callee)
+            ),
             Change::Fails => write!(f, "{subject} fails {often}"),
             Change::Unanswered { callee } => {
                 let callee = callee.unwrap_or("its callee");
@@ -115,11 +137,9 @@ impl Display for Finding<'_> {
                     quote(message)
                 )
             }
-            Change::StopsCalling(callee) if callee.service == service => {
-                write!(f, "{subject} does not run {} {often}", callee.name)
-            }
-            Change::StopsCalling(Operation { service, name }) => {
-                write!(f, "{subject} does not call {name} in {service} {often}")
+            Change::StopsCalling(it) => write!(f, "{subject} does not call {} {often}", call(it)),
+            Change::EndsAfter(it) => {
+                write!(f, "{subject} goes no further than {} {often}", call(it))
             }
         }?;
         match self.follows {

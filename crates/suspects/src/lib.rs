@@ -4,8 +4,9 @@
 //! *baseline* around it, and does no I/O.
 //!
 //! 1. `observe` measures each trace: every operation's self time, the time between each client
-//!    span and its server span, and what each operation did (calls, messages, failures). Unlike a
-//!    span's duration, none of these grows merely because something below it is sick.
+//!    span and its server span, and what each operation did (which calls and how many, messages,
+//!    failures). Unlike a span's duration, none of these grows merely because something below it
+//!    is sick.
 //! 2. `detect` compares each measure between selection and baseline. `series` has the tests, which
 //!    are built so that ordinary noise passes none of them.
 //! 3. `rank` gives each change to a service, discounts the changes that follow another service's
@@ -48,10 +49,19 @@ pub struct Span<'a> {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Line<'a> {
     pub origin: Origin<'a>,
-    /// `None` if it has no level, and then the words of its body decide.
+    /// Whether it is a warning or worse. `None` if it has no level, and then its words decide.
     pub is_error: Option<bool>,
     /// Its body, masked by `stratum_patterns`.
     pub pattern: &'a str,
+}
+
+/// Which of the traces are compared. By default, all.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Focus<'a> {
+    /// If there are any, only the traces that pass through one of them.
+    pub services: &'a [&'a str],
+    /// Of the selection, only the traces with these ids, such as the slow ones.
+    pub selected: Option<&'a [&'a str]>,
 }
 
 /// The outcome of a comparison.
@@ -67,14 +77,13 @@ pub struct Verdict<'a> {
 /// Compares the traces that start in `selection` with the others.
 ///
 /// `read` are the times from which the spans were taken. A span that ends outside them may lack
-/// some of its children, and is measured only if its shape rules that out. If `focus` names services, only the traces that pass
-/// through one of them count.
+/// some of its children, and is measured only if its shape rules that out.
 pub fn find<'a>(
     spans: &[Span<'a>],
     lines: &[Line<'a>],
     read: &[TimeRange],
     selection: TimeRange,
-    focus: &[&str],
+    focus: Focus,
 ) -> Verdict<'a> {
     let seen = observe::observe(spans, lines, read, selection, focus);
     let suspects = rank::rank(&seen, detect::detect(&seen));

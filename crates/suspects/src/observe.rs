@@ -10,7 +10,7 @@ use itertools::Itertools;
 use stratum_model::{Nanos, TimeRange};
 
 use crate::{
-    Line, Operation, Origin, Span,
+    Focus, Line, Operation, Origin, Span,
     series::{Period, Point},
 };
 
@@ -18,14 +18,23 @@ use crate::{
 const MESSAGE_BYTES_MAX: usize = 200;
 /// An operation is a client's if this share of its spans have just one child, in another service.
 const CLIENT_SHARE_MIN: f64 = 0.5;
+/// They mark a line that has no level as a warning or worse.
+const ERROR_WORDS: [&str; 7] = [
+    "WARN", "WARNING", "ERROR", "FATAL", "SEVERE", "CRITICAL", "panic",
+];
 
-/// A time that is measured.
+/// A size that is measured: a time, or a number of calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Timing<'a> {
+pub(crate) enum Size<'a> {
     /// A client span's duration less its server span's: the network, and queues at either end.
     Call { caller: &'a str, callee: &'a str },
     /// The part of a span that none of its children covers.
     Work(Operation<'a>),
+    /// How often one span makes the same call: retries, or a query in a loop.
+    Repeats {
+        caller: Operation<'a>,
+        callee: Operation<'a>,
+    },
 }
 
 /// Something that a span did. Messages are places in [`Observations::messages`].
@@ -36,6 +45,8 @@ pub(crate) enum Event<'a> {
     Unanswered,
     Called(Operation<'a>),
     Logged(usize),
+    /// This call was its last.
+    EndedAfter(Operation<'a>),
 }
 
 /// One trace's use of an operation.
@@ -46,6 +57,14 @@ pub(crate) struct Run<'a> {
     pub events: Vec<(Event<'a>, usize)>,
 }
 
+impl<'a> Run<'a> {
+    /// The first span that did it, if any did.
+    pub fn span_of(&self, event: Event<'a>) -> Option<usize> {
+        let found = self.events.binary_search_by_key(&event, |it| it.0);
+        found.ok().map(|at| self.events[at].1)
+    }
+}
+
 /// All that was measured.
 #[derive(Default)]
 pub(crate) struct Observations<'a> {
@@ -54,8 +73,8 @@ pub(crate) struct Observations<'a> {
     pub spans: Vec<Span<'a>>,
     /// Masked.
     pub messages: Vec<&'a str>,
-    /// Of ln(1 + milliseconds), so that a rise of 1 means the same at any scale.
-    pub timings: BTreeMap<Timing<'a>, Vec<Point>>,
+    /// Of ln(1 + milliseconds) or ln(calls), so that a rise of 1 means the same at any scale.
+    pub sizes: BTreeMap<Size<'a>, Vec<Point>>,
     pub runs: BTreeMap<Operation<'a>, Vec<Run<'a>>>,
     /// For each client operation, the services that it reached.
     pub callees: HashMap<Operation<'a>, Vec<&'a str>>,
@@ -77,15 +96,22 @@ pub(crate) fn observe<'a>(
     lines: &[Line<'a>],
     read: &[TimeRange],
     selection: TimeRange,
-    focus: &[&str],
+    focus: Focus,
 ) -> Observations<'a> {
-    let focus: HashSet<_> = focus.iter().collect();
+    let is_selected = |trace: &Trace| selection.contains(trace.spans[0].origin.time);
+    let services: HashSet<_> = focus.services.iter().copied().collect();
+    let ids: Option<HashSet<_>> = focus
+        .selected
+        .map(|it| it.iter().copied().map(Some).collect());
     let mut traces = assemble(spans, lines);
-    traces.retain(|it| {
-        focus.is_empty() || it.spans.iter().any(|it| focus.contains(&it.origin.service))
+    traces.retain(|trace| match &ids {
+        Some(ids) if is_selected(trace) => ids.contains(&trace.spans[0].origin.trace_id),
+        _ => {
+            let mut visited = trace.spans.iter().map(|it| it.origin.service);
+            services.is_empty() || visited.any(|it| services.contains(it))
+        }
     });
     traces.sort_by_key(|it| (it.spans[0].origin.time, it.spans[0].origin.trace_id));
-    let is_selected = |trace: &Trace| selection.contains(trace.spans[0].origin.time);
     let selected = traces.iter().filter(|it| is_selected(it)).count();
     let parents = traces
         .iter()
@@ -102,13 +128,13 @@ pub(crate) fn observe<'a>(
     let seen = &mut observer.seen;
     (seen.selected, seen.baseline, seen.callees) =
         (selected, traces.len() - selected, callees(&traces));
-    let (mut ranks, sizes) = ([0, 0], [seen.baseline, seen.selected]);
+    let (mut ranks, counts) = ([0, 0], [seen.baseline, seen.selected]);
     for (index, trace) in traces.iter().enumerate() {
         let side = usize::from(is_selected(trace));
         observer.add(
             trace,
             index,
-            Period::of(side == 1, ranks[side], sizes[side]),
+            Period::of(side == 1, ranks[side], counts[side]),
         );
         ranks[side] += 1;
     }
@@ -246,7 +272,7 @@ impl<'a> Observer<'a, '_> {
             .lines
             .iter()
             .for_each(|(place, line)| logged[*place].push(self.event_of(line)));
-        let mut timings = HashMap::<Timing, Vec<(f64, usize)>>::default();
+        let mut sizes = HashMap::<Size, Vec<(f64, usize)>>::default();
         let mut runs = HashMap::<Operation, Run>::default();
         for place in trace.post_order() {
             let span = &trace.spans[place];
@@ -255,19 +281,19 @@ impl<'a> Observer<'a, '_> {
             }
             let at = self.seen.spans.len();
             self.seen.spans.push(*span);
-            let (timing, nanos) = match trace.server_of(place) {
+            let (size, nanos) = match trace.server_of(place) {
                 Some(server) => (
-                    Timing::Call {
+                    Size::Call {
                         caller: span.origin.service,
                         callee: server.origin.service,
                     },
                     span.duration.saturating_sub(server.duration),
                 ),
-                None => (Timing::Work(operation(span)), trace.self_time(place)),
+                None => (Size::Work(operation(span)), trace.self_time(place)),
             };
             if !span.name.is_empty() {
-                timings
-                    .entry(timing)
+                sizes
+                    .entry(size)
                     .or_default()
                     .push(((nanos.max(0) as f64 / 1e6).ln_1p(), at));
             }
@@ -281,13 +307,24 @@ impl<'a> Observer<'a, '_> {
                 point,
                 events: Vec::new(),
             });
-            let events = self
-                .events_of(trace, place)
-                .into_iter()
-                .chain(logged[place].drain(..));
+            let mut events = self.events_of(trace, place);
+            events.sort_unstable();
+            for (calls, event) in events.iter().dedup_with_count() {
+                if let Event::Called(callee) = *event {
+                    let repeats = Size::Repeats {
+                        caller: operation(span),
+                        callee,
+                    };
+                    sizes
+                        .entry(repeats)
+                        .or_default()
+                        .push(((calls as f64).ln(), at));
+                }
+            }
+            let events = events.into_iter().dedup().chain(logged[place].drain(..));
             run.events.extend(events.map(|event| (event, at)));
         }
-        for (timing, values) in timings {
+        for (size, values) in sizes {
             let value = values.iter().map(|it| it.0).sum::<f64>() / values.len() as f64;
             let span = values
                 .iter()
@@ -299,7 +336,7 @@ impl<'a> Observer<'a, '_> {
                 period,
                 value,
             };
-            self.seen.timings.entry(timing).or_default().push(point);
+            self.seen.sizes.entry(size).or_default().push(point);
         }
         for (operation, mut run) in runs {
             run.events.sort();
@@ -331,6 +368,7 @@ impl<'a> Observer<'a, '_> {
         if trace.server_of(place).is_none() {
             let called = |&it: &usize| operation(trace.server_of(it).unwrap_or(&trace.spans[it]));
             events.extend(children.iter().map(called).map(Event::Called));
+            events.extend(children.last().map(called).map(Event::EndedAfter));
         }
         events
     }
@@ -343,7 +381,7 @@ impl<'a> Observer<'a, '_> {
         });
         let is_error = line.is_error.unwrap_or_else(|| {
             let mut words = key.split(|it: char| !it.is_ascii_alphabetic());
-            words.any(|word| ["ERROR", "FATAL", "SEVERE", "CRITICAL", "panic"].contains(&word))
+            words.any(|word| ERROR_WORDS.contains(&word))
         });
         if is_error {
             Event::Error(message)

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use crate::{
     Cause, Change, Finding, Operation, Origin, Suspect,
     detect::Anomaly,
-    observe::{Observations, Timing},
+    observe::{Observations, Size},
     series::{Moments, Point, TRACES_MIN, Threshold},
 };
 
@@ -75,9 +75,9 @@ pub(crate) fn rank<'a>(seen: &Observations<'a>, anomalies: Vec<Anomaly<'a>>) -> 
 /// For each service, how many of its callers and callees have enough calls to be judged.
 fn count_calls<'a>(seen: &Observations<'a>) -> HashMap<&'a str, usize> {
     let mut counts = HashMap::default();
-    for (timing, points) in &seen.timings {
+    for (size, points) in &seen.sizes {
         let selected = points.iter().filter(|it| it.is_selected()).count();
-        if let Timing::Call { caller, callee } = *timing
+        if let Size::Call { caller, callee } = *size
             && selected.min(points.len() - selected) >= TRACES_MIN
         {
             [caller, callee]
@@ -125,7 +125,7 @@ impl<'a> Judge<'_, 'a> {
             // What went wrong tells a person more than what then did not happen.
             let telling = match anomaly.change {
                 Change::LogsError(_) => 4.0,
-                Change::StopsLogging(_) | Change::StopsCalling(_) => 0.5,
+                Change::StopsLogging(_) | Change::StopsCalling(_) | Change::EndsAfter(_) => 0.5,
                 _ => 2.0,
             };
             weighed.push((weight * telling, anomaly));

@@ -19,7 +19,7 @@ const RISE_MIN: f64 = 1.0;
 /// The chance that any one of all the measures passes the second gate by luck.
 const FALSE_ALARMS: f64 = 0.001;
 /// Three standard errors, squared.
-const SWINGS_MIN: f64 = 9.0;
+pub(crate) const SWINGS_MIN: f64 = 9.0;
 /// Times the threshold.
 const OVERWHELMING: f64 = 3.0;
 const BASELINE_PERIODS: usize = 12;
@@ -150,9 +150,9 @@ impl Threshold {
         .then(|| (excess / self.0).ln_1p())
     }
 
-    /// If times have risen, in all traces or in some: by how much their mean did, and the same
+    /// If sizes have risen, in all traces or in some: by how much their mean did, and the same
     /// points with a hit for each slow one.
-    pub fn time_rose(self, points: &[Point]) -> Option<(f64, Vec<Point>)> {
+    pub fn size_rose(self, points: &[Point]) -> Option<(f64, Vec<Point>)> {
         let [now, usual] = Moments::split(points, Point::is_selected);
         let rise = now.mean - usual.mean;
         if now.count.min(usual.count) < TRACES_MIN as f64 || rise <= 0.0 {

@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use stratum_model::{Nanos, SECOND, TimeRange};
 
-use crate::{Line, Origin, Span, find};
+use crate::{Focus, Line, Origin, Span, find};
 
 const MS: Nanos = 1_000_000;
 /// One a second, of which these are selected.
@@ -19,6 +19,9 @@ struct Order {
     pay_fails: bool,
     bank_is_down: bool,
     skips_mail: bool,
+    /// It is another kind of request under the same name, which never mails.
+    only_looks: bool,
+    retries: usize,
 }
 
 /// The suspects as sentences. `order` gets the second, and whether it is selected.
@@ -31,7 +34,8 @@ fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
         let bank = (5 + it.bank_work_ms) * MS + random.random_range(0..4 * MS);
         let call = bank + (2 + it.network_ms) * MS;
         let failed = it.pay_fails || it.bank_is_down;
-        let mut add = |service, name, parent, start, duration, failed| {
+        let mut add = |service, id_and_name: &'static str, parent, start, duration, failed| {
+            let name = id_and_name.trim_end_matches(|it: char| it.is_ascii_digit());
             let version = it.pay_version.filter(|_| service == "pay").or(Some("1"));
             let (time, trace_id) = (second * SECOND + start, Some(id.as_str()));
             let origin = Origin {
@@ -40,7 +44,7 @@ fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
                 host,
                 version,
                 trace_id,
-                span_id: Some(name),
+                span_id: Some(id_and_name),
             };
             spans.push(Span {
                 origin,
@@ -52,6 +56,12 @@ fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
             origin
         };
         let web = add("web", "order", None, 0, call + 20 * MS, failed);
+        if it.only_looks {
+            continue;
+        }
+        for again in &["lock1", "lock2", "lock3", "lock4", "lock5"][..=it.retries] {
+            add("web", again, Some("order"), 0, 0, false);
+        }
         add("web", "call pay", Some("order"), MS, call + 6 * MS, failed);
         let pay = add(
             "pay",
@@ -110,7 +120,13 @@ fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
         min: SELECTED.start * SECOND,
         max: SELECTED.end * SECOND - 1,
     };
-    let verdict = find(&spans, &lines, &[TimeRange::ALL], selection, &[]);
+    let verdict = find(
+        &spans,
+        &lines,
+        &[TimeRange::ALL],
+        selection,
+        Focus::default(),
+    );
     verdict
         .suspects
         .iter()
@@ -181,6 +197,29 @@ fn an_error_is_blamed_on_where_it_began() {
         |_, selected| when(selected, skips),
         "web: order in web does not call send in mail",
     );
+}
+
+#[test]
+fn a_call_that_is_repeated_is_named() {
+    let retries = Order {
+        retries: 4,
+        ..Order::default()
+    };
+    assert_eq!(
+        suspects(|_, selected| when(selected, retries)),
+        ["web: order in web calls lock about 5 times in 100% of its traces, against 1 usually."]
+    );
+}
+
+#[test]
+fn an_early_end_is_seen_among_other_kinds_of_request() {
+    let order = |second, skips_mail| Order {
+        only_looks: second % 20 > 0,
+        skips_mail,
+        ..Order::default()
+    };
+    let expected = "web: order in web goes no further than charge in pay in 100%";
+    check_first(order, expected);
 }
 
 #[test]
@@ -271,7 +310,13 @@ fn logs_alone_are_enough() {
         min: SELECTED.start * SECOND,
         max: SELECTED.end * SECOND - 1,
     };
-    let found = |focus: &[&str]| find(&[], &lines, &[TimeRange::ALL], selection, focus).suspects;
+    let found = |services| {
+        let focus = Focus {
+            services,
+            selected: None,
+        };
+        find(&[], &lines, &[TimeRange::ALL], selection, focus).suspects
+    };
     assert_eq!(
         found(&[])[0].findings[0].to_string(),
         "cron logs “disk <*> is full” in 25% of its lines, against 0% usually."
@@ -325,6 +370,6 @@ fn a_call_that_outlasts_its_window_is_measured_and_its_caller_is_not() {
         min: SELECTED.start * SECOND,
         max: SELECTED.end * SECOND - 1,
     };
-    let suspects = find(&spans, &[], &read, selection, &[]).suspects;
+    let suspects = find(&spans, &[], &read, selection, Focus::default()).suspects;
     assert_eq!(Vec::from_iter(suspects.iter().map(|it| it.service)), ["db"]);
 }

@@ -1,25 +1,85 @@
 //! Faults that were injected into two real systems, from the data set of the Nezha paper.
 //!
 //! It reads `faults/` in the folder that `STRATUM_TEST_DATA` names. Each fault, and each stretch
-//! of fault-free traces, is compared with the rest of its system's fault-free traces.
+//! of fault-free traces, is compared with several kinds of [`Baseline`].
 
-use std::{collections::HashMap, fs::File, io::Write, path::Path};
+use std::{collections::HashMap, fs::File, io::Write, path::Path, thread};
 
 use csv::StringRecord;
 use itertools::Itertools;
 use stratum_model::{Nanos, SECOND, TimeRange};
-use stratum_suspects::{Line, Origin, Span, find};
+use stratum_suspects::{Focus, Line, Origin, Span, find};
 
 /// Fault-free traces further apart than this are of different stretches.
 const GAP: Nanos = 40 * SECOND;
 
-const NEARBY: Nanos = 1800 * SECOND;
-
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Baseline {
-    FaultFree,
-    /// All traces within [`NEARBY`]. Most are of other faults, and many of the same one.
+    /// The nearest so many stretches of fault-free traces. One is about a minute.
+    FaultFree(usize),
+    /// All traces within half an hour. Most are of other faults, and many of the same one.
     Nearby,
+}
+
+/// The traces of one fault, or of one stretch without.
+struct Window<'a> {
+    /// The service that was broken.
+    cause: Option<&'a str>,
+    times: TimeRange,
+    spans: Vec<Span<'a>>,
+    lines: Vec<Line<'a>>,
+}
+
+#[derive(Debug, Default)]
+struct Score {
+    faults: usize,
+    first: usize,
+    among_three: usize,
+    quiet_windows: usize,
+    false_alarms: usize,
+}
+
+impl Score {
+    fn add(&mut self, windows: &[Window], baseline: Baseline) {
+        for window in windows {
+            let distance = |other: &&Window| (other.times.min - window.times.min).abs();
+            let others = windows.iter().sorted_by_key(distance).skip(1);
+            let others = match baseline {
+                Baseline::FaultFree(count) => {
+                    let quiet = others.filter(|it| it.cause.is_none());
+                    quiet.take(count).collect_vec()
+                }
+                Baseline::Nearby => others.filter(|it| distance(it) < 1800 * SECOND).collect(),
+            };
+            let all = || others.iter().chain([&window]);
+            let spans = all().flat_map(|it| &it.spans).copied().collect_vec();
+            let lines = all().flat_map(|it| &it.lines).copied().collect_vec();
+            let suspects = find(
+                &spans,
+                &lines,
+                &[TimeRange::ALL],
+                window.times,
+                Focus::default(),
+            )
+            .suspects;
+            let place = suspects
+                .iter()
+                .position(|it| Some(it.service) == window.cause);
+            if window.cause.is_some() {
+                self.faults += 1;
+                self.first += usize::from(place == Some(0));
+                self.among_three += usize::from(place.is_some_and(|it| it < 3));
+            } else {
+                self.quiet_windows += 1;
+                self.false_alarms += usize::from(!suspects.is_empty());
+            }
+            if place != Some(0) && (window.cause.is_some() || !suspects.is_empty()) {
+                let said = suspects.first().map(|it| it.findings[0].to_string());
+                let (second, cause) = (window.times.min / SECOND, window.cause);
+                println!("{baseline:?} at {second}: {cause:?} is at {place:?}. First: {said:?}");
+            }
+        }
+    }
 }
 
 fn read(path: &Path) -> Vec<StringRecord> {
@@ -30,96 +90,62 @@ fn read(path: &Path) -> Vec<StringRecord> {
     reader.records().map(Result::unwrap).collect()
 }
 
-#[derive(Default)]
-struct Score {
-    faults: usize,
-    first: usize,
-    among_three: usize,
-    /// With [`Baseline::Nearby`].
-    first_among_faults: usize,
-    quiet_windows: usize,
-    false_alarms: usize,
+/// One system's rows, and the masked body of each log.
+struct System {
+    spans: Vec<StringRecord>,
+    logs: Vec<(StringRecord, String)>,
 }
 
-/// `causes` has the true service of each fault.
-fn score_system(folder: &Path, system: &str, causes: &HashMap<String, String>, score: &mut Score) {
-    let [span_rows, log_rows] =
-        ["spans", "logs"].map(|it| read(&folder.join(format!("{system}-{it}.csv.zst"))));
-    let spans = span_rows
-        .iter()
-        .map(|row| (&row[0], span(row)))
-        .collect_vec();
-    let masked = |row: &StringRecord| {
-        let mut masked = String::new();
-        stratum_patterns::mask(&row[5], &mut masked);
-        masked
-    };
-    let patterns = log_rows.iter().map(masked).collect_vec();
-    let lines = log_rows
-        .iter()
-        .zip(&patterns)
-        .map(|(row, it)| (&row[0], line(row, it)))
-        .collect_vec();
-    let starts: HashMap<_, _> = span_rows
-        .iter()
-        .map(|row| (&row[1], number(&row[8])))
-        .collect();
-    let judge = |fault: &str, selection: TimeRange, baseline: Baseline| {
-        let is_wanted = |label: &str, origin: &Origin| match baseline {
-            Baseline::FaultFree => label == "0" || label == fault,
-            Baseline::Nearby => starts
-                .get(origin.trace_id.unwrap())
-                .is_some_and(|it| (it - selection.min).abs() < NEARBY),
+impl System {
+    fn read(folder: &Path, name: &str) -> Self {
+        let [spans, logs] =
+            ["spans", "logs"].map(|it| read(&folder.join(format!("{name}-{it}.csv.zst"))));
+        let with_pattern = |row: StringRecord| {
+            let mut masked = String::new();
+            stratum_patterns::mask(&row[5], &mut masked);
+            (row, masked)
         };
-        let spans = spans
-            .iter()
-            .filter(|it| is_wanted(it.0, &it.1.origin))
-            .map(|it| it.1)
-            .collect_vec();
-        let lines = lines
-            .iter()
-            .filter(|it| is_wanted(it.0, &it.1.origin))
-            .map(|it| it.1)
-            .collect_vec();
-        let suspects = find(&spans, &lines, &[TimeRange::ALL], selection, &[]).suspects;
-        let said = suspects
-            .first()
-            .map(|it| format!("{}: {}", it.service, it.findings[0]));
-        println!(
-            "{fault:>2} {:<28} {}",
-            causes.get(fault).map_or("", |it| it),
-            said.unwrap_or_default()
-        );
-        suspects
-            .iter()
-            .map(|it| it.service.to_owned())
-            .collect_vec()
-    };
-    let mut windows: Vec<(&str, TimeRange)> = Vec::new();
-    for (start, fault) in span_rows
-        .iter()
-        .map(|row| (number(&row[8]), &row[0]))
-        .sorted()
-    {
-        match windows.last_mut() {
-            Some((last, times)) if *last == fault && (fault != "0" || start - times.max < GAP) => {
-                times.max = start;
-            }
-            _ => windows.push((fault, TimeRange::at(start))),
-        }
+        let logs = logs.into_iter().map(with_pattern).collect();
+        Self { spans, logs }
     }
-    for (fault, times) in windows {
-        let named = judge(fault, times, Baseline::FaultFree);
-        if let Some(cause) = causes.get(fault) {
-            score.faults += 1;
-            score.first_among_faults +=
-                usize::from(judge(fault, times, Baseline::Nearby).first() == Some(cause));
-            score.first += usize::from(named.first() == Some(cause));
-            score.among_three += usize::from(named.iter().take(3).contains(cause));
-        } else {
-            score.quiet_windows += 1;
-            score.false_alarms += usize::from(!named.is_empty());
+
+    /// `causes` has the true service of each fault.
+    fn windows<'a>(&'a self, causes: &'a HashMap<String, String>) -> Vec<Window<'a>> {
+        let (mut windows, mut places) = (Vec::<Window>::new(), HashMap::new());
+        let mut last_fault = "";
+        for row in self.spans.iter().sorted_by_key(|row| number(&row[8])) {
+            let (start, cause) = (number(&row[8]), causes.get(&row[0]).map(String::as_str));
+            let goes_on = |it: &Window| cause.is_some() || start - it.times.max < GAP;
+            if last_fault != &row[0] || !windows.last().is_some_and(goes_on) {
+                windows.push(Window {
+                    cause,
+                    times: TimeRange::at(start),
+                    spans: Vec::new(),
+                    lines: Vec::new(),
+                });
+            }
+            last_fault = &row[0];
+            places.insert(&row[1], windows.len() - 1);
+            let window = windows.last_mut().unwrap();
+            window.times.max = start;
+            window.spans.push(Span {
+                origin: origin(row, 4, start + number(&row[6])),
+                parent_span_id: Some(&row[3]).filter(|id| !id.is_empty()),
+                name: &row[5],
+                duration: number(&row[7]),
+                failed: false,
+            });
         }
+        for (row, pattern) in &self.logs {
+            if let Some(&place) = places.get(&row[1]) {
+                windows[place].lines.push(Line {
+                    origin: origin(row, 3, number(&row[4])),
+                    is_error: None,
+                    pattern,
+                });
+            }
+        }
+        windows
     }
 }
 
@@ -138,24 +164,6 @@ fn origin(row: &StringRecord, service_column: usize, time: Nanos) -> Origin<'_> 
     }
 }
 
-fn span(row: &StringRecord) -> Span<'_> {
-    Span {
-        origin: origin(row, 4, number(&row[8]) + number(&row[6])),
-        parent_span_id: Some(&row[3]).filter(|id| !id.is_empty()),
-        name: &row[5],
-        duration: number(&row[7]),
-        failed: false,
-    }
-}
-
-fn line<'a>(row: &'a StringRecord, pattern: &'a str) -> Line<'a> {
-    Line {
-        origin: origin(row, 3, number(&row[4])),
-        is_error: None,
-        pattern,
-    }
-}
-
 #[test]
 fn names_the_true_service_and_is_quiet_otherwise() {
     let Some(data) = std::env::var_os("STRATUM_TEST_DATA") else {
@@ -165,26 +173,25 @@ fn names_the_true_service_and_is_quiet_otherwise() {
     };
     let folder = Path::new(&data).join("faults");
     let mut faults = csv::Reader::from_path(folder.join("faults.csv")).unwrap();
-    let causes = faults
-        .records()
-        .map(Result::unwrap)
-        .map(|it| (it[0].to_owned(), it[2].to_owned()));
-    let (causes, mut score) = (causes.collect(), Score::default());
-    for system in ["trainticket", "boutique"] {
-        score_system(&folder, system, &causes, &mut score);
-    }
-    let Score {
-        faults,
-        first,
-        among_three,
-        first_among_faults,
-        quiet_windows,
-        false_alarms,
-    } = score;
-    println!("first in {first} and among three in {among_three} of {faults} faults");
-    println!("first in {first_among_faults} with other faults in the baseline");
-    println!("a suspect in {false_alarms} of {quiet_windows} fault-free windows");
-    assert_eq!((faults, quiet_windows), (46, 27));
-    // As measured. Two of the five windows hold the start of the next fault, whose label is late.
-    assert!(first >= 38 && among_three >= 39 && first_among_faults >= 29 && false_alarms <= 5);
+    let causes = faults.records().map(Result::unwrap);
+    let causes = causes.map(|it| (it[0].into(), it[2].into())).collect();
+    let systems = ["trainticket", "boutique"].map(|name| System::read(&folder, name));
+    let systems = systems.each_ref().map(|it| it.windows(&causes));
+
+    // As measured: the faults whose service is first, and the false alarms. Six of the faults leave
+    // no mark, and two of the fault-free windows hold the start of a fault whose label is late.
+    let expected = [
+        (Baseline::FaultFree(usize::MAX), 39, 3),
+        (Baseline::FaultFree(3), 34, 3),
+        (Baseline::FaultFree(1), 29, 4),
+        (Baseline::Nearby, 29, 3),
+    ];
+    let check = |(baseline, first, false_alarms): (Baseline, usize, usize)| {
+        let mut score = Score::default();
+        systems.iter().for_each(|it| score.add(it, baseline));
+        println!("{baseline:?}: {score:?}");
+        assert_eq!((score.faults, score.quiet_windows), (46, 27));
+        assert!(score.first >= first && score.false_alarms <= false_alarms);
+    };
+    thread::scope(|scope| expected.map(|it| drop(scope.spawn(move || check(it)))));
 }

@@ -79,7 +79,7 @@ export interface Differences extends SearchAnswer {
 }
 
 export interface Evidence {
-  kind: "slow_call" | "slow_operation" | "error" | "stopped" | "release" | "host";
+  kind: "slow_call" | "slow_operation" | "repeated_call" | "error" | "stopped" | "release" | "host";
   reason: string;
   query: string;
   signal: Signal;

@@ -13,6 +13,7 @@ import { traceRoute } from "../url/route";
 const KINDS: Record<api.Evidence["kind"], string> = {
   slow_call: "Slow calls",
   slow_operation: "Slow operation",
+  repeated_call: "Repeated calls",
   error: "New error",
   stopped: "Something stopped",
   release: "Release",

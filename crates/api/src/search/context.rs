@@ -11,11 +11,10 @@ use arrow::{
     datatypes::DataType,
     error::ArrowError,
 };
-use axum::{Json, response::Response};
+use axum::{Json, extract::State, response::Response};
 use futures::future::try_join_all;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::Value;
 use stratum_catalog::Catalog;
 use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
 use stratum_plan::ScanRequest;
@@ -24,8 +23,8 @@ use stratum_search::{Mistake, Search, format_time, parse_time, round_outward};
 use tokio::time::Instant;
 
 use crate::{
-    Node, Queries, body::read_json, failure::Failure, openapi::Operation, progressive::QueryBody,
-    sql,
+    Node, Queries, access::Caller, body::read_json, failure::Failure, openapi::DescribedRouter,
+    progressive::QueryBody, sql,
 };
 
 /// Of the SQL that an answer shows. A relation appears in it as the list of its traces.
@@ -77,10 +76,21 @@ struct SearchReply<T> {
     trace_id: Option<String>,
 }
 
-/// What one route's requests have besides.
-pub trait Particulars: DeserializeOwned + Send + 'static {
+/// One route, as what its requests have besides.
+pub trait Route: DeserializeOwned + JsonSchema + Send + 'static {
+    /// What its answers have besides. This and the next three describe it in the OpenAPI document.
+    type Reply: JsonSchema;
+    const PATH: &str;
+    const SUMMARY: &str;
+    /// A request, in JSON.
+    const EXAMPLE: &str;
     /// The route reads other times than the request's own, so it calls [`SearchContext::resolve`].
     const RESOLVES_ITSELF: bool = false;
+
+    fn answer(
+        self,
+        context: SearchContext,
+    ) -> impl Future<Output = Result<Response, Failure>> + Send;
 
     /// How long the request may wait for news, on top of its timeout.
     fn wait(&self) -> Duration {
@@ -111,29 +121,22 @@ pub struct SearchContext {
     stats: Stats,
 }
 
-/// Describes a route by the particulars of its request and of its reply.
-pub fn about<Asked: JsonSchema, Given: JsonSchema>(
-    it: &mut Operation,
-    summary: &str,
-    example: Value,
-) {
-    it.summary(summary)
-        .takes::<Request<Asked>>(example)
-        .gives::<SearchReply<Given>>();
+/// Adds one route.
+pub fn add<T: Route>(router: DescribedRouter) -> DescribedRouter {
+    router.post(T::PATH, handle::<T>, |it| {
+        let example = serde_json::from_str(T::EXAMPLE).expect("an example is JSON");
+        it.summary(T::SUMMARY)
+            .takes::<Request<T>>(example)
+            .gives::<SearchReply<T::Reply>>();
+    })
 }
 
-/// Reads a request with its `particulars`, and has `answer` answer it unless its query has a
-/// mistake.
-pub async fn handle<T, F>(
-    node: Node,
-    tenant: Tenant,
+/// Reads a request, and has its route answer it unless its query has a mistake.
+async fn handle<T: Route>(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
     QueryBody { body, watch }: QueryBody,
-    answer: impl FnOnce(SearchContext, T) -> F + Send + 'static,
-) -> Result<Response, Failure>
-where
-    T: Particulars,
-    F: Future<Output = Result<Response, Failure>> + Send + 'static,
-{
+) -> Result<Response, Failure> {
     let request: Request<T> = read_json(body).await?;
     let catalog = node.catalog()?.clone();
     let timeout = node.timeout(request.timeout_ms)? + request.particulars.wait();
@@ -192,7 +195,7 @@ where
         if !T::RESOLVES_ITSELF {
             context.resolve(context.times).await?;
         }
-        answer(context, request.particulars).await
+        request.particulars.answer(context).await
     })
     .await
 }

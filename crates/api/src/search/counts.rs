@@ -6,29 +6,26 @@ use arrow::{
     array::AsArray,
     datatypes::{DataType, Int64Type, UInt64Type},
 };
-use axum::{extract::State, response::Response};
+use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use stratum_model::{Nanos, TimeRange};
 use stratum_search::{Steps, ValueCount, format_time};
 
-use super::context::{Particulars, SearchContext, about, cast_to, handle};
-use crate::{Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody};
+use super::context::{Route, SearchContext, cast_to};
+use crate::failure::Failure;
 
 const BUCKETS_MAX: usize = 1000;
 const VALUES_MAX: usize = 1000;
 
 #[derive(Deserialize, JsonSchema)]
-struct HistogramRequest {
+pub(super) struct HistogramRequest {
     /// At most. The default is 60, and the most 1,000.
     buckets: Option<usize>,
 }
 
-impl Particulars for HistogramRequest {}
-
 #[derive(Deserialize, JsonSchema)]
-struct ValuesRequest {
+pub(super) struct ValuesRequest {
     field: String,
     /// Only values that start so, in any case.
     prefix: Option<String>,
@@ -36,10 +33,8 @@ struct ValuesRequest {
     limit: Option<usize>,
 }
 
-impl Particulars for ValuesRequest {}
-
 #[derive(Serialize, JsonSchema)]
-struct HistogramReply {
+pub(super) struct HistogramReply {
     step_ms: i64,
     total: u64,
     buckets: Vec<Bucket>,
@@ -53,63 +48,42 @@ struct Bucket {
 }
 
 #[derive(Serialize, JsonSchema)]
-struct ValuesReply<'t> {
+pub(super) struct ValuesReply<'t> {
     values: Vec<ValueCount<'t>>,
     /// There are further values.
     more: bool,
 }
 
-pub fn about_histogram(it: &mut Operation) {
-    about::<HistogramRequest, HistogramReply>(
-        it,
-        "Exact counts over time",
-        json!({ "from": "now-15m" }),
-    );
-}
+impl Route for HistogramRequest {
+    type Reply = HistogramReply;
+    const PATH: &str = "/api/v1/search/histogram";
+    const SUMMARY: &str = "Exact counts over time";
+    const EXAMPLE: &str = r#"{"from": "now-15m"}"#;
 
-pub fn about_values(it: &mut Operation) {
-    about::<ValuesRequest, ValuesReply>(
-        it,
-        "A field's commonest values, with exact counts",
-        json!({ "field": "service" }),
-    );
-}
-
-pub async fn histogram(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, request: HistogramRequest| {
-            context.end_now_unless_told();
-            let times = context.times;
-            let divide = if context.is_rounded {
-                Steps::rounded
-            } else {
-                Steps::covering
-            };
-            let steps = divide(times, request.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
-            let buckets = count_by_step(&mut context, times, steps).await?;
-            let total: u64 = buckets.values().flat_map(BTreeMap::values).sum();
-            let buckets = buckets
-                .into_iter()
-                .map(|(start, counts)| Bucket {
-                    time: format_time(start),
-                    counts,
-                })
-                .collect();
-            context.respond(HistogramReply {
-                step_ms: steps.milliseconds(),
-                total,
-                buckets,
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        context.end_now_unless_told();
+        let times = context.times;
+        let divide = if context.is_rounded {
+            Steps::rounded
+        } else {
+            Steps::covering
+        };
+        let steps = divide(times, self.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
+        let buckets = count_by_step(&mut context, times, steps).await?;
+        let total: u64 = buckets.values().flat_map(BTreeMap::values).sum();
+        let buckets = buckets
+            .into_iter()
+            .map(|(start, counts)| Bucket {
+                time: format_time(start),
+                counts,
             })
-        },
-    )
-    .await
+            .collect();
+        context.respond(HistogramReply {
+            step_ms: steps.milliseconds(),
+            total,
+            buckets,
+        })
+    }
 }
 
 /// For the start of every step, the count of each level or status.
@@ -146,45 +120,40 @@ pub(super) async fn count_by_step(
     Ok(buckets)
 }
 
-pub async fn values(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, request: ValuesRequest| {
-            let (prefix, limit) = (
-                request.prefix.unwrap_or_default(),
-                request.limit.unwrap_or(10).min(VALUES_MAX),
-            );
-            let table = context
-                .scan(
-                    context
-                        .search
-                        .values(context.times, &request.field, &prefix, limit + 1),
-                )
-                .await?;
-            let (texts, counts) = (
-                cast_to(table.column(0), DataType::Utf8View)?,
-                cast_to(table.column(1), DataType::UInt64)?,
-            );
-            let values = texts
-                .as_string_view()
-                .iter()
-                .flatten()
-                .zip(counts.as_primitive::<UInt64Type>().values());
-            let values: Vec<_> = values
-                .take(limit)
-                .map(|(value, &count)| ValueCount { value, count })
-                .collect();
-            context.respond(ValuesReply {
-                values,
-                more: table.num_rows() > limit,
-            })
-        },
-    )
-    .await
+impl Route for ValuesRequest {
+    type Reply = ValuesReply<'static>;
+    const PATH: &str = "/api/v1/search/values";
+    const SUMMARY: &str = "A field's commonest values, with exact counts";
+    const EXAMPLE: &str = r#"{"field": "service"}"#;
+
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        let (prefix, limit) = (
+            self.prefix.unwrap_or_default(),
+            self.limit.unwrap_or(10).min(VALUES_MAX),
+        );
+        let table = context
+            .scan(
+                context
+                    .search
+                    .values(context.times, &self.field, &prefix, limit + 1),
+            )
+            .await?;
+        let (texts, counts) = (
+            cast_to(table.column(0), DataType::Utf8View)?,
+            cast_to(table.column(1), DataType::UInt64)?,
+        );
+        let values = texts
+            .as_string_view()
+            .iter()
+            .flatten()
+            .zip(counts.as_primitive::<UInt64Type>().values());
+        let values: Vec<_> = values
+            .take(limit)
+            .map(|(value, &count)| ValueCount { value, count })
+            .collect();
+        context.respond(ValuesReply {
+            values,
+            more: table.num_rows() > limit,
+        })
+    }
 }

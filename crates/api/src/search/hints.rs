@@ -7,20 +7,19 @@
 use std::time::Duration;
 
 use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
-use axum::{extract::State, response::Response};
+use axum::response::Response;
 use futures::future::join_all;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use stratum_model::{Signal, TimeRange};
 use stratum_plan::{Fixed, Output, SortKey};
 use stratum_search::{Search, Vocabulary, format_time};
 
 use super::{
-    context::{Particulars, SearchContext, about, handle},
+    context::{Route, SearchContext},
     samples::Sample,
 };
-use crate::{Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody};
+use crate::failure::Failure;
 
 const TRY_TIMEOUT: Duration = Duration::from_secs(8);
 /// Whose fields a misspelt one is compared with.
@@ -29,14 +28,10 @@ const SERVICES_MAX: usize = 10_000;
 const HINTS_MAX: usize = 3;
 
 #[derive(Deserialize, JsonSchema)]
-struct HintsRequest {}
-
-impl Particulars for HintsRequest {
-    const RESOLVES_ITSELF: bool = true;
-}
+pub(super) struct HintsRequest {}
 
 #[derive(Serialize, JsonSchema)]
-struct HintsReply {
+pub(super) struct HintsReply {
     /// The likeliest first.
     hints: Vec<Hint>,
 }
@@ -52,116 +47,106 @@ struct Hint {
     time: Option<String>,
 }
 
-pub fn about_hints(it: &mut Operation) {
-    let summary = "For a search that finds nothing: similar searches that find something";
-    about::<HintsRequest, HintsReply>(it, summary, json!({ "query": "servce:checkout" }));
-}
+impl Route for HintsRequest {
+    type Reply = HintsReply;
+    const PATH: &str = "/api/v1/search/hints";
+    const SUMMARY: &str = "For a search that finds nothing: similar searches that find something";
+    const EXAMPLE: &str = r#"{"query": "servce:checkout"}"#;
+    const RESOLVES_ITSELF: bool = true;
 
-pub async fn hints(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, HintsRequest {}| {
-            let (signal, times) = (context.search.signal(), context.times);
-            let everything = Search::everything(signal);
-            let rows = context
-                .scan(everything.sample(times, 1.0, VOCABULARY_ROWS))
-                .await?;
-            let fields = Sample::of(&[rows])?
-                .tally(signal)
-                .summaries()
-                .into_iter()
-                .map(|it| it.name)
-                .collect::<Vec<_>>();
-            let services = context
-                .scan(everything.values(times, "service", "", SERVICES_MAX))
-                .await?;
-            let services: Vec<_> = services
-                .column(0)
-                .as_string_view()
-                .iter()
-                .flatten()
-                .collect();
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        let (signal, times) = (context.search.signal(), context.times);
+        let everything = Search::everything(signal);
+        let rows = context
+            .scan(everything.sample(times, 1.0, VOCABULARY_ROWS))
+            .await?;
+        let fields = Sample::of(&[rows])?
+            .tally(signal)
+            .summaries()
+            .into_iter()
+            .map(|it| it.name)
+            .collect::<Vec<_>>();
+        let services = context
+            .scan(everything.values(times, "service", "", SERVICES_MAX))
+            .await?;
+        let services: Vec<_> = services
+            .column(0)
+            .as_string_view()
+            .iter()
+            .flatten()
+            .collect();
 
-            let (text, rows) = (context.search.text(), signal.name());
-            let guesses = context.search.guesses(Vocabulary {
-                fields: &fields,
-                services: &services,
-            });
-            let (slips, loosened): (Vec<_>, Vec<_>) =
-                guesses.into_iter().partition(|it| !it.loosens);
-            let guess = |it: stratum_search::Guess| (it.reason, it.query, signal, times);
-            let other = if signal == Signal::Logs {
-                Signal::Spans
-            } else {
-                Signal::Logs
+        let (text, rows) = (context.search.text(), signal.name());
+        let guesses = context.search.guesses(Vocabulary {
+            fields: &fields,
+            services: &services,
+        });
+        let (slips, loosened): (Vec<_>, Vec<_>) = guesses.into_iter().partition(|it| !it.loosens);
+        let guess = |it: stratum_search::Guess| (it.reason, it.query, signal, times);
+        let other = if signal == Signal::Logs {
+            Signal::Spans
+        } else {
+            Signal::Logs
+        };
+        let [before, after] = TimeRange::since(0).without(times);
+        let elsewhere = [
+            (
+                format!("There are matching {rows} before this range."),
+                text.to_owned(),
+                signal,
+                before,
+            ),
+            (
+                format!("There are matching {rows} after this range."),
+                text.to_owned(),
+                signal,
+                after,
+            ),
+            (
+                format!("No {rows} match, but {} do.", other.name()),
+                text.to_owned(),
+                other,
+                times,
+            ),
+        ];
+        let tries = slips
+            .into_iter()
+            .map(guess)
+            .chain(elsewhere)
+            .chain(loosened.into_iter().map(guess));
+        let context = &context;
+        let tries = tries.map(|(reason, query, signal, within)| async move {
+            // A relation would take several scans for each try.
+            let search = Search::compile(signal, &query)
+                .ok()
+                .filter(|it| it.unresolved().is_none())?;
+            let nearest = SortKey {
+                column: 0,
+                descending: within != after,
             };
-            let [before, after] = TimeRange::since(0).without(times);
-            let elsewhere = [
-                (
-                    format!("There are matching {rows} before this range."),
-                    text.to_owned(),
-                    signal,
-                    before,
-                ),
-                (
-                    format!("There are matching {rows} after this range."),
-                    text.to_owned(),
-                    signal,
-                    after,
-                ),
-                (
-                    format!("No {rows} match, but {} do.", other.name()),
-                    text.to_owned(),
-                    other,
-                    times,
-                ),
-            ];
-            let tries = slips
-                .into_iter()
-                .map(guess)
-                .chain(elsewhere)
-                .chain(loosened.into_iter().map(guess));
-            let context = &context;
-            let tries = tries.map(|(reason, query, signal, within)| async move {
-                // A relation would take several scans for each try.
-                let search = Search::compile(signal, &query)
-                    .ok()
-                    .filter(|it| it.unresolved().is_none())?;
-                let nearest = SortKey {
-                    column: 0,
-                    descending: within != after,
-                };
-                let request = search.request(within, Output::Rows(vec![Fixed::Time.into()]));
-                let request = Some(request.ordered_by([nearest]).limited_to(1))
-                    .filter(|_| !within.is_empty())?;
-                let found = context.try_scan(request, TRY_TIMEOUT).await?;
-                let time = *found
-                    .column(0)
-                    .as_primitive::<TimestampNanosecondType>()
-                    .values()
-                    .first()?;
-                let time = (within != times).then(|| format_time(time));
-                Some(Hint {
-                    reason,
-                    query,
-                    signal: signal.name(),
-                    time,
-                })
-            });
-            let hints = join_all(tries)
-                .await
-                .into_iter()
-                .flatten()
-                .take(HINTS_MAX)
-                .collect();
-            context.respond(HintsReply { hints })
-        },
-    )
-    .await
+            let request = search.request(within, Output::Rows(vec![Fixed::Time.into()]));
+            let request =
+                Some(request.ordered_by([nearest]).limited_to(1)).filter(|_| !within.is_empty())?;
+            let found = context.try_scan(request, TRY_TIMEOUT).await?;
+            let time = *found
+                .column(0)
+                .as_primitive::<TimestampNanosecondType>()
+                .values()
+                .first()?;
+            let time = (within != times).then(|| format_time(time));
+            Some(Hint {
+                reason,
+                query,
+                signal: signal.name(),
+                time,
+            })
+        });
+        let hints = join_all(tries)
+            .await
+            .into_iter()
+            .flatten()
+            .take(HINTS_MAX)
+            .collect();
+        context.respond(HintsReply { hints })
+    }
 }

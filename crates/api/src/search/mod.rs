@@ -2,11 +2,31 @@
 //! asks those of one snapshot.
 
 mod context;
-pub mod counts;
-pub mod hints;
-pub mod patterns;
+mod counts;
+mod hints;
+mod patterns;
 mod relations;
-pub mod rows;
-pub mod samples;
-pub mod suspects;
-pub mod table;
+mod rows;
+mod samples;
+mod suspects;
+mod table;
+
+use self::context::add;
+use crate::openapi::DescribedRouter;
+
+/// Adds them all.
+pub fn routes(router: DescribedRouter) -> DescribedRouter {
+    let all = [
+        add::<rows::PageRequest>,
+        add::<rows::TailRequest>,
+        add::<counts::HistogramRequest>,
+        add::<counts::ValuesRequest>,
+        add::<samples::FieldsRequest>,
+        add::<samples::Baseline>,
+        add::<table::TableRequest>,
+        add::<patterns::PatternsRequest>,
+        add::<suspects::SuspectsRequest>,
+        add::<hints::HintsRequest>,
+    ];
+    all.into_iter().fold(router, |router, add| add(router))
+}

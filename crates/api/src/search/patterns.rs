@@ -9,14 +9,13 @@ use arrow::{
     array::{AsArray, RecordBatch},
     datatypes::{Int64Type, TimestampNanosecondType},
 };
-use axum::{extract::State, response::Response};
+use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use stratum_search::{Search, Steps, format_time, spell_pattern};
 
-use super::context::{Particulars, SearchContext, about, handle};
-use crate::{Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody};
+use super::context::{Route, SearchContext};
+use crate::failure::Failure;
 
 const PATTERNS_MAX: usize = 10_000;
 /// Of a sparkline.
@@ -29,15 +28,13 @@ const TOO_MANY: &str = "too many different messages to group: name a service, or
 const SURPRISE_MIN: f64 = 12.0;
 
 #[derive(Deserialize, JsonSchema)]
-struct PatternsRequest {
+pub(super) struct PatternsRequest {
     /// The default is 100, and the most 10,000.
     limit: Option<usize>,
 }
 
-impl Particulars for PatternsRequest {}
-
 #[derive(Serialize, JsonSchema)]
-struct PatternsReply {
+pub(super) struct PatternsReply {
     /// The matching rows. Each is in one pattern.
     total: u64,
     /// The commonest, and then any others that are new or have vanished, as far as `limit` allows.
@@ -74,44 +71,34 @@ enum Change {
     Vanished,
 }
 
-pub fn about_patterns(it: &mut Operation) {
-    let summary = "The matching rows' messages as patterns, with exact counts";
-    about::<PatternsRequest, PatternsReply>(it, summary, json!({ "from": "now-15m" }));
-}
+impl Route for PatternsRequest {
+    type Reply = PatternsReply;
+    const PATH: &str = "/api/v1/search/patterns";
+    const SUMMARY: &str = "The matching rows' messages as patterns, with exact counts";
+    const EXAMPLE: &str = r#"{"from": "now-15m"}"#;
 
-pub async fn patterns(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, request: PatternsRequest| {
-            context.end_now_unless_told();
-            let steps = Steps::covering(context.times, STEPS_MAX);
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        context.end_now_unless_told();
+        let steps = Steps::covering(context.times, STEPS_MAX);
 
-            let table = context
-                .scan(
-                    context
-                        .search
-                        .patterns(context.times, steps)
-                        .limited_to(GROUPS_MAX + 1),
-                )
-                .await?;
-            if table.num_rows() > GROUPS_MAX {
-                return Err(Failure::invalid(TOO_MANY));
-            }
-            let limit = request.limit.unwrap_or(100).min(PATTERNS_MAX);
-            context
-                .respond_after(move |context| {
-                    context.respond(reply(&context.search, &table, steps, limit))
-                })
-                .await
-        },
-    )
-    .await
+        let table = context
+            .scan(
+                context
+                    .search
+                    .patterns(context.times, steps)
+                    .limited_to(GROUPS_MAX + 1),
+            )
+            .await?;
+        if table.num_rows() > GROUPS_MAX {
+            return Err(Failure::invalid(TOO_MANY));
+        }
+        let limit = self.limit.unwrap_or(100).min(PATTERNS_MAX);
+        context
+            .respond_after(move |context| {
+                context.respond(reply(&context.search, &table, steps, limit))
+            })
+            .await
+    }
 }
 
 /// `table` is the answer to [`Search::patterns`].

@@ -6,19 +6,17 @@ use arrow::{
     array::{AsArray, RecordBatch, StructArray},
     datatypes::TimestampNanosecondType,
 };
-use axum::{extract::State, response::Response};
+use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value};
 use stratum_model::{TimeRange, Version};
 use stratum_query::QueryError;
 use stratum_search::{Cursor, Order, TailCursor};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::context::{Particulars, SearchContext, about, handle, unreadable};
-use crate::{
-    Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody, sql::Cells,
-};
+use super::context::{Route, SearchContext, unreadable};
+use crate::{failure::Failure, sql::Cells};
 
 const ROWS_MAX: usize = 10_000;
 /// Of a search with `sort` or `limit`, whose every page reads those before it again.
@@ -29,7 +27,7 @@ const WAIT_MAX: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Deserialize, JsonSchema)]
-struct PageRequest {
+pub(super) struct PageRequest {
     /// The default is 100, and the most 10,000.
     limit: Option<usize>,
     order: Option<Order>,
@@ -37,12 +35,8 @@ struct PageRequest {
     cursor: Option<String>,
 }
 
-impl Particulars for PageRequest {
-    const RESOLVES_ITSELF: bool = true;
-}
-
 #[derive(Deserialize, JsonSchema)]
-struct TailRequest {
+pub(super) struct TailRequest {
     /// The default is 1,000, and the most 10,000.
     limit: Option<usize>,
     /// Starts after this snapshot. The default is the current one.
@@ -54,16 +48,8 @@ struct TailRequest {
     wait_ms: Option<u64>,
 }
 
-impl Particulars for TailRequest {
-    const RESOLVES_ITSELF: bool = true;
-
-    fn wait(&self) -> Duration {
-        Duration::from_millis(self.wait_ms.unwrap_or(10_000)).min(WAIT_MAX)
-    }
-}
-
 #[derive(Serialize, JsonSchema)]
-struct RowsReply<'t> {
+pub(super) struct RowsReply<'t> {
     /// Each has the main columns of its table, with `attributes` and `resource` as objects.
     #[schemars(with = "Vec<Map<String, Value>>")]
     rows: Cells<'t>,
@@ -74,126 +60,103 @@ struct RowsReply<'t> {
     behind: Option<bool>,
 }
 
-pub fn about_page(it: &mut Operation) {
-    about::<PageRequest, RowsReply>(
-        it,
-        "A page of the matching rows",
-        json!({ "query": "timeout", "limit": 20 }),
-    );
-}
+impl Route for PageRequest {
+    type Reply = RowsReply<'static>;
+    const PATH: &str = "/api/v1/search";
+    const SUMMARY: &str = "A page of the matching rows";
+    const EXAMPLE: &str = r#"{"query": "timeout", "limit": 20}"#;
+    const RESOLVES_ITSELF: bool = true;
 
-pub fn about_tail(it: &mut Operation) {
-    let summary = "Waits for matching rows to be stored, and gives each once, whatever its time";
-    about::<TailRequest, RowsReply>(it, summary, json!({ "query": "timeout", "wait_ms": 100 }));
-}
-
-pub async fn page(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, request: PageRequest| {
-            let cursor = request
-                .cursor
-                .map(|cursor| cursor.parse())
-                .transpose()
-                .map_err(Failure::invalid)?;
-            if context.search.stats().is_some() {
-                return Err(Failure::invalid(
-                    "a query with `stats` goes to /api/v1/search/table",
-                ));
-            }
-            let order = request.order.unwrap_or_default();
-            let (rows, next) = read_page(&mut context, cursor, order, request.limit, 100).await?;
-            let next = next.map(|next| next.to_string());
-            context.respond(RowsReply {
-                rows: Cells(&StructArray::from(rows)),
-                next,
-                behind: None,
-            })
-        },
-    )
-    .await
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        let cursor = self
+            .cursor
+            .map(|cursor| cursor.parse())
+            .transpose()
+            .map_err(Failure::invalid)?;
+        if context.search.stats().is_some() {
+            return Err(Failure::invalid(
+                "a query with `stats` goes to /api/v1/search/table",
+            ));
+        }
+        let order = self.order.unwrap_or_default();
+        let (rows, next) = read_page(&mut context, cursor, order, self.limit, 100).await?;
+        let next = next.map(|next| next.to_string());
+        context.respond(RowsReply {
+            rows: Cells(&StructArray::from(rows)),
+            next,
+            behind: None,
+        })
+    }
 }
 
 /// A long poll, not a stream: the node keeps nothing, so a tail goes on through any other node, and
 /// a slow reader holds no memory.
-pub async fn tail(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, request: TailRequest| {
-            let search = &context.search;
-            if !search.is_by_time() || search.stats().is_some() || search.unresolved().is_some() {
-                let message = "a tail cannot have sort, limit, stats, in_trace: or under:";
-                return Err(Failure::invalid(message));
-            }
-            let wait_until = Instant::now() + request.wait();
-            let mut changes = context.catalog.changes();
-            let mut cursor = match (request.cursor, request.after) {
-                (Some(cursor), _) => cursor.parse().map_err(Failure::invalid)?,
-                (None, Some(after)) => TailCursor {
-                    after,
+impl Route for TailRequest {
+    type Reply = RowsReply<'static>;
+    const PATH: &str = "/api/v1/search/tail";
+    const SUMMARY: &str =
+        "Waits for matching rows to be stored, and gives each once, whatever its time";
+    const EXAMPLE: &str = r#"{"query": "timeout", "wait_ms": 100}"#;
+    const RESOLVES_ITSELF: bool = true;
+
+    fn wait(&self) -> Duration {
+        Duration::from_millis(self.wait_ms.unwrap_or(10_000)).min(WAIT_MAX)
+    }
+
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        let search = &context.search;
+        if !search.is_by_time() || search.stats().is_some() || search.unresolved().is_some() {
+            let message = "a tail cannot have sort, limit, stats, in_trace: or under:";
+            return Err(Failure::invalid(message));
+        }
+        let wait_until = Instant::now() + self.wait();
+        let mut changes = context.catalog.changes();
+        let mut cursor = match (self.cursor, self.after) {
+            (Some(cursor), _) => cursor.parse().map_err(Failure::invalid)?,
+            (None, Some(after)) => TailCursor {
+                after,
+                within: None,
+            },
+            (None, None) => {
+                let current = context
+                    .catalog
+                    .snapshot(None)
+                    .await
+                    .map_err(QueryError::from)?;
+                TailCursor {
+                    after: current.version(),
                     within: None,
-                },
-                (None, None) => {
-                    let current = context
-                        .catalog
-                        .snapshot(None)
-                        .await
-                        .map_err(QueryError::from)?;
-                    TailCursor {
-                        after: current.version(),
-                        within: None,
-                    }
-                }
-            };
-            // The cursor would pass the rows that a partial answer left out.
-            context.allow_partial = false;
-            loop {
-                (context.times, context.snapshot, context.arrived_after) =
-                    (TimeRange::ALL, None, Some(cursor.after));
-                changes.mark_unchanged();
-                let (rows, within) = read_page(
-                    &mut context,
-                    cursor.within,
-                    Order::Oldest,
-                    request.limit,
-                    1000,
-                )
-                .await?;
-                let finished = context.snapshot.filter(|_| within.is_none());
-                cursor = TailCursor {
-                    after: finished.unwrap_or(cursor.after),
-                    within,
-                };
-                let news = async {
-                    sleep(PAUSE).await;
-                    changes.changed().await
-                };
-                if rows.num_rows() > 0 || !matches!(timeout_at(wait_until, news).await, Ok(Ok(())))
-                {
-                    let (next, behind) = (Some(cursor.to_string()), Some(within.is_some()));
-                    context.times = TimeRange::ALL;
-                    return context.respond(RowsReply {
-                        rows: Cells(&StructArray::from(rows)),
-                        next,
-                        behind,
-                    });
                 }
             }
-        },
-    )
-    .await
+        };
+        // The cursor would pass the rows that a partial answer left out.
+        context.allow_partial = false;
+        loop {
+            (context.times, context.snapshot, context.arrived_after) =
+                (TimeRange::ALL, None, Some(cursor.after));
+            changes.mark_unchanged();
+            let (rows, within) =
+                read_page(&mut context, cursor.within, Order::Oldest, self.limit, 1000).await?;
+            let finished = context.snapshot.filter(|_| within.is_none());
+            cursor = TailCursor {
+                after: finished.unwrap_or(cursor.after),
+                within,
+            };
+            let news = async {
+                sleep(PAUSE).await;
+                changes.changed().await
+            };
+            if rows.num_rows() > 0 || !matches!(timeout_at(wait_until, news).await, Ok(Ok(()))) {
+                let (next, behind) = (Some(cursor.to_string()), Some(within.is_some()));
+                context.times = TimeRange::ALL;
+                return context.respond(RowsReply {
+                    rows: Cells(&StructArray::from(rows)),
+                    next,
+                    behind,
+                });
+            }
+        }
+    }
 }
 
 /// Also returns the place after the page, if any row is there. A page has as many rows as were

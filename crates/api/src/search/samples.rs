@@ -5,18 +5,17 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, RecordBatch},
     datatypes::DataType,
 };
-use axum::{extract::State, response::Response};
+use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use stratum_model::{Signal, TimeRange};
 use stratum_search::{Difference, FieldSummary, Source, Steps, Tally};
 
 use super::{
-    context::{Particulars, SearchContext, about, cast_to, handle},
+    context::{Route, SearchContext, cast_to},
     counts::count_by_step,
 };
-use crate::{Node, access::Caller, failure::Failure, openapi::Operation, progressive::QueryBody};
+use crate::failure::Failure;
 
 /// A key that one row in 200 has is then missed less than once in 100 times, if such rows come at
 /// random.
@@ -32,9 +31,7 @@ const SLICES_MAX: usize = 12;
 const REACH_DEFAULT: i64 = 3;
 
 #[derive(Deserialize, JsonSchema)]
-struct FieldsRequest {}
-
-impl Particulars for FieldsRequest {}
+pub(super) struct FieldsRequest {}
 
 /// What the request's range, the selection, is compared with.
 #[derive(Deserialize, JsonSchema)]
@@ -43,10 +40,6 @@ pub(super) struct Baseline {
     /// to each side.
     around_from: Option<String>,
     around_to: Option<String>,
-}
-
-impl Particulars for Baseline {
-    const RESOLVES_ITSELF: bool = true;
 }
 
 impl Baseline {
@@ -63,14 +56,14 @@ impl Baseline {
 }
 
 #[derive(Serialize, JsonSchema)]
-struct FieldsReply<'t> {
+pub(super) struct FieldsReply<'t> {
     fields: Vec<FieldSummary<'t>>,
     rows: usize,
     sampled: bool,
 }
 
 #[derive(Serialize, JsonSchema)]
-struct DifferenceReply<'t> {
+pub(super) struct DifferenceReply<'t> {
     differences: Vec<Difference<'t>>,
     selection: Coverage,
     baseline: Coverage,
@@ -84,85 +77,62 @@ struct Coverage {
     rows: usize,
 }
 
-pub fn about_fields(it: &mut Operation) {
-    about::<FieldsRequest, FieldsReply>(
-        it,
-        "The fields of the newest 1,000 matching rows",
-        json!({ "signal": "spans" }),
-    );
+impl Route for FieldsRequest {
+    type Reply = FieldsReply<'static>;
+    const PATH: &str = "/api/v1/search/fields";
+    const SUMMARY: &str = "The fields of the newest 1,000 matching rows";
+    const EXAMPLE: &str = r#"{"signal": "spans"}"#;
+
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        let found = context
+            .scan(context.search.sample(context.times, 1.0, FIELDS_ROWS + 1))
+            .await?;
+        let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
+        let (fields, sampled) = (
+            sample.tally(context.search.signal()).summaries(),
+            found.num_rows() > FIELDS_ROWS,
+        );
+        context.respond(FieldsReply {
+            fields,
+            rows: sample.rows,
+            sampled,
+        })
+    }
 }
 
-pub fn about_difference(it: &mut Operation) {
-    let summary = "The values that are commoner in the range than around it, by samples";
-    about::<Baseline, DifferenceReply>(it, summary, json!({ "from": "now-5m" }));
-}
+impl Route for Baseline {
+    type Reply = DifferenceReply<'static>;
+    const PATH: &str = "/api/v1/search/difference";
+    const SUMMARY: &str = "The values that are commoner in the range than around it, by samples";
+    const EXAMPLE: &str = r#"{"from": "now-5m"}"#;
+    const RESOLVES_ITSELF: bool = true;
 
-pub async fn fields(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, FieldsRequest {}| {
-            let found = context
-                .scan(context.search.sample(context.times, 1.0, FIELDS_ROWS + 1))
-                .await?;
-            let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
-            let (fields, sampled) = (
-                sample.tally(context.search.signal()).summaries(),
-                found.num_rows() > FIELDS_ROWS,
-            );
-            context.respond(FieldsReply {
-                fields,
-                rows: sample.rows,
-                sampled,
-            })
-        },
-    )
-    .await
-}
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        context.end_now_unless_told();
+        let (selected, signal) = (context.times, context.search.signal());
+        let around = self.around(&context)?;
+        context.resolve(around.hull(selected)).await?;
+        let sides = [
+            TimeRange::until(selected.min - 1),
+            TimeRange::since(selected.max + 1),
+        ];
 
-pub async fn difference(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, request: Baseline| {
-            context.end_now_unless_told();
-            let (selected, signal) = (context.times, context.search.signal());
-            let around = request.around(&context)?;
-            context.resolve(around.hull(selected)).await?;
-            let sides = [
-                TimeRange::until(selected.min - 1),
-                TimeRange::since(selected.max + 1),
-            ];
-
-            let (selection, selection_total) = draw(&mut context, &[selected]).await?;
-            let (baseline, baseline_total) =
-                draw(&mut context, &sides.map(|side| side.intersection(around))).await?;
-            context.respond(DifferenceReply {
-                differences: selection.tally(signal).differences(&baseline.tally(signal)),
-                selection: Coverage {
-                    total: selection_total,
-                    rows: selection.rows,
-                },
-                baseline: Coverage {
-                    total: baseline_total,
-                    rows: baseline.rows,
-                },
-                sampled: ((selection.rows + baseline.rows) as u64)
-                    < selection_total + baseline_total,
-            })
-        },
-    )
-    .await
+        let (selection, selection_total) = draw(&mut context, &[selected]).await?;
+        let (baseline, baseline_total) =
+            draw(&mut context, &sides.map(|side| side.intersection(around))).await?;
+        context.respond(DifferenceReply {
+            differences: selection.tally(signal).differences(&baseline.tally(signal)),
+            selection: Coverage {
+                total: selection_total,
+                rows: selection.rows,
+            },
+            baseline: Coverage {
+                total: baseline_total,
+                rows: baseline.rows,
+            },
+            sampled: ((selection.rows + baseline.rows) as u64) < selection_total + baseline_total,
+        })
+    }
 }
 
 /// Rows from each slice of time, in proportion to how many it has, and the number of all rows. Only

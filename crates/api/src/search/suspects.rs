@@ -7,28 +7,23 @@ use arrow::{
     array::{Array, AsArray, RecordBatch, StringViewArray},
     datatypes::{Int64Type, TimestampNanosecondType},
 };
-use axum::{extract::State, response::Response};
+use axum::response::Response;
 use schemars::JsonSchema;
-use serde::Serialize;
-use serde_json::json;
+use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, SECOND, Signal, TimeRange};
 use stratum_plan::{
     AttributeMap, Extraction, Fixed, Measure, Output, Predicate, Scalar, ScanRequest,
 };
 use stratum_search::{spell_pattern, spell_value};
-use stratum_suspects::{Cause, Change, Finding, Line, Origin, Span};
+use stratum_suspects::{Cause, Change, Finding, Focus, Line, Origin, Span};
 use tokio::sync::Semaphore;
 
 use super::{
-    context::{SearchContext, about, handle},
+    context::{Route, SearchContext},
     samples::Baseline,
 };
 use crate::{
-    Node,
-    access::Caller,
     failure::Failure,
-    openapi::Operation,
-    progressive::QueryBody,
     trace_sample::{self, Windows},
 };
 
@@ -42,8 +37,14 @@ const FOCUS_SERVICES_MAX: usize = 20;
 /// Each holds up to 200 MB and a core for about a second, so further ones wait.
 static COMPARISONS: Semaphore = Semaphore::const_new(3);
 
+#[derive(Deserialize, JsonSchema)]
+pub(super) struct SuspectsRequest {
+    #[serde(flatten)]
+    baseline: Baseline,
+}
+
 #[derive(Serialize, JsonSchema)]
-struct SuspectsReply<'t> {
+pub(super) struct SuspectsReply<'t> {
     /// Best first. Empty if nothing stands out.
     suspects: Vec<SuspectReply<'t>>,
     selection: Compared,
@@ -71,7 +72,7 @@ struct SuspectReply<'t> {
 
 #[derive(Serialize, JsonSchema)]
 struct Evidence<'t> {
-    /// `slow_call`, `slow_operation`, `error`, `stopped`, `release` or `host`.
+    /// `slow_call`, `slow_operation`, `repeated_call`, `error`, `stopped`, `release` or `host`.
     kind: &'static str,
     reason: String,
     /// A search of `signal` that shows it.
@@ -82,88 +83,87 @@ struct Evidence<'t> {
     span_id: Option<&'t str>,
 }
 
-pub fn about_suspects(it: &mut Operation) {
-    let summary =
+impl Route for SuspectsRequest {
+    type Reply = SuspectsReply<'static>;
+    const PATH: &str = "/api/v1/search/suspects";
+    const SUMMARY: &str =
         "The services that most likely caused what happened in the range, by whole traces";
-    about::<Baseline, SuspectsReply>(it, summary, json!({ "from": "now-5m" }));
-}
+    const EXAMPLE: &str = r#"{"from": "now-5m"}"#;
+    const RESOLVES_ITSELF: bool = true;
 
-pub async fn suspects(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, request: Baseline| {
-            context.end_now_unless_told();
-            let selected = context.times;
-            let around = request.around(&context)?;
-            context.resolve(selected).await?;
-            let focus = context.scan(focus_request(&context)).await?;
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        context.end_now_unless_told();
+        let selected = context.times;
+        let around = self.baseline.around(&context)?;
+        context.resolve(selected).await?;
+        let focus = context.scan(focus_request(&context)).await?;
 
-            // A caller who selects the last few seconds has no use for an empty answer.
-            let in_flight = IN_FLIGHT.min((selected.max - selected.min) / 4);
-            let settled = TimeRange::until(context.now - in_flight);
-            let sides = [&[selected][..], &around.without(selected)].map(|ranges| {
-                let ranges = ranges.iter().map(|it| it.intersection(settled));
-                ranges.filter(|it| !it.is_empty()).collect::<Vec<_>>()
-            });
-            let sample = Sample::choose(&mut context, &sides).await?;
-            // Traces that are half read would look broken, so a preview names nobody.
-            let (signals, permit) = match context.is_preview() || sample.windows.is_empty() {
-                true => (Vec::new(), None),
-                false => (Signal::ALL.to_vec(), Some(COMPARISONS.acquire().await)),
-            };
-            let requests = signals
-                .iter()
-                .map(|&signal| sample.request(signal))
-                .collect();
-            let tables = context.scan_all(requests).await?;
+        // A caller who selects the last few seconds has no use for an empty answer.
+        let in_flight = IN_FLIGHT.min((selected.max - selected.min) / 4);
+        let settled = TimeRange::until(context.now - in_flight);
+        let sides = [&[selected][..], &around.without(selected)].map(|ranges| {
+            let ranges = ranges.iter().map(|it| it.intersection(settled));
+            ranges.filter(|it| !it.is_empty()).collect::<Vec<_>>()
+        });
+        let sample = Sample::choose(&mut context, &sides).await?;
+        // Traces that are half read would look broken, so a preview names nobody.
+        let (signals, permit) = match context.is_preview() || sample.windows.is_empty() {
+            true => (Vec::new(), None),
+            false => (Signal::ALL.to_vec(), Some(COMPARISONS.acquire().await)),
+        };
+        let requests = signals
+            .iter()
+            .map(|&signal| sample.request(signal))
+            .collect();
+        let tables = context.scan_all(requests).await?;
 
-            context
-                .respond_after(move |context| {
-                    let _permit = permit;
-                    let focus: Vec<_> = match focus.num_rows() {
-                        0..=FOCUS_SERVICES_MAX => {
-                            focus.column(0).as_string_view().iter().flatten().collect()
-                        }
-                        _ => Vec::new(),
-                    };
-                    let of = |signal| {
-                        tables
-                            .iter()
-                            .zip(&signals)
-                            .filter(move |it| *it.1 == signal)
-                            .map(|it| it.0)
-                    };
-                    let spans: Vec<_> = of(Signal::Spans).flat_map(spans).collect();
-                    let lines: Vec<_> = of(Signal::Logs).flat_map(lines).collect();
-                    let verdict =
-                        stratum_suspects::find(&spans, &lines, &sample.windows, selected, &focus);
-                    let suspects = verdict.suspects.iter().map(|suspect| SuspectReply {
-                        service: suspect.service,
-                        strongest: evidence(&suspect.findings[0]),
-                        more: suspect.findings[1..].iter().map(evidence).collect(),
-                    });
-                    context.respond(SuspectsReply {
-                        suspects: suspects.collect(),
-                        selection: Compared {
-                            traces: verdict.selected,
-                        },
-                        baseline: Compared {
-                            traces: verdict.baseline,
-                        },
-                        sampled: sample.is_partial,
-                        services: focus.clone(),
-                    })
+        context
+            .respond_after(move |context| {
+                let _permit = permit;
+                let focus: Vec<_> = match focus.num_rows() {
+                    0..=FOCUS_SERVICES_MAX => {
+                        focus.column(0).as_string_view().iter().flatten().collect()
+                    }
+                    _ => Vec::new(),
+                };
+                let of = |signal| {
+                    tables
+                        .iter()
+                        .zip(&signals)
+                        .filter(move |it| *it.1 == signal)
+                        .map(|it| it.0)
+                };
+                let spans: Vec<_> = of(Signal::Spans).flat_map(spans).collect();
+                let lines: Vec<_> = of(Signal::Logs).flat_map(lines).collect();
+                let verdict = stratum_suspects::find(
+                    &spans,
+                    &lines,
+                    &sample.windows,
+                    selected,
+                    Focus {
+                        services: &focus,
+                        selected: None,
+                    },
+                );
+                let suspects = verdict.suspects.iter().map(|suspect| SuspectReply {
+                    service: suspect.service,
+                    strongest: evidence(&suspect.findings[0]),
+                    more: suspect.findings[1..].iter().map(evidence).collect(),
+                });
+                context.respond(SuspectsReply {
+                    suspects: suspects.collect(),
+                    selection: Compared {
+                        traces: verdict.selected,
+                    },
+                    baseline: Compared {
+                        traces: verdict.baseline,
+                    },
+                    sampled: sample.is_partial,
+                    services: focus.clone(),
                 })
-                .await
-        },
-    )
-    .await
+            })
+            .await
+    }
 }
 
 /// The services in which the search matches. A search for errors or slow spans must not pick the
@@ -295,7 +295,7 @@ fn spans(table: &RecordBatch) -> impl Iterator<Item = Span<'_>> {
 fn lines(table: &RecordBatch) -> impl Iterator<Item = Line<'_>> {
     origins(table).map(|(row, origin)| Line {
         origin,
-        is_error: text(table, 6, row).map(|level| ["ERROR", "FATAL"].contains(&level)),
+        is_error: text(table, 6, row).map(|level| ["WARN", "ERROR", "FATAL"].contains(&level)),
         pattern: text(table, 7, row).unwrap_or_default(),
     })
 }
@@ -319,9 +319,10 @@ fn evidence<'t>(finding: &Finding<'t>) -> Evidence<'t> {
     let (mut kind, signal, mut query) = match &finding.change {
         Change::SlowCall { .. } => ("slow_call", Signal::Spans, slow),
         Change::SlowWork { .. } => ("slow_operation", Signal::Spans, slow),
+        Change::Repeats { callee, .. } => ("repeated_call", Signal::Spans, spans_of(*callee)),
         Change::Fails => ("error", Signal::Spans, format!("{own_spans} status:error")),
         Change::LogsError(pattern) => ("error", Signal::Logs, logs_of(pattern)),
-        Change::Unanswered { .. } => ("stopped", Signal::Spans, own_spans),
+        Change::Unanswered { .. } | Change::EndsAfter(_) => ("stopped", Signal::Spans, own_spans),
         Change::StopsLogging(pattern) => ("stopped", Signal::Logs, logs_of(pattern)),
         Change::StopsCalling(callee) => ("stopped", Signal::Spans, spans_of(*callee)),
     };
@@ -331,7 +332,7 @@ fn evidence<'t>(finding: &Finding<'t>) -> Evidence<'t> {
             Cause::Release(version) => ("release", "resource.service.version", version),
             Cause::Host(host) => ("host", "host", host),
         };
-        if kind != "stopped" {
+        if !["stopped", "repeated_call"].contains(&kind) {
             query += &format!(" {field}:{}", spell_value(value));
         }
         kind = name;

@@ -5,35 +5,29 @@ use arrow::{
     compute::take_record_batch,
     datatypes::{DataType, Float64Type, Int64Type},
 };
-use axum::{extract::State, response::Response};
+use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::Value;
 use stratum_search::{Cell, GROUPS_MAX, Order, Stats};
 
 use super::{
-    context::{Particulars, SearchContext, about, cast_to, handle, unreadable},
+    context::{Route, SearchContext, cast_to, unreadable},
     rows::{read_page, shown},
 };
 use crate::{
-    Node,
-    access::Caller,
     failure::Failure,
-    openapi::Operation,
-    progressive::QueryBody,
     sql::{Rows, type_name},
 };
 
 #[derive(Deserialize, JsonSchema)]
-struct TableRequest {
+pub(super) struct TableRequest {
     /// Of rows, for a query with neither `stats` nor `limit`. The default is 1,000.
     limit: Option<usize>,
 }
 
-impl Particulars for TableRequest {}
-
 #[derive(Serialize, JsonSchema)]
-struct TableReply<'t> {
+pub(super) struct TableReply<'t> {
     /// The groups, then the measures.
     columns: Vec<&'t str>,
     types: Vec<&'static str>,
@@ -45,44 +39,34 @@ struct TableReply<'t> {
     more: bool,
 }
 
-pub fn about_table(it: &mut Operation) {
-    let example = json!({ "query": "| stats count() by service | sort -count | limit 10" });
-    about::<TableRequest, TableReply>(it, "The result of a query's steps, as a table", example);
-}
+impl Route for TableRequest {
+    type Reply = TableReply<'static>;
+    const PATH: &str = "/api/v1/search/table";
+    const SUMMARY: &str = "The result of a query's steps, as a table";
+    const EXAMPLE: &str = r#"{"query": "| stats count() by service | sort -count | limit 10"}"#;
 
-pub async fn table(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    body: QueryBody,
-) -> Result<Response, Failure> {
-    handle(
-        node,
-        tenant,
-        body,
-        async |mut context: SearchContext, request: TableRequest| {
-            let stats = context.search.stats().cloned();
-            let (table, more) = match &stats {
-                Some(stats) => (groups(&mut context, stats).await?, false),
-                None => {
-                    let (rows, next) =
-                        read_page(&mut context, None, Order::Newest, request.limit, 1000).await?;
-                    (rows, next.is_some())
-                }
-            };
-            let fields = table.schema_ref().fields();
-            context.respond(TableReply {
-                columns: fields.iter().map(|field| field.name().as_str()).collect(),
-                types: fields
-                    .iter()
-                    .map(|field| type_name(field.data_type()))
-                    .collect(),
-                rows: Rows(std::slice::from_ref(&table)),
-                groups: stats.as_ref().map(Stats::group_columns),
-                more,
-            })
-        },
-    )
-    .await
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        let stats = context.search.stats().cloned();
+        let (table, more) = match &stats {
+            Some(stats) => (groups(&mut context, stats).await?, false),
+            None => {
+                let (rows, next) =
+                    read_page(&mut context, None, Order::Newest, self.limit, 1000).await?;
+                (rows, next.is_some())
+            }
+        };
+        let fields = table.schema_ref().fields();
+        context.respond(TableReply {
+            columns: fields.iter().map(|field| field.name().as_str()).collect(),
+            types: fields
+                .iter()
+                .map(|field| type_name(field.data_type()))
+                .collect(),
+            rows: Rows(std::slice::from_ref(&table)),
+            groups: stats.as_ref().map(Stats::group_columns),
+            more,
+        })
+    }
 }
 
 async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatch, Failure> {
