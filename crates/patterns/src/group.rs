@@ -18,7 +18,15 @@ use crate::mask::{SEPARATORS, VALUE, is_separator};
 /// Stands for any one word of a masked text.
 pub const ANY_WORD: &str = "<_>";
 /// Two different words are often two events, such as `opened` and `closed`. Three are seldom.
-const VALUES_MIN: usize = 3;
+/// So each word that is seen in a place adds to its evidence, and this much makes the place a slot.
+const EVIDENCE_MIN: usize = 6;
+const EVIDENCE_OF_WORD: usize = 2;
+/// Of a word that is no plain language, such as a path or `OfflineReplica`, or that follows a `=`.
+const EVIDENCE_OF_NAME: usize = 3;
+/// A masked value already shows that the place varies.
+const EVIDENCE_OF_VALUE: usize = 4;
+/// In a shorter text a name is likely to be what the message is about.
+const WORDS_BESIDE_NAME_MIN: usize = 3;
 /// With fewer fixed words, a pattern would say nothing.
 const FIXED_WORDS_MIN: usize = 2;
 const ANY_WORDS_MAX: usize = 3;
@@ -113,26 +121,43 @@ fn one_word_blanked(texts: &[&str]) -> Vec<String> {
         let fixed = words.iter().filter(|word| is_fixed(word)).count();
         for word in &words {
             let (before, after) = (&text[..word.start], &text[word.end..]);
+            let (word, others) = (&text[word.clone()], fixed - usize::from(is_fixed(word)));
             let is_key = after.starts_with('=') || after.starts_with("\":");
             // A different frame is a different stack.
             if before.contains('\n') {
                 break;
-            } else if is_key
-                || &text[word.clone()] == ANY_WORD
-                || fixed - usize::from(is_fixed(word)) < FIXED_WORDS_MIN
-            {
+            } else if is_key || word == ANY_WORD || others < FIXED_WORDS_MIN || is_exception(word) {
                 continue;
             }
-            // A masked value there already shows that the word varies.
-            let weight = if &text[word.clone()] == VALUE { 2 } else { 1 };
+            let weight = if word.trim_end_matches(',') == VALUE {
+                EVIDENCE_OF_VALUE
+            } else if before.ends_with('=') || others >= WORDS_BESIDE_NAME_MIN && is_name(word) {
+                EVIDENCE_OF_NAME
+            } else {
+                EVIDENCE_OF_WORD
+            };
             let count = values.entry(hasher.hash_one((before, after))).or_default();
-            if (VALUES_MIN - weight..VALUES_MIN).contains(count) {
+            if (EVIDENCE_MIN - weight..EVIDENCE_MIN).contains(count) {
                 found.insert([before, ANY_WORD, after].concat());
             }
             *count += weight;
         }
     }
     found.into_iter().collect()
+}
+
+fn is_exception(word: &str) -> bool {
+    let name = word.trim_end_matches(|it: char| !it.is_alphabetic());
+    name.ends_with("Exception") || name.len() > 5 && name.ends_with("Error")
+}
+
+/// Whether it has punctuation inside, or a capital after a small letter.
+fn is_name(word: &str) -> bool {
+    let inside = word.trim_matches(|it: char| !it.is_alphabetic());
+    let is_hump = |pair: &[u8]| pair[0].is_ascii_lowercase() && pair[1].is_ascii_uppercase();
+    word.contains(VALUE)
+        || inside.contains(|it: char| !it.is_alphabetic() && it != '\'')
+        || inside.as_bytes().windows(2).any(is_hump)
 }
 
 /// Each pattern with the texts that it matches, those with the most first.
@@ -212,9 +237,28 @@ mod tests {
     }
 
     #[test]
+    fn two_names_make_a_slot() {
+        check(
+            &["could not open /etc/a", "could not open b.txt"],
+            &["could not open <_>"],
+        );
+        check(
+            &["it is state=up", "it is state=down"],
+            &["it is state=<_>"],
+        );
+        let short = ["now in onStart", "now in onStop"];
+        check(&short, &short);
+    }
+
+    #[test]
     fn what_tells_events_apart_stays() {
         for texts in [
             ["payment made", "payment failed", "payment refunded"],
+            [
+                "job threw IOException",
+                "job threw KeyError",
+                "job threw a.OddException:",
+            ],
             ["set up a=<*>", "set up b=<*>", "set up c=<*>"],
             [
                 "it broke\nat a.b(<*>)",

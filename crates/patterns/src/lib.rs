@@ -2,8 +2,8 @@
 //!
 //! 1. [`mask`] replaces the words of one message that look like values by `<*>`. It needs nothing
 //!    but that message, so a scan can count rows by their masked text on any node.
-//! 2. [`group`] takes all the masked texts of one search. Where three or more differ in only one
-//!    word, such as a user's name, it merges them and writes `<_>` there.
+//! 2. [`group`] takes all the masked texts of one search. Where a few differ in only one word, such
+//!    as a user's name, it merges them and writes `<_>` there.
 //!
 //! ```text
 //! user alice logged in from 10.0.0.7 ─▶ user alice logged in from <*> ─┐
@@ -14,8 +14,9 @@
 //! A pattern is also a test of a masked text, by [`regex_of`]. That is how a search finds exactly
 //! the rows that were counted for it.
 
+mod dumps;
 mod group;
 mod mask;
 
 pub use group::{ANY_WORD, Group, group, regex_of};
-pub use mask::{LINE_BREAK, VALUE, mask};
+pub use mask::{LINE_BREAK, VALUE, mask, of_template};

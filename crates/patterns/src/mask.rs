@@ -1,11 +1,19 @@
 //! Hides the values in one message.
 //!
-//! A message is cut into words at white space, quotes, commas and `=`. A word that looks like a
-//! value is hidden whole, so `/orders/17/items` is one slot and not three. Values that follow one
-//! another share a slot, so a list's length does not matter.
+//! 1. Colour codes go, and letters beyond ASCII are folded, as they are in a summary's templates.
+//! 2. What is inside the dump of an object is hidden (`dumps`).
+//! 3. The rest is cut into words at white space, quotes and `=`. A word that looks like a value is
+//!    hidden whole, so `/orders/17/items` is one slot and not three. Values that follow one another
+//!    share a slot, so a list's length does not matter.
 //!
-//! After the first line, round brackets cut too. A stack's frames thus keep their functions and
-//! lose their line numbers, and errors group by exception and stack.
+//! Invariant: a message masks as it would with `0` for each run of tokens that its template hides.
+//! So counts by template give counts by pattern ([`of_template`]).
+
+use std::borrow::Cow;
+
+use stratum_model::token::{normalize, readable};
+
+use crate::dumps;
 
 /// Stands for one or more values in a row.
 pub const VALUE: &str = "<*>";
@@ -17,6 +25,8 @@ const REST: &str = "…";
 const BYTES_MAX: usize = 1000;
 /// A longer word is data, such as a key in base64.
 const WORD_BYTES_MAX: usize = 160;
+/// With fewer words beside them, a message's dumps are all that it says.
+const WORDS_BESIDE_DUMPS_MIN: usize = 3;
 const DATE_WORDS: [&str; 19] = [
     "Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun", "Jan", "Feb", "Mar", "Apr", "May", "Jun",
     "Jul", "Aug", "Sep", "Oct", "Nov", "Dec",
@@ -25,8 +35,55 @@ const DATE_WORDS: [&str; 19] = [
 /// Writes `message` without its values over `masked`, which is passed in so that a scan allocates
 /// once. A run of white space becomes one space, or one line break if it had any.
 pub fn mask(message: &str, masked: &mut String) {
+    let is_odd = |byte: u8| !byte.is_ascii() | (byte < b'\t') | (byte == 0x1b);
+    let plain = match message.bytes().fold(false, |any, it| any | is_odd(it)) {
+        true => Cow::Owned(plain(&normalize(message.as_bytes()))),
+        false => Cow::Borrowed(message),
+    };
+    mask_plain(&plain, masked);
+}
+
+/// What [`mask`] gives for every message of a template, which has a digit for each of its slots.
+/// That text masks to itself, so it can stand in for those messages. `None` in the rare case that
+/// it would not.
+pub fn of_template(template: &[u8]) -> Option<String> {
+    let (mut masked, mut again) = (String::new(), String::new());
+    mask_plain(&plain(template), &mut masked);
+    mask(&masked, &mut again);
+    (masked == again).then_some(masked)
+}
+
+/// Normalized text, for people. A colour code between two words has left a mark that must still
+/// part them, but the same mark stands on both sides of each Han character.
+fn plain(normal: &[u8]) -> String {
+    let (mut text, mut rest) = (Vec::with_capacity(normal.len()), normal);
+    while let Some((&byte, after)) = rest.split_first() {
+        rest = after;
+        match (byte, after) {
+            (2, [0xe0..0xf0, _, _, 2, ..] | [0xf0..0xf8, _, _, _, 2, ..]) => {
+                let length = if after[0] < 0xf0 { 3 } else { 4 };
+                text.extend(&after[..length]);
+                rest = &after[length + 1..];
+            }
+            (2 | 4 | 5, _) => text.push(b' '),
+            _ => text.push(byte),
+        }
+    }
+    readable(&text)
+}
+
+fn mask_plain(message: &str, masked: &mut String) {
+    let message = message.trim_ascii();
+    let mut short = dumps::hide(message, true);
+    if let Cow::Owned(text) = &short {
+        let is_word = |it: &&str| it.contains(char::is_alphabetic) && !is_value(it);
+        let mut words = text.split_ascii_whitespace().filter(is_word);
+        if words.nth(WORDS_BESIDE_DUMPS_MIN - 1).is_none() {
+            short = dumps::hide(message, false);
+        }
+    }
     masked.clear();
-    let (mut rest, mut is_first_line) = (message.trim_ascii(), true);
+    let mut rest = &*short;
     // Where the last slot ends, while only spaces and commas have followed it.
     let mut slot_end = None;
     while let Some(first) = rest.chars().next() {
@@ -35,20 +92,21 @@ pub fn mask(message: &str, masked: &mut String) {
             masked.extend([" ", REST]);
             return;
         }
-        let cuts = |it: char| is_separator(it) || !is_first_line && matches!(it, '(' | ')');
         let length = if first.is_ascii_whitespace() {
             let length = rest.len() - rest.trim_ascii_start().len();
-            let breaks_line = rest[..length].contains('\n');
-            masked.push(if breaks_line { '\n' } else { ' ' });
-            is_first_line &= !breaks_line;
+            masked.push(if rest[..length].contains('\n') {
+                '\n'
+            } else {
+                ' '
+            });
             length
-        } else if cuts(first) {
+        } else if is_separator(first) || first == ',' {
             masked.push(first);
             slot_end = slot_end.filter(|_| first == ',');
             first.len_utf8()
         } else {
-            let word = &rest[..rest.find(cuts).unwrap_or(rest.len())];
-            match (is_value(word), slot_end) {
+            let word = first_word(rest);
+            match (word == VALUE || is_value(word), slot_end) {
                 (true, Some(end)) => masked.truncate(end),
                 (true, None) => {
                     masked.push_str(VALUE);
@@ -65,17 +123,31 @@ pub fn mask(message: &str, masked: &mut String) {
     }
 }
 
+/// A comma ends a word only at its end or before a key, so `[orders,3]` is one value. A `=` does
+/// not end the query of a URL.
+fn first_word(text: &str) -> &str {
+    let mut is_query = false;
+    let end = text.find(|it: char| {
+        is_query |= it == '?';
+        is_separator(it) && !(is_query && it == '=')
+    });
+    let (word, after) = text.split_at(end.unwrap_or(text.len()));
+    match word.rsplit_once(',') {
+        Some((before, key)) if key.is_empty() || after.starts_with('=') => before,
+        _ => word,
+    }
+}
+
 /// As a class of a regular expression, without its brackets.
-pub(crate) const SEPARATORS: &str = r#"\t\n\x0C\r "=,\x{3000}-\x{9FFF}\x{FF0C}\x{FF1A}"#;
+pub(crate) const SEPARATORS: &str =
+    r#"\t\n\x0C\r "=\x{3000}-\x{3002}\x{3041}-\x{3096}\x{30A1}-\x{30FA}\x{4E00}-\x{9FFF}，："#;
 
 /// Chinese and Japanese have no spaces, so each of their characters is kept as it is, and ends the
 /// word before it.
 pub(crate) fn is_separator(character: char) -> bool {
     character.is_ascii_whitespace()
-        || matches!(
-            character,
-            '"' | '=' | ',' | '\u{3000}'..='\u{9fff}' | '，' | '：'
-        )
+        || matches!(character, '"' | '=' | '\u{3000}'..='\u{3002}' | '，' | '：')
+        || matches!(character, 'ぁ'..='ゖ' | 'ァ'..='ヺ' | '\u{4e00}'..='\u{9fff}')
 }
 
 fn is_value(word: &str) -> bool {
@@ -117,12 +189,32 @@ mod tests {
         check("[Sun Dec  4 04:47:44 2005] up", "<*> up");
         check("订单1234已支付", "订单<*>已支付");
         check("a <_> b", "a <*> b");
+        check("GET /find?q=tea&page=2 done", "GET <*> done");
+        check("led [orders,3] id=1,state=up", "led <*> id=<*>,state=up");
+        check("\x1b[31mERROR\x1b[0m time\x1b[Kout", "ERROR time out");
     }
 
     #[test]
     fn a_list_is_one_slot() {
         check("delete blk_1", "delete <*>");
         check("delete blk_1, blk_2 blk_3, now", "delete <*>, now");
+    }
+
+    #[test]
+    fn a_dump_is_one_slot_unless_it_is_the_message() {
+        check(
+            "could not book Seat(to=a, by=[b, c])",
+            "could not book Seat(<*>)",
+        );
+        check(
+            "sent it to [{topic=a},{topic=b}] now",
+            "sent it to [<*>] now",
+        );
+        check("INFO {event=paid, cents=12}", "INFO {event=paid, cents=<*>");
+        check(
+            "got Err(Timeout) in f(no more room",
+            "got Err(Timeout) in f(no more room",
+        );
     }
 
     #[test]
