@@ -85,3 +85,16 @@ test("a drag over a rise in latency names its cause", async () => {
   await page.mouse.up();
   await expect.poll(() => firstSuspect(page).innerText()).toContain("ledger-db");
 });
+
+test("a slow region of the heat map names its cause, and lists its spans", async () => {
+  const page = await open(`${demo.startPath.replace("/logs", "/spans")}&q=service:checkout`);
+  await page.getByRole("button", { name: "Latency" }).click();
+  const box = (await page.getByRole("img", { name: "Latency heat map" }).locator(".u-over").boundingBox())!;
+  await page.mouse.move(box.x + box.width * 0.7, box.y + 2);
+  await page.mouse.down();
+  await page.mouse.move(box.x + box.width * 0.9, box.y + box.height * 0.12, { steps: 3 });
+  await page.mouse.up();
+  await expect.poll(() => firstSuspect(page).innerText()).toMatch(/^1\s+ledger-db\s+Slow operation/);
+  await page.getByRole("button", { name: "List them" }).click();
+  await expect.poll(() => results(page).first().innerText()).toMatch(/checkout.*\b\d\.\d+ s$/s);
+});

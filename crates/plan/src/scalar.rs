@@ -29,6 +29,8 @@ pub enum Scalar {
     /// The start of the bucket that holds the row's time. Buckets start at `origin` and at every
     /// multiple of `width` from it.
     TimeBucket { width: Nanos, origin: Nanos },
+    /// The greatest of [`Scalar::round_durations`] that an integer is not below. NULL if there is none.
+    RoundedDown(Box<Scalar>),
     /// Whether the row passes: true, false or NULL.
     Test(Box<Predicate>),
     /// A text that is taken out of a text, or out of a whole map.
@@ -41,6 +43,13 @@ impl Scalar {
     /// `attributes[key]` or `resource[key]`.
     pub fn attribute(map: AttributeMap, key: &str) -> Self {
         Self::Column(Column::attribute(map, key))
+    }
+
+    /// Zero, and then six round numbers in each power of ten, from a microsecond to two hours. They
+    /// are the rows of a heat map, and each is an edge of the buckets that summaries count by.
+    pub fn round_durations() -> impl DoubleEndedIterator<Item = Nanos> {
+        let in_decade = |power| [10, 15, 20, 30, 50, 70].map(|it| it * 10_i64.pow(power));
+        [0].into_iter().chain((2..12).flat_map(in_decade))
     }
 
     /// What `extraction` takes out of it.
@@ -67,7 +76,7 @@ impl Scalar {
         match self {
             Self::Column(column) => table::field(column).data_type().clone(),
             Self::Coalesce(choices) => choices.first().map_or(DataType::Null, Self::data_type),
-            Self::Integer(_) => DataType::Int64,
+            Self::Integer(_) | Self::RoundedDown(_) => DataType::Int64,
             Self::Float(_) | Self::Number(_) => DataType::Float64,
             Self::Text(_) | Self::Lower(_) | Self::Extract(..) | Self::Concat(..) => {
                 DataType::Utf8View
@@ -86,6 +95,7 @@ impl Scalar {
             | Self::Float(of)
             | Self::Number(of)
             | Self::Text(of)
+            | Self::RoundedDown(of)
             | Self::Lower(of) => of.leaves(),
             Self::Test(predicate) => predicate.leaves(),
             Self::Extract(of, _) => of.leaves(),
@@ -126,7 +136,7 @@ impl Scalar {
             Self::Integer(of) | Self::Float(of) | Self::Number(of) => {
                 takes(of, &[Utf8View, Int64])?
             }
-            Self::Text(of) => takes(of, &[Int64])?,
+            Self::Text(of) | Self::RoundedDown(of) => takes(of, &[Int64])?,
             Self::Extract(of, Extraction::Values) => {
                 matches!(of.as_column(), Some(Column::Whole(_)))
             }

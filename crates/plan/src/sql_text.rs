@@ -62,6 +62,11 @@ impl Display for Scalar {
                     "date_bin(INTERVAL '{width} nanoseconds', time{origin})"
                 )
             }
+            Self::RoundedDown(of) => {
+                let edges = Self::round_durations().rev();
+                let cases = edges.map(|edge| format!("WHEN {of} >= {edge} THEN {edge}"));
+                write!(out, "CASE {} END", cases.format(" "))
+            }
             Self::Test(predicate) => write!(out, "({predicate})"),
             Self::Extract(of, extraction) => {
                 let arguments = extraction

@@ -37,6 +37,7 @@ oneof!(Scalar {
     9 Number(of),
     10 Extract(of, extraction),
     11 Concat(first, second),
+    12 RoundedDown(of),
 });
 oneof!(Predicate {
     1 And(parts),

@@ -6,7 +6,7 @@ use chrono::{DateTime, Utc};
 use datafusion::execution::{
     TaskContext, memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder,
 };
-use futures::FutureExt;
+use futures::{FutureExt, stream::BoxStream};
 use itertools::Itertools;
 use stratum_catalog::Catalog;
 use stratum_cluster::{QueryPeers, RemoteTasks};
@@ -30,7 +30,7 @@ use crate::{
     interest::Interest,
     prefetch,
     progress::{Progress, Watch},
-    session::{Scans, Session, Table},
+    session::{Scanner, Scans, Session, Table},
     slow_log::Stopwatch,
     traces::{self, Trace, TraceSearch},
 };
@@ -84,6 +84,8 @@ pub struct QueryOptions {
     pub arrived_after: Option<Version>,
     /// Its part in a progressive answer.
     pub watch: Option<Watch>,
+    /// It only prepares the search, so what it reads is no progress.
+    pub is_preliminary: bool,
 }
 
 impl Default for QueryOptions {
@@ -94,6 +96,7 @@ impl Default for QueryOptions {
             snapshot: None,
             arrived_after: None,
             watch: None,
+            is_preliminary: false,
         }
     }
 }
@@ -237,6 +240,26 @@ impl Engine {
         };
         self.answer(tenant, terms, async |session| session.answer(request).await)
             .await
+    }
+
+    /// The answer to `whole` over the rows that `pieces` match, for a predicate that is too large to
+    /// work out at once. They differ from it only in their predicates and times, and must divide
+    /// its times. If it wants the first rows by time, they must come in that order, and the later
+    /// ones may not be asked for.
+    pub async fn scan_in_pieces(
+        &self,
+        tenant: &Tenant,
+        whole: ScanRequest,
+        pieces: impl FnOnce(Scanner) -> BoxStream<'static, Result<ScanRequest>>,
+        options: QueryOptions,
+    ) -> Result<Answer<Table>> {
+        let terms = Terms {
+            options,
+            ..Terms::of("search", format!("in pieces: {whole}"))
+        };
+        let work =
+            |session: Arc<Session>| async move { session.answer_in_pieces(whole, pieces).await };
+        self.answer(tenant, terms, work).await
     }
 
     /// Dropping the future stops the work.
@@ -441,7 +464,11 @@ impl Engine {
             let _interrupt = query.interrupt.on_drop();
             let scans = match &options.watch {
                 Some(Watch::Record(progress)) => {
-                    Scans::Record(progress.record(&terms.text, query.clone(), started))
+                    let recorded = progress.record(&terms.text, query.clone(), started);
+                    if options.is_preliminary {
+                        recorded.set_share_of_range(0.0);
+                    }
+                    Scans::Record(recorded)
                 }
                 _ => Scans::Run,
             };

@@ -16,7 +16,7 @@ mod traces;
 
 pub use engine::{Answer, Config, Engine, QueryOptions, SqlRequest, TIMEOUT_DEFAULT};
 pub use progress::{Progress, Watch};
-pub use session::Table;
+pub use session::{Scanner, Table};
 pub use stratum_plan::table::schema as table_schema;
 pub use stratum_scan::{Batches, Coverage, QueryError, Stats};
 pub use traces::{Trace, TraceSearch};

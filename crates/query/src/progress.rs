@@ -59,6 +59,8 @@ pub(crate) struct RecordedQuery {
     pub query: Arc<Execution>,
     started: Instant,
     scans: Mutex<Vec<Arc<RecordedScan>>>,
+    /// Only of a query whose rows do not tell its progress, as when it goes piece by piece.
+    share_of_range: Mutex<Option<f64>>,
 }
 
 struct RecordedScan {
@@ -91,6 +93,7 @@ impl Progress {
             query,
             started,
             scans: Mutex::default(),
+            share_of_range: Mutex::default(),
         });
         self.queries.lock().push(recorded.clone());
         recorded
@@ -124,13 +127,19 @@ impl Progress {
 
     /// Of the rows that nothing cheaper could rule out, the share that has been searched.
     pub(crate) fn share(&self) -> f64 {
-        let (mut searched, mut all) = (0.0, 0.0);
-        for coverage in self.queries.lock().iter().map(|it| it.query.coverage()) {
-            searched += coverage.rows_searched as f64;
-            all += coverage.rows_searched as f64 + coverage.rows_left as f64;
+        let (mut searched, mut all, mut of_range) = (0.0, 0.0, None);
+        for recorded in self.queries.lock().iter() {
+            of_range = *recorded.share_of_range.lock();
+            if of_range.is_none() {
+                let coverage = recorded.query.coverage();
+                searched += coverage.rows_searched as f64;
+                all += coverage.rows_searched as f64 + coverage.rows_left as f64;
+            }
         }
         let mut share = self.share.lock();
-        *share = share.max(searched / all.max(1.0)).min(SHARE_MAX);
+        *share = share
+            .max(of_range.unwrap_or(searched / all.max(1.0)))
+            .min(SHARE_MAX);
         *share
     }
 }
@@ -144,6 +153,10 @@ impl Watch {
 }
 
 impl RecordedQuery {
+    pub fn set_share_of_range(&self, share: f64) {
+        *self.share_of_range.lock() = Some(share);
+    }
+
     /// Passes on a scan's partial results, and keeps them.
     pub fn keep(
         &self,

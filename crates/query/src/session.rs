@@ -1,6 +1,9 @@
 //! One admitted query's way into its snapshot. Every `ScanRequest` is started here.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    task::{Poll, ready},
+};
 
 use arrow::{
     array::{Array, RecordBatch},
@@ -11,7 +14,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use stratum_model::Kind;
+use stratum_model::{Kind, TimeRange};
 use stratum_plan::ScanRequest;
 use stratum_scan::{Batches, Counters, Execution, QueryError, Result, Scan, compacted, finish};
 use stratum_sql::Host;
@@ -42,12 +45,88 @@ pub(crate) enum Scans {
     Replay(Arc<RecordedQuery>),
 }
 
+/// Runs the scans by which a query works out its own requests. They have no previews.
+pub struct Scanner(Session);
+
+impl Scanner {
+    /// The request's whole answer, of the query's snapshot.
+    pub async fn answer(&self, request: ScanRequest) -> Result<Table> {
+        self.0.answer(request).await
+    }
+}
+
 impl Session {
     /// The request's whole answer: merged, sorted and cut.
     pub async fn answer(&self, request: ScanRequest) -> Result<Table> {
         let partial_results = self.scan(request.clone(), Arc::default());
         self.collect(finish(&self.query, &request, partial_results)?)
             .await
+    }
+
+    /// As [`crate::Engine::scan_in_pieces`] describes it.
+    pub async fn answer_in_pieces(
+        &self,
+        whole: ScanRequest,
+        pieces: impl FnOnce(Scanner) -> BoxStream<'static, Result<ScanRequest>>,
+    ) -> Result<Table> {
+        let unwatched = || Session {
+            query: self.query.clone(),
+            scans: Scans::Run,
+        };
+        let partial_results = match &self.scans {
+            Scans::Run => unwatched().scan_each(&whole, pieces(Scanner(unwatched())), |_| {}),
+            Scans::Record(recorded) => {
+                let (watcher, pieces) = (recorded.clone(), pieces(Scanner(unwatched())));
+                let report = move |share| watcher.set_share_of_range(share);
+                recorded.keep(whole.clone(), unwatched().scan_each(&whole, pieces, report))
+            }
+            Scans::Replay(recorded) => recorded.replay(&whole),
+        };
+        self.collect(finish(&self.query, &whole, partial_results)?)
+            .await
+    }
+
+    /// The partial results of one piece after another. `report` is told the share of the range that
+    /// is done.
+    fn scan_each(
+        self,
+        whole: &ScanRequest,
+        mut pieces: BoxStream<'static, Result<ScanRequest>>,
+        report: impl Fn(f64) + Send + 'static,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        // A range may have no end, and nothing is searched for there.
+        let Execution {
+            snapshot, tenant, ..
+        } = &*self.query;
+        let stored = snapshot.entries(tenant, whole.signal, Kind::Data, whole.times);
+        let stored = stored.map(|file| file.times.hull()).reduce(TimeRange::hull);
+        let stored = stored.unwrap_or(TimeRange::EMPTY).intersection(whole.times);
+        let length = move |times: TimeRange| {
+            let times = times.intersection(stored);
+            (times.max as f64 - times.min as f64).max(0.0)
+        };
+        let mut rows_wanted = whole.first_by_time().map_or(usize::MAX, |it| it.0);
+        let (mut scan, mut done) = (stream::empty::<Result<RecordBatch>>().boxed(), 0.0);
+        stream::poll_fn(move |context| {
+            loop {
+                if let Some(batch) = ready!(scan.poll_next_unpin(context)) {
+                    let rows = batch.as_ref().map_or(0, RecordBatch::num_rows);
+                    rows_wanted = rows_wanted.saturating_sub(rows);
+                    return Poll::Ready(Some(batch));
+                }
+                report(done / length(stored).max(1.0));
+                if rows_wanted == 0 {
+                    return Poll::Ready(None);
+                }
+                let Some(piece) = ready!(pieces.poll_next_unpin(context)).transpose()? else {
+                    return Poll::Ready(None);
+                };
+                done += length(piece.times);
+                scan = self.scan(piece, Arc::default()).fuse().boxed();
+            }
+        })
+        .fuse()
+        .boxed()
     }
 
     /// An answer that could never fit must not be called an overload, which a client would retry for ever.

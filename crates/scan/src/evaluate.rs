@@ -127,6 +127,14 @@ impl Compiler {
                         .with_timezone("UTC"))
                 })
             }
+            Scalar::RoundedDown(of) => {
+                let edges = Vec::from_iter(Scalar::round_durations());
+                self.value(of)?.map(move |values, _| {
+                    let below = |value| edges[..edges.partition_point(|&it| it <= value)].last();
+                    let values = values.as_primitive::<Int64Type>();
+                    Ok(values.unary_opt::<_, Int64Type>(|it| below(it).copied()))
+                })
+            }
             Scalar::Test(predicate) => self.test(predicate)?,
             Scalar::Extract(of, extraction) => {
                 let extractor = Extractor::new(extraction)

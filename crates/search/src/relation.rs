@@ -42,15 +42,20 @@ pub struct Link<'a> {
 
 /// Passes the rows of these traces.
 pub fn in_traces<'a>(ids: impl IntoIterator<Item = &'a str>) -> Predicate {
-    let ids: Vec<Literal> = BTreeSet::from_iter(ids)
-        .into_iter()
-        .map(Literal::from)
-        .collect();
-    match ids.len() {
-        0 => Predicate::FALSE,
-        1..=INDEXED_TRACES_MAX => Predicate::In(Fixed::TraceId.into(), ids),
-        // The same value, in a form that no index is asked about.
-        _ => Predicate::In(Scalar::Coalesce(vec![Fixed::TraceId.into()]), ids),
+    match in_traces_by_reading(ids) {
+        Predicate::In(_, ids) if ids.len() <= INDEXED_TRACES_MAX => {
+            Predicate::In(Fixed::TraceId.into(), ids)
+        }
+        unindexed => unindexed,
+    }
+}
+
+/// The same in a form that no index is asked about, for a scan that reads the rows anyway.
+pub fn in_traces_by_reading<'a>(ids: impl IntoIterator<Item = &'a str>) -> Predicate {
+    let ids = Vec::from_iter(BTreeSet::from_iter(ids).into_iter().map(Literal::from));
+    match ids.is_empty() {
+        true => Predicate::FALSE,
+        false => Predicate::In(Scalar::Coalesce(vec![Fixed::TraceId.into()]), ids),
     }
 }
 

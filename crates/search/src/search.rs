@@ -1,7 +1,7 @@
 //! A compiled query, and the request for each question about the rows that match it.
 
 use itertools::Itertools;
-use stratum_model::{Nanos, Signal, TimeRange, TraceId};
+use stratum_model::{Signal, TimeRange, TraceId};
 use stratum_plan::{
     AttributeMap, Column, Extraction, Fixed, Measure, Output, Pattern, Predicate, Scalar,
     ScanRequest, SortKey,
@@ -144,17 +144,9 @@ impl Search {
         format!("SELECT * FROM {matches} ORDER BY time DESC LIMIT 100")
     }
 
-    /// The groups of its [`Self::stats`]. A range with no end is divided as if it ended `now`.
-    pub fn groups(&self, stats: &Stats, times: TimeRange, now: Nanos) -> ScanRequest {
-        let divided = if times.max == Nanos::MAX {
-            TimeRange {
-                max: now.max(times.min),
-                ..times
-            }
-        } else {
-            times
-        };
-        stats.bounded(self.request(times, stats.output(divided)))
+    /// The groups of its [`Self::stats`]. `steps` are for a `time()` that names no length.
+    pub fn groups(&self, stats: &Stats, times: TimeRange, steps: Steps) -> ScanRequest {
+        stats.bounded(self.request(times, stats.output(steps)))
     }
 
     /// The first rows in the one order that cursors rely on, and the name and place of each column

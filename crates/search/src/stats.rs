@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 use itertools::Itertools;
 use regex::Regex;
-use stratum_model::{Nanos, SECOND, TimeRange};
+use stratum_model::{Nanos, SECOND};
 use stratum_plan::{Fixed, Measure, Output, Scalar, ScanRequest, SortKey};
 
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
 /// The most groups that are held for the steps after `stats`.
 pub const GROUPS_MAX: usize = 100_000;
 /// For `time()`, which names no length.
-const TIME_STEPS_MAX: usize = 120;
+pub const TIME_STEPS_MAX: usize = 120;
 
 /// One value of a group.
 #[derive(Clone, Debug, PartialEq)]
@@ -135,11 +135,11 @@ impl Stats {
             .count()
     }
 
-    pub(crate) fn output(&self, times: TimeRange) -> Output {
+    pub(crate) fn output(&self, steps: Steps) -> Output {
         let scalar = |key: &Key| match key {
             Key::Value(value) => value.clone(),
             Key::Time(width) => Scalar::TimeBucket {
-                width: width.unwrap_or_else(|| Steps::covering(times, TIME_STEPS_MAX).length),
+                width: width.unwrap_or(steps.length),
                 origin: 0,
             },
         };
@@ -295,10 +295,17 @@ fn key(names: &Names, call: &Call) -> Result<Key> {
                 "expected a length of time, such as 1m",
             )),
         },
+        ("bucket", Some(of)) => match names.value(&of.text) {
+            value if value.is(Fixed::Duration) => Ok(Key::Value(Scalar::RoundedDown(value.into()))),
+            _ => Err(Mistake::new(
+                of.at.clone(),
+                "only a span's duration has buckets",
+            )),
+        },
         (name, _) if !call.has_brackets => Ok(Key::Value(names.value(name))),
         _ => Err(Mistake::new(
             call.name.at.clone(),
-            "group by a field, or by such as time(1m)",
+            "group by a field, or by such as time(1m) or bucket(duration)",
         )),
     }
 }

@@ -116,7 +116,11 @@ fn a_pasted_pair_is_a_field_or_text() {
 fn steps_fold_into_one_scan() {
     let check = |query: &str, sql: &str| {
         let search = Search::compile(Spans, query).unwrap();
-        let request = search.groups(search.stats().unwrap(), TimeRange::ALL, 0);
+        let request = search.groups(
+            search.stats().unwrap(),
+            TimeRange::ALL,
+            crate::Steps::covering(TimeRange::at(0), 1),
+        );
         assert_eq!(
             (request.check(), request.to_string().as_str()),
             (Ok(()), sql)
@@ -142,6 +146,7 @@ fn mistakes_in_steps() {
     check_mistake(Logs, "a | «stat» count()", "one of parse");
     check_mistake(Logs, "a OR «»| limit 1", "missing");
     check_mistake(Logs, "| stats «mean»(x)", "the measures are");
+    check_mistake(Logs, "| stats count() by bucket(«body»)", "duration");
     check_mistake(Logs, "| stats «sum»()", "needs a field");
     check_mistake(Logs, "| stats count() «host»", "a comma");
     check_mistake(Logs, "| stats count() by time(«soon»)", "length of time");
@@ -360,7 +365,7 @@ proptest! {
             Ok(search) => {
                 prop_assert_eq!(search.page(TimeRange::ALL, Order::Newest, 1).0.check(), Ok(()));
                 if let Some(stats) = search.stats() {
-                    prop_assert_eq!(search.groups(stats, TimeRange::since(0), 0).check(), Ok(()));
+                    prop_assert_eq!(search.groups(stats, TimeRange::since(0), crate::Steps::covering(TimeRange::at(0), 1)).check(), Ok(()));
                 }
                 let request = search.values(TimeRange::ALL, &field, &field, 1);
                 prop_assert_eq!(request.check(), Ok(()));

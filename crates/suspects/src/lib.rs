@@ -11,16 +11,20 @@
 //!    are built so that ordinary noise passes none of them.
 //! 3. `rank` gives each change to a service, discounts the changes that follow another service's
 //!    within the same traces, and says whether one release or host has all of it.
+//!
+//! Among thousands of busy services, `shortlist` first says whose traces to read.
 
 mod detect;
 mod finding;
 mod observe;
 mod rank;
 mod series;
+mod shortlist;
 #[cfg(test)]
 mod tests;
 
 pub use finding::{Cause, Change, Finding, Operation, Suspect};
+pub use shortlist::{Counts, shortlist};
 use stratum_model::{Nanos, TimeRange};
 
 /// Where and when a span or a log line was made.
@@ -60,7 +64,8 @@ pub struct Line<'a> {
 pub struct Focus<'a> {
     /// If there are any, only the traces that pass through one of them.
     pub services: &'a [&'a str],
-    /// Of the selection, only the traces with these ids, such as the slow ones.
+    /// Of the selection, only the traces with these ids, such as the slow ones. Its others may be
+    /// sick too, so they join the baseline only if that would else be the smaller.
     pub selected: Option<&'a [&'a str]>,
 }
 

@@ -98,19 +98,23 @@ pub(crate) fn observe<'a>(
     selection: TimeRange,
     focus: Focus,
 ) -> Observations<'a> {
-    let is_selected = |trace: &Trace| selection.contains(trace.spans[0].origin.time);
+    let is_within = |trace: &Trace| selection.contains(trace.spans[0].origin.time);
     let services: HashSet<_> = focus.services.iter().copied().collect();
     let ids: Option<HashSet<_>> = focus
         .selected
         .map(|it| it.iter().copied().map(Some).collect());
+    let is_selected = |trace: &Trace| match &ids {
+        Some(ids) => ids.contains(&trace.spans[0].origin.trace_id),
+        None => is_within(trace),
+    };
     let mut traces = assemble(spans, lines);
-    traces.retain(|trace| match &ids {
-        Some(ids) if is_selected(trace) => ids.contains(&trace.spans[0].origin.trace_id),
-        _ => {
-            let mut visited = trace.spans.iter().map(|it| it.origin.service);
-            services.is_empty() || visited.any(|it| services.contains(it))
-        }
+    traces.retain(|trace| {
+        let mut visited = trace.spans.iter().map(|it| it.origin.service);
+        services.is_empty() || visited.any(|it| services.contains(it))
     });
+    if 2 * traces.iter().filter(|it| is_within(it)).count() <= traces.len() {
+        traces.retain(|it| is_selected(it) || !is_within(it));
+    }
     traces.sort_by_key(|it| (it.spans[0].origin.time, it.spans[0].origin.trace_id));
     let selected = traces.iter().filter(|it| is_selected(it)).count();
     let parents = traces

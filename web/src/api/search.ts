@@ -93,6 +93,7 @@ export interface SuspectList extends SearchAnswer {
   baseline: { traces: number };
   sampled: boolean;
   services: string[];
+  shortlist: string[] | null;
 }
 
 export interface Pattern {
@@ -115,6 +116,11 @@ export interface Hint {
   time?: string;
 }
 
+interface Around {
+  around_from?: string;
+  around_to?: string;
+}
+
 const route =
   <Extra, Reply>(path: string) =>
   (body: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>) =>
@@ -127,8 +133,8 @@ export const values = route<
   { field: string; prefix?: string; limit: number },
   SearchAnswer & { values: ValueCount[]; more: boolean }
 >("/values");
-export const difference = route<{ around_from?: string; around_to?: string }, Differences>("/difference");
-export const suspects = route<{ around_from?: string; around_to?: string }, SuspectList>("/suspects");
+export const difference = route<Around, Differences>("/difference");
+export const suspects = route<Around & { only_matching?: boolean }, SuspectList>("/suspects");
 export const patterns = route<{ limit: number }, PatternList>("/patterns");
 export const table = route<unknown, StatsTable>("/table");
 export const hints = route<unknown, SearchAnswer & { hints: Hint[] }>("/hints");
@@ -141,9 +147,17 @@ export const tail = route<
 export function pin(scope: Scope, answer: SearchAnswer): Scope {
   return {
     ...scope,
-    round: undefined,
     from: answer.from ?? undefined,
     to: answer.to ?? undefined,
     snapshot: answer.snapshot,
   };
 }
+
+/** The request that compares a part of `scope` with the rest of it. */
+export const compared = (scope: Scope, part: { from: string; to: string }): Scope & Around => ({
+  ...scope,
+  ...part,
+  round: undefined,
+  around_from: scope.from,
+  around_to: scope.to,
+});

@@ -18,7 +18,7 @@ interface Props {
 }
 
 export function Difference({ scope, counts, spike, onNarrow }: Props) {
-  const request = scope && { ...scope, ...absolute(spike), around_from: scope.from, around_to: scope.to };
+  const request = scope && api.compared(scope, absolute(spike));
   const { data, error } = useQuery({
     queryKey: ["difference", request],
     queryFn: request ? ({ signal }) => api.difference(request, signal) : skipToken,

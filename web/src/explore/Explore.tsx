@@ -6,7 +6,7 @@ import { findSpikes } from "../overview/counts";
 import { NoMatches, Welcome } from "../overview/Empty";
 import { Histogram, Legend } from "../overview/Histogram";
 import { RangeTools } from "../overview/RangeTools";
-import { withTerm } from "../records/query";
+import { splitTerms, withTerm } from "../records/query";
 import { findRow, rowKey } from "../records/row";
 import { rowsQuery, writeStats } from "../records/steps";
 import { duration, period, timeZone } from "../time/format";
@@ -20,6 +20,8 @@ import { useShortcuts } from "../ui/shortcuts";
 import { amend, Link, navigate, update, useRoute } from "../url/navigation";
 import { asTraceId, refresh, traceRoute } from "../url/route";
 import { FieldList } from "./FieldList";
+import { readBand, type Band } from "./heat";
+import { Heatmap } from "./Heatmap";
 import { Hints } from "./Hints";
 import { Patterns } from "./Patterns";
 import { Refusal } from "./Refusal";
@@ -36,20 +38,30 @@ const FIRST_CHART = {
   spans: { measure: "p95", of: "duration", by: "", time: "time()" },
 };
 
+type Tab = "rows" | "patterns" | "latency" | "chart";
+const TABS: [Tab, string][] = [
+  ["rows", "Rows"],
+  ["patterns", "Patterns"],
+  ["latency", "Latency"],
+  ["chart", "Chart"],
+];
+
 export function Explore({ signal }: { signal: Signal }) {
   const { params } = useRoute();
   const [query, range, isLive] = [params.q ?? "", rangeOf(params), Boolean(params.live)];
   // All but the table is about the rows that go into it.
   const scope = { signal, query: rowsQuery(query), ...range, allow_partial: Boolean(params.partial) };
   const results = useResults(scope, isLive);
-  const { pages, pinned, rows, counts, histogram, answers } = results;
+  const { pages, searching, pinned, rows, counts, histogram, answers } = results;
   const isStoreEmpty = useStatus()?.rows === 0;
 
-  const shown = scope.query !== query ? "chart" : params.as === "patterns" ? "patterns" : "rows";
+  const tabs = TABS.filter(([name]) => name !== "latency" || signal === "spans");
+  const shown =
+    scope.query !== query ? "chart" : (tabs.find(([name]) => name === params.as && name !== "chart")?.[0] ?? "rows");
   const show = (next: typeof shown) =>
     update({
       q: next !== "chart" ? scope.query : shown === "chart" ? query : writeStats(query, FIRST_CHART[signal]),
-      as: next === "patterns" ? next : undefined,
+      as: next === "patterns" || next === "latency" ? next : undefined,
       row: undefined,
     });
 
@@ -73,8 +85,10 @@ export function Explore({ signal }: { signal: Signal }) {
     return interval && interval.fromMs < interval.toMs ? interval : undefined;
   }, [params.spike]);
   const showsSuspects = Boolean(spike && params.why);
-  const compare = (interval?: Interval, asSuspects = showsSuspects || !spike) =>
+  const band = signal === "spans" ? readBand(params.slow) : undefined;
+  const compare = (interval?: Interval, asSuspects = showsSuspects || !spike, band?: Band) =>
     update({
+      slow: band?.join("_"),
       spike: interval && Object.values(absolute(interval)).join("_"),
       why: interval && asSuspects ? "1" : undefined,
       live: undefined,
@@ -102,7 +116,7 @@ export function Explore({ signal }: { signal: Signal }) {
   });
 
   const failure = pages.data ? null : pages.error;
-  const isReplacing = pages.isPlaceholderData;
+  const isReplacing = pages.isPlaceholderData && !searching;
   return (
     <>
       <div className="bar toolbar">
@@ -122,7 +136,7 @@ export function Explore({ signal }: { signal: Signal }) {
       <Caveats answers={answers} />
       {failure ? (
         <Refusal query={scope.query} error={failure} />
-      ) : !pages.data ? (
+      ) : !pages.data && !searching ? (
         <Loading>Searching</Loading>
       ) : isStoreEmpty && rows.length === 0 ? (
         <Welcome />
@@ -130,6 +144,7 @@ export function Explore({ signal }: { signal: Signal }) {
         <div className="panes explore">
           <FieldList
             scope={pinned}
+            isOfOneService={splitTerms(query).some((term) => /^service:[^(*/]+$/.test(term))}
             fields={results.fields}
             columns={columns}
             onNarrow={narrow}
@@ -171,29 +186,27 @@ export function Explore({ signal }: { signal: Signal }) {
               )}
             </section>
             <div className="bar result-tools result-tabs">
-              <Choice
-                label="Results as"
-                look="tabs"
-                value={shown}
-                options={[
-                  ["rows", "Rows"],
-                  ["patterns", "Patterns"],
-                  ["chart", "Chart"],
-                ]}
-                onChange={show}
-              />
+              <Choice label="Results as" look="tabs" value={shown} options={tabs} onChange={show} />
+              <SoFar preview={searching} />
               <span className="grow" />
-              {shown === "rows" && rows.length > 0 && (
+              {shown === "rows" && !searching && rows.length > 0 && (
                 <RowTools signal={signal} query={query} rows={rows} isPartial={answers.some((it) => it?.partial)} />
               )}
             </div>
             <div className="pane" aria-busy={isReplacing}>
-              {rows.length === 0 && !isLive ? (
+              {rows.length === 0 && !isLive && !searching ? (
                 <NoMatches signal={signal} query={query} range={range}>
                   <Hints scope={pinned} />
                 </NoMatches>
               ) : shown === "patterns" ? (
                 <Patterns scope={pinned} onNarrow={narrow} />
+              ) : shown === "latency" ? (
+                <Heatmap
+                  scope={pinned}
+                  counts={histogram.isPlaceholderData ? undefined : histogram.data}
+                  marked={spike && [spike, band]}
+                  onSelect={(interval, band) => compare(interval, true, band)}
+                />
               ) : shown === "chart" ? (
                 <StatsView
                   scope={pinned && { ...pinned, query }}
@@ -230,6 +243,7 @@ export function Explore({ signal }: { signal: Signal }) {
                 scope={pinned}
                 counts={counts}
                 spike={spike}
+                band={band}
                 showsSuspects={showsSuspects}
                 onNarrow={narrow}
                 onCompare={compare}

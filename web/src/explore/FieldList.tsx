@@ -16,10 +16,12 @@ const OPEN_AT_FIRST = ["service", "level", "status", "name"];
 
 interface Props extends FieldActions {
   scope?: api.Scope;
+  /** Otherwise the names of spans are not counted unasked, which would read counts of every service. */
+  isOfOneService: boolean;
   fields: UseQueryResult<api.Fields>;
 }
 
-export function FieldList({ scope, fields, ...actions }: Props) {
+export function FieldList({ scope, isOfOneService, fields, ...actions }: Props) {
   const [filter, setFilter] = useState("");
   const { data, error } = fields;
   const shown =
@@ -37,7 +39,14 @@ export function FieldList({ scope, fields, ...actions }: Props) {
       <div className="scrolls" aria-busy={fields.isPlaceholderData}>
         {error && <Failure error={error} />}
         {shown.slice(0, FIELDS_SHOWN_MAX).map((field) => (
-          <FieldValues key={field.name} scope={scope} field={field} sample={data!} {...actions} />
+          <FieldValues
+            key={field.name}
+            scope={scope}
+            field={field}
+            opensAtFirst={place(field) < Infinity && (field.name !== "name" || isOfOneService)}
+            sample={data!}
+            {...actions}
+          />
         ))}
       </div>
       {data?.sampled && (
@@ -50,13 +59,14 @@ export function FieldList({ scope, fields, ...actions }: Props) {
 function FieldValues({
   scope,
   field,
+  opensAtFirst,
   sample,
   columns,
   onNarrow,
   onToggleColumn,
-}: FieldActions & { scope?: api.Scope; field: api.Field; sample: api.Fields }) {
+}: FieldActions & { scope?: api.Scope; field: api.Field; opensAtFirst: boolean; sample: api.Fields }) {
   const { name } = field;
-  const [isOpen, setOpen] = useState(OPEN_AT_FIRST.includes(name));
+  const [isOpen = opensAtFirst, setOpen] = useState<boolean>();
   const [showsMore, setShowsMore] = useState(false);
   // The newest rows may be nothing like the rest, so a field that is open is counted in full.
   const request = isOpen && (sample.sampled || showsMore) && scope;

@@ -69,7 +69,9 @@ export function RowList({ signal, query, results, columns: chosen, wraps, select
   );
 }
 
-function ending({ rows, pages, showsHistory }: Results): string {
+function ending({ rows, pages, searching, showsHistory }: Results): string {
+  if (searching)
+    return rows.length > 0 ? "Still searching. Newer rows may yet be found." : "Nothing so far. Still searching.";
   if (!showsHistory) return `A live tail keeps the last ${whole(rows.length)} rows. Stop it to go further back.`;
   if (pages.hasNextPage) return "Loading more";
   if (pages.data?.pages.at(-1)?.next)

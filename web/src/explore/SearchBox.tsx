@@ -31,6 +31,7 @@ const WORDS: Record<NonNullable<Draft["wants"]>, [insert: string, detail: string
   group: [
     ["time()", "In steps that suit the range"],
     ["time(1m)", "By the minute"],
+    ["bucket(duration)", "By how long a span took"],
     ["pattern", "By the message without its values"],
   ],
   name: [],

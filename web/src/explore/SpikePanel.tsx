@@ -3,12 +3,14 @@
 import type { Counts, Scope } from "../api/search";
 import { findSpikes } from "../overview/counts";
 import { setRange } from "../overview/RangeTools";
-import { clock, period, timeZone } from "../time/format";
+import { withTerm } from "../records/query";
+import { clock, duration, period, timeZone } from "../time/format";
 import { absolute, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { IconButton } from "../ui/Icon";
 import { update } from "../url/navigation";
 import { Difference } from "./Difference";
+import { bandTerms, type Band } from "./heat";
 import { Suspects } from "./Suspects";
 
 interface Props {
@@ -16,17 +18,21 @@ interface Props {
   scope?: Scope;
   counts?: Counts;
   spike: Interval;
+  /** Of a region of the heat map. */
+  band?: Band;
   showsSuspects: boolean;
   onNarrow(term: string): void;
   onCompare(interval?: Interval): void;
 }
 
-export function SpikePanel({ scope, counts, spike, showsSuspects, onNarrow, onCompare }: Props) {
+export function SpikePanel({ scope, counts, spike, band, showsSuspects, onNarrow, onCompare }: Props) {
   const zone = timeZone.use();
   const title = showsSuspects ? "Suspects" : "What is different?";
   const spikes = counts ? findSpikes(counts).sort((a, b) => a.fromMs - b.fromMs) : [];
   const name = ({ fromMs, toMs }: Interval) =>
     counts!.step_ms < 300_000 ? `Spike at ${clock(fromMs, zone, 60_000)}` : period(fromMs, toMs, zone);
+  const showRows = (band: Band) =>
+    setRange(absolute(spike), { q: withTerm(scope?.query ?? "", bandTerms(band)), as: undefined });
   return (
     <aside className="side-panel difference" aria-label={title}>
       <header className="bar">
@@ -36,7 +42,17 @@ export function SpikePanel({ scope, counts, spike, showsSuspects, onNarrow, onCo
         </button>
         <IconButton className="quiet small" icon="close" label="Close" shortcut="Esc" onClick={() => onCompare()} />
       </header>
-      {spikes.length > 1 && (
+      {band && (
+        <div className="bar spikes">
+          <span className="grow clip">
+            Spans of {duration(band[0])} to {duration(band[1])}
+          </span>
+          <button className="small" onClick={() => showRows(band)}>
+            List them
+          </button>
+        </div>
+      )}
+      {spikes.length > 1 && !band && (
         <div className="bar spikes" role="group" aria-label="Spikes">
           {spikes.map((other) => (
             <button
@@ -58,10 +74,10 @@ export function SpikePanel({ scope, counts, spike, showsSuspects, onNarrow, onCo
           [true, "Suspects"],
           [false, "Fields that differ"],
         ]}
-        onChange={(suspects) => update({ why: suspects ? "1" : undefined })}
+        onChange={(suspects) => update({ why: suspects ? "1" : undefined, slow: undefined })}
       />
       {showsSuspects ? (
-        <Suspects scope={scope} spike={spike} />
+        <Suspects scope={scope} spike={spike} band={band} />
       ) : (
         <Difference scope={scope} counts={counts} spike={spike} onNarrow={onNarrow} />
       )}

@@ -1,9 +1,7 @@
 // The table that a query's steps give, and controls that write a `stats` step for those who would rather click.
 
-import { skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
-import { usePreview } from "../api/preview";
-import * as api from "../api/search";
+import type * as api from "../api/search";
 import { readStats, withAllGroups, writeStats, type SimpleStats } from "../records/steps";
 import { ExportButton } from "../table/ExportButton";
 import { ResultChart } from "../table/ResultChart";
@@ -16,6 +14,7 @@ import { Loading, Notice } from "../ui/Notice";
 import { whole } from "../ui/numbers";
 import { amend, update, useRoute } from "../url/navigation";
 import { Refusal } from "./Refusal";
+import { useTable } from "./results";
 
 const WEEK_MS = 7 * 86_400_000;
 const MEASURES = ["count", "distinct", "sum", "avg", "min", "max", "p50", "p95", "p99"];
@@ -81,15 +80,6 @@ export function StatsView({ scope, query, fields, onCompare }: Props) {
       )}
     </>
   );
-}
-
-function useTable(scope?: api.Scope) {
-  const [soFar, report] = usePreview<api.StatsTable>(scope);
-  const { data, error } = useQuery({
-    queryKey: ["table", scope],
-    queryFn: scope ? ({ signal }) => api.table(scope, signal, report) : skipToken,
-  });
-  return { data, error, preview: data || error ? undefined : soFar };
 }
 
 function Controls(props: { stats: SimpleStats; fields: api.Field[]; onChange(stats: SimpleStats): void }) {

@@ -2,6 +2,7 @@
 
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
+import { withTerm } from "../records/query";
 import { absolute, type Interval } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
@@ -9,6 +10,7 @@ import { Failure, Loading, Notice } from "../ui/Notice";
 import { plural, whole } from "../ui/numbers";
 import { Link, update } from "../url/navigation";
 import { traceRoute } from "../url/route";
+import { bandTerms, type Band } from "./heat";
 
 const KINDS: Record<api.Evidence["kind"], string> = {
   slow_call: "Slow calls",
@@ -20,9 +22,12 @@ const KINDS: Record<api.Evidence["kind"], string> = {
   host: "One host",
 };
 
-/** `scope` is the whole chart, which less the spike is the baseline. */
-export function Suspects({ scope, spike }: { scope?: api.Scope; spike: Interval }) {
-  const request = scope && { ...scope, ...absolute(spike), around_from: scope.from, around_to: scope.to };
+/** `scope` is the whole chart, which less the spike is the baseline. With a `band`, only such spans' traces are selected. */
+export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Interval; band?: Band }) {
+  const request = scope && {
+    ...api.compared(scope, absolute(spike)),
+    ...(band && { query: withTerm(scope.query, bandTerms(band)), only_matching: true }),
+  };
   const { data, error } = useQuery({
     queryKey: ["suspects", request],
     queryFn: request ? ({ signal }) => api.suspects(request, signal) : skipToken,
@@ -64,8 +69,10 @@ export function Suspects({ scope, spike }: { scope?: api.Scope; spike: Interval 
         <footer className="aside">
           <p>
             {data.sampled && <b>Sampled: </b>}
-            {plural(data.selection.traces, "whole trace")} of the selection against {whole(data.baseline.traces)} around
-            it{data.services.length > 0 && `, through ${data.services.join(", ")}`}.
+            {plural(data.selection.traces, data.shortlist ? "trace" : "whole trace")} of the selection against{" "}
+            {whole(data.baseline.traces)} others{data.services.length > 0 && `, through ${data.services.join(", ")}`}.
+            {data.shortlist &&
+              ` Only the ${plural(data.shortlist.length, "service")} whose counts changed most were read.`}
           </p>
           <Cost answers={[data]} />
         </footer>
@@ -100,6 +107,10 @@ function Evidence({ evidence, scope }: { evidence: api.Evidence; scope: api.Scop
 }
 
 function NoSuspects({ answer }: { answer: api.SuspectList }) {
+  if (answer.shortlist?.length === 0)
+    return (
+      <Notice title="Nothing stands out">No service fails more, is slower or is quieter here than around it.</Notice>
+    );
   if (answer.selection.traces === 0)
     return <Notice title="The selection is empty">Drag over some bars of the histogram.</Notice>;
   if (answer.baseline.traces === 0)
@@ -107,7 +118,7 @@ function NoSuspects({ answer }: { answer: api.SuspectList }) {
   return (
     <Notice title="Nothing stands out">
       <p>No call, operation or message is clearly worse here than around it. Try a tighter selection.</p>
-      <button onClick={() => update({ why: undefined })}>Compare the rows' fields instead</button>
+      <button onClick={() => update({ why: undefined, slow: undefined })}>Compare the rows' fields instead</button>
     </Notice>
   );
 }

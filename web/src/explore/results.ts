@@ -22,9 +22,11 @@ export function useResults(asked: api.Scope, isLive: boolean) {
   // A tail brings only what is stored later, so its first rows must include any that are stamped in the future.
   const scope = isLive ? { ...asked, to: undefined } : { ...asked, round: mayRound(asked) };
   const round = refreshes.use();
+  const [rowsSoFar, reportRows] = usePreview<api.Page>([scope, round]);
   const pages = useInfiniteQuery({
     queryKey: ["rows", scope, round],
-    queryFn: ({ pageParam, signal }) => api.search({ ...scope, ...pageParam }, signal),
+    queryFn: ({ pageParam, signal }) =>
+      api.search({ ...scope, ...pageParam }, signal, pageParam.cursor ? undefined : reportRows),
     initialPageParam: { limit: FIRST_PAGE_ROWS } as { limit: number; cursor?: string },
     getNextPageParam(last, all) {
       // Each page doubles what is there, so the further someone scrolls the less often they wait.
@@ -35,14 +37,13 @@ export function useResults(asked: api.Scope, isLive: boolean) {
     placeholderData: keepPreviousData,
   });
   const first = pages.isPlaceholderData ? undefined : pages.data?.pages[0];
+  const searching = first || pages.error ? undefined : rowsSoFar;
   const pinned = useMemo(() => first && api.pin(scope, first), [first]);
 
   const [soFar, report] = usePreview<api.Counts>(pinned);
   const histogram = useQuery({
     queryKey: ["histogram", pinned],
-    queryFn: pinned
-      ? ({ signal }) => api.histogram({ ...pinned, round: scope.round, buckets: BUCKETS }, signal, report)
-      : skipToken,
+    queryFn: pinned ? ({ signal }) => api.histogram({ ...pinned, buckets: BUCKETS }, signal, report) : skipToken,
     placeholderData: keepPreviousData,
   });
   const fields = useQuery({
@@ -64,11 +65,22 @@ export function useResults(asked: api.Scope, isLive: boolean) {
   // Once the tail has let rows go, the rows from before it would follow a gap.
   const showsHistory = tail.received === tail.rows.length;
   const rows = useMemo(
-    () => tail.rows.concat(...(showsHistory ? (pages.data?.pages ?? []) : []).map((page) => page.rows)),
-    [tail.rows, pages.data],
+    () =>
+      searching?.rows ?? tail.rows.concat(...(showsHistory ? (pages.data?.pages ?? []) : []).map((page) => page.rows)),
+    [searching, tail.rows, pages.data],
   );
   const answers = first
     ? [...pages.data!.pages, counted, fields.isPlaceholderData ? undefined : fields.data, tail.last]
     : [];
-  return { pages, first, pinned, rows, showsHistory, histogram, counts, preview, fields, tail, answers };
+  return { pages, searching, first, pinned, rows, showsHistory, histogram, counts, preview, fields, tail, answers };
+}
+
+/** The table of a query with steps, or what has been found of it so far. */
+export function useTable(scope?: api.Scope) {
+  const [soFar, report] = usePreview<api.StatsTable>(scope);
+  const { data, error } = useQuery({
+    queryKey: ["table", scope],
+    queryFn: scope ? ({ signal }) => api.table(scope, signal, report) : skipToken,
+  });
+  return { data, error, preview: data || error ? undefined : soFar };
 }

@@ -35,11 +35,15 @@ export function readStats(query: string): SimpleStats | undefined {
   return measure ? { measure, of, by, time } : undefined;
 }
 
-/** In place of any `stats` and what follows it. */
-export function writeStats(query: string, { measure, of, by, time }: SimpleStats): string {
+/** With `step` in place of any `stats` and what follows it. */
+export function withStats(query: string, step: string): string {
   const kept = splitSteps(rowsQuery(query)).filter((step, index) => index === 0 || !/^(sort|limit)\b/.test(step));
+  return joinSteps([...kept, step]);
+}
+
+export function writeStats(query: string, { measure, of, by, time }: SimpleStats): string {
   const groups = [by, time].filter(Boolean).join(", ");
-  return joinSteps([...kept, `stats ${measure}(${of})${groups && ` by ${groups}`}`]);
+  return withStats(query, `stats ${measure}(${of})${groups && ` by ${groups}`}`);
 }
 
 export function readSort(query: string): string {

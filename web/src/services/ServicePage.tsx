@@ -20,6 +20,7 @@ import { useCalls, useOverview } from "./queries";
 import { Estimate } from "./ServiceMap";
 
 const LINES_MAX = 15;
+const RELEASES_MAX = 20;
 /** Spans that only wait for another service, or are steps within this one, are no endpoints. */
 const ENDPOINTS = "-kind:(client OR producer OR internal)";
 
@@ -38,26 +39,31 @@ export function ServicePage({ service }: { service: string }) {
   const latency = useTable(scope, `${ENDPOINTS} | stats p50(duration), p95(duration) by time()`);
   const endpoints = useTable(scope, `${ENDPOINTS} | stats count(), p95(duration) by name | limit ${LINES_MAX}`);
   const failures = useTable(scope, `${ENDPOINTS} status:error | stats count() by name | limit 1000`);
-  const versions = useTable(
-    scope,
-    "resource.service.version:* | stats min(time) by resource.service.version | sort min | limit 20",
-  );
+  // Counts by step come from summaries, where the exact first time would read every span.
+  const versions = useTable(scope, "resource.service.version:* | stats count() by resource.service.version, time()");
   const { data: links, error: linksError, lengthMs } = useCalls(scope);
 
   const answers = [overview.data, latency.data, endpoints.data, failures.data, versions.data];
   const error = overview.error ?? latency.error ?? endpoints.error ?? failures.error ?? versions.error;
-  const seen = (versions.data?.rows ?? []) as [string, string][];
-  const releases = seen.map(([label, time]) => ({ label, ms: Date.parse(time) }));
+  const counted = (versions.data?.rows ?? []) as [string, string][];
+  const firstSeen = new Map(counted.toReversed().map(([label, time]) => [label, Date.parse(time)]));
+  const releases = [...firstSeen]
+    .map(([label, ms]) => ({ label, ms }))
+    .sort((a, b) => a.ms - b.ms)
+    .slice(-RELEASES_MAX);
   // Those that are there when the traffic begins are not news.
-  const marks = releases.filter(({ ms }) => ms - releases[0]!.ms > 2 * (overview.data?.step_ms ?? 0));
+  const marks = releases.filter(({ ms }) => ms - Date.parse(counted[0]![1]) > 2 * (overview.data?.step_ms ?? 0));
   const errors = new Map(failures.data?.rows as [string, number][]);
   const explore = (view: api.Signal, also = ""): Route => ({
     view,
     params: { q: `${query} ${also}`.trim(), ...range },
   });
   const findCause = (interval: Interval) => {
-    const { view, params } = explore("spans", "| stats p95(duration) by time()");
-    navigate({ view, params: { ...params, spike: Object.values(absolute(interval)).join("_"), why: "1" } });
+    const { view, params } = explore("spans");
+    navigate({
+      view,
+      params: { ...params, as: "latency", spike: Object.values(absolute(interval)).join("_"), why: "1" },
+    });
   };
   const neighbours = (own: "parent" | "child", other: "parent" | "child") =>
     links?.calls
@@ -105,7 +111,7 @@ export function ServicePage({ service }: { service: string }) {
               <b>{plural(overview.data.total, "span")}</b>
               <Legend signal="spans" counts={overview.data} />
               <span className="grow clip number muted">
-                {seen.length > 0 && `Versions: ${seen.map(([it]) => it).join(", ")}`}
+                {releases.length > 0 && `Versions: ${releases.map(({ label }) => label).join(", ")}`}
               </span>
             </div>
             <Histogram counts={overview.data} marks={marks} />

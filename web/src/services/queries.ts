@@ -16,11 +16,12 @@ const BARS_PER_POINT = 2;
 
 /** The histogram, which fixes the snapshot and the range for all else. */
 export function useOverview(asked: Scope) {
+  const scope = { ...asked, round: mayRound(asked) };
   const overview = useQuery({
     queryKey: ["overview", asked, refreshes.use()],
-    queryFn: ({ signal }) => histogram({ ...asked, round: mayRound(asked), buckets: BUCKETS }, signal),
+    queryFn: ({ signal }) => histogram({ ...scope, buckets: BUCKETS }, signal),
   });
-  return { overview, scope: useMemo(() => overview.data && pin(asked, overview.data), [overview.data]) };
+  return { overview, scope: useMemo(() => overview.data && pin(scope, overview.data), [overview.data]) };
 }
 
 /** The calls between all services, so that going from one service to the next asks nothing new. */

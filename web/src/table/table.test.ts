@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { toChart, toCsv } from "./table";
+import { beside, toChart, toCsv } from "./table";
 
 test("CSV quotes what it must, tells NULL from empty, and disarms formulas", () => {
   const rows = [
@@ -32,4 +32,22 @@ test("without a time there are bars, and without a number no chart", () => {
     bars: [{ name: "500", value: 3 }],
   });
   expect(toChart({ columns: ["k"], types: ["text"], rows: [["a"]] })).toBeUndefined();
+});
+
+test("last week's measures join the same groups, a week on", () => {
+  const table = (rows: unknown[][]) => ({
+    columns: ["host", "time", "count"],
+    types: ["text", "timestamp", "integer"],
+    rows,
+  });
+  const now = table([
+    ["a", "2027-01-08T10:00:00Z", 5],
+    ["b", "2027-01-08T10:00:00Z", 6],
+  ]);
+  const then = table([
+    ["a", "2027-01-01T10:00:00Z", 3],
+    ["b", "2027-01-01T10:01:00Z", 4],
+  ]);
+  const { columns, rows } = beside(now, then, 2, 7 * 86_400_000);
+  expect([columns[3], ...rows.map((row) => row[3])]).toEqual(["count a week earlier", 3, null]);
 });

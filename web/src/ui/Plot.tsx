@@ -17,13 +17,21 @@ interface Props {
   variant?: string;
   /** Of the values on the vertical axis. */
   format?(value: number): string;
-  tip(timeMs: number, nearestIndex: number): ReactNode;
+  /** The values that get a label there, if not evenly spaced round ones. */
+  ticks?(plot: uPlot): number[];
+  tip(timeMs: number, nearestIndex: number, value: number): ReactNode;
 }
 
-export function Plot({ label, data, options, variant, format = compact, tip }: Props) {
+export function Plot({ label, data, options, variant, format = compact, ticks, tip }: Props) {
   const box = useRef<HTMLDivElement>(null);
   const [theme, zone] = [useTheme(), timeZone.use()];
-  const [pointer, setPointer] = useState<{ x: number; isLeft: boolean; timeMs: number; index: number }>();
+  const [pointer, setPointer] = useState<{
+    x: number;
+    isLeft: boolean;
+    timeMs: number;
+    index: number;
+    value: number;
+  }>();
 
   // New data rebuilds the plot, which would end a drag. So it waits for the button to be released.
   const [held, setHeld] = useState<uPlot.AlignedData>();
@@ -37,8 +45,8 @@ export function Plot({ label, data, options, variant, format = compact, tip }: P
     const tick = (ms: number, stepMs: number) =>
       /^00:00(:00(.000)?)?$/.test(clock(ms, zone, stepMs)) ? day(ms, zone) : clock(ms, zone, stepMs);
     const follow = (plot: uPlot) => {
-      const { left = -1, idx } = plot.cursor;
-      const place = { x: left + plot.over.offsetLeft, isLeft: left < plot.width / 2 };
+      const { left = -1, top = 0, idx } = plot.cursor;
+      const place = { x: left + plot.over.offsetLeft, isLeft: left < plot.width / 2, value: plot.posToVal(top, "y") };
       setPointer(left < 0 ? undefined : { ...place, timeMs: plot.posToVal(left, "x"), index: idx ?? 0 });
     };
     const all: uPlot.Options = {
@@ -60,6 +68,7 @@ export function Plot({ label, data, options, variant, format = compact, tip }: P
           ...axis,
           size: 52,
           space: 28,
+          ...(ticks && { splits: ticks }),
           grid: { stroke: paint("--line"), width: 1 },
           values: (_, ticks) => ticks.map((tick) => format(tick)),
         },
@@ -83,7 +92,7 @@ export function Plot({ label, data, options, variant, format = compact, tip }: P
     };
   }, [held ?? data, variant, theme, zone]);
 
-  const content = pointer && tip(pointer.timeMs, pointer.index);
+  const content = pointer && tip(pointer.timeMs, pointer.index, pointer.value);
   return (
     <div
       className="plot"

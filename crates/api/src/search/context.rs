@@ -3,7 +3,7 @@
 //! Invariant: however many scans an answer takes, they read one snapshot and share one
 //! deadline.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use arrow::{
     array::{ArrayRef, RecordBatch},
@@ -19,9 +19,12 @@ use stratum_catalog::Catalog;
 use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
 use stratum_plan::ScanRequest;
 use stratum_query::{Answer, QueryError, QueryOptions, Stats, Table, Watch};
-use stratum_search::{Mistake, Search, format_time, parse_time, round_outward};
+use stratum_search::{
+    Mistake, Search, Steps, TIME_STEPS_MAX, format_time, parse_time, round_outward,
+};
 use tokio::time::Instant;
 
+use super::relations::{self, Piece, RequestOf, Scans};
 use crate::{
     Node, Queries, access::Caller, body::read_json, failure::Failure, openapi::DescribedRouter,
     progressive::QueryBody, sql,
@@ -251,6 +254,16 @@ impl SearchContext {
         self.times = ending_now_unless_told(self.times, self.now);
     }
 
+    /// Divides the range, as if it ended now if it has no end. With round bounds, the steps are
+    /// whole periods of the summaries.
+    pub fn steps(&self, count_max: usize) -> Steps {
+        let times = ending_now_unless_told(self.times, self.now);
+        match self.is_rounded {
+            true => Steps::rounded(times, count_max),
+            false => Steps::covering(times, count_max),
+        }
+    }
+
     /// Whether its scans give only what has been found so far.
     pub fn is_preview(&self) -> bool {
         matches!(self.watch, Some(Watch::Preview(_)))
@@ -272,7 +285,61 @@ impl SearchContext {
             .engine
             .scan(&self.tenant, request, self.options())
             .await?;
-        self.account_for(answer)
+        Ok(self.account_for(answer)?)
+    }
+
+    /// Resolves the search's relations for the rows of `times`, as far as they have a rare side.
+    pub async fn resolve(&mut self, times: TimeRange) -> Result<(), Failure> {
+        if self.search.unresolved().is_some() {
+            let mut piece = Piece {
+                search: self.search.clone(),
+                times,
+            };
+            piece.resolve(self).await?;
+            self.search = piece.search;
+        }
+        Ok(())
+    }
+
+    /// The answer to a request about the rows that the search matches.
+    pub async fn scan_matches(
+        &mut self,
+        request_of: impl RequestOf,
+    ) -> Result<RecordBatch, Failure> {
+        let answer = self.ask_of_matches(request_of).await?;
+        Ok(self.account_for(answer)?)
+    }
+
+    /// As [`Self::scan_all`], of the rows that the search matches.
+    pub async fn scan_all_matches(
+        &mut self,
+        requests: Vec<impl RequestOf>,
+    ) -> Result<Vec<RecordBatch>, Failure> {
+        let answers = try_join_all(requests.into_iter().map(|it| self.ask_of_matches(it))).await?;
+        answers
+            .into_iter()
+            .map(|it| Ok(self.account_for(it)?))
+            .collect()
+    }
+
+    async fn ask_of_matches(
+        &self,
+        request_of: impl RequestOf,
+    ) -> Result<Answer<Table>, QueryError> {
+        let (engine, request) = (&self.queries.engine, request_of(&self.search));
+        if self.search.unresolved().is_none() {
+            return engine.scan(&self.tenant, request, self.options()).await;
+        }
+        let whole = Piece {
+            search: self.search.clone(),
+            times: request.times,
+        };
+        let is_newest_first = request.first_by_time().is_none_or(|it| it.1);
+        let pieces =
+            |scanner| relations::requests(scanner, whole, is_newest_first, Arc::new(request_of));
+        engine
+            .scan_in_pieces(&self.tenant, request, pieces, self.options())
+            .await
     }
 
     /// All at once, so it must follow a [`Self::scan`], which settles the snapshot.
@@ -288,7 +355,7 @@ impl SearchContext {
         let answers = try_join_all(requests.into_iter().map(scan)).await?;
         answers
             .into_iter()
-            .map(|answer| self.account_for(answer))
+            .map(|it| Ok(self.account_for(it)?))
             .collect()
     }
 
@@ -322,10 +389,11 @@ impl SearchContext {
             snapshot: self.snapshot,
             arrived_after: self.arrived_after,
             watch: self.watch.clone(),
+            is_preliminary: false,
         }
     }
 
-    fn account_for(&mut self, answer: Answer<Table>) -> Result<RecordBatch, Failure> {
+    fn account_for(&mut self, answer: Answer<Table>) -> Result<RecordBatch, QueryError> {
         self.snapshot = Some(answer.snapshot);
         self.partial |= answer.partial;
         self.progress = answer.progress;
@@ -338,16 +406,20 @@ impl SearchContext {
             ..answer.stats
         };
         self.stats.elapsed = self.started.elapsed();
-        concat_batches(&answer.value.schema, &answer.value.batches).map_err(unreadable)
+        Ok(concat_batches(&answer.value.schema, &answer.value.batches)?)
     }
 
     pub fn respond(&self, particulars: impl Serialize) -> Result<Response, Failure> {
-        let short = |sql: String| match sql.len() > SQL_BYTES_MAX {
-            true => "/* This search's relations concern too many traces to list. */".to_owned(),
-            false => sql,
-        };
+        let short =
+            |sql: String| match sql.len() > SQL_BYTES_MAX || self.search.unresolved().is_some() {
+                true => "/* This search's relations concern too many traces to list. */".to_owned(),
+                false => sql,
+            };
         let sql = match self.search.stats() {
-            Some(stats) => self.search.groups(stats, self.times, self.now).to_string(),
+            Some(stats) => self
+                .search
+                .groups(stats, self.times, self.steps(TIME_STEPS_MAX))
+                .to_string(),
             None => self.search.plain_sql(self.times),
         };
         self.queries.replies.respond(&SearchReply {
@@ -363,6 +435,21 @@ impl SearchContext {
             sql: short(sql),
             trace_id: self.search.trace_id().map(|id| id.to_string()),
         })
+    }
+}
+
+impl Scans for SearchContext {
+    async fn scan(&mut self, request: ScanRequest) -> Result<RecordBatch, QueryError> {
+        let options = QueryOptions {
+            is_preliminary: true,
+            ..self.options()
+        };
+        let answer = self
+            .queries
+            .engine
+            .scan(&self.tenant, request, options)
+            .await?;
+        self.account_for(answer)
     }
 }
 

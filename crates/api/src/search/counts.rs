@@ -10,7 +10,7 @@ use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, TimeRange};
-use stratum_search::{Steps, ValueCount, format_time};
+use stratum_search::{Search, Steps, ValueCount, format_time};
 
 use super::context::{Route, SearchContext, cast_to};
 use crate::failure::Failure;
@@ -63,12 +63,7 @@ impl Route for HistogramRequest {
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
         context.end_now_unless_told();
         let times = context.times;
-        let divide = if context.is_rounded {
-            Steps::rounded
-        } else {
-            Steps::covering
-        };
-        let steps = divide(times, self.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
+        let steps = context.steps(self.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
         let buckets = count_by_step(&mut context, times, steps).await?;
         let total: u64 = buckets.values().flat_map(BTreeMap::values).sum();
         let buckets = buckets
@@ -92,7 +87,9 @@ pub(super) async fn count_by_step(
     times: TimeRange,
     steps: Steps,
 ) -> Result<BTreeMap<Nanos, BTreeMap<String, u64>>, Failure> {
-    let table = context.scan(context.search.histogram(times, steps)).await?;
+    let table = context
+        .scan_matches(move |it| it.histogram(times, steps))
+        .await?;
     let starts = cast_to(table.column(0), DataType::Int64)?;
     let (series, counts) = (
         cast_to(table.column(1), DataType::Utf8View)?,
@@ -131,13 +128,9 @@ impl Route for ValuesRequest {
             self.prefix.unwrap_or_default(),
             self.limit.unwrap_or(10).min(VALUES_MAX),
         );
-        let table = context
-            .scan(
-                context
-                    .search
-                    .values(context.times, &self.field, &prefix, limit + 1),
-            )
-            .await?;
+        let times = context.times;
+        let request = move |it: &Search| it.values(times, &self.field, &prefix, limit + 1);
+        let table = context.scan_matches(request).await?;
         let (texts, counts) = (
             cast_to(table.column(0), DataType::Utf8View)?,
             cast_to(table.column(1), DataType::UInt64)?,

@@ -79,16 +79,11 @@ impl Route for PatternsRequest {
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
         context.end_now_unless_told();
-        let steps = Steps::covering(context.times, STEPS_MAX);
+        let steps = context.steps(STEPS_MAX);
 
-        let table = context
-            .scan(
-                context
-                    .search
-                    .patterns(context.times, steps)
-                    .limited_to(GROUPS_MAX + 1),
-            )
-            .await?;
+        let times = context.times;
+        let request = move |it: &Search| it.patterns(times, steps).limited_to(GROUPS_MAX + 1);
+        let table = context.scan_matches(request).await?;
         if table.num_rows() > GROUPS_MAX {
             return Err(Failure::invalid(TOO_MANY));
         }

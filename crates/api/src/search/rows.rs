@@ -188,8 +188,10 @@ pub(super) async fn read_page(
     }
     context.resolve(times).await?;
     let wanted = (skip as usize + limit + 1).min(context.search.limit().unwrap_or(usize::MAX));
-    let (request, columns) = context.search.page(times, order, wanted);
-    let found = context.scan(request).await?;
+    let (_, columns) = context.search.page(times, order, wanted);
+    let found = context
+        .scan_matches(move |it| it.page(times, order, wanted).0)
+        .await?;
     let skipped = found.num_rows().min(skip as usize);
     let found = found.slice(skipped, found.num_rows() - skipped);
     let rows = found.slice(0, found.num_rows().min(limit));

@@ -9,7 +9,7 @@ use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Signal, TimeRange};
-use stratum_search::{Difference, FieldSummary, Source, Steps, Tally};
+use stratum_search::{Difference, FieldSummary, Search, Source, Steps, Tally};
 
 use super::{
     context::{Route, SearchContext, cast_to},
@@ -43,6 +43,10 @@ pub(super) struct Baseline {
 }
 
 impl Baseline {
+    pub(super) fn is_default(&self) -> bool {
+        self.around_from.is_none() && self.around_to.is_none()
+    }
+
     /// The baseline is what of this is not selected.
     pub(super) fn around(&self, context: &SearchContext) -> Result<TimeRange, Failure> {
         let TimeRange { min, max } = context.times;
@@ -84,8 +88,9 @@ impl Route for FieldsRequest {
     const EXAMPLE: &str = r#"{"signal": "spans"}"#;
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        let times = context.times;
         let found = context
-            .scan(context.search.sample(context.times, 1.0, FIELDS_ROWS + 1))
+            .scan_matches(move |it| it.sample(times, 1.0, FIELDS_ROWS + 1))
             .await?;
         let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
         let (fields, sampled) = (
@@ -152,18 +157,13 @@ async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<(Samp
     let share = (DIFFERENCE_ROWS as f64 / total as f64).max(SHARE_MIN);
     let requests = slices
         .into_iter()
-        .filter(|&(_, count)| count > 0)
+        .filter(|it| it.1 > 0)
         .map(|(times, count)| {
-            context.search.sample(
-                times,
-                share,
-                (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize,
-            )
+            let rows = (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize;
+            move |search: &Search| search.sample(times, share, rows)
         });
-    Ok((
-        Sample::of(&context.scan_all(requests.collect()).await?)?,
-        total,
-    ))
+    let tables = context.scan_all_matches(requests.collect()).await?;
+    Ok((Sample::of(&tables)?, total))
 }
 
 /// Rows, as the texts that a [`Tally`] borrows.

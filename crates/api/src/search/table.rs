@@ -9,7 +9,7 @@ use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use stratum_search::{Cell, GROUPS_MAX, Order, Stats};
+use stratum_search::{Cell, GROUPS_MAX, Order, Stats, TIME_STEPS_MAX};
 
 use super::{
     context::{Route, SearchContext, cast_to, unreadable},
@@ -70,8 +70,10 @@ impl Route for TableRequest {
 }
 
 async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatch, Failure> {
-    let request = context.search.groups(stats, context.times, context.now);
-    let table = context.scan(request).await?;
+    let (times, steps, asked) = (context.times, context.steps(TIME_STEPS_MAX), stats.clone());
+    let table = context
+        .scan_matches(move |it| it.groups(&asked, times, steps))
+        .await?;
     if table.num_rows() > GROUPS_MAX {
         return Err(Failure::invalid(format!(
             "there are over {GROUPS_MAX} groups: group by less, or go on with `| sort -count | limit 100`"

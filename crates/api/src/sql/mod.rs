@@ -89,8 +89,8 @@ pub async fn run(
         timeout: node.timeout(request.timeout_ms)?,
         allow_partial: request.allow_partial.unwrap_or(false),
         snapshot: request.snapshot,
-        arrived_after: None,
         watch,
+        ..QueryOptions::default()
     };
     node.query_within(options.timeout, async move |queries| {
         let answer = queries

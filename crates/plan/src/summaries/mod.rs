@@ -186,6 +186,10 @@ impl SummaryPlan {
     }
 
     fn add_output(&mut self, scalar: &Scalar) -> Option<()> {
+        if matches!(scalar, Scalar::RoundedDown(of) if of.is(Fixed::Duration)) {
+            self.outputs_durations = true;
+            return Some(());
+        }
         for leaf in scalar.leaves() {
             match *leaf {
                 Scalar::TimeBucket { width, origin } => {

@@ -84,6 +84,7 @@ impl Writer<'_> {
         match self.random.random_range(0..8) {
             0 => self.integer(),
             1 => Scalar::Text(self.integer().into()),
+            4 => Scalar::RoundedDown(self.integer().into()),
             2 => Scalar::Test(self.predicate(1).into()),
             3 => Scalar::TimeBucket {
                 width,

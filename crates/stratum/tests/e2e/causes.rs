@@ -365,6 +365,36 @@ async fn rows_are_found_by_the_structure_of_their_traces() {
 }
 
 #[tokio::test]
+async fn a_relation_with_no_rare_side_is_answered_piece_by_piece() {
+    let (bed, time) = (Bed::single().await, now() - 400 * SECOND);
+    // More traces than one list may have. In all but each tenth, `db` is below `order`.
+    for first in (1..300_001).step_by(50_000) {
+        let traces = || first..first + 50_000;
+        let start = |trace: u128| time + trace as u64 * MS;
+        let orders = traces().map(|it| child(it, 1, 0, "order", start(it), it as u64 % 2 * MS));
+        let reads = traces().filter(|it| it % 10 > 0);
+        let reads = reads.map(|it| child(it, 2, 1, "db", start(it) + SECOND, MS));
+        bed.store(&spans_of("shop", orders.chain(reads))).await;
+    }
+    let table = async |query: &str| {
+        let request = json!({ "signal": "spans", "query": query, "timeout_ms": 300_000 });
+        ask(&bed, "/table", request).await["rows"].clone()
+    };
+    let by_duration = table("name:order in_trace:(name:db) | stats count() by bucket(duration)");
+    assert_eq!(by_duration.await, json!([[MS, 150_000], [0, 120_000]]));
+    let below = table("name:db -under:(duration>=1ms) | stats count(), distinct(trace_id)");
+    assert_eq!(below.await, json!([[120_000, 120_000]]));
+    for (order, traces) in [("newest", [300_000, 299_990]), ("oldest", [10, 20])] {
+        let query = "name:order -in_trace:(name:db)";
+        let request = json!({ "signal": "spans", "query": query, "order": order, "limit": 2 });
+        assert_eq!(
+            cells(&ask(&bed, "", request).await, "/trace_id"),
+            traces.map(trace_id)
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_slow_dependency_is_the_suspect_and_its_evidence_shows_it() {
     let (bed, start) = (
         Bed::single().await,
@@ -424,6 +454,20 @@ async fn a_slow_dependency_is_the_suspect_and_its_evidence_shows_it() {
         ask(&bed, "/suspects", json!({ "from": from, "to": to })).await["suspects"],
         json!([])
     );
+
+    // A band of a heat map, across the whole chart: there is no time around it.
+    let [from, to] = range(0, 1200);
+    let band = json!({
+        "signal": "spans", "query": "service:web duration>=700ms", "only_matching": true,
+        "from": from, "to": to, "around_from": from, "around_to": to,
+    });
+    let answer = ask(&bed, "/suspects", band).await;
+    let found = json!([
+        answer["suspects"][0]["service"],
+        answer["selection"],
+        answer["baseline"]
+    ]);
+    assert_eq!(found, json!(["db", { "traces": 120 }, { "traces": 1080 }]));
 }
 
 /// With the parameters that Jaeger's UI sends.

@@ -1,0 +1,184 @@
+//! `/suspects`: which services most likely caused what happened in the selected range.
+//!
+//! This module reads traces from the selection and from the baseline, as `sample` chooses them, and
+//! `stratum-suspects` judges them.
+
+mod evidence;
+mod rows;
+mod sample;
+
+use arrow::array::{AsArray, RecordBatch};
+use axum::response::Response;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use stratum_model::{HOUR, Nanos, SECOND, Signal, TimeRange};
+use stratum_plan::Predicate;
+use stratum_search::Search;
+use stratum_suspects::Focus;
+use tokio::sync::Semaphore;
+
+use self::{
+    evidence::{Evidence, evidence},
+    sample::{Sample, count_in},
+};
+use super::{
+    context::{Route, SearchContext},
+    samples::Baseline,
+};
+use crate::failure::Failure;
+
+/// Exporters send in batches, so a newer trace may still lack spans, and would seem broken.
+const IN_FLIGHT: Nanos = 15 * SECOND;
+/// A search that matches in more services than this does not narrow the traces.
+const FOCUS_SERVICES_MAX: usize = 20;
+/// How much further the default baseline reaches if it has fewer rows than half the selection.
+const FURTHER: Nanos = HOUR;
+
+/// Each holds up to 200 MB and a core for about a second, so further ones wait.
+static COMPARISONS: Semaphore = Semaphore::const_new(3);
+
+#[derive(Deserialize, JsonSchema)]
+pub(super) struct SuspectsRequest {
+    #[serde(flatten)]
+    baseline: Baseline,
+    /// Of the range, selects only the traces in which the search matches, such as the slow ones.
+    only_matching: Option<bool>,
+}
+
+#[derive(Serialize, JsonSchema)]
+pub(super) struct SuspectsReply<'t> {
+    /// Best first. Empty if nothing stands out.
+    suspects: Vec<SuspectReply<'t>>,
+    selection: Compared,
+    baseline: Compared,
+    /// Only some of the traces were compared, each of them whole.
+    sampled: bool,
+    /// If not empty, only the traces that pass through these were compared.
+    services: Vec<&'t str>,
+    /// If there were too many services to read: those that were. They changed most, by their counts.
+    shortlist: Option<&'t [String]>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct Compared {
+    /// A log line outside any trace counts as one.
+    traces: usize,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct SuspectReply<'t> {
+    service: &'t str,
+    #[serde(flatten)]
+    strongest: Evidence<'t>,
+    /// Weaker evidence against the same service.
+    more: Vec<Evidence<'t>>,
+}
+
+impl Route for SuspectsRequest {
+    type Reply = SuspectsReply<'static>;
+    const PATH: &str = "/api/v1/search/suspects";
+    const SUMMARY: &str =
+        "The services that most likely caused what happened in the range, by whole traces";
+    const EXAMPLE: &str = r#"{"from": "now-5m"}"#;
+    const RESOLVES_ITSELF: bool = true;
+
+    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+        context.end_now_unless_told();
+        let (selected, around) = (context.times, self.baseline.around(&context)?);
+        context.resolve(selected).await?;
+        let is_everything =
+            context.search.unresolved().is_none() && *context.search.predicate() == Predicate::TRUE;
+        let by_service =
+            move |it: &Search| it.values(selected, "service", "", FOCUS_SERVICES_MAX + 1);
+        let matches = context.scan_matches(by_service).await?;
+        // A search for errors or slow spans must not pick the baseline's traces, or that would be as
+        // sick as the selection. So it only names the services that they pass through.
+        let focus: Vec<_> = match is_everything || matches.num_rows() > FOCUS_SERVICES_MAX {
+            true => Vec::new(),
+            false => matches
+                .column(0)
+                .as_string_view()
+                .iter()
+                .flatten()
+                .map(str::to_owned)
+                .collect(),
+        };
+
+        let now = context.now;
+        let mut sample =
+            Sample::choose(&mut context, &sides(selected, around, now), &focus).await?;
+        if self.baseline.is_default() && sample.rows[1] < sample.rows[0] / 2.0 {
+            let further = TimeRange {
+                min: (around.min - FURTHER).max(0),
+                max: around.max.saturating_add(FURTHER),
+            };
+            sample = Sample::choose(&mut context, &sides(selected, further, now), &focus).await?;
+        }
+        sample.list_traces_through(&mut context, &focus).await?;
+        if self.only_matching == Some(true) && !is_everything {
+            sample
+                .list_matching(&mut context, count_in(&matches))
+                .await?;
+        }
+
+        // Traces that are half read would look broken, so a preview names nobody.
+        let (tables, permit) = match context.is_preview() || sample.windows.is_empty() {
+            true => (Vec::new(), None),
+            false => {
+                let permit = COMPARISONS.acquire().await;
+                let requests = [Signal::Spans, Signal::Logs].map(|it| sample.request(it));
+                (context.scan_all(requests.into()).await?, Some(permit))
+            }
+        };
+        let work = move |context: SearchContext| {
+            let _permit = permit;
+            context.respond(compare(&tables, &sample, selected, &focus))
+        };
+        context.respond_after(work).await
+    }
+}
+
+/// The times of the selection and of the baseline.
+fn sides(selected: TimeRange, around: TimeRange, now: Nanos) -> [Vec<TimeRange>; 2] {
+    // A caller who selects the last few seconds has no use for an empty answer.
+    let settled = TimeRange::until(now - IN_FLIGHT.min((selected.max - selected.min) / 4));
+    [&[selected][..], &around.without(selected)].map(|ranges| {
+        let ranges = ranges.iter().map(|it| it.intersection(settled));
+        ranges.filter(|it| !it.is_empty()).collect()
+    })
+}
+
+/// `tables` are the sample's spans and its logs.
+fn compare<'t>(
+    tables: &'t [RecordBatch],
+    sample: &'t Sample,
+    selected: TimeRange,
+    focus: &'t [String],
+) -> SuspectsReply<'t> {
+    let borrowed = |texts: &'t [String]| Vec::from_iter(texts.iter().map(String::as_str));
+    let (services, matching) = (borrowed(focus), sample.matching.as_deref().map(borrowed));
+    let focus = Focus {
+        services: &services,
+        selected: matching.as_deref(),
+    };
+    let spans: Vec<_> = tables.first().into_iter().flat_map(rows::spans).collect();
+    let lines: Vec<_> = tables.get(1).into_iter().flat_map(rows::lines).collect();
+    let verdict = stratum_suspects::find(&spans, &lines, &sample.windows, selected, focus);
+    let suspects = verdict.suspects.iter().map(|suspect| SuspectReply {
+        service: suspect.service,
+        strongest: evidence(&suspect.findings[0]),
+        more: suspect.findings[1..].iter().map(evidence).collect(),
+    });
+    SuspectsReply {
+        suspects: suspects.collect(),
+        selection: Compared {
+            traces: verdict.selected,
+        },
+        baseline: Compared {
+            traces: verdict.baseline,
+        },
+        sampled: sample.is_partial,
+        services,
+        shortlist: sample.services.as_deref(),
+    }
+}

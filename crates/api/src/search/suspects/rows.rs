@@ -1,0 +1,76 @@
+//! The columns that a comparison reads, and its rows as `stratum-suspects` takes them.
+
+use arrow::{
+    array::{Array, AsArray, RecordBatch, StringViewArray},
+    datatypes::{Int64Type, TimestampNanosecondType},
+};
+use stratum_model::Signal;
+use stratum_plan::{AttributeMap, Extraction, Fixed, Output, Scalar};
+use stratum_suspects::{Line, Origin, Span};
+
+/// [`origins`] reads the first columns, and [`spans`] or [`lines`] the rest.
+pub fn output(signal: Signal) -> Output {
+    let mut columns: Vec<Scalar> = [
+        Fixed::Time,
+        Fixed::Service,
+        Fixed::Host,
+        Fixed::TraceId,
+        Fixed::SpanId,
+    ]
+    .map(Scalar::from)
+    .into();
+    columns.push(Scalar::attribute(AttributeMap::Resource, "service.version"));
+    columns.push(Fixed::severity(signal).into());
+    columns.extend(match signal {
+        Signal::Logs => vec![Scalar::from(Fixed::Body).extract(Extraction::Pattern)],
+        Signal::Spans => [Fixed::Name, Fixed::ParentSpanId, Fixed::Duration]
+            .map(Scalar::from)
+            .into(),
+    });
+    Output::Rows(columns)
+}
+
+pub fn text(table: &RecordBatch, column: usize, row: usize) -> Option<&str> {
+    let texts: &StringViewArray = table.column(column).as_string_view();
+    texts.is_valid(row).then(|| texts.value(row))
+}
+
+fn origins(table: &RecordBatch) -> impl Iterator<Item = (usize, Origin<'_>)> {
+    let times = table
+        .column(0)
+        .as_primitive::<TimestampNanosecondType>()
+        .values();
+    times.iter().enumerate().map(|(row, &time)| {
+        let [service, host, trace_id, span_id, version] =
+            [1, 2, 3, 4, 5].map(|it| text(table, it, row));
+        (
+            row,
+            Origin {
+                time,
+                service: service.unwrap_or_default(),
+                host,
+                version,
+                trace_id,
+                span_id,
+            },
+        )
+    })
+}
+
+pub fn spans(table: &RecordBatch) -> impl Iterator<Item = Span<'_>> {
+    origins(table).map(|(row, origin)| Span {
+        origin,
+        failed: text(table, 6, row) == Some("ERROR"),
+        name: text(table, 7, row).unwrap_or("(unnamed)"),
+        parent_span_id: text(table, 8, row),
+        duration: table.column(9).as_primitive::<Int64Type>().value(row),
+    })
+}
+
+pub fn lines(table: &RecordBatch) -> impl Iterator<Item = Line<'_>> {
+    origins(table).map(|(row, origin)| Line {
+        origin,
+        is_error: text(table, 6, row).map(|level| ["WARN", "ERROR", "FATAL"].contains(&level)),
+        pattern: text(table, 7, row).unwrap_or_default(),
+    })
+}

@@ -1,0 +1,300 @@
+//! Chooses the rows to compare, so that their cost is bounded however many there are.
+//!
+//! 1. Count the rows over time. If they are few, all are compared.
+//! 2. If they are many, and of many services, keep only the services that changed most by their
+//!    counts, and those that the search names.
+//! 3. Keep a few windows of time, and in them a share of the traces (`trace_sample`). Where the
+//!    search names services, it is a share of the traces through those.
+
+use std::collections::HashMap;
+
+use arrow::{
+    array::{Array, AsArray, RecordBatch},
+    datatypes::Int64Type,
+};
+use stratum_model::{SECOND, Signal, TimeRange};
+use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest};
+use stratum_search::{Search, in_traces_by_reading};
+use stratum_suspects::Counts;
+
+use super::rows::{self, text};
+use crate::{
+    failure::Failure,
+    search::context::SearchContext,
+    trace_sample::{self, Windows},
+};
+
+/// Of the selection. The baseline may have three times as many.
+const RETURNED_ROWS_MAX: f64 = 120e3;
+/// Likewise, where only windows are read. Their scan then takes most of the time that there is.
+const RETURNED_OF_WINDOWS_MAX: f64 = 50e3;
+/// Beyond this many, rows that cannot all be read are read only of a shortlist.
+const SERVICES_MAX: usize = 40;
+/// About as many as the rows allow, at 30 to a trace.
+const LISTED_TRACES_MAX: f64 = 2000.0;
+
+/// Which rows to compare.
+#[derive(Default)]
+pub struct Sample {
+    /// In order, and apart from each other.
+    pub windows: Vec<TimeRange>,
+    /// Of the selection and of the baseline, before any is left out.
+    pub rows: [f64; 2],
+    /// If only some services are read.
+    pub services: Option<Vec<String>>,
+    /// If only the selection's traces that match the search count.
+    pub matching: Option<Vec<String>>,
+    pub is_partial: bool,
+    /// For both sides, so that a trace that crosses over stays whole.
+    share: f64,
+    /// In place of that share.
+    listed: Option<Vec<String>>,
+}
+
+impl Sample {
+    /// `sides` are the times of the selection and of the baseline.
+    pub async fn choose(
+        context: &mut SearchContext,
+        sides: &[Vec<TimeRange>; 2],
+        focus: &[String],
+    ) -> Result<Self, Failure> {
+        let mut windows = windows_of(context, sides, None).await?;
+        let rows = windows.each_ref().map(|it| it.rows / it.share);
+        let mut services = None;
+        if windows.iter().any(|it| it.share < 1.0) {
+            services = shortlist(context, sides, focus).await?;
+            if services.is_some() {
+                windows = windows_of(context, sides, services.as_deref()).await?;
+            }
+        }
+        let [selection, baseline] = windows;
+        let is_cut = selection.share.min(baseline.share) < 1.0;
+        let returned = if is_cut {
+            RETURNED_OF_WINDOWS_MAX
+        } else {
+            RETURNED_ROWS_MAX
+        };
+        // A long baseline may cost three times the rows before it thins the selection.
+        let share = (returned / selection.rows.max(baseline.rows / 3.0)).min(1.0);
+        Ok(Self {
+            windows: trace_sample::joined([selection.times, baseline.times].concat()),
+            is_partial: is_cut || share < 1.0 || services.is_some(),
+            rows,
+            services,
+            share,
+            ..Self::default()
+        })
+    }
+
+    /// A share of all traces may have few of a quiet service, so this lists that service's own.
+    pub async fn list_traces_through(
+        &mut self,
+        context: &mut SearchContext,
+        focus: &[String],
+    ) -> Result<(), Failure> {
+        if self.share < 1.0 && !focus.is_empty() {
+            let (times, among) = self.bounds(Some(focus));
+            let request = |output| ScanRequest::new(Signal::Spans, times, among.clone(), output);
+            let spans = count_in(&context.scan(request(count())).await?);
+            // Logs outside any trace would be lost, so a busy service keeps its share.
+            if spans > 0.0 && spans * self.share < LISTED_TRACES_MAX {
+                let request = a_share_of(request(count()), 2.0 * LISTED_TRACES_MAX / spans);
+                self.listed = Some(ids_in(&context.scan(request).await?));
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the traces that have a row which matches the search. There are `rows` in its range.
+    pub async fn list_matching(
+        &mut self,
+        context: &mut SearchContext,
+        rows: f64,
+    ) -> Result<(), Failure> {
+        let (times, windows) = (context.times, self.windows.clone());
+        let length = |it: TimeRange| (it.max as f64 - it.min as f64).max(0.0);
+        let read: f64 = windows
+            .iter()
+            .map(|it| length(it.intersection(times)))
+            .sum();
+        let share = LISTED_TRACES_MAX / (rows * read / length(times));
+        let request = move |search: &Search| {
+            let mut request = search.request(times, count());
+            request.predicate = Predicate::all([trace_sample::within(&windows), request.predicate]);
+            a_share_of(request, share)
+        };
+        self.matching = Some(ids_in(&context.scan_matches(request).await?));
+        self.is_partial |= share < 1.0;
+        Ok(())
+    }
+
+    pub fn request(&self, signal: Signal) -> ScanRequest {
+        let (times, among) = self.bounds(self.services.as_deref());
+        let listed = self.listed.iter().chain(&self.matching).flatten();
+        let traces = Predicate::any([
+            match self.listed {
+                Some(_) => Predicate::FALSE,
+                None => trace_sample::share_of_traces(signal, self.share),
+            },
+            in_traces_by_reading(listed.map(String::as_str)),
+        ]);
+        ScanRequest::new(
+            signal,
+            times,
+            Predicate::all([among, traces]),
+            rows::output(signal),
+        )
+    }
+
+    /// Of the rows of these services in the windows.
+    fn bounds(&self, services: Option<&[String]>) -> (TimeRange, Predicate) {
+        let times = self.windows.iter().copied().reduce(TimeRange::hull);
+        let among = Predicate::all([of_services(services), trace_sample::within(&self.windows)]);
+        (times.unwrap_or(TimeRange::EMPTY), among)
+    }
+}
+
+async fn windows_of(
+    context: &mut SearchContext,
+    sides: &[Vec<TimeRange>; 2],
+    services: Option<&[String]>,
+) -> Result<[Windows; 2], Failure> {
+    // Each side is counted in steps that suit its own length.
+    let hull = |side: &Vec<TimeRange>| {
+        side.iter()
+            .copied()
+            .reduce(TimeRange::hull)
+            .unwrap_or(TimeRange::at(0))
+    };
+    let hulls = sides.each_ref().map(hull);
+    let count = |times| {
+        Signal::ALL.map(|signal| ScanRequest {
+            predicate: of_services(services),
+            ..trace_sample::count(signal, times)
+        })
+    };
+    let counts = context.scan_all(hulls.map(count).concat()).await?;
+    Ok([0, 1].map(|side| Windows::new(&sides[side], hulls[side], &counts[2 * side..][..2])))
+}
+
+/// `None` if the services are few enough to read them all.
+async fn shortlist(
+    context: &mut SearchContext,
+    sides: &[Vec<TimeRange>; 2],
+    focus: &[String],
+) -> Result<Option<Vec<String>>, Failure> {
+    // The longest stretch of each side, cut to times that counts are kept by.
+    let stretches = sides.each_ref().map(|side| {
+        let longest = side.iter().copied().max_by_key(|it| it.max - it.min);
+        let longest = longest.unwrap_or(TimeRange::EMPTY);
+        let whole = [10 * SECOND, SECOND].map(|period| longest.whole_windows(period));
+        whole
+            .into_iter()
+            .find(|it| !it.is_empty())
+            .unwrap_or(longest)
+    });
+    let count = |signal: Signal, side: usize, by: Option<Scalar>| {
+        let keys = [Fixed::Service, Fixed::severity(signal)].map(Scalar::from);
+        let output = Output::Groups {
+            keys: keys.into_iter().chain(by).collect(),
+            measures: vec![Measure::CountRows],
+        };
+        ScanRequest::new(signal, stretches[side], Predicate::TRUE, output)
+    };
+    let requests = [(Signal::Logs, 0), (Signal::Logs, 1), (Signal::Spans, 0)];
+    let mut tables = context
+        .scan_all(
+            requests
+                .map(|(signal, side)| count(signal, side, None))
+                .into(),
+        )
+        .await?;
+    if counts_by_service(&tables).len() <= SERVICES_MAX {
+        return Ok(None);
+    }
+    let by_duration = |side| {
+        count(
+            Signal::Spans,
+            side,
+            Some(Scalar::RoundedDown(Box::new(Fixed::Duration.into()))),
+        )
+    };
+    tables.truncate(2);
+    tables.extend(context.scan_all([0, 1].map(by_duration).into()).await?);
+    let changed = stratum_suspects::shortlist(&Vec::from_iter(counts_by_service(&tables)));
+    let changed = changed
+        .into_iter()
+        .filter(|it| !focus.iter().any(|named| named == it));
+    Ok(Some(
+        focus
+            .iter()
+            .cloned()
+            .chain(changed.map(str::to_owned))
+            .collect(),
+    ))
+}
+
+/// The tables are of the selection and of the baseline by turns.
+fn counts_by_service(tables: &[RecordBatch]) -> HashMap<&str, [Counts; 2]> {
+    let mut services = HashMap::<&str, [Counts; 2]>::new();
+    for (number, table) in tables.iter().enumerate() {
+        let numbers = |column: usize| table.column(column).as_primitive::<Int64Type>();
+        let durations = (table.num_columns() > 3).then(|| numbers(2));
+        for (row, &rows) in numbers(table.num_columns() - 1).values().iter().enumerate() {
+            let are_errors = matches!(text(table, 1, row), Some("ERROR" | "FATAL"));
+            let duration = durations
+                .filter(|it| it.is_valid(row))
+                .map(|it| it.value(row));
+            let counts = services
+                .entry(text(table, 0, row).unwrap_or_default())
+                .or_default();
+            counts[number % 2].add(rows, are_errors, duration);
+        }
+    }
+    services
+}
+
+fn of_services(services: Option<&[String]>) -> Predicate {
+    match services {
+        None => Predicate::TRUE,
+        Some([]) => Predicate::FALSE,
+        Some(names) => Predicate::In(
+            Fixed::Service.into(),
+            names.iter().map(|it| it.as_str().into()).collect(),
+        ),
+    }
+}
+
+fn count() -> Output {
+    Output::Groups {
+        keys: Vec::new(),
+        measures: vec![Measure::CountRows],
+    }
+}
+
+/// The sum of a table's last column.
+pub fn count_in(table: &RecordBatch) -> f64 {
+    let counts = table.column(table.num_columns() - 1);
+    counts
+        .as_primitive::<Int64Type>()
+        .values()
+        .iter()
+        .sum::<i64>() as f64
+}
+
+/// Asks for the ids of a share of the request's traces.
+fn a_share_of(mut request: ScanRequest, share: f64) -> ScanRequest {
+    let sampled = trace_sample::share_of_traces(Signal::Spans, share);
+    request.predicate = Predicate::all([request.predicate, sampled]);
+    request.output = Output::Groups {
+        keys: vec![Fixed::TraceId.into()],
+        measures: vec![Measure::CountRows],
+    };
+    // The share was worked out as if the rows were spread evenly.
+    request.limited_to(4 * LISTED_TRACES_MAX as usize)
+}
+
+fn ids_in(table: &RecordBatch) -> Vec<String> {
+    let ids = table.column(0).as_string_view();
+    ids.iter().flatten().map(str::to_owned).collect()
+}
