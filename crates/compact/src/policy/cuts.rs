@@ -21,8 +21,8 @@ use super::{
 
 /// Exporters batch for some seconds, so a row that far from the others is ordinary.
 const MARGIN_MIN: Nanos = 10 * SECOND;
-/// A day with fewer rows in a first merge is thin. A month of such days is rewritten in 15 ms.
-const THIN_DAY_ROWS: u64 = 256;
+/// A day with fewer rows in a first merge is thin. A month of such days is rewritten in 60 ms at most.
+const THIN_DAY_ROWS: u64 = 1_000;
 /// Fewer thin days cost little more than the file that would hold them back.
 const THIN_DAYS_MIN: usize = 3;
 

@@ -187,7 +187,8 @@ fn first_merges(mut flushed: Files, limits: Limits, observer: &mut impl Observer
 fn has_waited(flushed: &[&Arc<Entry>], observer: &mut impl Observer) -> bool {
     let ages = flushed.iter().map(|file| observer.age(file));
     let (newest, oldest) = ages.minmax().into_option().unwrap_or_default();
-    let rows: u64 = flushed.iter().map(|file| file.rows).sum();
+    let new = flushed.iter().filter(|file| file.merges == 0);
+    let rows: u64 = new.map(|file| file.rows).sum();
     let is_thin = flushed.len() < THIN_FILES && rows < THIN_ROWS;
     let is_flowing = newest < FLUSHED_WAIT;
     oldest

@@ -226,7 +226,8 @@ async fn a_row_a_second_into_each_past_day_adds_few_puts() {
     let puts = async |past_days: Nanos| {
         let (cluster, mut clock) = (Cluster::start().await, Clock::default());
         let mut jobs = Vec::new();
-        for second in 0..600 {
+        // Long enough for each day to be covered twice on the way.
+        for second in 0..2_100 {
             let live = (0..40).map(|row| second * SECOND + row);
             let late = (1..=past_days).map(|day| second * SECOND - day * DAY);
             cluster.flush(&Vec::from_iter(live.chain(late))).await;
@@ -238,7 +239,7 @@ async fn a_row_a_second_into_each_past_day_adds_few_puts() {
         }
         jobs.extend(cluster.settle(1 << 30).await);
         let snapshot = cluster.snapshot().await;
-        let rows = 600 * (40 + past_days as u64);
+        let rows = 2_100 * (40 + past_days as u64);
         assert_eq!(cluster.rolled_up(&snapshot).await, rows);
         // Every object is either live, or was the input of a job.
         let live = Kind::ALL.into_iter().flat_map(|it| entries(&snapshot, it));
