@@ -149,6 +149,7 @@ mod tests {
             true,
         );
         check(r#"{"path":"C:\\new"}"#, "ew", false);
+        check(r#"{"msg":"failed\n  at main"}"#, "failed\n  at", true);
         check(r"[x] C:\new [y]", "new", true);
         check(r"[x] C:\new [y]", "ew", false);
     }

@@ -54,7 +54,8 @@ pub(super) fn may_hide_words(text: &[u8]) -> bool {
     matches!(text, [b'{', .., b'}'] | [b'[', .., b']'])
         && memchr::memchr_iter(b'\\', text).any(|at| match text[at + 1..] {
             [b'"' | b'\\' | b'u', ..] => true,
-            [_, next, ..] => is_token_byte(next),
+            // As Docker ends every line. No word or phrase of the string goes on beyond it.
+            [_, next, ..] => next != b'"',
             _ => false,
         })
 }
