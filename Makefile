@@ -12,7 +12,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build ui test test-ui fuzz fuzz-sql deny sample tools demo toolchain linters go node chromium
+.PHONY: build ui test test-ui fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium
 
 build: toolchain
 	@$(MAKE) --no-print-directory ui || rm -rf $(dir $(UI))
@@ -50,6 +50,11 @@ FUZZ_QUERIES ?= 100000
 fuzz-sql: toolchain .venv/installed
 	STRATUM_FUZZ_QUERIES=$(FUZZ_QUERIES) STRATUM_FUZZ_SEED=$$(date +%s)000000 \
 		cargo test --release --locked --workspace --test e2e agree_with_duckdb -- --show-output
+
+# Random searches and counts, with summaries, without them and in DuckDB.
+fuzz-everyday: toolchain .venv/installed
+	STRATUM_FUZZ_QUERIES=4000 STRATUM_FUZZ_SEED=$$(date +%s) \
+		cargo test --release --locked --workspace --test e2e python::everyday -- --show-output
 
 demo: build
 	target/release/stratum-lab demo $(DEMO_FLAGS)

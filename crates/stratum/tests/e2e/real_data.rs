@@ -7,7 +7,7 @@ use std::{fs::File, io::Write, path::PathBuf};
     clippy::explicit_write,
     reason = "the test runner hides `eprintln!` when a test passes"
 )]
-pub fn open(name: &str) -> Option<File> {
+pub fn path(name: &str) -> Option<PathBuf> {
     let Some(folder) = std::env::var_os("STRATUM_TEST_DATA") else {
         let test = std::thread::current().name().unwrap_or("a test").to_owned();
         writeln!(
@@ -17,6 +17,11 @@ pub fn open(name: &str) -> Option<File> {
         .unwrap();
         return None;
     };
-    let path = PathBuf::from(folder).join(name);
+    Some(PathBuf::from(folder).join(name))
+}
+
+/// As [`path`].
+pub fn open(name: &str) -> Option<File> {
+    let path = path(name)?;
     Some(File::open(&path).unwrap_or_else(|error| panic!("{}: {error}", path.display())))
 }

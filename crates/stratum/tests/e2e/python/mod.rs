@@ -1,6 +1,7 @@
 //! Clients that we did not write: the OpenTelemetry SDK writes to Stratum, ADBC asks it, and DuckDB
 //! reads its files.
 
+mod everyday;
 mod flight;
 
 use std::path::Path;
