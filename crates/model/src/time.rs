@@ -120,6 +120,16 @@ impl TimeRange {
         sides.map(|side| side.map_or(Self::EMPTY, |side| side.intersection(self)))
     }
 
+    /// The same times of day, on the UTC day that holds `time`. It must lie within one day.
+    pub fn on_day_of(self, time: Nanos) -> Self {
+        let day = Self::window(time, DAY).min;
+        let moved = |it: Nanos| day.saturating_add(it.rem_euclid(DAY));
+        Self {
+            min: moved(self.min),
+            max: moved(self.max),
+        }
+    }
+
     pub fn hull(self, other: Self) -> Self {
         Self {
             min: self.min.min(other.min),

@@ -27,7 +27,11 @@ message!(RollupBlock { 1 grain, 2 is_of_errors, 3 times, 4 services, 5 extent })
 impl RollupFooter {
     /// `bytes` are those at `entry.footer`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let (blocks,): (Vec<RollupBlock>,) = sealed::open(entry, bytes)?;
+        let (mut blocks,): (Vec<RollupBlock>,) = sealed::open(entry, bytes)?;
+        // As in any derived object, the entry alone says which day it is of.
+        for block in &mut blocks {
+            block.times = block.times.on_day_of(entry.times.hull().min);
+        }
         let is_sound = entry.holds(blocks.iter().map(|block| block.extent));
         Damage::check(is_sound, "a block lies beyond its end")
             .map_err(|damage| damage.of(&entry.object))?;

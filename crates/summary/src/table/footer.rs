@@ -69,7 +69,11 @@ impl Gap {
 impl SummaryFooter {
     /// `bytes` are those at `entry.footer`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let contents: Contents = derived::open(entry, bytes)?;
+        let mut contents: Contents = derived::open(entry, bytes)?;
+        // As in any derived object, the entry alone says which day it is of.
+        for gap in &mut contents.gaps {
+            gap.times = gap.times.on_day_of(entry.times.hull().min);
+        }
         let is_sound = entry.holds(contents.blocks.iter().map(|block| block.extent));
         Damage::check(is_sound, "a block lies beyond its end")
             .map_err(|it| it.of(&entry.object))?;
