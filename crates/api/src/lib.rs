@@ -23,6 +23,7 @@ mod trace_sample;
 
 pub use access::{Gate, InvalidKeys, Key, Keys, Scope};
 pub use node::{Node, Parts, Queries};
+pub use otlp::protobuf::{Decoded, decode as decode_otlp};
 pub use routes::{grpc_routes, http_routes};
 
 #[cfg(test)]

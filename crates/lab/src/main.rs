@@ -28,6 +28,8 @@ enum Command {
     Sender(stratum_lab::load::sender::Args),
     /// Time a crowd's queries under live ingest, and check every answer.
     Bench(Box<stratum_lab::bench::Args>),
+    /// Measure what counting a word, a phrase or a code reads in a store of real logs.
+    Corpus(stratum_lab::bench::corpus::Args),
     /// Time the acks of a small cluster, and price its requests to the bucket.
     Acks(stratum_lab::acks::Args),
     /// Measure how irregular a real or a generated log is.
@@ -45,6 +47,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Sender(args) => stratum_lab::load::sender::run(args).await,
         Command::Load(args) => stratum_lab::load::run(args).await,
         Command::Bench(args) => stratum_lab::bench::run(*args).await,
+        Command::Corpus(args) => stratum_lab::bench::corpus::run(args).await,
         Command::Acks(args) => stratum_lab::acks::run(args).await,
         Command::Templates(args) => stratum_lab::templates::run(args),
         Command::Check(args) => stratum_lab::check::run(*args).await,

@@ -4,6 +4,7 @@
 //! of eight or more hexadecimal letters, and whole UUIDs. A row is *rare* if its template occurs
 //! under four times in its block of 65,536 rows.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
@@ -28,6 +29,11 @@ static VARIABLE: LazyLock<Regex> = LazyLock::new(|| {
     ))
     .expect("this pattern is valid")
 });
+
+/// A line's template.
+pub fn mask(line: &str) -> Cow<'_, str> {
+    VARIABLE.replace_all(line, "\u{1}")
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -117,7 +123,7 @@ impl Irregularity {
         for block in &lines.chunks(BLOCK_ROWS) {
             let mut text = String::new();
             for line in block {
-                let masked = VARIABLE.replace_all(&line, "\u{1}");
+                let masked = mask(&line);
                 let template = xxh3_64(masked.as_bytes());
                 if distinct.insert(template) {
                     words.extend(

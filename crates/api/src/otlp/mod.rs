@@ -6,7 +6,7 @@ mod export;
 pub mod grpc;
 pub mod http;
 mod json;
-mod protobuf;
+pub mod protobuf;
 mod schema;
 pub mod trace_json;
 mod wire;

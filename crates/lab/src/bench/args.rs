@@ -105,8 +105,8 @@ impl Args {
     pub fn check(&self) -> Result<()> {
         let is_thin = self.data.benchmark == Benchmark::Thin;
         ensure!(
-            is_thin || self.rig.system == System::Stratum,
-            "ClickHouse runs only the thin benchmark"
+            !self.crowd.round || self.rig.system == System::Stratum,
+            "ClickHouse does not round: say --round false"
         );
         ensure!(
             is_thin || self.crowd.heavy_users == 0,
@@ -185,6 +185,9 @@ pub struct CrowdArgs {
     /// Engineers leave out the heavy kinds.
     #[arg(long, default_value_ifs = by_preset([("ten-users", "true")]))]
     pub everyday: bool,
+    /// Leave out the counts and percentiles that ClickHouse's rollup tables cannot answer.
+    #[arg(long)]
+    pub foreseen: bool,
     /// Dashboards of nine panels, opened within 5 s. In a lifelike benchmark, 20 different ones are
     /// shared among them.
     #[arg(long, default_value_t = 20)]

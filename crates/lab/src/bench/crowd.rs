@@ -15,8 +15,10 @@ use tokio_util::sync::CancellationToken;
 use super::answer::QueryReply;
 use super::args::CrowdArgs;
 use super::class::Class;
+use super::clickhouse;
 use super::investigation::Investigation;
 use super::kind::{Focus, Kind, Sources, compose};
+use super::past::Past;
 use super::question::Question;
 use super::search::Search;
 use super::system::System;
@@ -64,6 +66,7 @@ pub struct Crowd {
     struck: CancellationToken,
     /// The history first.
     stored: Vec<Stream>,
+    past: Option<Past>,
     live: (Stream, Ledger),
     samples: Mutex<Vec<Sample>>,
 }
@@ -74,6 +77,7 @@ impl Crowd {
         system: System,
         fleet: &Fleet,
         stored: &[Stream],
+        past: Option<Past>,
         live: (Stream, Ledger),
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -84,6 +88,7 @@ impl Crowd {
             victim: OnceLock::new(),
             struck: CancellationToken::new(),
             stored: stored.into(),
+            past,
             live,
             samples: Mutex::default(),
         })
@@ -334,7 +339,8 @@ impl Crowd {
     }
 
     fn begin(&self, dice: &mut Dice) -> Investigation {
-        Investigation::begin(&self.stored, self.args.round, kestrel::now(), dice)
+        let (round, now) = (self.args.round, kestrel::now());
+        Investigation::begin(&self.stored, self.past.as_ref(), round, now, dice)
     }
 
     /// Someone who opens a dashboard in a lifelike benchmark. The same `board` gives the same
@@ -371,7 +377,12 @@ impl Crowd {
         let newest = ledger
             .newest_acked_slice()
             .map_or((history, history.slices() - 1), |slice| (live, slice));
-        Sources { history, newest }
+        let planted = self.past.as_ref().map_or(&[][..], |past| &past.planted);
+        Sources {
+            history,
+            planted,
+            newest,
+        }
     }
 
     /// An overview that SQL needs first is a query of its own, though a panel's wait includes it.
@@ -382,6 +393,9 @@ impl Crowd {
         mut questions: Vec<Question>,
         mut due: Instant,
     ) {
+        if self.args.foreseen && !questions.iter().all(clickhouse::is_foreseen) {
+            return;
+        }
         if let [Question::Search(search)] = &mut questions[..]
             && let Some(overview) = search.overview()
         {

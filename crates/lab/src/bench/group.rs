@@ -63,15 +63,18 @@ impl Group {
                 pack(namesake, operation.into(), 0, 0)
             }
             (Self::Level | Self::Status | Self::Operation, _) => NULL,
-            (Self::Time { seconds }, _) => {
-                (record.time - record.time % (seconds * 1_000_000_000)) as u64
-            }
+            (Self::Time { seconds }, _) => Self::bin(seconds, record.time),
             (Self::Attribute(Attribute::Route), _) => (Attribute::Route.of(record))
                 .map_or(NULL, |route| {
                     route & !0xffff | u64::from(service.first_of_domain().0)
                 }),
             (Self::Attribute(attribute), _) => attribute.of(record).unwrap_or(NULL),
         }
+    }
+
+    /// The key of the bin that holds `time`.
+    pub fn bin(seconds: i64, time: i64) -> u64 {
+        (time - time % (seconds * 1_000_000_000)) as u64
     }
 
     /// The value as a store shows it, or `None` for NULL.

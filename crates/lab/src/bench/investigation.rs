@@ -12,6 +12,7 @@ use regex::Regex;
 
 use super::group::Group;
 use super::kind::{self, Focus, Kind, Sources};
+use super::past::Past;
 use super::question::{Condition, Place, Question, Window};
 use super::search::{Search, View};
 use super::terms::{ROUTE, STATUS, Sort};
@@ -56,24 +57,37 @@ pub struct Investigation {
     seed: u64,
     steps_taken: u64,
     steps: u64,
+    /// Where there is a [`Past`], the same person's inquiry into the real minutes, which alone have
+    /// rows.
+    of_rows: Option<Box<Self>>,
 }
 
 impl Investigation {
     /// `stored` is the history, then what was added to it. Generates a slice, which takes a few
     /// milliseconds.
-    pub fn begin(stored: &[Stream], round: bool, now: i64, dice: &mut Dice) -> Self {
+    pub fn begin(
+        stored: &[Stream],
+        past: Option<&Past>,
+        round: bool,
+        now: i64,
+        dice: &mut Dice,
+    ) -> Self {
         let history = &stored[0];
-        let length =
-            Some(dice.pick(&RANGES)).filter(|length| *length < history.end() - history.start);
+        let start = past.map_or(history.start, |past| past.start);
+        let length = Some(dice.pick(&RANGES)).filter(|length| *length < history.end() - start);
         let end = length
             .filter(|_| !dice.chance(SHARE_ENDING_NOW))
-            .map(|length| now - dice.skewed((now - history.start - length).max(0) as u64) as i64);
+            .map(|length| now - dice.skewed((now - start - length).max(0) as u64) as i64);
         let seen_at = end.unwrap_or(now) - dice.below(15 * MINUTE as u64) as i64;
         let stream = stored
             .iter()
             .rfind(|it| it.records > 1_000 && it.start <= seen_at)
             .unwrap_or(history);
-        let mut records = stream.slice(stream.slice_at(seen_at)).records;
+        let (stream, slice) = match past {
+            Some(past) if seen_at < history.start - HOUR => past.seen_at(seen_at, dice),
+            _ => (stream, stream.slice_at(seen_at)),
+        };
+        let mut records = stream.slice(slice).records;
         let turn = dice.below(records.len() as u64) as usize;
         records.rotate_left(turn);
 
@@ -109,7 +123,7 @@ impl Investigation {
         Self {
             profile: history.profile,
             round,
-            history_start: history.start,
+            history_start: start,
             length: length.unwrap_or(i64::MAX),
             end,
             lines,
@@ -118,6 +132,7 @@ impl Investigation {
             seed: dice.bits(),
             steps_taken: 0,
             steps: 1 + dice.below(STEPS_MAX),
+            of_rows: past.map(|_| Self::begin(stored, None, round, now, dice).into()),
         }
     }
 
@@ -140,6 +155,14 @@ impl Investigation {
 
     pub fn ask(&self, kind: Kind, sources: &Sources, now: i64, dice: &mut Dice) -> Vec<Question> {
         use Signal::{Logs, Spans};
+        if let Some(of_rows) = self.of_rows.as_ref().filter(|_| kind.reads_rows()) {
+            let in_step = Self {
+                end: of_rows.end.filter(|_| self.end.is_some()),
+                steps_taken: self.steps_taken,
+                ..*of_rows.clone()
+            };
+            return in_step.ask(kind, sources, now, dice);
+        }
         let any_range = self.window(i64::MAX, now);
         let day = self.window(DAY, now);
         // A day of a service with over 500M records in it is no everyday range.
@@ -231,13 +254,13 @@ impl Investigation {
                 View::Percentiles { by: Group::Service },
             ),
             Kind::IdSearch | Kind::Email | Kind::AbsentWord => {
-                let all = self.history_start.min(any_range.start)..any_range.end.max(now);
-                let search = self.search(
-                    Logs,
-                    vec![needle(kind, sources, dice)],
-                    all,
-                    View::Newest { limit: 300 },
-                );
+                let needle = needle(kind, sources, dice);
+                let start = match needle {
+                    Condition::Id(id, ..) if id.recurs() => sources.history.start,
+                    _ => self.history_start,
+                };
+                let all = start..any_range.end.max(now);
+                let search = self.search(Logs, vec![needle], all, View::Newest { limit: 300 });
                 return vec![Question::Search(Search {
                     ends_now: true,
                     ..search
@@ -476,6 +499,7 @@ mod tests {
         let history =
             [Stream::history(1, 4_000, Duration::from_secs(86_400), now).of(Profile::Dense)];
         let sources = Sources {
+            planted: &[],
             history: &history[0],
             newest: (&history[0], 0),
         };
@@ -490,7 +514,7 @@ mod tests {
 
         let (mut searches, mut anywhere) = (0, 0);
         for kind in kinds.iter().cycle().take(1_000) {
-            let investigation = Investigation::begin(&history, false, now, &mut dice);
+            let investigation = Investigation::begin(&history, None, false, now, &mut dice);
             let [Question::Search(search)] =
                 &investigation.ask(*kind, &sources, now, &mut dice)[..]
             else {

@@ -101,6 +101,11 @@ impl Kind {
         !Self::HEAVY.contains(&self) && Class::of(self) != Some(Class::Scans)
     }
 
+    /// Whether no count and no look-up of an id can answer it.
+    pub fn reads_rows(self) -> bool {
+        matches!(Class::of(self), Some(Class::Rows | Class::Scans)) && self != Self::ServicesP95
+    }
+
     pub fn name(self) -> String {
         self.to_possible_value()
             .map(|value| value.get_name().to_owned())
@@ -159,8 +164,11 @@ impl Focus {
 }
 
 /// Where the ids that people look up come from.
+#[derive(Clone, Copy)]
 pub struct Sources<'a> {
     pub history: &'a Stream,
+    /// If there are any, old ids come from these instead.
+    pub planted: &'a [Stream],
     /// The slice that was acked last.
     pub newest: (&'a Stream, u64),
 }
@@ -172,7 +180,11 @@ impl Sources<'_> {
         let (stream, slice) = if newest {
             self.newest
         } else {
-            (self.history, dice.below(self.history.slices()))
+            let stream = match self.planted {
+                [] => self.history,
+                planted => &planted[dice.below(planted.len() as u64) as usize],
+            };
+            (stream, dice.below(stream.slices()))
         };
         let records = stream.slice(slice).records;
         let (before, after) = records.split_at(dice.below(records.len() as u64) as usize);
@@ -186,7 +198,9 @@ impl Sources<'_> {
 
     /// A value of `id` that some line has in that `place`.
     pub fn id(&self, id: Attribute, place: Place, is_recent: bool, dice: &mut Dice) -> Condition {
-        let record = self.record(is_recent, dice, |record| match place {
+        // A past has no rows for an id that comes again and again.
+        let planted = if id.recurs() { &[] } else { self.planted };
+        let record = Self { planted, ..*self }.record(is_recent, dice, |record| match place {
             Place::Attribute => record.signal() == Signal::Logs && id.of(record).is_some(),
             Place::Body | Place::Either => record.body().contains(&id.text(id.about(record))),
         });

@@ -13,7 +13,8 @@ use tokio_util::sync::CancellationToken;
 use super::args::Args;
 use super::class::Alone;
 use super::crowd::{Call, Crowd, Sample};
-use super::rig::{Meters, Rig};
+use super::past::Past;
+use super::rig::{Meters, Rig, Starts};
 use super::snapshots::Snapshots;
 use super::{alone, kind, report, verdict};
 use crate::client::{Client, Fleet, Status};
@@ -45,12 +46,18 @@ pub struct Run {
     /// compaction settled.
     pub meters: [Meters; 2],
     pub metered: Duration,
+    pub starts: Option<Starts>,
     pub left: Status,
     /// At the end of each whole minute of the period.
     pub statuses: Vec<Option<Status>>,
 }
 
-pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
+pub async fn measure(
+    args: &Args,
+    rig: &mut Rig,
+    stored: &[Stream],
+    past: Option<Past>,
+) -> Result<Run> {
     // Runs on copies of one store ask alike, and so can be compared. A second run on the same nodes
     // asks anew.
     let (history, seeds) = (&stored[0], Dice::new(args.data.seed, stored.len() as u64));
@@ -75,6 +82,7 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
         rig.system,
         &rig.fleet,
         stored,
+        past,
         (stream.clone(), ledger.clone()),
     );
     let (before, started) = (rig.meters().await?, Instant::now());
@@ -150,6 +158,7 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
         silent_nodes: rig.hung(),
         meters,
         metered,
+        starts: rig.starts,
         left,
         statuses: statuses.await?,
     })

@@ -8,13 +8,15 @@
 //! The thin benchmark asks a fixed list of questions in SQL. In the lifelike ones each person
 //! follows an [`investigation`], cutting [`terms`] from records to make a [`search`], which goes to
 //! the search [`routes`] as the web UI would send it. Their results are held against a target for
-//! each [`class`] of query.
+//! each [`class`] of query. [`corpus`] asks the first class of real logs instead, and a
+//! [`Past`] puts weeks behind the history.
 
 mod alone;
 mod answer;
 mod args;
 mod class;
 mod clickhouse;
+pub mod corpus;
 mod crowd;
 mod group;
 mod history;
@@ -22,6 +24,7 @@ mod investigation;
 mod kind;
 mod measure;
 mod oracle;
+mod past;
 mod question;
 mod report;
 mod rig;
@@ -41,6 +44,7 @@ use anyhow::{Result, bail, ensure};
 use itertools::Itertools;
 
 pub use args::Args;
+pub use past::{Past, Repeated};
 
 use measure::measure;
 use oracle::Sent;
@@ -50,9 +54,18 @@ use report::Report;
 const SLOW_TO_CHECK_RECORDS: u64 = 100_000_000;
 
 pub async fn run(args: Args) -> Result<()> {
+    run_after(args, async |_, _| Ok(None)).await
+}
+
+/// Once the history is loaded, `add_past` may put a past into the store. It gets the S3 stand-in's
+/// endpoint, and the earliest time that a real record can have.
+pub async fn run_after(
+    args: Args,
+    add_past: impl AsyncFnOnce(Option<String>, i64) -> Result<Option<Past>>,
+) -> Result<()> {
     // Dropping the run ends its nodes and deletes its copy of the store.
     let report = tokio::select! {
-        report = benchmark(&args) => report?,
+        report = benchmark(&args, add_past) => report?,
         _ = tokio::signal::ctrl_c() => bail!("interrupted"),
     };
     if let Some(path) = &args.json {
@@ -68,29 +81,39 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn benchmark(args: &Args) -> Result<Report> {
+async fn benchmark(
+    args: &Args,
+    add_past: impl AsyncFnOnce(Option<String>, i64) -> Result<Option<Past>>,
+) -> Result<Report> {
     args.check()?;
     let all_cores = rig::own_cores()?;
     let mut loaded = history::prepare(&args.data, &args.rig).await?;
     let (rig, manifest) = (&mut loaded.rig, &mut loaded.manifest);
     let found = rig.settle(args.data.settle_max).await?;
-    rig.restart_for_measuring(&args.rig, found.bytes).await?;
-    let run = measure(args, rig, &manifest.streams).await;
+    let past = add_past(rig.s3_endpoint(), manifest.streams[0].reach(0).start).await?;
+    let whole = match past {
+        Some(_) => rig.settle(args.data.settle_max).await?,
+        None => found.clone(),
+    };
+    rig.restart_for_measuring(&args.rig, whole.bytes).await?;
+    let run = measure(args, rig, &manifest.streams, past.clone()).await;
     rig.crashes().iter().for_each(|crash| eprintln!("{crash}"));
-    let run = run?;
+    let mut run = run?;
+    // The report's figures for the store are of what was really sent.
+    run.left.bytes -= whole.bytes - found.bytes;
     // The nodes are idle now, and the oracle can use their cores.
     rig::move_to(&all_cores)?;
 
-    let mut sent = manifest
-        .streams
-        .iter()
-        .map(|stream| Sent {
-            stream: stream.clone(),
+    let (sample, planted) = past.map_or_else(Default::default, |it| (it.sample, it.planted));
+    let whole_streams = manifest.streams.iter().cloned().chain(planted);
+    let mut sent = (whole_streams.map(Repeated::once).chain(sample))
+        .map(|records| Sent {
+            records,
             receipts: None,
         })
         .collect_vec();
     sent.push(Sent {
-        stream: run.live.clone(),
+        records: Repeated::once(run.live.clone()),
         receipts: Some(run.receipts.clone()),
     });
     if let Some(folder) = args

@@ -10,6 +10,7 @@ use super::class::Classes;
 use super::crowd::Asker;
 use super::kind::Kind;
 use super::rig::ShardMeters;
+use super::rig::Starts;
 use super::system::System;
 use crate::s3::{Counters, Family, Operation, Tally};
 
@@ -39,6 +40,7 @@ pub struct Report {
     pub minutes: Vec<MinuteReport>,
     pub shards: Vec<ShardReport>,
     pub store: StoreReport,
+    pub starts: Option<Starts>,
     pub ingest: IngestReport,
     pub cost: CostReport,
     /// Over the whole run: the warm-up and the final count too.
@@ -337,6 +339,16 @@ impl fmt::Display for Report {
             "({:.0} raw), written {:.1} times, in {:.1} µs of CPU a record",
             store.raw_bytes_per_record, store.write_amplification, store.cpu_micros_per_record
         )?;
+        if let Some(Starts {
+            all_seconds,
+            one_seconds,
+        }) = self.starts
+        {
+            writeln!(
+                f,
+                "start:   all nodes ready in {all_seconds:.1} s; one more, beside a leader, in {one_seconds:.1} s"
+            )?;
+        }
         if ingest.records > 0 {
             write!(f, "ingest:  {:.0} records/s; ", ingest.records_per_second)?;
             write!(

@@ -46,8 +46,19 @@ pub struct Rig {
     senders: Vec<String>,
     ack_timeout: Option<Duration>,
     shards: Vec<Control>,
+    /// Known once the nodes have been restarted for measuring.
+    pub starts: Option<Starts>,
     /// Nodes first, so that they end before their store does.
     own: Option<(Cluster, s3::Server)>,
+}
+
+/// How long nodes with empty caches took to be ready.
+#[derive(Clone, Copy, serde::Serialize)]
+pub struct Starts {
+    /// Together, so that one had first to take the lead and read the catalog.
+    pub all_seconds: f64,
+    /// The last that does not lead, started again. 0 if there is only one.
+    pub one_seconds: f64,
 }
 
 /// Running totals. What cannot be seen from here stays at zero.
@@ -105,6 +116,7 @@ impl Rig {
                 senders,
                 ack_timeout,
                 shards,
+                starts: None,
                 own: None,
             });
         }
@@ -164,6 +176,7 @@ impl Rig {
             senders,
             ack_timeout,
             shards,
+            starts: None,
             own: Some((cluster, server)),
         })
     }
@@ -218,6 +231,7 @@ impl Rig {
         );
         futures::future::try_join_all(cluster.nodes.iter_mut().map(|node| node.terminate()))
             .await?;
+        let started = Instant::now();
         for (index, node) in cluster.nodes.iter_mut().enumerate() {
             let share = index * cores.len() / processes..(index + 1) * cores.len() / processes;
             node.spec.cpus = if args.split_cores {
@@ -228,37 +242,36 @@ impl Rig {
             node.spec.flags.push(format!("--cache-size={cache_bytes}"));
             node.start_with_empty_cache()?;
         }
-        cluster.start_stopped().await
+        cluster.start_stopped().await?;
+        let mut starts = Starts {
+            all_seconds: started.elapsed().as_secs_f64(),
+            one_seconds: 0.0,
+        };
+        if let Some(leader) = cluster.leader().await
+            && let Some(other) = (0..processes).rfind(|node| *node != leader)
+        {
+            let node = &mut cluster.nodes[other];
+            node.terminate().await?;
+            let started = Instant::now();
+            node.start_with_empty_cache()?;
+            node.wait_ready().await?;
+            starts.one_seconds = started.elapsed().as_secs_f64();
+        }
+        self.starts = Some(starts);
+        Ok(())
+    }
+
+    /// Of the stand-in, if it was started here.
+    pub fn s3_endpoint(&self) -> Option<String> {
+        self.own.as_ref().map(|(_, server)| server.endpoint())
     }
 
     pub async fn status(&self) -> Result<Status> {
         Ok(self.fleet.retry(Client::status).await?)
     }
 
-    /// Waits until compaction has nothing left to do, or for `timeout`.
     pub async fn settle(&self, timeout: Duration) -> Result<Status> {
-        let (started, mut calm_polls) = (Instant::now(), 0);
-        loop {
-            let status = self.status().await?;
-            calm_polls = if status.compaction_backlog == 0 {
-                calm_polls + 1
-            } else {
-                0
-            };
-            if calm_polls == SETTLED_POLLS || started.elapsed() >= timeout {
-                let Status {
-                    files,
-                    compaction_backlog: backlog,
-                    ..
-                } = status;
-                eprintln!(
-                    "after {:.0?} of compaction: {files} files, a backlog of {backlog}",
-                    started.elapsed()
-                );
-                return Ok(status);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        settle(&self.fleet, timeout).await
     }
 
     /// Waits until most replaced files are gone, or a kept store would hold them for good.
@@ -357,6 +370,32 @@ impl Rig {
 
     fn nodes(&self) -> &[crate::cluster::Node] {
         self.own.as_ref().map_or(&[], |(cluster, _)| &cluster.nodes)
+    }
+}
+
+/// Waits until compaction has nothing left to do, or for `timeout`.
+pub async fn settle(fleet: &Fleet, timeout: Duration) -> Result<Status> {
+    let (started, mut calm_polls) = (Instant::now(), 0);
+    loop {
+        let status = fleet.retry(Client::status).await?;
+        calm_polls = if status.compaction_backlog == 0 {
+            calm_polls + 1
+        } else {
+            0
+        };
+        if calm_polls == SETTLED_POLLS || started.elapsed() >= timeout {
+            let Status {
+                files,
+                compaction_backlog: backlog,
+                ..
+            } = status;
+            eprintln!(
+                "after {:.0?} of compaction: {files} files, a backlog of {backlog}",
+                started.elapsed()
+            );
+            return Ok(status);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

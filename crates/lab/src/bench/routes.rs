@@ -50,8 +50,12 @@ pub fn request(search: &Search) -> (&'static str, Value) {
     (route, body)
 }
 
+/// As the search language takes any text literally.
+pub fn quoted(text: &str) -> String {
+    format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\""))
+}
+
 fn term(condition: &Condition) -> String {
-    let quoted = |text: &str| format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\""));
     match condition {
         Condition::Service(service) => format!("service:{}", service.name()),
         Condition::Services(services) => format!(

@@ -116,6 +116,7 @@ impl Run {
                 cpu_micros_per_record: manifest.cpu_micros_per_record,
                 backlog: found.compaction_backlog,
             },
+            starts: self.starts,
             ingest: IngestReport {
                 records: self.live.records,
                 records_per_second: rate_in(&self.period),

@@ -8,6 +8,7 @@ use serde_json::Value;
 use super::answer::{Answer, Label, Row};
 use super::group::Group;
 use super::question::{QUANTILES, Question};
+use crate::kestrel::Signal;
 
 pub fn read(question: &Question, rows: &[Vec<Value>]) -> Result<Answer> {
     read_rows(question, rows).with_context(|| format!("odd rows, like {:?}", rows.first()))
@@ -30,6 +31,10 @@ fn read_rows(question: &Question, rows: &[Vec<Value>]) -> Option<Answer> {
         Question::Slowest { .. } => {
             Answer::Slowest(rows.map(|row| read_span(row)).collect::<Option<_>>()?)
         }
+        Question::Lines { filter, .. } if filter.signal == Signal::Spans => Answer::Lines(
+            rows.map(|row| Some(read_span(row)?.1))
+                .collect::<Option<_>>()?,
+        ),
         _ => Answer::Lines(rows.map(|row| read_line(row)).collect::<Option<_>>()?),
     })
 }

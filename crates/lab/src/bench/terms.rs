@@ -75,11 +75,9 @@ impl Sort {
     /// A term of this sort that `record` matches, if it has one.
     pub fn cut(self, record: &Record, dice: &mut Dice) -> Option<Condition> {
         match self {
-            Self::Word => word(&record.body(), dice).map(Condition::Phrase),
-            Self::Phrase => phrase(&record.body(), dice).map(Condition::Phrase),
-            Self::Code => CODE
-                .find(&record.body())
-                .map(|code| Condition::Phrase(code.as_str().to_owned())),
+            Self::Word | Self::Phrase | Self::Code => {
+                self.cut_text(&record.body(), dice).map(Condition::Phrase)
+            }
             Self::Severity => match record.detail {
                 _ if record.is_error() => Some(Condition::Error),
                 Detail::Log {
@@ -95,6 +93,16 @@ impl Sort {
                 let key = group.key(record);
                 group.name(key).map(|_| Condition::Is(group, key))
             }
+        }
+    }
+
+    /// The same for a body alone, which has only the sorts that are text.
+    pub fn cut_text(self, body: &str, dice: &mut Dice) -> Option<String> {
+        match self {
+            Self::Word => word(body, dice),
+            Self::Phrase => phrase(body, dice),
+            Self::Code => CODE.find(body).map(|code| code.as_str().to_owned()),
+            _ => None,
         }
     }
 

@@ -55,6 +55,11 @@ impl Attribute {
     /// The values that name one thing in all of history. They turn up in bodies too.
     pub const IDS: [Attribute; 4] = [PaymentId, UserId, ClientAddress, RequestId];
 
+    /// Whether one value of an id turns up in many traces.
+    pub fn recurs(self) -> bool {
+        matches!(self, UserId | ClientAddress | EmailAddress)
+    }
+
     pub fn key(self) -> &'static str {
         match self {
             Logger => "logger",

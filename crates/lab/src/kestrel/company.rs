@@ -101,6 +101,10 @@ impl Service {
     /// The services that fail and slow down during an incident.
     pub const TROUBLED: [Service; 4] = [Service(4), Service(14), Service(28), Service(101)];
 
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..SERVICES as u16).map(Self)
+    }
+
     pub fn by_traffic(dice: &mut Dice) -> Self {
         dice.pick(&COMPANY.traffic_tickets)
     }
@@ -130,7 +134,7 @@ impl Service {
         Self(self.0 % MAJOR_VERSIONS)
     }
 
-    pub(super) fn traffic_share(self) -> f64 {
+    pub fn traffic_share(self) -> f64 {
         COMPANY.traffic_shares[usize::from(self.0)]
     }
 

@@ -134,7 +134,7 @@ impl Level {
         ["DEBUG", "INFO", "WARN", "ERROR"][self as usize]
     }
 
-    pub(super) fn severity_number(self) -> i32 {
+    pub fn severity_number(self) -> i32 {
         5 + 4 * self as i32
     }
 }

@@ -63,6 +63,8 @@ enum Content {
         path: PathBuf,
         listed: AtomicBool,
     },
+    /// The bytes of another. It is not written to the folder.
+    Alias(Arc<Object>),
 }
 
 impl Object {
@@ -72,6 +74,7 @@ impl Object {
         let path = match &self.content {
             Content::Memory(chunks) => return Ok(slice(chunks, range)),
             Content::File { path, .. } => path,
+            Content::Alias(original) => return original.read(range),
         };
         let length = range.end - range.start;
         let read = || {
@@ -237,6 +240,25 @@ impl Objects {
         drop(by_path);
         drop(replaced);
         Ok(Ok(()))
+    }
+
+    /// Serves `original` under other paths too, which take no room.
+    pub fn alias(&self, original: &Arc<Object>, paths: Vec<String>) {
+        let mut by_path = self.by_path.write();
+        for path in paths {
+            let description = Description {
+                path,
+                ..original.description.clone()
+            };
+            let content = Content::Alias(original.clone());
+            install(
+                &mut by_path,
+                Object {
+                    description,
+                    content,
+                },
+            );
+        }
     }
 
     fn write_file(

@@ -1,12 +1,13 @@
 //! How ClickHouse is asked, for comparison. `server/` runs it; records reach it through [`export`],
-//! and questions as [`sql`]. It does not say what a query read from the bucket, so its replies
-//! claim nothing.
+//! and questions as [`sql`], on [`rollups`] where those can answer. It does not say what a query
+//! read from the bucket, so its replies claim nothing.
 
 mod export;
 mod native;
+mod rollups;
 mod sql;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
@@ -17,9 +18,18 @@ pub use export::transcode;
 pub use sql::phrase;
 
 use super::answer::{Answer, QueryReply, Row, Trace};
-use super::question::Question;
+use super::question::{Condition, Filter, Order, Question};
+use super::search::{BUCKETS, Basis, Search};
 use super::table;
 use crate::client::Client;
+use crate::kestrel;
+use rollups::{GRAINS, Partial};
+
+const SECOND: i64 = 1_000_000_000;
+/// A histogram's step is the longest of these, in seconds, that gives enough bars.
+const STEPS: [i64; 8] = [10, 20, 60, 120, 300, 600, 1_800, 3_600];
+/// The newest rows are first looked for in this many of the newest seconds.
+const NEWEST_WITHIN: [i64; 2] = [120, 1_800];
 
 /// A row of [`sql::spans_of`].
 type Span = (
@@ -35,8 +45,75 @@ type Span = (
 );
 
 pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Result<QueryReply> {
+    let Question::Search(search) = question else {
+        return Ok(QueryReply::new(
+            answer(node, question, timeout).await?,
+            false,
+            0,
+            0,
+        ));
+    };
+    let (question, step_seconds) = question_of(search);
+    let patience = search.give_up_after.unwrap_or(timeout);
+    let answer = match answer(node, &question, patience).await {
+        Err(error) if patience < timeout && error.to_string().contains("TIMEOUT_EXCEEDED") => {
+            return Ok(QueryReply::new(Answer::Unfinished, false, 0, 0));
+        }
+        answer => answer?,
+    };
+    let end = if search.ends_now {
+        kestrel::now()
+    } else {
+        search.window.end
+    };
+    Ok(QueryReply {
+        basis: Some(Basis {
+            window: search.window.start..end,
+            snapshot: 0,
+            step_ms: step_seconds * 1_000,
+        }),
+        first_answer: Some(Instant::now()),
+        ..QueryReply::new(answer, false, 0, 0)
+    })
+}
+
+/// False for a count or a percentile that no rollup has the columns for.
+pub fn is_foreseen(question: &Question) -> bool {
+    match question {
+        Question::Search(search) => is_foreseen(&question_of(search).0),
+        Question::Totals { filter, by, .. } => {
+            rollups::partials(filter, by, Partial::Count).is_some()
+        }
+        Question::Latency { filter, by } => {
+            rollups::partials(filter, &[*by], Partial::Digest).is_some()
+        }
+        _ => true,
+    }
+}
+
+/// With a histogram's step, in seconds. No row is from the future, so a range that ends now may end
+/// with a whole slot.
+fn question_of(search: &Search) -> (Question, i64) {
+    let (mut window, slot) = (search.window.clone(), GRAINS[1] * SECOND);
+    let has_enough = |step: &i64| (window.end - window.start) / SECOND / step >= BUCKETS / 3;
+    let step = STEPS.into_iter().rfind(has_enough).unwrap_or(STEPS[0]);
+    if search.ends_now {
+        window.end = (window.end / slot + 2) * slot;
+    }
+    (search.question(window, step), step)
+}
+
+async fn answer(node: &Client, question: &Question, timeout: Duration) -> Result<Answer> {
+    let started = Instant::now();
+    for (narrower, limit) in likelier_places(question) {
+        let rows = query(node, &phrase(&narrower), timeout).await?;
+        if rows.len() == limit {
+            return table::read(question, &rows);
+        }
+    }
+    let timeout = timeout.saturating_sub(started.elapsed());
     let sql = phrase(question);
-    let answer = match question {
+    Ok(match question {
         Question::Trace { .. } => read_traces(query(node, &sql, timeout).await?)?,
         Question::TraceSearch { .. } => {
             let ids = query::<[String; 1]>(node, &sql, timeout).await?.concat();
@@ -47,8 +124,45 @@ pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Resul
             })?
         }
         _ => table::read(question, &query(node, &sql, timeout).await?)?,
-    };
-    Ok(QueryReply::new(answer, false, 0, 0))
+    })
+}
+
+/// Cheaper questions, to be asked in turn. One that fills its page has the answer.
+fn likelier_places(question: &Question) -> Vec<(Question, usize)> {
+    match *question {
+        Question::Slowest { ref filter, limit } => {
+            let (mut filter, nanos) = (filter.clone(), sql::NOTABLE_NANOS);
+            if sql::is_of_notable_spans(&filter) {
+                return Vec::new();
+            }
+            filter.conditions.push(Condition::LastsAtLeast { nanos });
+            vec![(Question::Slowest { filter, limit }, limit)]
+        }
+        Question::Lines {
+            ref filter,
+            order: order @ Order::NewestFirst,
+            limit,
+        } if !matches!(filter.conditions[..], [Condition::Id(..)]) => {
+            let within = |seconds: i64| {
+                let window = filter.window.as_ref()?;
+                let start = window.end.min(kestrel::now()) - seconds * SECOND;
+                let filter = Filter {
+                    window: Some(start..window.end),
+                    ..filter.clone()
+                };
+                (start > window.start).then_some((
+                    Question::Lines {
+                        filter,
+                        order,
+                        limit,
+                    },
+                    limit,
+                ))
+            };
+            NEWEST_WITHIN.into_iter().filter_map(within).collect()
+        }
+        _ => Vec::new(),
+    }
 }
 
 async fn query<T: DeserializeOwned>(node: &Client, sql: &str, timeout: Duration) -> Result<Vec<T>> {
@@ -56,10 +170,14 @@ async fn query<T: DeserializeOwned>(node: &Client, sql: &str, timeout: Duration)
     struct Rows<T> {
         data: Vec<T>,
     }
-    let sql = format!(
-        "{sql} SETTINGS max_execution_time = {}",
-        timeout.as_secs_f64()
-    );
+    let joint = if sql.contains(" SETTINGS ") {
+        ","
+    } else {
+        " SETTINGS"
+    };
+    // None at all would be no limit.
+    let seconds = timeout.as_secs_f64().max(0.001);
+    let sql = format!("{sql}{joint} max_execution_time = {seconds}");
     let response = node.post("/sql").body(sql).send().await?;
     ensure!(response.status().is_success(), "{}", response.text().await?);
     Ok(response.json::<Rows<T>>().await?.data)

@@ -56,7 +56,7 @@ impl Check for Latency {
         let Detail::Span { duration_ns, .. } = witness.record.detail else {
             return;
         };
-        let key = self.by.key(witness.record);
+        let key = witness.key(self.by);
         let ranks = self.ranks.entry(key).or_insert_with(|| {
             let answered = self
                 .answered

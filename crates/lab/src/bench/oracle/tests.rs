@@ -9,6 +9,7 @@ use itertools::Itertools;
 
 use super::witness::{Presence, Replay, Witness, has_token};
 use super::{Exchange, Sent, judge};
+use crate::bench::Repeated;
 use crate::bench::answer::{Answer, Label, Trace};
 use crate::bench::class::Class;
 use crate::bench::group::Group;
@@ -287,7 +288,7 @@ fn faults(sent: &[Sent], cases: &[(&Question, Answer)], asked: Instant) -> Vec<O
 
 fn history() -> Sent {
     Sent {
-        stream: HISTORY.clone(),
+        records: Repeated::once(HISTORY.clone()),
         receipts: None,
     }
 }
@@ -296,6 +297,7 @@ fn history() -> Sent {
 fn right_answers_of_every_kind_pass_and_spoiled_ones_fail() {
     let mut dice = Dice::new(1, 1);
     let sources = Sources {
+        planted: &[],
         history: &HISTORY,
         newest: (&HISTORY, HISTORY.slices() - 1),
     };
@@ -324,6 +326,7 @@ fn right_answers_to_every_search_pass_and_spoiled_ones_fail() {
     for profile in [Profile::Dense, Profile::Wide] {
         let (history, mut dice) = (HISTORY.clone().of(profile), Dice::new(1, 1));
         let sources = Sources {
+            planted: &[],
             history: &history,
             newest: (&history, 0),
         };
@@ -334,7 +337,8 @@ fn right_answers_to_every_search_pass_and_spoiled_ones_fail() {
             .collect_vec();
         let mut questions = Vec::new();
         for _ in 0..6 {
-            let begun = Investigation::begin(std::slice::from_ref(&history), false, NOW, &mut dice);
+            let begun =
+                Investigation::begin(std::slice::from_ref(&history), None, false, NOW, &mut dice);
             let investigation = begun.clone().narrowed().unwrap_or(begun);
             for kind in &kinds {
                 questions.extend(
@@ -364,7 +368,7 @@ fn kinds_with_answers_spoiled(history: &Stream, questions: &[(Kind, Question)]) 
     let (store, sent) = (
         NaiveStore::of(&[history]),
         Sent {
-            stream: history.clone(),
+            records: Repeated::once(history.clone()),
             receipts: None,
         },
     );
@@ -410,7 +414,7 @@ fn an_answer_holds_all_that_was_acked_and_nothing_unsent() {
     let sent = [
         history(),
         Sent {
-            stream: live.cut(3),
+            records: Repeated::once(live.cut(3)),
             receipts: Some(receipts.into()),
         },
     ];
@@ -421,6 +425,7 @@ fn an_answer_holds_all_that_was_acked_and_nothing_unsent() {
         company_wide: false,
     };
     let sources = Sources {
+        planted: &[],
         history: &HISTORY,
         newest: (&live, 0),
     };

@@ -2,13 +2,13 @@
 //! each lies between its value over the certain records and its value over the possible ones.
 
 use ahash::HashMap;
+use itertools::iproduct;
 
 use super::check::{Bounds, Check, require, without_repeats};
 use super::witness::Witness;
 use crate::bench::answer::Label;
 use crate::bench::group::Group;
 use crate::bench::question::{Measure, Window};
-use crate::kestrel::Record;
 
 /// No question groups by more.
 const GROUPS_MAX: usize = 2;
@@ -63,8 +63,12 @@ impl Totals {
         })
     }
 
-    fn sum(&mut self, record: &Record, distinct_value: u64) -> &mut Bounds {
-        let keys = std::array::from_fn(|at| self.by.get(at).map_or(0, |group| group.key(record)));
+    fn keys(&self, witness: &Witness) -> [u64; GROUPS_MAX] {
+        std::array::from_fn(|at| self.by.get(at).map_or(0, |group| witness.key(*group)))
+    }
+
+    fn sum(&mut self, witness: &Witness, distinct_value: u64) -> &mut Bounds {
+        let keys = self.keys(witness);
         self.sums.entry((keys, distinct_value)).or_default()
     }
 
@@ -105,8 +109,30 @@ impl Check for Totals {
             Measure::Distinct(attribute) => attribute.of(record).map(|value| (value, 1)),
         };
         if let Some((distinct_value, amount)) = addend {
-            self.sum(record, distinct_value)
+            self.sum(witness, distinct_value)
                 .add(amount, witness.presence());
+        }
+    }
+
+    /// Counts a month as quickly as a day: records of one group and second stay alike however they
+    /// are shifted.
+    fn see_repeated(&mut self, witnesses: &[Witness], shifts: &[i64]) {
+        if shifts == [0] {
+            return witnesses.iter().for_each(|witness| self.see(witness));
+        }
+        assert!(
+            matches!(self.measure, Measure::Count),
+            "a past is only counted"
+        );
+        let mut alike = HashMap::default();
+        for witness in witnesses {
+            let second = witness.key(Group::Time { seconds: 1 });
+            let entry = alike.entry((second, self.keys(witness)));
+            entry.or_insert((witness, 0)).1 += 1;
+        }
+        for (shift, (witness, count)) in iproduct!(shifts, alike.values()) {
+            self.sum(&witness.shifted(*shift), 0)
+                .add(*count, witness.presence());
         }
     }
 
@@ -140,7 +166,7 @@ impl Check for Join {
             .filter(|span| self.window.contains(&span.record.time))
         {
             self.pairs
-                .sum(span.record, 0)
+                .sum(&span, 0)
                 .add(1, line.presence().min(span.presence()));
         }
     }

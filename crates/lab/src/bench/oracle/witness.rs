@@ -4,6 +4,7 @@
 use std::cell::OnceCell;
 
 use crate::bench::answer::Row;
+use crate::bench::group::Group;
 use crate::bench::question::{Condition, Place};
 use crate::kestrel::{Attribute, Detail, PARTS, Record, Slice};
 
@@ -39,6 +40,8 @@ impl Replay {
 #[derive(Clone, Copy)]
 pub struct Witness<'a> {
     pub record: &'a Record,
+    /// Moves its bin of time, and nothing else.
+    shift: i64,
     body: &'a OnceCell<String>,
     replay: &'a Replay,
     presence_by_part: &'a [Presence; PARTS],
@@ -52,9 +55,22 @@ impl<'a> Witness<'a> {
     ) -> Self {
         Self {
             record: &replay.records()[position],
+            shift: 0,
             body: &replay.bodies[position],
             replay,
             presence_by_part,
+        }
+    }
+
+    pub fn shifted(self, shift: i64) -> Self {
+        Self { shift, ..self }
+    }
+
+    /// The key of its group.
+    pub fn key(&self, group: Group) -> u64 {
+        match group {
+            Group::Time { seconds } => Group::bin(seconds, self.record.time + self.shift),
+            _ => group.key(self.record),
         }
     }
 

@@ -19,8 +19,6 @@
     <max_thread_pool_free_size>4000</max_thread_pool_free_size>
     <thread_pool_queue_size>20000</thread_pool_queue_size>
 
-    <compression><case><method>zstd</method><level>1</level></case></compression>
-
     <filesystem_caches_path>{cache_dir}/</filesystem_caches_path>
     <storage_configuration>
         <disks>

@@ -22,7 +22,11 @@ HERE = Path(__file__).parent
 CORES = len(os.sched_getaffinity(0))
 
 SETTINGS = {
-    "max_threads": CORES,
+    # A thread waits for each read from S3. The next three save round trips, which matter more there than bytes.
+    "max_threads": 32,
+    "optimize_move_to_prewhere": 0,
+    "use_skip_indexes_on_data_read": 0,
+    "query_plan_optimize_lazy_materialization": 0,
     "enable_filesystem_cache_on_write_operations": 1,
     "parallel_view_processing": 1,
     # Inserter gathers requests already.

@@ -1,0 +1,99 @@
+//! All that is asked of the server's writers: from OTLP to data files and derived objects, and
+//! merges of those.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use itertools::Itertools;
+use stratum_api::{Decoded, decode_otlp};
+use stratum_format::{
+    EncodedFile, MergeOptions, Rows, RowsBuilder, encode_file, merge_indexes, merge_rollups,
+};
+use stratum_lab::kestrel::{self, Stream};
+use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
+use stratum_summary::{merge_and_summarize, merge_summaries};
+
+/// About what one ingester flushes at once.
+const SLICES_IN_FLUSH: usize = 8;
+
+/// A whole object, under a name that means nothing.
+pub type Object = (Arc<Entry>, Bytes);
+
+/// The stream's data files, index, rollup and summary, for each signal. Older rows than
+/// `keep_since` are left out.
+pub fn write(stream: &Stream, keep_since: Nanos, records_per_second: f64) -> Result<Vec<Object>> {
+    let mut flushed = Vec::new();
+    for slices in &(0..stream.slices()).chunks(SLICES_IN_FLUSH) {
+        let requests = slices.flat_map(|slice| kestrel::batches(&stream.slice(slice)));
+        let batches: Vec<Rows> = requests.map(|it| decode(&it)).try_collect()?;
+        for rows in batches.into_iter().into_group_map_by(Rows::signal).values() {
+            flushed.push(named(encode_file(rows)?));
+        }
+    }
+    let options = MergeOptions {
+        keep_since,
+        window_of: &|time| TimeRange::window(time, DAY),
+        file_bytes_max: u64::MAX,
+    };
+    let mut objects = Vec::new();
+    for files in flushed
+        .into_iter()
+        .into_group_map_by(|it| it.0.signal)
+        .values()
+    {
+        let share = rows(files) as f64 / stream.records as f64;
+        let outputs = merge_and_summarize(files, &options, records_per_second * share)?;
+        objects.extend(outputs.into_iter().map(named));
+    }
+    Ok(objects)
+}
+
+/// The inputs are derived objects of one kind, signal and day.
+pub fn merge(inputs: &[Object], should_cut: bool) -> Result<Vec<Object>> {
+    let outputs = match inputs[0].0.object.kind {
+        Kind::Index => merge_indexes(inputs, should_cut),
+        Kind::Rollup => merge_rollups(inputs, should_cut),
+        Kind::Summary => merge_summaries(inputs, should_cut),
+        Kind::Data => unreachable!("the sample's data files are thrown away"),
+    };
+    Ok(outputs?.into_iter().map(named).collect())
+}
+
+/// Rows, postings or cells.
+pub fn rows(objects: &[Object]) -> u64 {
+    objects.iter().map(|(entry, _)| entry.rows).sum()
+}
+
+fn decode(request: &kestrel::Batch) -> Result<Rows> {
+    let signal = match request.signal {
+        kestrel::Signal::Logs => Signal::Logs,
+        kestrel::Signal::Spans => Signal::Spans,
+    };
+    let (mut rows, mut is_new_origin) = (RowsBuilder::new(signal), true);
+    decode_otlp(signal, &request.protobuf, |decoded| {
+        if let Decoded::Log(origin, ..) | Decoded::Span(origin, ..) = decoded
+            && std::mem::take(&mut is_new_origin)
+        {
+            rows.set_origin(origin);
+        }
+        match decoded {
+            Decoded::NewOrigin => is_new_origin = true,
+            Decoded::Log(_, log, _) => rows.push_log(log),
+            Decoded::Span(_, span, _) => rows.push_span(span),
+            _ => {}
+        }
+        Ok(())
+    })?;
+    Ok(rows.finish())
+}
+
+fn named(file: EncodedFile) -> Object {
+    let name = ObjectName {
+        tenant: Tenant::default(),
+        kind: file.kind,
+        began: Version(0),
+        unique: 0,
+    };
+    (file.entry(name).into(), file.bytes)
+}
