@@ -203,7 +203,8 @@ impl Target {
         })
     }
 
-    /// Only the last line counts. One that does not say that it is the last means a broken stream.
+    /// The last line is the answer. One that does not say that it is the last means a broken stream.
+    /// Those before it must say that they are partial, and count no more than it does.
     async fn ask_in_lines(&self, route: &str, mut request: Value) -> Result<Answer, Failure> {
         request["timeout_ms"] = (self.query_timeout.as_millis() as u64).into();
         let request = self
@@ -228,6 +229,18 @@ impl Target {
         }
         if last["progress"].as_f64() != Some(1.0) {
             return Err(Failure::NoAnswer("the stream ended early".into()));
+        }
+        for line in text.lines().rev().skip(1) {
+            let so_far: Value = serde_json::from_str(line).unwrap_or_default();
+            let is_short_of_last = so_far["partial"] == true
+                && so_far["progress"].as_f64().is_some_and(|share| share < 1.0)
+                && so_far["total"].as_u64() <= last["total"].as_u64();
+            if !is_short_of_last {
+                let total = &last["total"];
+                return Err(Failure::Malformed(format!(
+                    "before a total of {total} came the line {line:.300}"
+                )));
+            }
         }
         Ok(search_answer(&last))
     }
