@@ -14,10 +14,12 @@ use stratum_lab::bench::{Past, Repeated};
 use stratum_lab::kestrel::Service;
 use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, ServiceRange, Signal, TimeRange, TimeRanges};
 
-use crate::sample::{HOUR_TWICE_ON_ODD_DAYS, PART_ROWS, PLANTED_DAYS_EARLIER, Sample, Stored};
+use crate::sample::{HOUR_TWICE_ON_ODD_DAYS, PLANTED_DAYS_EARLIER, Sample, Stored};
 
-/// The merge policy's: what a full data file holds, and how finely an index or a summary is cut.
+/// The merge policy's: what a full data file holds, what a full part of an index or a summary does,
+/// and how finely those are cut.
 const FILE_BYTES: u64 = 256 << 20;
+const PART_ROWS: u64 = 48_000_000;
 const PARTS: [u64; 4] = [1, 16, 256, 4_096];
 /// As a file that is never rewritten has.
 const MERGES: u8 = 4;

@@ -21,8 +21,6 @@ use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, TimeRange};
 
 use crate::writers::{self, Object};
 
-/// About the most postings or cells that the merge policy lets one object have.
-pub const PART_ROWS: u64 = 48_000_000;
 pub const HOUR_TWICE_ON_ODD_DAYS: i64 = 12;
 /// Before the sample's day, which is yesterday.
 pub const PLANTED_DAYS_EARLIER: [i64; 4] = [1, 4, 8, 12];
@@ -121,30 +119,28 @@ impl Sample {
                     Ok(objects)
                 })
             })?;
-        let days = [
-            ("day-even", None),
-            ("day-odd", Some(HOUR_TWICE_ON_ODD_DAYS)),
-        ];
-        days.into_par_iter()
-            .try_for_each(|(name, twice)| self.keep(name, || self.merge((0..24).chain(twice))))
+        if self.folder.join("day-odd").exists() {
+            return Ok(());
+        }
+        // A true day's objects are all cut into parts, and so can these be merged side by side.
+        let hours: Vec<_> = (0..24)
+            .into_par_iter()
+            .map(|hour| self.cut(hour))
+            .collect::<Result<_>>()?;
+        self.keep("day-even", || merge_alike(hours.concat()))?;
+        let twice = hours[HOUR_TWICE_ON_ODD_DAYS as usize].clone();
+        self.keep("day-odd", || merge_alike([hours.concat(), twice].concat()))
     }
 
-    fn merge(&self, hours: impl Iterator<Item = i64>) -> Result<Vec<Object>> {
-        let mut inputs = Vec::new();
-        for hour in hours {
-            for Stored { entry, path } in self.set(&format!("hour-{hour}"))? {
-                inputs.push((entry.into(), fs::read(path)?.into()));
-            }
+    fn cut(&self, hour: i64) -> Result<Vec<Object>> {
+        let mut parts = Vec::new();
+        for Stored { entry, path } in self.set(&format!("hour-{hour}"))? {
+            parts.extend(writers::merge(
+                &[(entry.into(), fs::read(path)?.into())],
+                true,
+            )?);
         }
-        let alike = (inputs.into_iter())
-            .into_group_map_by(|(entry, _): &Object| (entry.signal, entry.object.kind));
-        let merge = |((_, kind), inputs): (_, Vec<Object>)| {
-            // A true day's rollup is always cut, by grain.
-            let is_large = kind == Kind::Rollup || writers::rows(&inputs) > PART_ROWS;
-            writers::merge(&inputs, is_large)
-        };
-        let outputs: Vec<_> = alike.into_par_iter().map(merge).collect::<Result<_>>()?;
-        Ok(outputs.concat())
+        Ok(parts)
     }
 
     fn keep(&self, name: &str, make: impl FnOnce() -> Result<Vec<Object>>) -> Result<()> {
@@ -163,4 +159,13 @@ impl Sample {
         eprintln!("made {name} in {:.0?}", started.elapsed());
         Ok(())
     }
+}
+
+fn merge_alike(objects: Vec<Object>) -> Result<Vec<Object>> {
+    let alike = (objects.into_iter())
+        .into_group_map_by(|(entry, _)| (entry.signal, entry.object.kind, entry.part));
+    let merged = alike
+        .into_par_iter()
+        .map(|(_, inputs)| writers::merge(&inputs, false));
+    Ok(merged.collect::<Result<Vec<_>>>()?.concat())
 }

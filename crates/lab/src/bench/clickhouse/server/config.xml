@@ -1,7 +1,6 @@
 <!-- server.py fills in the names in braces. -->
 <clickhouse>
     <timezone>UTC</timezone>
-    <logger><level>warning</level><console>1</console></logger>
     <max_server_memory_usage>{memory}</max_server_memory_usage>
     <merges_mutations_memory_usage_soft_limit>{half_of_memory}</merges_mutations_memory_usage_soft_limit>
 
@@ -51,6 +50,10 @@
         <!-- A day that nothing is written to becomes one part: the best that weeks of merging could leave. -->
         <min_age_to_force_merge_seconds>10</min_age_to_force_merge_seconds>
         <min_age_to_force_merge_on_partition_only>1</min_age_to_force_merge_on_partition_only>
+        <!-- Or a fast load would leave several times its size behind, for eight minutes. -->
+        <old_parts_lifetime>5</old_parts_lifetime>
+        <cleanup_delay_period>5</cleanup_delay_period>
+        <max_cleanup_delay_period>10</max_cleanup_delay_period>
         <!-- Marks and primary keys are in memory before the first query. -->
         <prewarm_mark_cache>1</prewarm_mark_cache>
         <prewarm_primary_key_cache>1</prewarm_primary_key_cache>

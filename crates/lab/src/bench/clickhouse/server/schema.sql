@@ -37,7 +37,8 @@ CREATE TABLE IF NOT EXISTS otel.otel_logs (
     INDEX attribute_keys  mapKeys(LogAttributes)        TYPE text(tokenizer = 'array'),
     INDEX attribute_items LogAttributeItems             TYPE text(tokenizer = 'array')
 )
-ENGINE = MergeTree PARTITION BY toDate(Timestamp) ORDER BY (ServiceName, Timestamp)
+-- Merging a whole dense day into one part would need as much room again.
+ENGINE = MergeTree PARTITION BY toStartOfInterval(Timestamp, INTERVAL 6 HOUR) ORDER BY (ServiceName, Timestamp)
 SETTINGS default_compression_codec = 'ZSTD(1)';
 
 CREATE TABLE IF NOT EXISTS otel.otel_traces (
