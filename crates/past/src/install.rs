@@ -19,7 +19,9 @@ use tokio_util::sync::CancellationToken;
 use crate::layout::Layout;
 
 const ENTRIES_IN_SWAP: usize = 2_048;
-const SWAPS_IN_FLIGHT: usize = 4;
+const OBJECTS_IN_FLIGHT: usize = 16;
+/// Of each.
+const SWAPS_IN_FLIGHT: usize = 8;
 
 struct Installer {
     bucket_name: &'static str,
@@ -31,17 +33,11 @@ struct Installer {
 /// `endpoint` is that of the S3 stand-in.
 pub async fn install(layout: &Layout, endpoint: &str) -> Result<()> {
     let (installer, started) = (Installer::join(endpoint).await?, Instant::now());
-    for (number, (file, entries)) in layout.entries.iter().enumerate() {
-        let original = match file {
-            Some(file) => Some(installer.upload(number, file).await?),
-            None => None,
-        };
-        stream::iter(entries.chunks(ENTRIES_IN_SWAP))
-            .map(|entries| installer.add(entries, original.as_deref()))
-            .buffer_unordered(SWAPS_IN_FLIGHT)
-            .try_collect::<()>()
-            .await?;
-    }
+    stream::iter(layout.entries.iter().enumerate())
+        .map(|(number, (file, entries))| installer.serve(number, file.as_deref(), entries))
+        .buffer_unordered(OBJECTS_IN_FLIGHT)
+        .try_collect::<()>()
+        .await?;
     installer.catalog.shutdown().await;
     eprintln!("committed the past in {:.0?}", started.elapsed());
     Ok(())
@@ -72,6 +68,19 @@ impl Installer {
             control: s3::Control::new(endpoint),
             catalog,
         })
+    }
+
+    /// Commits the entries, each with the file's bytes if there is one.
+    async fn serve(&self, number: usize, file: Option<&Path>, entries: &[Entry]) -> Result<()> {
+        let original = match file {
+            Some(file) => Some(self.upload(number, file).await?),
+            None => None,
+        };
+        stream::iter(entries.chunks(ENTRIES_IN_SWAP))
+            .map(|entries| self.add(entries, original.as_deref()))
+            .buffer_unordered(SWAPS_IN_FLIGHT)
+            .try_collect()
+            .await
     }
 
     /// Outside the store, so that its collector never sees it. Returns its path.

@@ -8,11 +8,12 @@ use bytes::Bytes;
 use itertools::Itertools;
 use stratum_api::{Decoded, decode_otlp};
 use stratum_format::{
-    EncodedFile, MergeOptions, Rows, RowsBuilder, encode_file, merge_indexes, merge_rollups,
+    EncodedFile, MergeOptions, Rows, RowsBuilder, encode_file, merge_files, merge_indexes,
+    merge_rollups,
 };
 use stratum_lab::kestrel::{self, Stream};
-use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
-use stratum_summary::{merge_and_summarize, merge_summaries};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, Tenant, Version};
+use stratum_summary::{Summarizer, merge_summaries};
 
 /// About what one ingester flushes at once.
 const SLICES_IN_FLUSH: usize = 8;
@@ -33,8 +34,7 @@ pub fn write(stream: &Stream, keep_since: Nanos, records_per_second: f64) -> Res
     }
     let options = MergeOptions {
         keep_since,
-        window_of: &|time| TimeRange::window(time, DAY),
-        file_bytes_max: u64::MAX,
+        ..MergeOptions::BY_DAY
     };
     let mut objects = Vec::new();
     for files in flushed
@@ -43,8 +43,15 @@ pub fn write(stream: &Stream, keep_since: Nanos, records_per_second: f64) -> Res
         .values()
     {
         let share = rows(files) as f64 / stream.records as f64;
-        let outputs = merge_and_summarize(files, &options, records_per_second * share)?;
-        objects.extend(outputs.into_iter().map(named));
+        let mut summarizer = Summarizer::new(files[0].0.signal, keep_since);
+        for (entry, bytes) in merge_files(files, &options)?.into_iter().map(named) {
+            if entry.object.kind == Kind::Data {
+                summarizer.add_file(&entry, &bytes)?;
+            }
+            objects.push((entry, bytes));
+        }
+        let summaries = summarizer.finish(records_per_second * share);
+        objects.extend(summaries.into_iter().map(named));
     }
     Ok(objects)
 }
