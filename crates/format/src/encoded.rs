@@ -59,6 +59,11 @@ impl Blocks {
         extent
     }
 
+    /// For blocks that become part of a larger object.
+    pub fn into_bytes(self) -> Bytes {
+        self.0.into()
+    }
+
     pub fn finish(mut self, footer: &impl Message, description: Description) -> EncodedFile {
         let Description {
             kind,

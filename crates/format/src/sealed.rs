@@ -2,7 +2,10 @@
 //!
 //! A footer is a byte for its version, and then a compressed Protocol Buffers message.
 
-use std::cmp::Ordering;
+use std::{
+    cmp::Ordering,
+    ops::{BitOrAssign, Shl},
+};
 
 use bytes::Bytes;
 use stratum_model::{Entry, Kind, ObjectName};
@@ -17,7 +20,7 @@ fn version_of(kind: Kind) -> u8 {
         Kind::Data => 3,
         Kind::Index => 3,
         Kind::Rollup => 3,
-        Kind::Summary => 1,
+        Kind::Summary => 2,
     }
 }
 
@@ -98,8 +101,20 @@ impl Packed {
     }
 
     pub fn unpack(&self) -> Result<Vec<u64>, Damage> {
+        self.unpack_as()
+    }
+
+    /// For numbers that had at most 32 bits.
+    pub fn unpack_narrow(&self) -> Result<Vec<u32>, Damage> {
+        self.unpack_as()
+    }
+
+    fn unpack_as<T>(&self) -> Result<Vec<T>, Damage>
+    where
+        T: Copy + From<u8> + Shl<usize, Output = T> + BitOrAssign,
+    {
         Damage::check(
-            (1..=8).contains(&self.planes.len()),
+            (1..=size_of::<T>()).contains(&self.planes.len()),
             "numbers of an absurd width",
         )?;
         let mut numbers = Vec::new();
@@ -109,11 +124,11 @@ impl Packed {
                 byte == 0 || plane.len() == numbers.len(),
                 "the bytes of some numbers are missing",
             )?;
-            numbers.resize(plane.len(), 0);
+            numbers.resize(plane.len(), T::from(0));
             numbers
                 .iter_mut()
                 .zip(plane)
-                .for_each(|(number, part)| *number |= u64::from(part) << (8 * byte));
+                .for_each(|(number, part)| *number |= T::from(part) << (8 * byte));
         }
         Ok(numbers)
     }

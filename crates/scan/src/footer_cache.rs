@@ -11,7 +11,7 @@ use foyer::{Cache, CacheBuilder, CacheProperties, Hint};
 use stratum_format::{Bloom, Footer, FormatError, IndexFooter, Key, KeyClass, RollupFooter};
 use stratum_model::{Entry, Extent, Kind, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
-use stratum_summary::SummaryFooter;
+use stratum_summary::{Segment, SegmentEntry, SummaryFooter};
 
 use crate::error::Result;
 
@@ -125,6 +125,55 @@ impl FooterCache {
             SummaryFooter::memory_bytes,
         )
         .await
+    }
+
+    /// The headers of some of a summary's segments. Those that are not held are read together.
+    pub async fn segments(
+        &self,
+        entry: &Entry,
+        footer: &SummaryFooter,
+        wanted: &[&SegmentEntry],
+        reads: &Reads,
+    ) -> Result<Vec<Arc<Segment>>> {
+        let key = |it: &SegmentEntry| {
+            (
+                entry.object.unique ^ it.header().offset,
+                TypeId::of::<Segment>(),
+            )
+        };
+        let held = |it: &&SegmentEntry| {
+            let parsed = self
+                .others
+                .get(&key(it))
+                .filter(|it| it.object == entry.object)?;
+            parsed.value().value.clone().downcast::<Segment>().ok()
+        };
+        let found = Vec::from_iter(wanted.iter().map(held));
+        let lacking = wanted.iter().zip(&found).filter(|it| it.1.is_none());
+        let extents = Vec::from_iter(lacking.map(|it| it.0.header()));
+        let mut fetched = self
+            .store
+            .read_uncached(&entry.object, &extents, reads)
+            .await?
+            .into_iter();
+        let mut open = |wanted: &SegmentEntry| {
+            let bytes = fetched.next().expect("one was read for each");
+            let segment =
+                Arc::new(Segment::decode(wanted, &bytes).map_err(|it| footer.damaged(it))?);
+            let (object, memory_bytes) = (entry.object.clone(), segment.memory_bytes());
+            self.others.insert(
+                key(wanted),
+                Parsed {
+                    object,
+                    value: segment.clone(),
+                    memory_bytes,
+                },
+            );
+            Ok(segment)
+        };
+        let all = wanted.iter().zip(found);
+        all.map(|(wanted, found)| found.map_or_else(|| open(wanted), Ok))
+            .collect()
     }
 
     /// The filter that some indexes have as a second part of their footer.

@@ -34,6 +34,11 @@ impl DurationBucket {
         Self((1 + EXACT_BELOW + 2 * number + i64::from(nanos != edge(number))) as u16)
     }
 
+    /// In order.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..=Self::of(i64::MAX).0).map(Self)
+    }
+
     /// In nanoseconds.
     pub fn durations(self) -> RangeInclusive<i64> {
         match i64::from(self.0) - 1 {

@@ -1,8 +1,4 @@
-//! Fields, and the labels that list their values.
-//!
-//! A *label* is the part of a count's identity that many keys share, and is stored once in a block.
-//! A shape has two: its severity with its attributes, and its stream. Each lists its fields in
-//! order, as a name, a source and a value. A field that is not listed is NULL.
+//! The fields that summaries count by, and how one is written with its value.
 
 use stratum_format::{AttributeMap, Column, Fixed};
 
@@ -22,6 +18,8 @@ enum Source {
     Resource,
     Column,
     Host,
+    /// Any attribute whose name has a certain prefix.
+    Family,
 }
 
 /// What a summary knows of one field of some rows.
@@ -31,6 +29,8 @@ pub enum FieldValue {
     Null,
     /// They have it, with values that were not kept.
     Hidden,
+    /// They may have it.
+    Unknown,
     /// They all have this.
     Text(String),
 }
@@ -79,7 +79,7 @@ impl Field {
         &self.name
     }
 
-    /// Appends the field and a value, or `None` for a hidden one: to a label, or as a term's name.
+    /// Appends the field and a value, or `None` for a hidden one: as a label's pair, or a term's name.
     ///
     /// The source comes last, so that a search of both maps for one value finds them side by side.
     pub(crate) fn write(&self, value: Option<&[u8]>, out: &mut Vec<u8>) {
@@ -89,25 +89,73 @@ impl Field {
         out.extend(value.unwrap_or_default());
         out.push(self.source as u8);
     }
+}
 
-    /// Its value in a label's fields. `None` if they make no sense.
-    pub(crate) fn find(&self, mut fields: &[u8]) -> Option<FieldValue> {
-        while let Some((&length, rest)) = fields.split_first() {
-            let (name, rest) = rest.split_at_checked(length.into())?;
-            let (value, rest) = match rest.split_first()? {
-                (&HIDDEN, rest) => (None, rest),
-                (&length, rest) => {
-                    let (text, rest) = rest.split_at_checked(length.into())?;
-                    (Some(text), rest)
-                }
-            };
-            let (&source, rest) = rest.split_first()?;
-            if source == self.source as u8 && *name == *self.name {
-                let text = |text| FieldValue::Text(String::from_utf8_lossy(text).into_owned());
-                return Some(value.map_or(FieldValue::Hidden, text));
-            }
-            fields = rest;
-        }
-        Some(FieldValue::Null)
+/// What [`Field::write`] wrote.
+#[derive(Clone, Copy)]
+pub(crate) struct Pair<'a> {
+    pub name: &'a [u8],
+    value: Option<&'a [u8]>,
+    source: u8,
+}
+
+impl<'a> Pair<'a> {
+    /// `None` if it makes no sense.
+    pub fn read(text: &'a [u8]) -> Option<Self> {
+        let (&length, rest) = text.split_first()?;
+        let (name, rest) = rest.split_at_checked(length.into())?;
+        let [length, value @ .., source] = rest else {
+            return None;
+        };
+        Some(Self {
+            name,
+            value: (*length != HIDDEN).then_some(value),
+            source: *source,
+        })
     }
+
+    /// Stands for any attributes of a family.
+    pub fn of_family(family: &[u8]) -> Vec<u8> {
+        let (name, mut text) = (family.into(), Vec::new());
+        Field {
+            name,
+            source: Source::Family,
+        }
+        .write(None, &mut text);
+        text
+    }
+
+    pub fn is_family(&self) -> bool {
+        self.source == Source::Family as u8
+    }
+
+    /// An attribute's name up to its last dot, or failing that up to its first digit.
+    pub fn family(&self) -> Option<&'a [u8]> {
+        match self.source == Source::Attributes as u8 {
+            true => family_of(self.name),
+            false => self.is_family().then_some(self.name),
+        }
+    }
+
+    /// Whether rows that have it are other than NULL in a field, or may be.
+    pub fn tells_of(&self, field: &Field) -> bool {
+        match self.is_family() {
+            true => field.source == Source::Attributes && family_of(&field.name) == Some(self.name),
+            false => self.source == field.source as u8 && *self.name == *field.name,
+        }
+    }
+
+    /// In a field that it tells of.
+    pub fn value(&self) -> FieldValue {
+        match self.value {
+            _ if self.is_family() => FieldValue::Unknown,
+            None => FieldValue::Hidden,
+            Some(text) => FieldValue::Text(String::from_utf8_lossy(text).into_owned()),
+        }
+    }
+}
+
+fn family_of(name: &[u8]) -> Option<&[u8]> {
+    let dot = name.iter().rposition(|&byte| byte == b'.');
+    Some(&name[..dot.or_else(|| name.iter().position(u8::is_ascii_digit))?])
 }

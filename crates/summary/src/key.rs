@@ -6,16 +6,16 @@
 //! |---|--:|---|
 //! | position | 2 | 12 bits of hash, by which a large summary is cut into parts |
 //! | list, level | 2 | |
-//! | name | 2 + n | a service, a word, a phrase's first two tokens, or a field's value |
+//! | name | 2 + n | a word, a phrase's first two tokens, or a field's value |
 //! | window | 2 | its number in the day |
-//! | tail | the rest | a template, the rest of a phrase, or nothing |
+//! | tail | the rest | the rest of a phrase, or nothing |
 //!
 //! The counts under one head are a *record*. A query wants the records of one name in consecutive
 //! windows, and so one range of keys.
 
 use std::ops::RangeInclusive;
 
-use stratum_model::{DAY, Nanos, Signal, TimeRange};
+use stratum_model::{DAY, TimeRange};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Resolution, resolution::Level};
@@ -24,7 +24,7 @@ const POSITION_BITS: u32 = 12;
 
 /// One way of counting a summary's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum List {
+pub(crate) enum List {
     /// All rows, by service and severity.
     Totals,
     /// The rows that have a token, likewise.
@@ -33,49 +33,9 @@ pub enum List {
     Phrases,
     /// The rows that have a value in a field, likewise.
     Values,
-    /// One service's rows, by shape.
-    Shapes(Detail),
-}
-
-/// What a list of shapes tells apart, beside the severity and which fields a row has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Detail {
-    /// A log's template, or a span's duration.
-    pub content: bool,
-    /// The values of the resource's attributes.
-    pub stream: bool,
-    /// The values of the row's own attributes, and a span's name and kind.
-    pub attributes: bool,
-}
-
-impl Detail {
-    pub(crate) const FULL: Self = Self {
-        content: true,
-        stream: true,
-        attributes: true,
-    };
-
-    /// The smallest list that is kept, of those with at least this content and stream.
-    ///
-    /// Attributes multiply the counts by little, except by stream. So a list of streams alone is
-    /// kept too, and spans by stream and duration never have them.
-    pub fn kept(self, signal: Signal) -> Self {
-        let attributes = match (self.content, self.stream) {
-            (true, true) => signal == Signal::Logs,
-            (false, true) => self.attributes,
-            (_, false) => true,
-        };
-        Self { attributes, ..self }
-    }
-
-    fn bits(self) -> u8 {
-        u8::from(self.content) << 2 | u8::from(self.stream) << 1 | u8::from(self.attributes)
-    }
 }
 
 impl List {
-    const SHAPES: u8 = 8;
-
     /// As it is stored. Lists are in the order of these.
     fn number(self) -> u8 {
         match self {
@@ -83,24 +43,16 @@ impl List {
             Self::Words => 1,
             Self::Phrases => 2,
             Self::Values => 3,
-            Self::Shapes(detail) => Self::SHAPES | detail.bits(),
         }
     }
 
-    /// The list that has its sparse counts. Those of shapes are in full detail, but for the content.
+    /// The list that has its sparse counts.
     pub(crate) fn sparse(self) -> Option<Self> {
-        match self {
-            Self::Totals => None,
-            Self::Shapes(Detail { content, .. }) => Some(Self::Shapes(Detail {
-                content,
-                ..Detail::FULL
-            })),
-            _ => Some(self),
-        }
+        Some(self).filter(|&it| it != Self::Totals)
     }
 
     /// Names that one query wants together have one position: a field's values, and the phrases
-    /// that start with one word. Terms and shapes lie apart, since they compress better so.
+    /// that start with one word. All are in the lower half, before the segments.
     pub(crate) fn position(self, level: Level, name: &[u8]) -> u16 {
         let group = match self {
             Self::Phrases => name.split(|&byte| byte == 0).next().unwrap_or(name),
@@ -108,8 +60,7 @@ impl List {
             _ => name,
         };
         let seed = u64::from(self.number()) << 8 | u64::from(level.number());
-        let hash = (xxh3_64_with_seed(group, seed) >> (65 - POSITION_BITS)) as u16;
-        u16::from(matches!(self, Self::Shapes(_))) << (POSITION_BITS - 1) | hash
+        (xxh3_64_with_seed(group, seed) >> (65 - POSITION_BITS)) as u16
     }
 }
 
@@ -142,23 +93,9 @@ pub(crate) fn position_of(head: &[u8]) -> u32 {
     u32::from_be_bytes([head[0], head[1], 0, 0])
 }
 
-/// The tail of a key of shapes that marks periods as omitted from its record. It sorts first.
-pub(crate) const OMITTED: &[u8] = &[];
-/// The tail of shapes that have no template, or a NULL body. A template's is `TEMPLATE` and its text.
-pub(crate) const NO_TEMPLATE: &[u8] = &[0];
-pub(crate) const TEMPLATE: u8 = 1;
-
-pub(crate) fn is_of_shapes(head: &[u8]) -> bool {
-    head[2] & List::SHAPES != 0
-}
-
 /// The counts under one name and at one level, for some whole periods of one day.
 #[derive(Clone, Debug)]
 pub struct Lookup {
-    /// What the query wants.
-    pub(crate) resolution: Resolution,
-    /// Its start.
-    pub(crate) day: Nanos,
     pub(crate) heads: RangeInclusive<Vec<u8>>,
     /// As they are stored, and how many of them make one of the query's.
     periods: RangeInclusive<u16>,
@@ -166,8 +103,8 @@ pub struct Lookup {
 }
 
 impl Lookup {
-    /// Together these have all that a list has of a name. For shapes, that is the service.
-    pub fn all(
+    /// Together these have all that a list has of a name.
+    pub(crate) fn all(
         list: List,
         name: &[u8],
         resolution: Resolution,
@@ -192,8 +129,6 @@ impl Lookup {
             };
             let heads = head(periods.start())..=head(periods.end());
             Self {
-                resolution,
-                day: day.min,
                 heads,
                 periods,
                 periods_in_one: resolution.ticks() / level.resolution().ticks(),

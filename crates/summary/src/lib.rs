@@ -1,14 +1,13 @@
 //! Summaries: exact counts of rows by what people search for and group by, so that the cost of a
 //! count follows the variety of the data and not its volume.
 //!
-//! A summary is a sorted table of counts for one UTC day. It holds two kinds of [`List`], each at
-//! four [`Resolution`]s of time:
+//! A summary is of one UTC day, and has two kinds of counts:
 //!
 //! - **By term.** For each word, phrase and field value: how many rows have it, by service and
-//!   severity. One look-up answers `"timed out"` for every service.
-//! - **By service.** How many rows have each *shape*: a severity, the fields that have few values
-//!   and, in some lists, the body's template, the stream or the duration. Any filter within a
-//!   service can be put to its shapes.
+//!   severity, at four [`Resolution`]s of time. One look-up answers `"timed out"` for every service.
+//! - **By service.** How many rows have each *shape*: a severity, the fields that have few values,
+//!   the stream, and the body's template or the duration. Any filter within a service can be put to
+//!   its shapes, which lie in a [`Segment`] for each hour.
 //!
 //! A *template* is a body with its numbers and ids masked. A *stream* is a resource's attributes:
 //! a host, a pod, a version.
@@ -21,13 +20,13 @@
 //! ```
 //!
 //! `text` makes templates and terms, and `builder` counts rows by them. `table` stores and merges the
-//! counts, and `read` turns blocks of them into what a query needs. There is no I/O here.
+//! counts by term, and `read` adds them up for a query. `shapes` does both for segments. There is no I/O here.
 //!
 //! Invariants:
 //!
 //! 1. Every count is a sum over rows, so summaries of different rows merge by adding.
 //! 2. A sum is never silently short. Whatever is left out to bound the size leaves a mark: a masked
-//!    token, a hidden value, a cut phrase, an omitted period or a [`Gap`]. A query that meets a mark
+//!    token, a hidden value, a cut phrase, an unknown template or a [`Gap`]. A query that meets a mark
 //!    reads the rows of that service and period.
 
 #![warn(missing_docs)]
@@ -39,6 +38,7 @@ mod interner;
 mod key;
 mod read;
 mod resolution;
+mod shapes;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -48,9 +48,10 @@ mod truth;
 pub use builder::Summarizer;
 pub use duration::DurationBucket;
 pub use field::{Field, FieldValue};
-pub use key::{Detail, List, Lookup};
-pub use read::{Shape, ShapeQuery, Shapes, Term, TermCell, TermCounts, TermLabel};
+pub use key::Lookup;
+pub use read::{Term, TermCell, TermCounts, TermLabel};
 pub use resolution::Resolution;
+pub use shapes::{Classes, DistinctLabels, Label, Reading, Segment, SegmentEntry, UNWANTED};
 pub use table::{Block, Gap, SummaryFooter, merge_summaries};
 pub use text::Phrase;
 pub use truth::Truth;

@@ -8,19 +8,24 @@ use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange};
 pub enum Resolution {
     TenSeconds,
     Minute,
-    TenMinutes,
+    FiveMinutes,
     Hour,
 }
 
-stratum_wire::enumeration!(Resolution { 0 TenSeconds, 1 Minute, 2 TenMinutes, 3 Hour });
+stratum_wire::enumeration!(Resolution { 0 TenSeconds, 1 Minute, 2 FiveMinutes, 3 Hour });
 
 impl Resolution {
     /// Finest first. Each divides the next.
-    pub const ALL: [Self; 4] = [Self::TenSeconds, Self::Minute, Self::TenMinutes, Self::Hour];
+    pub const ALL: [Self; 4] = [
+        Self::TenSeconds,
+        Self::Minute,
+        Self::FiveMinutes,
+        Self::Hour,
+    ];
 
     /// Of one period.
     pub fn length(self) -> Nanos {
-        [10 * SECOND, MINUTE, 10 * MINUTE, HOUR][self as usize]
+        [10 * SECOND, MINUTE, 5 * MINUTE, HOUR][self as usize]
     }
 
     /// The number, within its day, of the period that holds `time`.
@@ -36,7 +41,7 @@ impl Resolution {
 
     /// How many periods of the finest resolution make one of these.
     pub(crate) fn ticks(self) -> u16 {
-        [1, 6, 60, 360][self as usize]
+        [1, 6, 30, 360][self as usize]
     }
 }
 
@@ -68,6 +73,6 @@ impl Level {
     /// A key's counts are stored a window at a time, so that a query reads little more than the
     /// periods that it wants: a minute, ten, an hour and a day, and an hour of the sparse counts.
     pub fn window_of(self, period: u16) -> u16 {
-        period / [6, 10, 6, 24, 360][usize::from(self.number())]
+        period / [6, 10, 12, 24, 360][usize::from(self.number())]
     }
 }

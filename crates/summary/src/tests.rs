@@ -254,6 +254,20 @@ fn what_people_type_is_one_term() {
     }
 }
 
+/// For each template of its first segment.
+fn segment_truths(summary: &Stored, needle: &str) -> Vec<u8> {
+    let bytes = |extent| derived::verified(&summary.0.object, &summary.1, extent).unwrap();
+    let (entry, mut truths) = (footer(summary).segments("shop")[0].clone(), Vec::new());
+    for extent in Segment::decode(&entry, &bytes(entry.header()))
+        .unwrap()
+        .template_extents()
+    {
+        Segment::judge_templates(&bytes(extent), &[Phrase::new(needle).unwrap()], &mut truths)
+            .unwrap();
+    }
+    truths
+}
+
 fn random_word(random: &mut SmallRng) -> String {
     (0..7).map(|_| random.random_range('g'..='z')).collect()
 }
@@ -305,29 +319,7 @@ fn an_access_log_loses_only_its_rare_phrases_and_its_templates() {
     }
     check(&format!("{}/{}", words[0], words[1]), false);
 
-    let omitted = |content| {
-        let list = List::Shapes(Detail {
-            content,
-            stream: false,
-            attributes: true,
-        });
-        let lookup = Lookup::all(list, b"shop", Resolution::Minute, HOURS)
-            .next()
-            .unwrap();
-        let query = ShapeQuery {
-            phrases: &[],
-            has_templates: content,
-            fields: &[],
-            is_wanted: &|_| true,
-        };
-        let blocks = blocks(&summary, &lookup);
-        let mut shapes = Shapes::default();
-        blocks
-            .iter()
-            .for_each(|block| shapes.add(block, &lookup, &query).unwrap());
-        shapes.omitted
-    };
-    assert_eq!((omitted(true), omitted(false)), (vec![START], vec![]));
+    assert_eq!(segment_truths(&summary[0], "cart"), [Truth::ANY.to_byte()]);
 }
 
 #[test]
@@ -353,37 +345,17 @@ fn fuzz_blocks() {
     let summary = summarize(&[(); 20].map(|()| text(random, 5)), HOURS);
     let footer = footer(&summary);
     let sound = derived::verified(&summary.0.object, &summary.1, footer.extent(0)).unwrap();
-    let phrases = [
-        Phrase::new("status 503").unwrap(),
-        Phrase::new("timed 5030").unwrap(),
-    ];
-    let fields = [Field::of(&stratum_format::Column::Fixed(stratum_format::Fixed::Host)).unwrap()];
     stratum_fuzz::run(3_000, 512 << 20, |random| {
         let mut bytes = sound.to_vec();
         stratum_fuzz::mutate(&mut bytes, random);
         let Ok(block) = footer.block(&bytes) else {
             return false;
         };
-        let lookup = Lookup::all(
-            List::Shapes(Detail::FULL),
-            b"shop",
-            Resolution::Minute,
-            HOURS,
-        )
-        .last()
-        .unwrap();
-        let query = ShapeQuery {
-            phrases: &phrases,
-            has_templates: true,
-            fields: &fields,
-            is_wanted: &|_| true,
-        };
         let mut counts = TermCounts::new(vec![Term::totals()], Resolution::Hour, HOURS);
         let totals = Term::totals()
             .lookups(Resolution::Hour, HOURS)
             .next()
             .unwrap();
-        Shapes::default().add(&block, &lookup, &query).is_ok()
-            & counts.add(0, &totals, &block).is_ok()
+        counts.add(0, &totals, &block).is_ok()
     });
 }

@@ -16,6 +16,16 @@ impl Truth {
     /// Nothing is known.
     pub const ANY: Self = Self(7);
 
+    /// For keeping many.
+    pub fn to_byte(self) -> u8 {
+        self.0
+    }
+
+    /// Undoes [`Self::to_byte`].
+    pub fn from_byte(byte: u8) -> Self {
+        Self(byte)
+    }
+
     /// Whether some of the rows may pass.
     pub fn may_pass(self) -> bool {
         self.has(Self::TRUE)

@@ -5,7 +5,7 @@
 //! 2. The times are tiled with whole periods, each as coarse as the request's buckets allow.
 //! 3. In each tile the counts of the request's terms come first. They settle one term, and tell
 //!    which services have the others (`terms`).
-//! 4. What is left is put to those services' shapes, in no more detail than it needs.
+//! 4. What is left is put to those services' shapes.
 //! 5. What even they cannot tell is scanned, for those services and periods alone (`pending`).
 //!
 //! Steps 3 and 4 know only something of the rows, so the predicate is judged in a logic that has
@@ -18,7 +18,7 @@ mod test;
 
 use stratum_format::{Column, Fixed};
 use stratum_model::{DAY, Signal, TimeRange};
-use stratum_summary::{Detail, Field, Phrase, Resolution, Term};
+use stratum_summary::{Field, Phrase, Resolution, Term};
 
 pub use self::{
     located::{Located, Place, keep_first},
@@ -134,45 +134,10 @@ impl SummaryPlan {
             || has_phrase && !self.has_totals
     }
 
-    /// The first list of shapes to read.
-    ///
-    /// A search does not say whether a field is the row's or its resource's. Lists by stream are
-    /// much larger, so the smallest list is asked first, which tells.
-    pub fn first_detail(&self) -> Detail {
-        let reads = |column| self.columns.contains(&Column::Fixed(column));
-        let stream = reads(Fixed::Host);
-        let is_in_doubt = !stream && self.fields.iter().any(Field::is_of_stream);
-        let content = self.needs_content() && !is_in_doubt;
-        Detail {
-            content,
-            stream,
-            attributes: reads(Fixed::Name) || reads(Fixed::Kind),
-        }
-        .kept(self.signal)
-    }
-
-    /// The list to read for what `last` left open, if there is a better. `present` says which kinds
-    /// of the request's fields those rows have.
-    pub fn next_detail(&self, last: Detail, present: Detail) -> Option<Detail> {
-        let (content, stream) = (self.needs_content(), last.stream || present.stream);
-        let next = Detail {
-            content,
-            stream,
-            attributes: present.attributes,
-        }
-        .kept(self.signal);
-        let adds = next.content && !last.content
-            || next.stream && !last.stream
-            || next.attributes && !last.attributes;
-        (adds && (next.attributes || !present.attributes)).then_some(next)
-    }
-
-    fn needs_content(&self) -> bool {
-        self.outputs_durations
-            || self
-                .leaves
-                .iter()
-                .any(|leaf| !matches!(leaf.kind, LeafKind::Fields(_)))
+    /// Whether it must tell spans apart by their durations.
+    pub fn reads_durations(&self) -> bool {
+        let is_duration = |leaf: &Leaf| matches!(leaf.kind, LeafKind::Duration(..));
+        self.outputs_durations || self.leaves.iter().any(is_duration)
     }
 
     /// Whether the service, the severity and the period are all that the output reads.

@@ -9,8 +9,8 @@ use stratum_summary::Resolution;
 use super::Place;
 use crate::{Comparison, Predicate};
 
-/// A day of ten-minute periods fits. A tile holds a count for each of its periods and each service.
-const PERIODS_MAX: usize = 192;
+/// A day of five-minute periods fits. A tile holds a count for each of its periods and each service.
+const PERIODS_MAX: usize = 320;
 
 /// Whole periods of one resolution and one day, which are answered together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

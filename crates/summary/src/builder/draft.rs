@@ -5,10 +5,10 @@ use std::ops::Range;
 use stratum_format::EncodedFile;
 
 use crate::{
-    List,
     interner::{Arena, Interner},
-    key,
+    key::{self, List},
     resolution::Level,
+    shapes::{EncodedSegment, position_of},
     table::{Cell, Row, Writer},
 };
 
@@ -70,7 +70,7 @@ impl Draft {
         }
     }
 
-    pub fn write(self, mut writer: Writer) -> Vec<EncodedFile> {
+    pub fn write(self, mut writer: Writer, mut segments: Vec<EncodedSegment>) -> Vec<EncodedFile> {
         let place = |&(name, level): &(u32, Level)| {
             let (list, text) = (self.lists[name as usize].0, self.names.get(name));
             (
@@ -126,6 +126,11 @@ impl Draft {
                     &self.labels,
                 );
             }
+        }
+        segments
+            .sort_by_cached_key(|it| (position_of(&it.entry.service), it.entry.service.clone()));
+        for segment in segments {
+            writer.push_segment(segment, &self.labels);
         }
         writer.finish(&self.labels)
     }

@@ -4,9 +4,9 @@
 //!    its period (`service`).
 //! 2. At the end, it is known which resolutions are worth keeping, and which of a service's fields
 //!    have few values (`fields`).
-//! 3. Each service's rows are added up into its lists of shapes (`shapes`). Its terms are worked
+//! 3. Each service's rows become its segments (`shapes`). Its terms are worked
 //!    out once for each template, and take the template's counts (`terms`).
-//! 4. Each list is written at the resolutions at which it is worth its size (`worth`, `draft`).
+//! 4. Each list of terms is written at the resolutions at which it is worth its size (`worth`, `draft`).
 
 mod draft;
 mod fields;
@@ -127,16 +127,20 @@ fn summarize(
     leave_gaps(&left_out, None, &all_times);
 
     let (mut draft, mut terms) = (Draft::default(), Terms::default());
+    let mut segments = Vec::new();
     if let Some(finest) = finest {
         for ((name, mut service), times) in services.into_iter().zip(&times) {
             service.coarsen(finest);
             let values = fields::choose(&service);
-            let templates = shapes::add(signal, &name, &service, &values, &kept, &mut draft);
-            if !terms.add(&name, &service, &values, &templates, &mut draft) {
+            segments.extend(shapes::segments(&name, &service, &values));
+            if !terms.add(&name, &service, &values, &mut draft) {
                 leave_gaps(&kept, Some(&name), times);
             }
         }
     }
     terms.finish(&kept, &mut draft);
-    draft.write(Writer::new(signal, all_times, gaps, vec![Part::WHOLE]))
+    draft.write(
+        Writer::new(signal, all_times, gaps, vec![Part::WHOLE]),
+        segments,
+    )
 }

@@ -10,8 +10,8 @@ use super::fields::{FieldValues, Pair};
 use crate::{
     DurationBucket, Field, Resolution,
     interner::{Arena, Interner},
-    key,
     read::NO_BODY,
+    shapes::{NO_BODY_TEMPLATE, TEMPLATE},
     text::{Masker, ShortToken},
 };
 
@@ -25,7 +25,7 @@ pub(super) struct ServiceRows {
     /// The distinct sets of the rows' own fields, and of their resources'.
     pub attributes: Interner<Pair>,
     pub streams: Interner<Pair>,
-    /// As the tails of their keys.
+    /// As segments have them.
     pub templates: Interner<u8>,
     /// By template.
     pub stamps: Arena<u32>,
@@ -175,9 +175,9 @@ impl ServiceRows {
         let Scratch { masker, tail, .. } = scratch;
         tail.clear();
         match body {
-            Some(_) => tail.push(key::TEMPLATE),
+            Some(_) => tail.push(TEMPLATE),
             None => {
-                tail.extend(key::NO_TEMPLATE);
+                tail.extend(NO_BODY_TEMPLATE);
                 code.severity |= NO_BODY;
             }
         }

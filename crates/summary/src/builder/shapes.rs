@@ -1,327 +1,106 @@
-//! Adds up one service's rows into its lists of shapes.
-//!
-//! The list in full detail is made from the rows. Each other is made from a more detailed one, by
-//! forgetting a dimension and adding up again. Rows that nothing would be added to are kept once,
-//! as sparse counts: those of a rare template, and those of ten seconds that have few.
+//! Makes one service's segments: a cell for each row, and the labels and templates that they use.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use ahash::RandomState;
-use stratum_model::Signal;
 
 use super::{
-    draft::{Count, Draft, add_up},
     fields::{Kept, Pair},
     service::{RowCode, ServiceRows},
-    worth,
 };
-use crate::{
-    Detail, DurationBucket, List, Resolution,
-    interner::{Interner, ranks},
-    key,
-    resolution::Level,
-    table::Cell,
+use crate::shapes::{
+    CELLS_MAX, Cell, Cube, EncodedSegment, LabelsBuilder, TICKS_PER_HOUR, UNKNOWN_TEMPLATE,
+    has_too_many,
 };
 
-/// How many rows have each template, by severity and tick, in the order of the templates.
-pub(super) struct TemplateCount {
-    pub template: u32,
-    pub severity: u8,
-    pub tick: u16,
-    pub rows: i64,
+/// One for each hour, unless an hour has very many rows.
+pub(super) fn segments(name: &str, service: &ServiceRows, kept: &[Kept]) -> Vec<EncodedSegment> {
+    let hour_of = |row: &RowCode| usize::from(row.tick) / TICKS_PER_HOUR;
+    let mut rows = Vec::from_iter(&service.rows);
+    rows.sort_by_key(|row| hour_of(row));
+    let hours = rows.chunk_by(|a, b| hour_of(a) == hour_of(b));
+    let encode = |rows: &[&RowCode]| cube(service, kept, rows).encode(name, hour_of(rows[0]));
+    hours
+        .flat_map(|rows| rows.chunks(CELLS_MAX))
+        .map(encode)
+        .collect()
 }
 
-pub(super) fn add(
-    signal: Signal,
-    name: &str,
-    service: &ServiceRows,
-    kept: &[Kept],
-    resolutions: &[Resolution],
-    draft: &mut Draft,
-) -> Vec<TemplateCount> {
-    let [omitted, no_tail] = [key::OMITTED, key::NO_TEMPLATE].map(|tail| draft.add_tail(tail, &[]));
-    let has_content = worth::has_templates_worth_keeping(service);
-    let order = if has_content {
-        service.templates.sorted()
-    } else {
-        Vec::from_iter(0..service.templates.len())
-    };
-    for &template in order.iter().filter(|_| has_content) {
-        draft.add_tail(
-            service.templates.get(template),
-            service.stamps.get(template),
-        );
-    }
-    let ranks = ranks(&order);
-    let mut labels = Labels {
-        service,
-        kept,
-        all: &mut draft.labels,
-        bare: HashMap::default(),
-        text: Vec::new(),
-    };
-    let streams = Vec::from_iter(service.streams.iter().map(|pairs| labels.of(None, pairs)));
+fn cube(service: &ServiceRows, kept: &[Kept], rows: &[&RowCode]) -> Cube {
+    let mut cube = Cube::default();
+    let mut attributes = Labels::new(service, kept, &mut cube.attributes);
+    let mut streams = Labels::new(service, kept, &mut cube.streams);
+    let mut stream_numbers = vec![None; service.streams.len() as usize];
     // A set of attributes nearly always comes with one severity, so only the last is remembered.
-    let mut attributes = vec![None; service.attributes.len() as usize];
-    let mut others = HashMap::with_hasher(RandomState::new());
-    let count = |row: &RowCode| {
-        let mut label = || {
-            let new = || labels.of(Some(row.severity), service.attributes.get(row.attributes));
-            *others
-                .entry((row.attributes, row.severity))
-                .or_insert_with(new)
-        };
-        let label = match attributes[row.attributes as usize] {
-            Some((severity, label)) if severity == row.severity => label,
-            _ => {
-                attributes[row.attributes as usize]
-                    .insert((row.severity, label()))
-                    .1
+    let mut attribute_numbers = vec![None; service.attributes.len() as usize];
+    let mut template_numbers = vec![None; service.templates.len() as usize];
+    if has_too_many(service.templates.len().into(), service.rows.len() as u64) {
+        template_numbers.fill(Some(cube.templates.push(UNKNOWN_TEMPLATE, &[])));
+    }
+    cube.cells.extend(rows.iter().map(|row| {
+        let stream = *stream_numbers[row.stream as usize]
+            .get_or_insert_with(|| streams.add(0, service.streams.get(row.stream)));
+        let own = match &mut attribute_numbers[row.attributes as usize] {
+            Some((severity, number)) if *severity == row.severity => *number,
+            other => {
+                let number = attributes.add(row.severity, service.attributes.get(row.attributes));
+                other.insert((row.severity, number)).1
             }
         };
-        let tail = ranks
-            .get(row.template as usize)
-            .map_or(no_tail, |rank| no_tail + 1 + rank);
-        (
-            tail,
-            Cell {
-                labels: [label, streams[row.stream as usize]],
-                bucket: row.bucket,
-                period: row.tick,
-                count: 1,
-            },
-        )
-    };
-    let mut full: Vec<Count> = service.rows.iter().map(count).collect();
-    add_up(&mut full);
-
-    let bare = labels.bare;
-    let templates = match signal {
-        Signal::Logs => count_templates(&full, &draft.labels, |tail| {
-            order[(tail - no_tail - 1) as usize]
-        }),
-        Signal::Spans => Vec::new(),
-    };
-    let mut lists = Lists {
-        signal,
-        name,
-        resolutions,
-        rate: worth::rows_per_second(service.seconds()),
-        streams: streams.iter().collect::<HashSet<_>>().len(),
-        is_sparse: worth::sparse_ticks(&full),
-        mark: (
-            omitted,
-            Cell {
-                labels: full[0].1.labels,
-                count: 1,
-                ..Cell::default()
-            },
-        ),
-        bare,
-        draft,
-    };
-    let forget_content =
-        |count: &mut Count| (count.0, count.1.bucket) = (no_tail, DurationBucket::default());
-    lists.add_all(false, forget(&full, forget_content));
-    if has_content {
-        lists.add_all(true, full);
-    } else {
-        lists.omit_content();
-    }
-    templates
-}
-
-fn forget(counts: &[Count], change: impl Fn(&mut Count)) -> Vec<Count> {
-    let mut counts = counts.to_vec();
-    counts.iter_mut().for_each(change);
-    add_up(&mut counts);
-    counts
-}
-
-/// Adds one service's lists to the draft.
-struct Lists<'a> {
-    signal: Signal,
-    name: &'a str,
-    resolutions: &'a [Resolution],
-    rate: f64,
-    streams: usize,
-    /// By tick, if it has rows.
-    is_sparse: Vec<Option<bool>>,
-    /// What marks a period as omitted, but for the period.
-    mark: Count,
-    /// For each label, the one with the same fields and all their values hidden.
-    bare: HashMap<u32, u32, RandomState>,
-    draft: &'a mut Draft,
-}
-
-impl Lists<'_> {
-    /// `counts` have streams and attributes, and the content or not.
-    fn add_all(&mut self, content: bool, counts: Vec<Count>) {
-        let (mut sparse, mut dense) = (Vec::new(), Vec::new());
-        for template in counts.chunk_by(|a, b| a.0 == b.0) {
-            let rows: i64 = template.iter().map(|it| it.1.count).sum();
-            let is_rare = content && self.signal == Signal::Logs && rows <= worth::RARE_MAX as i64;
-            for &count in template {
-                match is_rare || self.is_sparse[usize::from(count.1.period)] == Some(true) {
-                    true => sparse.push(count),
-                    false => dense.push(count),
-                }
-            }
-        }
-        let full = Detail {
-            content,
-            ..Detail::FULL
+        let content = match template_numbers.get_mut(row.template as usize) {
+            Some(number) => *number.get_or_insert_with(|| {
+                let (text, stamps) = (
+                    service.templates.get(row.template),
+                    service.stamps.get(row.template),
+                );
+                cube.templates.push(text, stamps)
+            }),
+            None => row.bucket.0.into(),
         };
-        self.draft.add(
-            List::Shapes(full),
-            self.name.as_bytes(),
-            [Level::Sparse],
-            sparse,
-        );
-
-        let (signal, bare) = (self.signal, std::mem::take(&mut self.bare));
-        let hide = |which: usize, counts: &[Count]| {
-            forget(counts, |(_, cell)| {
-                cell.labels[which] = bare[&cell.labels[which]]
-            })
-        };
-        let shapes = hide(1, &dense);
-        self.add(
-            Detail {
-                stream: false,
-                ..full
-            },
-            &shapes,
-            &shapes,
-        );
-        if full.kept(signal) == full {
-            self.add(full, &dense, &shapes);
-        }
-        let by_stream_alone = Detail {
-            attributes: false,
-            ..full
-        };
-        if by_stream_alone.kept(signal) == by_stream_alone {
-            self.add(by_stream_alone, &hide(0, &dense), &hide(0, &shapes));
-        }
-        self.bare = bare;
-    }
-
-    /// `shapes` are the same counts without their streams.
-    fn add(&mut self, detail: Detail, counts: &[Count], shapes: &[Count]) {
-        let streams = if detail.stream { self.streams } else { 1 };
-        let is_small = |it: &Resolution| worth::is_list_small(shapes, streams, self.rate, *it);
-        let (kept, left_out): (Vec<_>, Vec<_>) =
-            self.resolutions.iter().copied().partition(is_small);
-        // Sparse counts are never omitted, or a late row would spoil the period that it joins.
-        self.write(detail, &left_out, &self.marks(|is_sparse| !is_sparse));
-        self.write(detail, &kept, counts);
-    }
-
-    /// For logs whose templates are not kept at all.
-    fn omit_content(&mut self) {
-        for stream in [false, true] {
-            self.write(
-                Detail {
-                    stream,
-                    ..Detail::FULL
-                },
-                self.resolutions,
-                &self.marks(|_| true),
-            );
-        }
-    }
-
-    fn marks(&self, is_omitted: impl Fn(bool) -> bool) -> Vec<Count> {
-        let ticks = (0..)
-            .zip(&self.is_sparse)
-            .filter(|(_, it)| it.is_some_and(&is_omitted));
-        ticks
-            .map(|(period, _)| {
-                (
-                    self.mark.0,
-                    Cell {
-                        period,
-                        ..self.mark.1
-                    },
-                )
-            })
-            .collect()
-    }
-
-    fn write(&mut self, detail: Detail, resolutions: &[Resolution], counts: &[Count]) {
-        if !resolutions.is_empty() {
-            let levels = resolutions.iter().copied().map(Level::At);
-            self.draft.add(
-                List::Shapes(detail),
-                self.name.as_bytes(),
-                levels,
-                counts.iter().copied(),
-            );
-        }
-    }
+        Cell::new([stream, content, own], row.tick % TICKS_PER_HOUR as u16, 1)
+    }));
+    cube
 }
 
-fn count_templates(
-    shapes: &[Count],
-    labels: &Interner<u8>,
-    template: impl Fn(u32) -> u32,
-) -> Vec<TemplateCount> {
-    let by_severity = |&(tail, cell): &Count| {
-        (
-            tail,
-            Cell {
-                labels: [labels.get(cell.labels[0])[0].into(); 2],
-                ..cell
-            },
-        )
-    };
-    let mut counts: Vec<_> = shapes.iter().map(by_severity).collect();
-    add_up(&mut counts);
-    let count = |(tail, cell): Count| TemplateCount {
-        template: template(tail),
-        severity: cell.labels[0] as u8,
-        tick: cell.period,
-        rows: cell.count,
-    };
-    counts.into_iter().map(count).collect()
-}
-
-/// Makes the labels of one service's shapes.
+/// Writes labels, with the values that shapes are not to have hidden.
 struct Labels<'a> {
     service: &'a ServiceRows,
     kept: &'a [Kept],
-    all: &'a mut Interner<u8>,
-    /// For each label, the one with the same fields and all their values hidden.
-    bare: HashMap<u32, u32, RandomState>,
-    text: Vec<u8>,
+    builder: &'a mut LabelsBuilder,
+    pairs: HashMap<Pair, u32, RandomState>,
+    numbers: Vec<u32>,
 }
 
-impl Labels<'_> {
-    fn of(&mut self, severity: Option<u8>, pairs: &[Pair]) -> u32 {
-        let mut pairs = pairs.to_vec();
-        // In one order in every summary, so that merging finds them equal.
-        pairs.sort_unstable_by_key(|pair| &self.service.fields[pair.field() as usize].field);
-        let label = self.intern(severity, &pairs, true);
-        if !self.bare.contains_key(&label) {
-            let bare = self.intern(severity, &pairs, false);
-            self.bare.insert(label, bare);
+impl<'a> Labels<'a> {
+    fn new(service: &'a ServiceRows, kept: &'a [Kept], builder: &'a mut LabelsBuilder) -> Self {
+        Self {
+            service,
+            kept,
+            builder,
+            pairs: HashMap::default(),
+            numbers: Vec::new(),
         }
-        label
     }
 
-    fn intern(&mut self, severity: Option<u8>, pairs: &[Pair], has_values: bool) -> u32 {
-        self.text.clear();
-        self.text.extend(severity);
-        for pair in pairs {
-            let field = &self.service.fields[pair.field() as usize];
-            let is_shown = has_values && self.kept[pair.field() as usize] == Kept::InShapesToo;
-            let value = pair
-                .value()
-                .filter(|_| is_shown)
-                .map(|value| field.values.get(value));
-            field.field.write(value, &mut self.text);
+    fn add(&mut self, severity: u8, pairs: &[Pair]) -> u32 {
+        self.numbers.clear();
+        for &pair in pairs {
+            let is_shown = self.kept[pair.field() as usize] == Kept::InShapesToo;
+            let pair = if is_shown {
+                pair
+            } else {
+                Pair::hidden(pair.field())
+            };
+            self.numbers
+                .push(*self.pairs.entry(pair).or_insert_with(|| {
+                    let (field, mut text) =
+                        (&self.service.fields[pair.field() as usize], Vec::new());
+                    field
+                        .field
+                        .write(pair.value().map(|it| field.values.get(it)), &mut text);
+                    self.builder.pair(&text)
+                }));
         }
-        self.all.intern(&self.text)
+        self.builder.label(severity, self.numbers.iter().copied())
     }
 }

@@ -14,12 +14,12 @@ use super::{
     draft::{Count, Draft, add_up},
     fields::{Kept, Pair},
     service::{RowCode, ServiceRows},
-    shapes::TemplateCount,
     worth,
 };
 use crate::{
-    List, Resolution,
+    Resolution,
     interner::{Arena, Interner, ranks},
+    key::List,
     resolution::Level,
     table::Cell,
     text::{CUT, END, TermFinder, split_phrase},
@@ -59,6 +59,30 @@ struct Tally {
     text: Vec<u8>,
 }
 
+/// How many rows have a template, by severity and tick.
+struct TemplateCount {
+    template: u32,
+    severity: u8,
+    tick: u16,
+    rows: i64,
+}
+
+/// In the order of the templates. Spans have none.
+fn count_templates(service: &ServiceRows) -> Vec<TemplateCount> {
+    let logs = service.rows.iter().filter(|_| service.templates.len() > 0);
+    let mut keys = Vec::from_iter(logs.map(|it| {
+        u64::from(it.template) << 32 | u64::from(it.severity) << 16 | u64::from(it.tick)
+    }));
+    keys.sort_unstable();
+    let count = |same: &[u64]| TemplateCount {
+        template: (same[0] >> 32) as u32,
+        severity: (same[0] >> 16) as u8,
+        tick: same[0] as u16,
+        rows: same.len() as i64,
+    };
+    keys.chunk_by(PartialEq::eq).map(count).collect()
+}
+
 impl Terms {
     /// False if the service had too many, and has only its totals counted.
     pub fn add(
@@ -66,11 +90,10 @@ impl Terms {
         name: &str,
         service: &ServiceRows,
         kept: &[Kept],
-        templates: &[TemplateCount],
         draft: &mut Draft,
     ) -> bool {
         let mut tally = Tally::default();
-        tally.count_bodies(service, templates);
+        tally.count_bodies(service, &count_templates(service));
         tally.count_fields(service, kept, &service.attributes, |row| row.attributes);
         tally.count_fields(service, kept, &service.streams, |row| row.stream);
         let mut is_used = vec![false; tally.terms.len() as usize];

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use stratum_model::Nanos;
 
-use super::{draft::Count, service::ServiceRows};
+use super::draft::Count;
 use crate::Resolution;
 
 /// Real logs have about `n^0.65` templates in `n` rows of a service, times a constant.
@@ -16,17 +16,10 @@ const GROWTH: f64 = 0.65;
 /// The most of those for each row of one period. It is met by 2,000 rows of each service.
 const VARIETY_IN_PERIOD_MAX: f64 = 0.07;
 
-/// A template with no more rows than this in one merge is rare, and so is a phrase with no more cells.
+/// A phrase with no more cells than this in one merge is rare.
 pub(super) const RARE_MAX: usize = 3;
-/// A service's ten seconds are sparse if they have fewer rows: it is quiet, or they came late.
-const ROWS_IN_DENSE_TICK_MIN: i64 = 100;
 /// A term is sparse if it has no more cells than this in each ten seconds. A day of it is then 50 kB.
 const CELLS_IN_SPARSE_TICK_MAX: usize = 4;
-/// A cell takes about two bytes, and a row forty.
-const CELLS_PER_ROW_MAX: f64 = 0.4;
-/// Fewer rows are mostly different in any service.
-const ROWS_TO_JUDGE_TEMPLATES: usize = 1_000;
-const TEMPLATES_PER_ROW_MAX: f64 = 0.35;
 
 /// `rows` give each service's share of the rate. `None` if even an hour has too few rows.
 pub(super) fn finest_resolution(rows: &[usize], rows_per_second: f64) -> Option<Resolution> {
@@ -53,31 +46,6 @@ pub(super) fn rows_per_second(seconds: impl Iterator<Item = (Nanos, u32)>) -> f6
     (squares / rows.values().sum::<f64>() - 1.0).max(0.001)
 }
 
-/// Not if most rows have a template to themselves, as in an access log.
-pub(super) fn has_templates_worth_keeping(service: &ServiceRows) -> bool {
-    let rows = service.rows.len();
-    rows < ROWS_TO_JUDGE_TEMPLATES
-        || f64::from(service.templates.len()) <= rows as f64 * TEMPLATES_PER_ROW_MAX
-}
-
-/// By tick. `None` for one that has no rows.
-pub(super) fn sparse_ticks(counts: &[Count]) -> Vec<Option<bool>> {
-    let mut rows = vec![
-        0;
-        counts
-            .iter()
-            .map(|it| usize::from(it.1.period) + 1)
-            .max()
-            .unwrap_or(0)
-    ];
-    counts
-        .iter()
-        .for_each(|(_, cell)| rows[usize::from(cell.period)] += cell.count);
-    rows.into_iter()
-        .map(|rows| (rows > 0).then_some(rows < ROWS_IN_DENSE_TICK_MIN))
-        .collect()
-}
-
 /// Whether all the counts of a word, a value or the start of a phrase are few enough to be sparse.
 pub(super) fn is_name_sparse(counts: &[Count]) -> bool {
     counts.len() <= CELLS_IN_SPARSE_TICK_MAX || {
@@ -86,26 +54,6 @@ pub(super) fn is_name_sparse(counts: &[Count]) -> bool {
         let is_few = |same: &[u16]| same.len() <= CELLS_IN_SPARSE_TICK_MAX;
         ticks.chunk_by(PartialEq::eq).all(is_few)
     }
-}
-
-/// Whether a whole period of a list would have few cells for its rows.
-///
-/// `shapes` are a sample of them, in order. If a shape has `n` of a period's rows, and they fall on
-/// `s` streams at random, they are expected to fill `s × (1 − e^(−n/s))` cells.
-pub(super) fn is_list_small(
-    shapes: &[Count],
-    streams: usize,
-    rows_per_second: f64,
-    resolution: Resolution,
-) -> bool {
-    let rows_of = |counts: &[Count]| counts.iter().map(|it| it.1.count).sum::<i64>() as f64;
-    let (sample, streams) = (rows_of(shapes), streams as f64);
-    let rows = rows_per_second * f64::from(resolution.ticks()) * 10.0;
-    let is_same =
-        |a: &Count, b: &Count| (a.0, a.1.labels, a.1.bucket) == (b.0, b.1.labels, b.1.bucket);
-    let cells =
-        |shape: &[Count]| streams * (1.0 - (-rows * rows_of(shape) / sample / streams).exp());
-    shapes.chunk_by(is_same).map(cells).sum::<f64>() <= rows * CELLS_PER_ROW_MAX
 }
 
 #[cfg(test)]
@@ -128,7 +76,7 @@ mod tests {
         };
         check(3_000, 1.5e6, Some(TenSeconds));
         check(4, 9_000.0, Some(TenSeconds));
-        check(1, 17.0, Some(TenMinutes));
+        check(1, 17.0, Some(FiveMinutes));
         check(3_000, 700.0, Some(Hour));
         check(3_000, 130.0, None);
     }

@@ -1,12 +1,9 @@
-//! Turns blocks into what a query needs: the counts of some terms (`terms`), or one service's
-//! shapes, reduced to what the query can tell apart (`shapes`).
+//! Turns blocks into the counts of a query's terms.
 
-mod shapes;
 mod terms;
 
 use stratum_format::{Severity, derived::Damage};
 
-pub use shapes::{Shape, ShapeQuery, Shapes};
 pub use terms::{Term, TermCell, TermCounts, TermLabel};
 
 /// In a label's first byte, beside the severity: the rows are logs that have no body.
@@ -15,8 +12,13 @@ pub(crate) const NO_BODY: u8 = 0x80;
 /// A label's severity, whether its rows may have a body, and the rest of it.
 fn open_label(label: &[u8]) -> Result<(Severity, bool, &[u8]), Damage> {
     let (&first, rest) = label.split_first().ok_or_else(senseless_label)?;
-    let severity = Severity::from_number(first & !NO_BODY).ok_or_else(senseless_label)?;
-    Ok((severity, first & NO_BODY == 0, rest))
+    let (severity, has_body) = open_severity(first).ok_or_else(senseless_label)?;
+    Ok((severity, has_body, rest))
+}
+
+/// From a label's first byte.
+pub(crate) fn open_severity(byte: u8) -> Option<(Severity, bool)> {
+    Some((Severity::from_number(byte & !NO_BODY)?, byte & NO_BODY == 0))
 }
 
 fn senseless_label() -> Damage {

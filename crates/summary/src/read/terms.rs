@@ -5,8 +5,9 @@ use stratum_model::TimeRange;
 
 use super::{open_label, senseless_label};
 use crate::{
-    Block, Field, List, Lookup, Resolution,
+    Block, Field, Lookup, Resolution,
     interner::Interner,
+    key::List,
     text::{CUT, END, split_phrase},
 };
 

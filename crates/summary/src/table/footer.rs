@@ -10,7 +10,7 @@ use stratum_format::{
 use stratum_model::{Entry, Extent, MINUTE, Nanos, ObjectName, TimeRange};
 
 use super::Block;
-use crate::{Lookup, Resolution};
+use crate::{Lookup, Resolution, SegmentEntry, shapes::position_of};
 
 /// Gaps that are this near become one, so that a day has few.
 const GAPS_JOINED_WITHIN: Nanos = 10 * MINUTE;
@@ -26,6 +26,8 @@ pub struct SummaryFooter {
 pub(super) struct Contents {
     pub blocks: Vec<BlockEntry>,
     pub gaps: Vec<Gap>,
+    /// By their positions, and then their services.
+    pub segments: Vec<SegmentEntry>,
 }
 
 #[derive(Debug)]
@@ -48,7 +50,7 @@ pub struct Gap {
     pub times: TimeRange,
 }
 
-stratum_wire::message!(Contents { 1 blocks, 2 gaps });
+stratum_wire::message!(Contents { 1 blocks, 2 gaps, 3 segments });
 stratum_wire::message!(BlockEntry { 1 first_head, 2 last_head, 3 extent });
 stratum_wire::message!(Gap { 1 resolution, 2 service, 3 times });
 
@@ -74,7 +76,10 @@ impl SummaryFooter {
         for gap in &mut contents.gaps {
             gap.times = gap.times.on_day_of(entry.times.hull().min);
         }
-        let is_sound = entry.holds(contents.blocks.iter().map(|block| block.extent));
+        let segments = || contents.segments.iter();
+        let is_sound = entry.holds(contents.blocks.iter().map(|block| block.extent))
+            && entry.holds(segments().flat_map(|it| [it.body, it.header]))
+            && segments().all(SegmentEntry::is_sound);
         Damage::check(is_sound, "a block lies beyond its end")
             .map_err(|it| it.of(&entry.object))?;
         Ok(Self {
@@ -93,6 +98,19 @@ impl SummaryFooter {
         let blocks = &self.contents.blocks;
         blocks.partition_point(|block| *block.last_head < **lookup.heads.start())
             ..blocks.partition_point(|block| *block.first_head <= **lookup.heads.end())
+    }
+
+    /// Those of one service.
+    pub fn segments(&self, service: &str) -> &[SegmentEntry] {
+        let (all, place) = (&self.contents.segments, (position_of(service), service));
+        let rest =
+            &all[all.partition_point(|it| (position_of(&it.service), &*it.service) < place)..];
+        &rest[..rest.iter().take_while(|it| it.service == service).count()]
+    }
+
+    /// Of every service.
+    pub fn all_segments(&self) -> &[SegmentEntry] {
+        &self.contents.segments
     }
 
     /// Of each block, in order.
@@ -117,6 +135,7 @@ impl SummaryFooter {
 
     /// About what it takes in a cache.
     pub fn memory_bytes(&self) -> usize {
-        256 + self.contents.blocks.len() * 192 + self.contents.gaps.len() * 96
+        256 + self.contents.blocks.len() * 192
+            + (self.contents.gaps.len() + self.contents.segments.len()) * 128
     }
 }

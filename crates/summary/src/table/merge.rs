@@ -7,7 +7,7 @@ use stratum_format::{EncodedFile, FormatError, derived::verified};
 use stratum_model::{Entry, TimeRanges};
 
 use super::{Block, Cell, Row, SummaryFooter, Writer};
-use crate::interner::Interner;
+use crate::{interner::Interner, shapes::merge_segments};
 
 /// How many parts a summary is cut into, once it is too large.
 const PARTS: u32 = 16;
@@ -21,8 +21,20 @@ pub fn merge_summaries(
         return Ok(Vec::new());
     };
     let (mut labels, mut cursors, mut gaps) = (Interner::default(), Vec::new(), Vec::new());
-    for (entry, bytes) in inputs {
-        let footer = SummaryFooter::decode(entry, &verified(&entry.object, bytes, entry.footer)?)?;
+    let open = |(entry, bytes): &(Arc<Entry>, Bytes)| {
+        SummaryFooter::decode(entry, &verified(&entry.object, bytes, entry.footer)?)
+    };
+    let (footers, mut segments) = (
+        inputs.iter().map(open).collect::<Result<Vec<_>, _>>()?,
+        Vec::new(),
+    );
+    for ((entry, bytes), footer) in inputs.iter().zip(&footers) {
+        segments.extend(
+            footer
+                .all_segments()
+                .iter()
+                .map(|it| (it, &entry.object, bytes)),
+        );
         gaps.extend_from_slice(footer.gaps());
         let mut cursor = Cursor {
             entry,
@@ -83,6 +95,8 @@ pub fn merge_summaries(
             &labels,
         );
     }
+    let input_bytes = inputs.iter().map(|it| it.1.len()).sum();
+    merge_segments(segments, input_bytes, |it| writer.push_segment(it, &labels))?;
     Ok(writer.finish(&labels))
 }
 
@@ -90,7 +104,7 @@ pub fn merge_summaries(
 struct Cursor<'a> {
     entry: &'a Entry,
     bytes: &'a Bytes,
-    footer: SummaryFooter,
+    footer: &'a SummaryFooter,
     next_block: usize,
     block: Block,
     row: u32,

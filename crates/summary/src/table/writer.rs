@@ -8,11 +8,15 @@ use stratum_format::{
 use stratum_model::{Kind, Part, Signal, TimeRanges};
 
 use super::{
-    Cell, Gap, Row,
+    Gap, Row,
     block::Rows,
     footer::{BlockEntry, Contents},
 };
-use crate::{interner::Arena, key};
+use crate::{
+    interner::Arena,
+    key,
+    shapes::{EncodedSegment, SegmentEntry, position_of},
+};
 
 /// A block's weight is its cells, and one for every so many bytes of its keys and labels.
 const BYTES_PER_WEIGHT: usize = 16;
@@ -37,8 +41,8 @@ pub(crate) struct Writer {
     used_labels: Vec<u32>,
     /// By label: its place among the open block's, if it is used there.
     places: Vec<Option<u32>>,
-    /// The head of the last record that had omitted periods, and those.
-    omitted: (Vec<u8>, Vec<u16>),
+    /// Their headers are written last, so that one read has those of many.
+    segments: Vec<(SegmentEntry, Bytes)>,
 }
 
 impl Writer {
@@ -64,47 +68,13 @@ impl Writer {
             weights: [0; 2],
             used_labels: Vec::new(),
             places: Vec::new(),
-            omitted: Default::default(),
+            segments: Vec::new(),
         }
     }
 
     /// Each key comes once. `labels` may grow from one call to the next.
-    ///
-    /// A period that is omitted for some of its rows is of no use for the others, so their cells go.
     pub fn push(&mut self, row: Row, labels: &Arena<u8>) {
-        let head = head_of(row);
-        if key::is_of_shapes(head) && row.key[head.len()..] == *key::OMITTED {
-            self.omitted = (
-                head.to_vec(),
-                row.cells.iter().map(|cell| cell.period).collect(),
-            );
-        } else if *head == *self.omitted.0 {
-            let is_kept = |cell: &&Cell| !self.omitted.1.contains(&cell.period);
-            let cells = Vec::from_iter(row.cells.iter().filter(is_kept).copied());
-            return self.append(
-                Row {
-                    cells: &cells,
-                    ..row
-                },
-                labels,
-            );
-        }
-        self.append(row, labels);
-    }
-
-    pub fn finish(mut self, labels: &Arena<u8>) -> Vec<EncodedFile> {
-        while !self.parts.is_empty() {
-            self.end_part(labels);
-        }
-        self.finished
-    }
-
-    fn append(&mut self, row: Row, labels: &Arena<u8>) {
-        while self.parts.len() > 1
-            && key::position_of(row.key) > self.parts[self.parts.len() - 1].max
-        {
-            self.end_part(labels);
-        }
+        self.go_to(key::position_of(row.key), labels);
         self.places.resize(labels.len() as usize, None);
         for cells in row.cells.chunks(BLOCK_WEIGHT) {
             self.block.push(Row { cells, ..row });
@@ -119,6 +89,34 @@ impl Writer {
             if own >= BLOCK_WEIGHT.max(8 * of_labels) || own + of_labels >= BLOCK_WEIGHT_MAX {
                 self.end_block(labels);
             }
+        }
+    }
+
+    /// They come after all keys, in the order of their places.
+    pub fn push_segment(&mut self, segment: EncodedSegment, labels: &Arena<u8>) {
+        self.end_block(labels);
+        self.go_to(position_of(&segment.entry.service), labels);
+        self.object_weight += segment.entry.cells as usize;
+        let body = self.bytes.push(&segment.body);
+        self.segments.push((
+            SegmentEntry {
+                body,
+                ..segment.entry
+            },
+            segment.header,
+        ));
+    }
+
+    pub fn finish(mut self, labels: &Arena<u8>) -> Vec<EncodedFile> {
+        while !self.parts.is_empty() {
+            self.end_part(labels);
+        }
+        self.finished
+    }
+
+    fn go_to(&mut self, position: u32, labels: &Arena<u8>) {
+        while self.parts.len() > 1 && position > self.parts[self.parts.len() - 1].max {
+            self.end_part(labels);
         }
     }
 
@@ -152,10 +150,15 @@ impl Writer {
         self.end_block(labels);
         let part = self.parts.pop().expect("there is one open");
         // A look-up that finds no object takes it that there are no rows.
-        if self.blocks.is_empty() && self.gaps.is_empty() {
+        if self.blocks.is_empty() && self.segments.is_empty() && self.gaps.is_empty() {
             return;
         }
+        let place = |(entry, header): (SegmentEntry, Bytes)| SegmentEntry {
+            header: self.bytes.push(&header),
+            ..entry
+        };
         let contents = Contents {
+            segments: self.segments.drain(..).map(place).collect(),
             blocks: std::mem::take(&mut self.blocks),
             gaps: self.gaps.clone(),
         };

@@ -33,6 +33,11 @@ impl Phrase {
         })
     }
 
+    /// As it is compared.
+    pub fn text(&self) -> &[u8] {
+        self.needle.as_bytes()
+    }
+
     /// The term that it is, or failing that the longest that every matching row has.
     pub fn term(&self) -> Option<&Term> {
         self.term.as_ref()

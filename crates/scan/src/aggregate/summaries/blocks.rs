@@ -9,7 +9,7 @@ use stratum_model::{Entry, Kind};
 use stratum_plan::summaries::Tile;
 use stratum_summary::{Block, Gap, Lookup, SummaryFooter};
 
-use super::SummaryScan;
+use super::{SummaryScan, segments::Object};
 use crate::{QueryError, Result};
 
 /// One read has about 2 MB at most, so a tile has about 64 MB in flight.
@@ -42,36 +42,8 @@ impl SummaryScan {
         let mut by_position: Vec<_> = lookups.iter().map(Lookup::position).zip(0usize..).collect();
         by_position.sort_unstable();
         let positions: Vec<_> = by_position.iter().map(|it| it.0).collect();
-        let mut entries = query.snapshot.parts_at(
-            &query.tenant,
-            self.scan.filter.signal,
-            Kind::Summary,
-            &positions,
-        );
-        entries.retain(|entry| entry.times.overlaps(tile.times));
-        let open = |entry: Arc<Entry>| async move {
-            let footer = query.resources.footers.summary(&entry, &query.reads).await;
-            Ok::<_, QueryError>((
-                footer.inspect_err(|error| self.report(&entry, error))?,
-                entry,
-            ))
-        };
-        let opened: Vec<_> = stream::iter(entries)
-            .map(open)
-            .buffer_unordered(READS_AT_ONCE_MAX)
-            .boxed()
-            .try_collect()
-            .await?;
-
-        let (mut reads, mut gaps) = (Vec::new(), Vec::new());
-        for (footer, entry) in opened {
-            gaps.extend(
-                footer
-                    .gaps()
-                    .iter()
-                    .filter(|gap| gap.resolution == tile.resolution)
-                    .cloned(),
-            );
+        let ((objects, gaps), mut reads) = (self.open_objects(tile, &positions).await?, Vec::new());
+        for (entry, footer) in objects {
             let mut wanted = BTreeMap::<usize, Vec<usize>>::new();
             let within = &by_position[positions.partition_point(|&it| it < entry.part.min)..];
             for &(_, lookup) in within.iter().take_while(|it| it.0 <= entry.part.max) {
@@ -112,6 +84,35 @@ impl SummaryScan {
         Ok(gaps)
     }
 
+    /// The tile's objects whose parts have any of the positions, which are in order, and their gaps in
+    /// its resolution.
+    pub(super) async fn open_objects(
+        &self,
+        tile: Tile,
+        positions: &[u32],
+    ) -> Result<(Vec<Object>, Vec<Gap>)> {
+        let (query, signal) = (&self.scan.query, self.scan.filter.signal);
+        let mut entries = query
+            .snapshot
+            .parts_at(&query.tenant, signal, Kind::Summary, positions);
+        entries.retain(|entry| entry.times.overlaps(tile.times));
+        let open = |entry: Arc<Entry>| async move {
+            let footer = query.resources.footers.summary(&entry, &query.reads).await;
+            let footer = footer.inspect_err(|error| self.report(&entry, error))?;
+            Ok::<_, QueryError>((entry, footer))
+        };
+        let opening = stream::iter(entries)
+            .map(open)
+            .buffer_unordered(READS_AT_ONCE_MAX);
+        let objects: Vec<Object> = opening.boxed().try_collect().await?;
+        let gaps = objects.iter().flat_map(|it| it.1.gaps());
+        let gaps = gaps
+            .filter(|gap| gap.resolution == tile.resolution)
+            .cloned()
+            .collect();
+        Ok((objects, gaps))
+    }
+
     async fn fetch(&self, read: Read) -> Result<(Read, Vec<Bytes>)> {
         let query = &self.scan.query;
         let extents: Vec<_> = read
@@ -131,7 +132,7 @@ impl SummaryScan {
         Ok((read, bytes))
     }
 
-    fn report(&self, entry: &Arc<Entry>, error: &QueryError) {
+    pub(super) fn report(&self, entry: &Arc<Entry>, error: &QueryError) {
         if matches!(error, QueryError::Damaged(_)) {
             self.scan.query.resources.repairs.report(entry.clone());
         }

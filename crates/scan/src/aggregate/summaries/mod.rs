@@ -1,26 +1,30 @@
 //! Partial states from summaries, by the steps that `stratum_plan::summaries` sets out.
 //!
-//! Tiles are answered side by side, and each goes through up to four steps: its terms, a list of
-//! shapes, a more detailed one, and a scan. A step takes the services and periods that are pending,
+//! Tiles are answered side by side, and each goes through up to three steps: its terms, its
+//! services' shapes, and a scan. A step takes the services and periods that are pending,
 //! reads all that it needs, and only then sends the states of those that it has settled.
 //!
 //! Invariant: one service's period is settled by one step, whole. So a step that meets damage has
 //! sent nothing, and leaves all that it took to the scan.
 
 mod blocks;
+mod classes;
+mod segments;
 mod shapes;
 mod terms;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use futures::{TryStreamExt, stream::BoxStream};
 use parking_lot::Mutex;
+use stratum_format::{Column, Fixed};
 use stratum_model::Kind;
 use stratum_plan::{
     Counter, Predicate, ScanRequest, Share,
     summaries::{LeafKind, Pending, Place, SummaryPlan, Tile},
 };
+use stratum_summary::DurationBucket;
 use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{Aggregation, weighted::Weighted};
@@ -35,6 +39,8 @@ pub(crate) struct SummaryScan {
     plan: SummaryPlan,
     /// By leaf, for those that test columns.
     formulas: Vec<Option<Formula>>,
+    /// The class of each duration's bucket, and an example of each class.
+    buckets: OnceLock<(Vec<u32>, Arc<[DurationBucket]>)>,
     services: Option<Vec<String>>,
     results: mpsc::Sender<RecordBatch>,
     unsettled: Option<Unsettled>,
@@ -90,6 +96,7 @@ impl SummaryScan {
                 aggregation,
                 plan,
                 formulas,
+                buckets: OnceLock::new(),
                 services,
                 results,
                 unsettled,
@@ -132,7 +139,7 @@ impl SummaryScan {
             .sum()
     }
 
-    async fn answer(&self, tile: Tile) -> Result<()> {
+    async fn answer(self: &Arc<Self>, tile: Tile) -> Result<()> {
         let all = tile.periods_in(tile.times);
         let mut open = Open::default();
         match &self.services {
@@ -144,12 +151,19 @@ impl SummaryScan {
                 Err(error) => open.missing.everywhere = error.excuse_damage().map(|()| all)?,
             },
         }
-        let mut detail = Some(self.plan.first_detail());
-        while let Some(last) = detail.filter(|_| !open.undecided.by_service.is_empty()) {
-            detail = match self.ask_shapes(tile, last, &mut open).await {
-                Ok(present) => self.plan.next_detail(last, present),
-                Err(error) => error.excuse_damage().map(|()| None)?,
-            };
+        // Periods that the output does not show matter only to narrow what is left to scan.
+        let shows_time = self
+            .aggregation
+            .input
+            .columns
+            .contains(&Column::Fixed(Fixed::Time));
+        for by_period in [false, true].into_iter().skip(shows_time.into()) {
+            if !open.undecided.by_service.is_empty()
+                && let Err(error) = self.ask_shapes(tile, by_period, &mut open).await
+            {
+                error.excuse_damage()?;
+                break;
+            }
         }
         let Open {
             undecided,

@@ -1,0 +1,195 @@
+//! Sorts a segment's labels, templates and durations into the classes that a query tells apart.
+//!
+//! Two are of one class if they give each test the same truth, and the output the same values. So to
+//! a search for one host there are two streams: that one, and all the others, which are unwanted.
+
+use stratum_format::{Column, Fixed};
+use stratum_plan::summaries::{Leaf, LeafKind};
+use stratum_summary::{DistinctLabels, DurationBucket, FieldValue, Label, Truth, UNWANTED};
+
+use super::{
+    SummaryScan,
+    shapes::{Numbered, Shape},
+};
+use crate::{Result, aggregate::weighted::Weighted};
+
+/// The class of each of some things, and one thing of each class.
+pub(super) struct Classified<T> {
+    pub classes: Vec<u32>,
+    pub examples: Vec<T>,
+}
+
+/// Where the fields are that a test reads, of those that a segment has at all.
+#[derive(Clone, Copy, PartialEq)]
+enum Side {
+    Attributes,
+    Stream,
+    Both,
+}
+
+impl<T> Default for Classified<T> {
+    fn default() -> Self {
+        Self {
+            classes: Vec::new(),
+            examples: Vec::new(),
+        }
+    }
+}
+
+impl<T> Classified<T> {
+    /// Each comes with what sets its class apart, or `None` if it is unwanted.
+    fn new<K: Clone + Eq + std::hash::Hash>(things: impl Iterator<Item = (T, Option<K>)>) -> Self {
+        let (mut all, mut keys) = (Self::default(), Numbered::default());
+        for (thing, key) in things {
+            let class = key.map_or(UNWANTED, |key| keys.number(key));
+            all.classes.push(class);
+            if class as usize == all.examples.len() {
+                all.examples.push(thing);
+            }
+        }
+        all
+    }
+}
+
+impl SummaryScan {
+    /// The attribute sets, and the streams.
+    pub(super) fn classify_labels(
+        &self,
+        service: &str,
+        labels: [DistinctLabels; 2],
+    ) -> Result<[Classified<Label>; 2]> {
+        let severity = Column::Fixed(Fixed::severity(self.scan.filter.signal));
+        let side_of = |leaf: &Leaf| {
+            let LeafKind::Fields(fields) = &leaf.kind else {
+                return None;
+            };
+            let has_any = |label: &Label| {
+                fields
+                    .iter()
+                    .any(|&it| label.values[it] != FieldValue::Null)
+            };
+            let [own, stream] = labels.each_ref().map(|it| it.distinct.iter().any(has_any));
+            Some(
+                match (
+                    own || leaf.predicate.columns().any(|it| it == severity),
+                    stream,
+                ) {
+                    (true, true) => Side::Both,
+                    (false, true) => Side::Stream,
+                    (_, false) => Side::Attributes,
+                },
+            )
+        };
+        let sides = Vec::from_iter(self.plan.leaves.iter().map(side_of));
+        // A test of both sides can be judged only once they are together, and needs their values.
+        let mut by_value = self.plan.output_fields.clone();
+        for (leaf, side) in self.plan.leaves.iter().zip(&sides) {
+            if let (LeafKind::Fields(fields), Some(Side::Both)) = (&leaf.kind, side) {
+                by_value.extend(fields);
+            }
+        }
+        let by_severity =
+            self.aggregation.input.columns.contains(&severity) || sides.contains(&Some(Side::Both));
+
+        let classify = |DistinctLabels { distinct, places }, side: Side| -> Result<_> {
+            let is_own = |leaf: &usize| sides[*leaf] == Some(side);
+            let own = Vec::from_iter((0..sides.len()).filter(is_own));
+            let truths = if own.is_empty() {
+                Vec::new()
+            } else {
+                self.judge_labels(service, &distinct)?
+            };
+            let key = |(at, label): (usize, &Label)| {
+                let of_leaf = |leaf| {
+                    if is_own(&leaf) {
+                        truths[leaf][at]
+                    } else {
+                        Truth::ANY
+                    }
+                };
+                let key = self.plan.test.truth(&of_leaf).may_pass().then(|| {
+                    let truths = Vec::from_iter(own.iter().map(|&leaf| truths[leaf][at]));
+                    let values =
+                        Vec::from_iter(by_value.iter().map(|&it| label.values[it].clone()));
+                    (truths, values, by_severity.then_some(label.severity))
+                });
+                (label.clone(), key)
+            };
+            let all = Classified::new(distinct.iter().enumerate().map(key));
+            let classes = places
+                .iter()
+                .map(|&place| all.classes[place as usize])
+                .collect();
+            Ok(Classified { classes, ..all })
+        };
+        let [attributes, streams] = labels;
+        Ok([
+            classify(attributes, Side::Attributes)?,
+            classify(streams, Side::Stream)?,
+        ])
+    }
+
+    fn judge_labels(&self, service: &str, labels: &[Label]) -> Result<Vec<Vec<Truth>>> {
+        let shape = |(at, label): (u32, &Label)| Shape {
+            severity: label.severity,
+            values: [at; 2],
+            ..Shape::default()
+        };
+        let shapes = Vec::from_iter((0..).zip(labels).map(shape));
+        let values = Vec::from_iter(labels.iter().map(|label| label.values.clone()));
+        let columns = self.columns_of(service, &shapes, &values)?;
+        self.judge_fields(
+            &mut Weighted::new(columns, shapes.iter().map(|_| 1)),
+            &shapes,
+            &values,
+        )
+    }
+
+    /// `truths` has those of the query's phrases, as bytes, for one template after another.
+    pub(super) fn classify_templates(&self, truths: &[u8]) -> Classified<Vec<Truth>> {
+        let (mut all, mut known) = (Classified::default(), Vec::<(&[u8], u32)>::new());
+        for bytes in truths.chunks(self.plan.phrases.len()) {
+            // There are few kinds, and neighbours are mostly alike.
+            if let Some(at) = known.iter().position(|it| it.0.iter().eq(bytes)) {
+                known.swap(0, at);
+                all.classes.push(known[0].1);
+                continue;
+            }
+            let truths = Vec::from_iter(bytes.iter().map(|&it| Truth::from_byte(it)));
+            let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
+                LeafKind::Phrase(phrase) => truths[phrase],
+                _ => Truth::ANY,
+            };
+            let is_wanted = self.plan.test.truth(&of_leaf).may_pass();
+            let class = if is_wanted {
+                all.examples.len() as u32
+            } else {
+                UNWANTED
+            };
+            all.examples.extend(is_wanted.then_some(truths));
+            all.classes.push(class);
+            known.push((bytes, class));
+        }
+        all
+    }
+
+    /// Every bucket that there is.
+    pub(super) fn classify_buckets(&self) -> Classified<DurationBucket> {
+        let key = |bucket: DurationBucket| {
+            let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
+                LeafKind::Duration(comparison, bound) => {
+                    comparison.truth_within(bucket.durations(), bound)
+                }
+                _ => Truth::ANY,
+            };
+            let key = self.plan.test.truth(&of_leaf).may_pass().then(|| {
+                match self.plan.outputs_durations {
+                    true => Ok(bucket),
+                    false => Err(Vec::from_iter((0..self.plan.leaves.len()).map(of_leaf))),
+                }
+            });
+            (bucket, key)
+        };
+        Classified::new(DurationBucket::all().map(key))
+    }
+}

@@ -1,0 +1,312 @@
+//! Reads the segments of some services: their headers, then their templates if the query searches
+//! bodies, and then the cells that it needs.
+//!
+//! A *task* is one large segment, or the neighbouring small ones of an object, whose reads are then
+//! joined. Tasks run side by side.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, AsArray, RecordBatch, UInt8Array},
+    datatypes::UInt8Type,
+};
+use bytes::Bytes;
+use stratum_format::derived::Damage;
+use stratum_model::{DAY, Entry, Extent, Nanos, Signal, TimeRange};
+use stratum_plan::summaries::{Periods, Tile};
+use stratum_summary::{
+    Classes, DurationBucket, Gap, Label, Reading, Resolution, Segment, SegmentEntry, SummaryFooter,
+    Truth, UNWANTED,
+};
+use tokio::task::JoinSet;
+
+use super::{SummaryScan, classes::Classified};
+use crate::{QueryError, Result};
+
+const TASK_BYTES_MAX: usize = 2 << 20;
+const TASKS_AT_ONCE_MAX: usize = 48;
+/// About a millisecond's work.
+const BLOCKS_PER_PERMIT: usize = 8;
+
+/// What one step wants of segments.
+pub(super) struct Asked {
+    pub tile: Tile,
+    pub by_period: bool,
+    pub services: Vec<(String, Periods)>,
+}
+
+/// A segment's rows by class, and an example of each class.
+pub(super) struct Sums {
+    pub streams: Vec<Label>,
+    /// A content is a log's truths for the query's phrases, or a span's bucket.
+    pub phrases: Vec<Vec<Truth>>,
+    pub buckets: Arc<[DurationBucket]>,
+    pub attributes: Vec<Label>,
+    pub times: Vec<Nanos>,
+    pub rows: Vec<([usize; 4], i64)>,
+}
+
+pub(super) type Object = (Arc<Entry>, Arc<SummaryFooter>);
+
+struct Task {
+    object: Object,
+    /// Each with the number of its service.
+    segments: Vec<(usize, SegmentEntry)>,
+}
+
+impl Asked {
+    fn day(&self) -> Nanos {
+        TimeRange::window(self.tile.times.min, DAY).min
+    }
+
+    fn tasks(&self, objects: Vec<Object>) -> Vec<Task> {
+        let positions = self
+            .services
+            .iter()
+            .map(|it| SegmentEntry::position_of(&it.0));
+        let mut order = Vec::from_iter(positions.zip(0usize..));
+        order.sort_unstable();
+        let mut tasks = Vec::<Task>::new();
+        for object in objects {
+            let (part, mut bytes) = (object.0.part, TASK_BYTES_MAX);
+            let within = &order[order.partition_point(|it| it.0 < part.min)..];
+            for &(_, service) in within.iter().take_while(|it| it.0 <= part.max) {
+                let (name, periods) = &self.services[service];
+                for segment in object.1.segments(name) {
+                    if periods.without(self.tile.periods_in(segment.times(self.day()))) == *periods
+                    {
+                        continue;
+                    }
+                    if bytes + segment.bytes() > TASK_BYTES_MAX {
+                        bytes = 0;
+                        tasks.push(Task {
+                            object: object.clone(),
+                            segments: Vec::new(),
+                        });
+                    }
+                    bytes += segment.bytes();
+                    let task = tasks.last_mut().expect("one was begun");
+                    task.segments.push((service, segment.clone()));
+                }
+            }
+        }
+        tasks
+    }
+
+    /// Each class is a period, or all of them.
+    fn classify_ticks(&self, service: usize, segment: &SegmentEntry) -> Classified<Nanos> {
+        let (mut all, times) = (Classified::default(), segment.times(self.day()));
+        let hour = TimeRange::window(times.min, Resolution::Hour.length());
+        let wanted = times.intersection(self.tile.times);
+        for time in (hour.min..=hour.max).step_by(Resolution::TenSeconds.length() as usize) {
+            let period = wanted.contains(time).then(|| self.tile.period_of(time));
+            let Some(period) = period.filter(|&it| self.services[service].1.contains(it)) else {
+                all.classes.push(UNWANTED);
+                continue;
+            };
+            let start = self.tile.start_of(if self.by_period { period } else { 0 });
+            if all.examples.last() != Some(&start) {
+                all.examples.push(start);
+            }
+            all.classes.push(all.examples.len() as u32 - 1);
+        }
+        all
+    }
+}
+
+impl SummaryScan {
+    /// The objects that may have the services' segments, and their gaps in the tile's resolution.
+    pub(super) async fn open_segments(
+        &self,
+        tile: Tile,
+        services: &[String],
+    ) -> Result<(Vec<Object>, Vec<Gap>)> {
+        let mut positions = Vec::from_iter(services.iter().map(|it| SegmentEntry::position_of(it)));
+        positions.sort_unstable();
+        self.open_objects(tile, &positions).await
+    }
+
+    /// Gives `add` the sums of each segment, with the number of its service, under a CPU permit.
+    pub(super) async fn read_segments(
+        self: &Arc<Self>,
+        asked: &Arc<Asked>,
+        objects: Vec<Object>,
+        mut add: impl FnMut(usize, Sums) -> Result<()>,
+    ) -> Result<()> {
+        let (mut tasks, mut running) = (asked.tasks(objects).into_iter(), JoinSet::new());
+        loop {
+            for task in tasks.by_ref().take(TASKS_AT_ONCE_MAX - running.len()) {
+                let (this, asked) = (self.clone(), asked.clone());
+                let read = async move {
+                    let sums = this.read_task(&asked, &task).await;
+                    sums.inspect_err(|error| this.report(&task.object.0, error))
+                };
+                running.spawn_on(read, &self.scan.query.account.runtime());
+            }
+            let Some(ended) = running.join_next().await else {
+                return Ok(());
+            };
+            let (sums, _permit) = (ended??, self.scan.query.cpu_permit().await);
+            sums.into_iter()
+                .try_for_each(|(service, sums)| add(service, sums))?;
+        }
+    }
+
+    async fn read_task(&self, asked: &Asked, task: &Task) -> Result<Vec<(usize, Sums)>> {
+        let (query, (entry, footer)) = (&self.scan.query, &task.object);
+        let damaged = |damage: Damage| QueryError::from(footer.damaged(damage));
+        let entries = Vec::from_iter(task.segments.iter().map(|it| &it.1));
+        let segments = query
+            .resources
+            .footers
+            .segments(entry, footer, &entries, &query.reads)
+            .await?;
+
+        let (mut wanted, permit) = (Vec::new(), query.cpu_permit().await);
+        for ((service, entry), segment) in task.segments.iter().zip(&segments) {
+            let labels = [
+                segment.attributes(&self.plan.fields),
+                segment.streams(&self.plan.fields),
+            ];
+            let labels = self.classify_labels(&asked.services[*service].0, labels)?;
+            if labels.iter().all(|it| !it.examples.is_empty()) {
+                wanted.push((
+                    *service,
+                    &**segment,
+                    labels,
+                    asked.classify_ticks(*service, entry),
+                ));
+            }
+        }
+        drop(permit);
+        let truths = self
+            .judge_templates(task, &Vec::from_iter(wanted.iter().map(|it| it.1)))
+            .await?;
+
+        let (mut truths, mut readings) = (&truths[..], Vec::new());
+        let permit = query.cpu_permit().await;
+        for (service, segment, [attributes, streams], ticks) in wanted {
+            let own = truths.split_off(..segment.contents() * self.plan.phrases.len());
+            let contents = own.and_then(|own| self.classify_contents(segment, own));
+            let (contents, phrases, buckets) = contents
+                .ok_or_else(|| damaged(Damage::new("a segment lacks some of its contents")))?;
+            let classes = Classes {
+                streams: streams.classes,
+                contents,
+                attributes: attributes.classes,
+                ticks: ticks.classes,
+            };
+            let reading = Reading::new(segment, &classes).ok_or_else(|| {
+                QueryError::TooLarge(
+                    "the query has too many groups: group by fewer fields".to_owned(),
+                )
+            })?;
+            let (streams, attributes, times) =
+                (streams.examples, attributes.examples, ticks.examples);
+            let sums = Sums {
+                streams,
+                phrases,
+                buckets,
+                attributes,
+                times,
+                rows: Vec::new(),
+            };
+            readings.push((service, reading, sums));
+        }
+        drop(permit);
+
+        let extents = Vec::from_iter(readings.iter().flat_map(|it| it.1.extents()));
+        let mut blocks = self
+            .fetch_extents(entry, &extents)
+            .await?
+            .into_iter()
+            .enumerate();
+        let (mut all, mut permit) = (Vec::new(), None);
+        for (service, mut reading, sums) in readings {
+            let count = reading.extents().len();
+            for (number, (done, bytes)) in blocks.by_ref().take(count).enumerate() {
+                if done % BLOCKS_PER_PERMIT == 0 {
+                    drop(permit.take());
+                    permit = Some(query.cpu_permit().await);
+                }
+                reading.add(number, &bytes).map_err(damaged)?;
+            }
+            all.push((
+                service,
+                Sums {
+                    rows: reading.sums().collect(),
+                    ..sums
+                },
+            ));
+        }
+        Ok(all)
+    }
+
+    /// The class of each content, and examples for logs or for spans. `None` if it has too many.
+    #[expect(clippy::type_complexity, reason = "it is taken apart at once")]
+    fn classify_contents(
+        &self,
+        segment: &Segment,
+        truths: &[u8],
+    ) -> Option<(Vec<u32>, Vec<Vec<Truth>>, Arc<[DurationBucket]>)> {
+        if !self.plan.phrases.is_empty() {
+            let Classified { classes, examples } = self.classify_templates(truths);
+            Some((classes, examples, Arc::default()))
+        } else if self.scan.filter.signal == Signal::Spans && self.plan.reads_durations() {
+            let (classes, examples) = self.buckets.get_or_init(|| {
+                let Classified { classes, examples } = self.classify_buckets();
+                (classes, examples.into())
+            });
+            Some((
+                classes.get(..segment.contents())?.to_vec(),
+                Vec::new(),
+                examples.clone(),
+            ))
+        } else {
+            Some((vec![0; segment.contents()], Vec::new(), Arc::default()))
+        }
+    }
+
+    /// The truth of each phrase for each of the segments' templates. It is cached, since a search is
+    /// asked again for each of its views, and as it is narrowed.
+    async fn judge_templates(&self, task: &Task, segments: &[&Segment]) -> Result<Vec<u8>> {
+        let (query, phrases) = (&self.scan.query, &self.plan.phrases);
+        let extents = Vec::from_iter(segments.iter().flat_map(|it| it.template_extents()));
+        if phrases.is_empty() || extents.is_empty() {
+            return Ok(Vec::new());
+        }
+        let judge = async {
+            let mut truths = Vec::new();
+            for block in self.fetch_extents(&task.object.0, &extents).await? {
+                let _permit = query.cpu_permit().await;
+                let judged = Segment::judge_templates(&block, phrases, &mut truths);
+                judged.map_err(|damage| task.object.1.damaged(damage))?;
+            }
+            let truths: ArrayRef = Arc::new(UInt8Array::from(truths));
+            Ok(RecordBatch::try_from_iter([("truths", truths)])?)
+        };
+        let truths = match &query.resources.aggregate_cache {
+            None => judge.await?,
+            Some(cache) => {
+                let texts = Vec::from_iter(phrases.iter().map(|it| it.text()));
+                let key = cache.key(0, (&task.object.0.object, &extents, texts));
+                cache.get_or_compute(key, judge).await?.0
+            }
+        };
+        Ok(truths
+            .column(0)
+            .as_primitive::<UInt8Type>()
+            .values()
+            .to_vec())
+    }
+
+    async fn fetch_extents(&self, entry: &Entry, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let query = &self.scan.query;
+        self.scan.counters.summary_blocks_read.add(extents.len());
+        Ok(query
+            .resources
+            .store
+            .read(&entry.object, extents, &query.reads)
+            .await?)
+    }
+}

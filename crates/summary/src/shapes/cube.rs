@@ -1,0 +1,127 @@
+//! A segment in the making, whether from rows or from other segments.
+
+use stratum_format::derived::Blocks;
+
+use super::{
+    Cell, EncodedSegment, SegmentEntry, TICKS_PER_HOUR,
+    dictionary::Dictionary,
+    labels::LabelsBuilder,
+    projection::{self, Groups, Windows},
+    segment::Header,
+};
+
+/// It bounds the memory of a merge, at about 32 bytes a cell.
+pub(crate) const CELLS_MAX: usize = 8 << 20;
+
+/// Stands for templates that were not kept. It sorts first.
+pub(crate) const UNKNOWN_TEMPLATE: &[u8] = &[];
+pub(crate) const NO_BODY_TEMPLATE: &[u8] = &[0];
+/// Every other is this byte and then its text.
+pub(crate) const TEMPLATE: u8 = 1;
+
+/// Fewer rows are mostly different in any service.
+const ROWS_TO_JUDGE_TEMPLATES: u64 = 1_000;
+const TEMPLATES_PER_ROW_MAX: f64 = 0.35;
+
+/// Whether most rows have a template to themselves, as in an access log. Keeping those would be to
+/// store the bodies again.
+pub(crate) fn has_too_many(templates: u64, rows: u64) -> bool {
+    rows >= ROWS_TO_JUDGE_TEMPLATES && templates as f64 > rows as f64 * TEMPLATES_PER_ROW_MAX
+}
+
+/// Cells in any order, and what their numbers stand for.
+#[derive(Default)]
+pub(crate) struct Cube {
+    /// With their stamps, and with repeats. Spans have none: their content is a duration's bucket.
+    pub templates: Dictionary,
+    pub attributes: LabelsBuilder,
+    pub streams: LabelsBuilder,
+    pub cells: Vec<Cell>,
+}
+
+impl Cube {
+    /// It has a cell, and fewer than 2³² rows. `hour` is of the day.
+    pub fn encode(self, service: &str, hour: usize) -> EncodedSegment {
+        let mut cells = self.cells;
+        let rows = cells.iter().map(|cell| u64::from(cell.rows())).sum();
+        let (templates, template_numbers) = sort_templates(self.templates, &cells, rows);
+        let (attributes, attribute_numbers) = self.attributes.finish();
+        let (streams, stream_numbers) = self.streams.finish();
+        let first_tick = cells.iter().map(|it| it.tick()).min().unwrap_or(0);
+        let ticks = first_tick..=cells.iter().map(|it| it.tick()).max().unwrap_or(0);
+
+        let windows = Windows::of_base(cells.len(), &ticks);
+        for cell in &mut cells {
+            let content = template_numbers.get(cell.content() as usize);
+            let numbers = [
+                stream_numbers[cell.stream() as usize],
+                content.map_or(cell.content(), |&it| it),
+                attribute_numbers[cell.attributes() as usize],
+            ];
+            *cell = Cell::new(numbers, cell.tick(), cell.rows()).in_window(windows.of(cell.tick()));
+        }
+        // The stable sort is quick on the sorted runs that a merge brings.
+        cells.sort();
+        Cell::add_up_sorted(&mut cells);
+
+        let mut body = Blocks::default();
+        let template_blocks = templates.encode().iter().map(|it| body.push(it)).collect();
+        let groups = Groups {
+            attributes: attributes.groups_by_severity(),
+            streams: streams.groups_by_version(),
+        };
+        let header = Header {
+            contents: cells
+                .iter()
+                .map(|it| it.content() + 1)
+                .fold(templates.len(), u32::max),
+            templates: template_blocks,
+            attributes: attributes.encode(),
+            streams: streams.encode(),
+            projections: projection::write(&cells, &groups, &ticks, &mut body),
+            stream_groups: groups.streams,
+        };
+        let of_day = |tick: &u16| (hour * TICKS_PER_HOUR) as u32 + u32::from(*tick);
+        EncodedSegment {
+            entry: SegmentEntry {
+                service: service.to_owned(),
+                first_tick: of_day(ticks.start()),
+                last_tick: of_day(ticks.end()),
+                cells: cells.len() as u64,
+                rows,
+                body: Default::default(),
+                header: Default::default(),
+            },
+            body: body.into_bytes(),
+            header: stratum_wire::encode(&header).into(),
+        }
+    }
+}
+
+/// Without repeats, whose stamps are joined. Also gives the new number of each.
+fn sort_templates(templates: Dictionary, cells: &[Cell], rows: u64) -> (Dictionary, Vec<u32>) {
+    let text = |number: &u32| templates.texts.get(*number);
+    let mut order = Vec::from_iter(0..templates.len());
+    order.sort_by_key(text);
+    let (mut sorted, mut numbers) = (Dictionary::default(), vec![0; order.len()]);
+    for same in order.chunk_by(|a, b| text(a) == text(b)) {
+        let number = sorted.push(text(&same[0]), templates.numbers.get(same[0]));
+        for &template in same {
+            numbers[template as usize] = number;
+            let stamps = sorted.numbers.get_mut(number).iter_mut();
+            (stamps.zip(templates.numbers.get(template))).for_each(|(all, more)| *all |= more);
+        }
+    }
+    let mut variety = u64::from(sorted.len());
+    if sorted.texts.iter().next() == Some(UNKNOWN_TEMPLATE) {
+        let unknown = cells
+            .iter()
+            .filter(|it| numbers[it.content() as usize] == 0);
+        variety += unknown.map(|it| u64::from(it.rows())).sum::<u64>();
+    }
+    if has_too_many(variety, rows) {
+        sorted = Dictionary::default();
+        numbers.fill(sorted.push(UNKNOWN_TEMPLATE, &[]));
+    }
+    (sorted, numbers)
+}

@@ -1,0 +1,123 @@
+//! Texts, each with some numbers: templates with their stamps, fields' values, or labels.
+//!
+//! They are stored in order and in blocks, each text as the length that it shares with the one
+//! before, and the rest.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use stratum_format::derived::{Damage, Packed, compress, decode, decompress};
+
+use crate::interner::Arena;
+
+/// Before it is compressed, and without what is shared.
+const BLOCK_BYTES: usize = 256 << 10;
+/// Far above what is written, so that damaged bytes cannot ask for all the memory.
+const SUFFIX_BYTES_MAX: u64 = 64 << 20;
+const TEXT_BYTES_MAX: usize = 4 << 30;
+
+#[derive(Clone, Default)]
+pub(crate) struct Dictionary {
+    pub texts: Arena<u8>,
+    pub numbers: Arena<u32>,
+}
+
+struct Stored {
+    shared_lengths: Packed,
+    suffix_lengths: Packed,
+    suffixes: Bytes,
+    number_counts: Packed,
+    numbers: Packed,
+}
+
+stratum_wire::message!(Stored {
+    1 shared_lengths, 2 suffix_lengths, 3 suffixes, 4 number_counts, 5 numbers
+});
+
+impl Dictionary {
+    pub fn len(&self) -> u32 {
+        self.texts.len()
+    }
+
+    pub fn push(&mut self, text: &[u8], numbers: &[u32]) -> u32 {
+        self.numbers.push(numbers);
+        self.texts.push(text)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u32])> {
+        self.texts.iter().zip(self.numbers.iter())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.texts.items().len() + self.numbers.items().len() * 4 + self.len() as usize * 16
+    }
+
+    pub fn encode(&self) -> Vec<Bytes> {
+        let (mut blocks, mut start) = (Vec::new(), 0);
+        while start < self.len() {
+            let (mut shared, mut suffixes, mut last) = (Vec::new(), Vec::new(), &[][..]);
+            let (mut end, mut number_bytes) = (start, 0);
+            while end < self.len() && suffixes.len() + number_bytes < BLOCK_BYTES {
+                let text = self.texts.get(end);
+                shared.push(shared_length(text, last));
+                suffixes.extend(&text[shared[shared.len() - 1]..]);
+                number_bytes += 1 + self.numbers.get(end).len();
+                (last, end) = (text, end + 1);
+            }
+            blocks.push(self.encode_block(start..end, &shared, &suffixes));
+            start = end;
+        }
+        blocks
+    }
+
+    fn encode_block(&self, range: Range<u32>, shared: &[usize], suffixes: &[u8]) -> Bytes {
+        let numbers = || range.clone().map(|at| self.numbers.get(at));
+        let lengths = range.clone().map(|at| self.texts.get(at).len());
+        let stored = Stored {
+            shared_lengths: Packed::new(shared.iter().map(|&it| it as u64)),
+            suffix_lengths: Packed::new(lengths.zip(shared).map(|(all, it)| (all - it) as u64)),
+            suffixes: compress(suffixes).into(),
+            number_counts: Packed::new(numbers().map(|it| it.len() as u64)),
+            numbers: Packed::new(numbers().flatten().map(|&it| it.into())),
+        };
+        stratum_wire::encode(&stored).into()
+    }
+
+    /// Appends the entries of a block.
+    pub fn append(&mut self, block: &[u8]) -> Result<(), Damage> {
+        let mut fits = true;
+        Self::visit(block, |text, numbers| {
+            fits &= self.texts.items().len() + text.len() <= TEXT_BYTES_MAX;
+            if fits {
+                self.push(text, numbers);
+            }
+        })?;
+        Damage::check(fits, "a dictionary is absurdly large")
+    }
+
+    pub fn visit(block: &[u8], mut visit: impl FnMut(&[u8], &[u32])) -> Result<(), Damage> {
+        let stored: Stored = decode(block)?;
+        let suffixes = decompress(&stored.suffixes, SUFFIX_BYTES_MAX)?;
+        let numbers = stored.numbers.unpack_narrow()?;
+        let shared = stored.shared_lengths.unpack_narrow()?;
+        let lengths = stored.suffix_lengths.unpack_narrow()?;
+        let counts = stored.number_counts.unpack_narrow()?;
+        let (mut text, mut suffixes, mut numbers) = (Vec::new(), &suffixes[..], &numbers[..]);
+        for ((shared, length), count) in shared.into_iter().zip(lengths).zip(counts) {
+            let (suffix, own) = (suffixes.split_off(..length as usize))
+                .zip(numbers.split_off(..count as usize))
+                .ok_or_else(|| Damage::new("a dictionary's lengths do not add up"))?;
+            text.truncate(shared as usize);
+            text.extend_from_slice(suffix);
+            visit(&text, own);
+        }
+        Ok(())
+    }
+}
+
+fn shared_length(one: &[u8], other: &[u8]) -> usize {
+    let (ones, others) = (one.as_chunks::<8>().0, other.as_chunks::<8>().0);
+    let whole = 8 * ones.iter().zip(others).take_while(|(a, b)| a == b).count();
+    let rest = one[whole..].iter().zip(&other[whole..]);
+    whole + rest.take_while(|(a, b)| a == b).count()
+}

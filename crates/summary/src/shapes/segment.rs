@@ -1,0 +1,196 @@
+//! A segment as it is stored: its entry in the summary's footer, its header and its body.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use stratum_format::derived::{Damage, decode};
+use stratum_model::{Extent, Nanos, TimeRange};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    CELLS_MAX, DistinctLabels, NO_BODY_TEMPLATE, TEMPLATE, TICKS_PER_HOUR,
+    dictionary::Dictionary,
+    labels::{Labels, StoredLabels},
+    projection::{Detail, Groups, Projection},
+};
+use crate::{Field, Phrase, Resolution, Truth};
+
+/// Where a service's segments are, as a catalog entry's part counts positions. They are in the upper
+/// half, after all terms.
+pub(crate) fn position_of(service: &str) -> u32 {
+    1 << 31 | (xxh3_64(service.as_bytes()) >> 33) as u32
+}
+
+/// What a summary's footer says of a segment.
+#[derive(Clone, Debug)]
+pub struct SegmentEntry {
+    pub(crate) service: String,
+    /// Of the day.
+    pub(crate) first_tick: u32,
+    pub(crate) last_tick: u32,
+    /// Of its base.
+    pub(crate) cells: u64,
+    pub(crate) rows: u64,
+    pub(crate) body: Extent,
+    pub(crate) header: Extent,
+}
+
+/// Extents are from the start of the body, so that a merge can copy both as they are.
+pub(super) struct Header {
+    pub attributes: StoredLabels,
+    pub streams: StoredLabels,
+    pub stream_groups: Vec<u32>,
+    /// One more than the greatest.
+    pub contents: u32,
+    pub templates: Vec<Extent>,
+    /// The base is first.
+    pub projections: Vec<Projection>,
+}
+
+stratum_wire::message!(SegmentEntry {
+    1 service, 2 first_tick, 3 last_tick, 4 cells, 5 rows, 6 body, 7 header
+});
+stratum_wire::message!(Header {
+    1 attributes, 2 streams, 3 stream_groups, 4 contents, 5 templates, 6 projections
+});
+
+/// Its entry has no extents yet.
+pub(crate) struct EncodedSegment {
+    pub entry: SegmentEntry,
+    pub body: Bytes,
+    pub header: Bytes,
+}
+
+impl SegmentEntry {
+    /// Only an object whose part contains this can have the service's segments.
+    pub fn position_of(service: &str) -> u32 {
+        position_of(service)
+    }
+
+    /// What [`Segment::decode`] takes.
+    pub fn header(&self) -> Extent {
+        self.header
+    }
+
+    /// The most that a query can have to read.
+    pub fn bytes(&self) -> usize {
+        self.body.length as usize
+    }
+
+    /// They hold its rows, if the summary is of the day that starts at `day`.
+    pub fn times(&self, day: Nanos) -> TimeRange {
+        let times = |tick: u32| Resolution::TenSeconds.times_of(day, tick as u16);
+        times(self.first_tick).hull(times(self.last_tick))
+    }
+
+    pub(crate) fn hour(&self) -> usize {
+        self.first_tick as usize / TICKS_PER_HOUR
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        self.first_tick <= self.last_tick
+            && self.last_tick as usize / TICKS_PER_HOUR == self.hour()
+            && self.hour() < 24
+    }
+
+    /// Entries are in the order of these.
+    pub(crate) fn place(&self) -> (u32, &str, u32) {
+        (position_of(&self.service), &self.service, self.first_tick)
+    }
+}
+
+/// A segment's header: all that it takes to choose what to read of it.
+pub struct Segment {
+    pub(super) attributes: Labels,
+    pub(super) streams: Labels,
+    pub(super) groups: Groups,
+    pub(super) contents: u32,
+    pub(super) projections: Vec<Projection>,
+    /// Of the hour.
+    pub(super) ticks: RangeInclusive<usize>,
+    templates: Vec<Extent>,
+    start: u64,
+}
+
+impl Segment {
+    /// `bytes` are those at the entry's header.
+    pub fn decode(entry: &SegmentEntry, bytes: &[u8]) -> Result<Self, Damage> {
+        let header: Header = decode(bytes)?;
+        let (attributes, streams) = (
+            Labels::decode(&header.attributes)?,
+            Labels::decode(&header.streams)?,
+        );
+        let blocks = || header.projections.iter().flat_map(|it| &it.blocks);
+        let mut extents = blocks().map(|it| &it.extent).chain(&header.templates);
+        let is_sound = header.stream_groups.len() == streams.len() as usize
+            && header.stream_groups.iter().all(|&it| it < streams.len())
+            && header.contents as usize <= CELLS_MAX
+            && (header.projections.first()).is_some_and(|it| it.detail.covers(Detail::BASE))
+            && blocks().all(|it| !it.ticks().is_empty() && *it.ticks().end() < TICKS_PER_HOUR)
+            && extents.all(|it| it.range().end <= entry.body.length.into());
+        Damage::check(is_sound, "a segment's header makes no sense")?;
+        let of_hour = |tick: u32| tick as usize % TICKS_PER_HOUR;
+        Ok(Self {
+            groups: Groups {
+                attributes: attributes.groups_by_severity(),
+                streams: header.stream_groups,
+            },
+            attributes,
+            streams,
+            contents: header.contents,
+            projections: header.projections,
+            ticks: of_hour(entry.first_tick)..=of_hour(entry.last_tick),
+            templates: header.templates,
+            start: entry.body.offset,
+        })
+    }
+
+    /// Its attribute sets.
+    pub fn attributes(&self, fields: &[Field]) -> DistinctLabels {
+        self.attributes.distinct(fields)
+    }
+
+    /// Its streams, whose severity means nothing.
+    pub fn streams(&self, fields: &[Field]) -> DistinctLabels {
+        self.streams.distinct(fields)
+    }
+
+    /// How many templates or buckets it has.
+    pub fn contents(&self) -> usize {
+        self.contents as usize
+    }
+
+    /// The blocks that have a log's contents, in order.
+    pub fn template_extents(&self) -> impl Iterator<Item = Extent> {
+        self.templates.iter().map(|&it| self.in_object(it))
+    }
+
+    /// Appends the truth of each phrase, as a byte, for each template at one of those extents.
+    pub fn judge_templates(
+        bytes: &[u8],
+        phrases: &[Phrase],
+        truths: &mut Vec<u8>,
+    ) -> Result<(), Damage> {
+        Dictionary::visit(bytes, |text, stamps| {
+            let truth = |phrase: &Phrase| match text {
+                [TEMPLATE, text @ ..] => phrase.is_in(text, stamps),
+                NO_BODY_TEMPLATE => Truth::NULL,
+                _ => Truth::ANY,
+            };
+            truths.extend(phrases.iter().map(|it| truth(it).to_byte()));
+        })
+    }
+
+    /// About what it takes in a cache.
+    pub fn memory_bytes(&self) -> usize {
+        let blocks: usize = self.projections.iter().map(|it| it.blocks.len()).sum();
+        512 + 2 * (self.attributes.memory_bytes() + self.streams.memory_bytes()) + blocks * 48
+    }
+
+    pub(super) fn in_object(&self, extent: Extent) -> Extent {
+        Extent {
+            offset: self.start + extent.offset,
+            ..extent
+        }
+    }
+}
