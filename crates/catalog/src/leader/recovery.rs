@@ -152,7 +152,7 @@ fn empty(around: &Surroundings, now: Nanos) -> State {
     let mut state = State::default();
     state.seal(Arc::new(Head {
         retention: around.settings.retention,
-        clock: ClusterClock::starting_at(start, own),
+        clock: ClusterClock::starting_at(start),
         ..Head::default()
     }));
     state

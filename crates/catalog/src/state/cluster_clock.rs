@@ -58,13 +58,13 @@ pub struct Times {
 }
 
 impl ClusterClock {
-    /// For a new store, whose uptime is zero. `wall_clock` is that of the machine that creates it.
-    pub fn starting_at(time: Nanos, wall_clock: Nanos) -> Self {
+    /// For a new store, whose uptime is zero.
+    pub fn starting_at(time: Nanos) -> Self {
         Self {
             offset: Delayed::at(time),
             behind_since: None,
             furthest: time,
-            corroborated: wall_clock,
+            corroborated: time,
         }
     }
 
@@ -125,7 +125,7 @@ mod tests {
 
     /// A reading an hour, each so many days off, under a grace of three hours. How far off the two times then are.
     fn check(readings: &[Nanos], expected: (Nanos, Nanos)) {
-        let mut clock = ClusterClock::starting_at(0, 0);
+        let mut clock = ClusterClock::starting_at(0);
         let off = readings.iter().zip(0..).map(|(days, hour)| {
             let (offset, uptime) = (days * DAY, Duration::from_hours(hour));
             clock.observe(
