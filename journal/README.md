@@ -15,6 +15,8 @@ One file for each decision that would be costly to undo: the problem, the option
 | [progress.md](progress.md) | answers so far, by running a query again over what its scans have yielded |
 | [sql-answers.md](sql-answers.md) | where DataFusion answers wrongly, and how DuckDB showed it |
 | [rows-by-counts.md](rows-by-counts.md) | finding the newest and the slowest rows through summaries |
+| [shuffles.md](shuffles.md) | Large joins and groups on all nodes, and spilling on one |
+| [own-traces.md](own-traces.md) | How Stratum traces itself |
 | [sql-workers.md](sql-workers.md) | SQL in processes that can be killed, and what that costs |
 | [id-index.md](id-index.md) | finding a trace or an id anywhere in history |
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |

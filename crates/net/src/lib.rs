@@ -6,8 +6,10 @@ mod discard;
 mod exchange;
 mod listen;
 mod peers;
+mod tunnel;
 
 pub use certificate::{Certificate, InvalidCertificate};
 pub use discard::discard;
 pub use listen::Listening;
 pub use peers::Peers;
+pub use tunnel::{Duplex, Tunnel, accept_tunnel};

@@ -157,7 +157,8 @@ impl Port {
         let service =
             service_fn(move |request| answering.watch(routes.call(unwanted.attach_to(request))));
         let protocols = self.protocols();
-        let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
+        let mut connection =
+            pin!(protocols.serve_connection_with_upgrades(TokioIo::new(stream), service));
 
         let timeout = |is_new| {
             self.outstayed(if is_new {

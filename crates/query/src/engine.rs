@@ -16,9 +16,9 @@ use stratum_scan::{
     AggregateCache, Batches, CpuScheduler, Execution, FairSemaphore, FooterCache, QueryError,
     Repairs, Resources, Result, Stats,
 };
-use stratum_sql::Planner;
+use stratum_sql::{Host, Planner};
 use stratum_store::Store;
-use stratum_worker::{Pool, Statement};
+use stratum_worker::{Invitation, Pool, Statement};
 use tokio::{
     runtime::Handle,
     sync::Semaphore,
@@ -113,8 +113,9 @@ pub struct Answer<T> {
     pub stats: Stats,
 }
 
+/// Answers queries. Clones share everything but the person whom they answer.
 #[derive(Clone)]
-pub struct Engine(Arc<Inner>);
+pub struct Engine(Arc<Inner>, Arc<str>);
 
 struct Inner {
     catalog: Catalog,
@@ -123,7 +124,7 @@ struct Inner {
     interest: Arc<Interest>,
     sql: SqlRunner,
     admitted: Semaphore,
-    /// Shared among tenants. A tenant's SQL counts as another owner, so that it cannot keep out searches.
+    /// Shared among tenants, and their people. A tenant's SQL counts as another owner, so that it cannot keep out searches.
     running: Arc<FairSemaphore>,
     _prefetch: AbortOnDropHandle<()>,
     slow_query: Duration,
@@ -192,39 +193,84 @@ impl Engine {
             cores: config.cores,
         };
         let resources = Arc::new(resources);
-        Self(Arc::new(Inner {
-            _prefetch: AbortOnDropHandle::new(tokio::spawn(prefetch::follow(
-                catalog.clone(),
-                resources.clone(),
-                interest.clone(),
-            ))),
-            catalog,
-            resources,
-            peers,
-            interest,
-            sql: match config.workers {
-                Some(workers) => {
-                    SqlRunner::Workers(Pool::new(workers, config.cores, config.spill_dir))
-                }
-                None => SqlRunner::InProcess(Planner::new(runtime, config.cores).into()),
-            },
-            slow_query: config.slow_query,
-            runtime_filter_bytes: config.memory_bytes / 32,
-            admitted: Semaphore::new(QUERIES_MAX),
-            running: FairSemaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
-        }))
+        Self(
+            Arc::new(Inner {
+                _prefetch: AbortOnDropHandle::new(tokio::spawn(prefetch::follow(
+                    catalog.clone(),
+                    resources.clone(),
+                    interest.clone(),
+                ))),
+                resources,
+                peers,
+                interest,
+                sql: match config.workers {
+                    Some(workers) => SqlRunner::Workers(Pool::new(
+                        workers,
+                        config.cores,
+                        config.spill_dir,
+                        &catalog.peers(),
+                    )),
+                    None => SqlRunner::InProcess(Planner::new(runtime, config.cores).into()),
+                },
+                catalog,
+                slow_query: config.slow_query,
+                runtime_filter_bytes: config.memory_bytes / 32,
+                admitted: Semaphore::new(QUERIES_MAX),
+                running: FairSemaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
+            }),
+            Arc::default(),
+        )
+    }
+
+    /// The same engine, whose queries take their turns as this person's.
+    pub fn for_person(&self, person: Arc<str>) -> Self {
+        Self(self.0.clone(), person)
     }
 
     /// Takes the advertised addresses of this node and of the other query nodes. A wrong list costs
     /// only time.
     pub fn set_peers(&self, own: &str, others: &[String]) {
         self.0.peers.set(own, others);
+        if let SqlRunner::Workers(pool) = &self.0.sql {
+            pool.set_peers(own, others);
+        }
     }
 
-    /// By which peers have this node read parts of their scans, on `runtime`. They check nobody
-    /// themselves.
+    /// By which peers have this node read parts of their scans and take part in their shuffles, on
+    /// `runtime`. They check nobody themselves.
     pub fn peer_routes(&self, runtime: Handle) -> axum::Router {
-        RemoteTasks::new(self.0.resources.clone(), self.0.runtime_filter_bytes).routes(runtime)
+        let tasks = RemoteTasks::new(self.0.resources.clone(), self.0.runtime_filter_bytes);
+        let routes = tasks.routes(runtime.clone());
+        let SqlRunner::Workers(pool) = &self.0.sql else {
+            return routes;
+        };
+        let engine = self.clone();
+        routes.merge(pool.peer_routes(runtime, move |it| engine.clone().admit_invitation(it)))
+    }
+
+    /// This node's part of another's statement, as a query on that one's snapshot.
+    async fn admit_invitation(
+        self,
+        invitation: Invitation,
+    ) -> Result<(Arc<Execution>, Arc<dyn Host>)> {
+        let deadline = Instant::now()
+            + invitation
+                .time_left
+                .min(self.0.catalog.settings().query_timeout_max);
+        let snapshot = self.0.catalog.snapshot(Some(invitation.snapshot)).await?;
+        let resources = self.0.resources.clone();
+        let query = Arc::new(Execution::new(
+            resources,
+            invitation.tenant,
+            snapshot,
+            deadline,
+            None,
+        ));
+        let session = Session {
+            query: query.clone(),
+            scans: Scans::Run,
+        };
+        Ok((query, Arc::new(session)))
     }
 
     /// The request's whole answer. Dropping the future stops the work.
@@ -312,12 +358,15 @@ impl Engine {
         let now = self.now().await?;
         let now = watch.map_or(now, |watch| watch.now(now));
         match &self.0.sql {
-            SqlRunner::InProcess(planner) => planner.start(session.clone(), sql, now).await,
+            SqlRunner::InProcess(planner) => planner.plan(session.clone(), sql, now).await?.start(),
             SqlRunner::Workers(pool) => {
                 let (query, host) = (session.query.clone(), session.clone());
                 pool.start(Statement {
                     sql: sql.to_owned(),
                     now,
+                    // A progressive answer replays this node's scans.
+                    is_shareable: matches!(session.scans, Scans::Run),
+                    person: self.1.clone(),
                     query,
                     host,
                     row_bytes_max: session.answer_bytes_max() / 2,
@@ -441,7 +490,10 @@ impl Engine {
                 None
             };
             let _running = running
-                .acquire(&format!("{tenant} {}", terms.kind.starts_with("sql")))
+                .acquire(
+                    &format!("{tenant} {}", terms.kind.starts_with("sql")),
+                    &self.1,
+                )
                 .await;
             let snapshot = match (fresh, options.arrived_after) {
                 (Some(fresh), _) => fresh,

@@ -15,7 +15,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use stratum_model::{Kind, TimeRange};
-use stratum_plan::ScanRequest;
+use stratum_plan::{ScanRequest, TimeCuts};
 use stratum_scan::{Batches, Counters, Execution, QueryError, Result, Scan, compacted, finish};
 use stratum_sql::Host;
 
@@ -192,5 +192,16 @@ impl Host for Session {
                 .map(|file| file.rows)
                 .sum()
         })
+    }
+
+    fn time_cuts(&self, request: &ScanRequest) -> TimeCuts {
+        let Execution {
+            snapshot, tenant, ..
+        } = &*self.query;
+        let files = snapshot.entries(tenant, request.signal, Kind::Data, request.times);
+        TimeCuts::of(
+            request.times,
+            files.map(|file| (file.times.hull(), file.rows)),
+        )
     }
 }

@@ -1,8 +1,10 @@
-//! A semaphore that is shared equally among owners, however many requests each of them makes.
+//! A semaphore that is shared equally among tenants, and among the people of each, however many
+//! requests each of them makes.
 //!
-//! A free permit goes to the waiting owner that holds the fewest, and among an owner's requests to
-//! the oldest. A permit cannot be taken back, so no owner gets the last eighth of them, or the last
-//! one: whoever comes next finds one free, even while another runs endless queries.
+//! A free permit goes to the waiting tenant that holds the fewest, within that to the person who
+//! holds the fewest, and among a person's requests to the oldest. A permit cannot be taken back, so
+//! no tenant gets the last eighth of them, or the last one, and no person the last eighth of the
+//! tenant's. Whoever comes next finds one free, even while another runs endless queries.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -14,53 +16,66 @@ use tokio::sync::oneshot;
 
 /// See the module.
 pub struct FairSemaphore {
-    held_max: usize,
+    tenant_held_max: usize,
+    person_held_max: usize,
     state: Mutex<State>,
 }
 
 struct State {
     free: usize,
     arrivals: u64,
-    /// Only those that hold or wait.
-    owners: HashMap<Arc<str>, Owner>,
+    /// Only those that hold any.
+    held_by_tenant: HashMap<Arc<str>, usize>,
+    held: HashMap<Owner, usize>,
+    /// Only those that wait.
+    waiting: HashMap<Owner, VecDeque<(u64, oneshot::Sender<FairPermit>)>>,
 }
 
-#[derive(Default)]
-struct Owner {
-    held: usize,
-    waiting: VecDeque<(u64, oneshot::Sender<FairPermit>)>,
-}
+/// A tenant, and a person.
+type Owner = (Arc<str>, Arc<str>);
 
 /// Passes itself on when dropped.
-pub struct FairPermit(Option<(Arc<FairSemaphore>, Arc<str>)>);
+pub struct FairPermit(Option<(Arc<FairSemaphore>, Owner)>);
 
 impl FairSemaphore {
     /// `permits` must be at least two.
     pub fn new(permits: usize) -> Arc<Self> {
+        let all_but_some = |all: usize| (all - all.div_ceil(8)).max(1);
         let state = State {
             free: permits,
             arrivals: 0,
-            owners: HashMap::new(),
+            held_by_tenant: HashMap::new(),
+            held: HashMap::new(),
+            waiting: HashMap::new(),
         };
+        let tenant_held_max = all_but_some(permits);
         Arc::new(Self {
-            held_max: permits - permits.div_ceil(8),
+            tenant_held_max,
+            // So few are not worth leaving idle.
+            person_held_max: all_but_some(tenant_held_max).max(tenant_held_max.min(2)),
             state: state.into(),
         })
     }
 
     /// Dropping the future gives up its place.
-    pub async fn acquire(self: &Arc<Self>, owner: &str) -> FairPermit {
+    pub async fn acquire(self: &Arc<Self>, tenant: &str, person: &str) -> FairPermit {
         let (sender, permit) = oneshot::channel();
         {
             let mut state = self.state.lock();
             state.arrivals += 1;
             let arrival = state.arrivals;
-            let waiting = &mut state.owners.entry(owner.into()).or_default().waiting;
-            // Those that gave up would otherwise pile up behind permits that are held for long.
-            if waiting.len() == waiting.capacity() {
-                waiting.retain(|(_, sender)| !sender.is_closed());
-            }
+            let waiting = state
+                .waiting
+                .entry((tenant.into(), person.into()))
+                .or_default();
             waiting.push_back((arrival, sender));
+            // Those that gave up would otherwise pile up behind permits that are held for long.
+            if arrival.is_multiple_of(256) {
+                state.waiting.retain(|_, waiting| {
+                    waiting.retain(|(_, sender)| !sender.is_closed());
+                    !waiting.is_empty()
+                });
+            }
             self.grant(&mut state);
         }
         permit
@@ -70,24 +85,31 @@ impl FairSemaphore {
 
     fn grant(self: &Arc<Self>, state: &mut State) {
         while state.free > 0 {
-            let candidates = state
-                .owners
-                .iter_mut()
-                .filter(|(_, it)| it.held < self.held_max && !it.waiting.is_empty());
-            let Some((name, owner)) = candidates.min_by_key(|(_, it)| (it.held, it.waiting[0].0))
-            else {
+            let candidates =
+                state.waiting.iter().filter_map(|(owner, waiting)| {
+                    let of_tenant = state.held_by_tenant.get(&owner.0).copied().unwrap_or(0);
+                    let of_person = state.held.get(owner).copied().unwrap_or(0);
+                    (of_tenant < self.tenant_held_max && of_person < self.person_held_max)
+                        .then_some((of_tenant, of_person, waiting[0].0, owner))
+                });
+            let Some(owner) = candidates.min().map(|(.., owner)| owner.clone()) else {
                 break;
             };
-            let (_, sender) = owner.waiting.pop_front().expect("it is waiting");
-            match sender.send(FairPermit(Some((self.clone(), name.clone())))) {
-                Ok(()) => (owner.held, state.free) = (owner.held + 1, state.free - 1),
+            let waiting = state.waiting.get_mut(&owner).expect("it was found there");
+            let (_, sender) = waiting.pop_front().expect("no queue is empty");
+            if waiting.is_empty() {
+                state.waiting.remove(&owner);
+            }
+            match sender.send(FairPermit(Some((self.clone(), owner.clone())))) {
+                Ok(()) => {
+                    state.free -= 1;
+                    *state.held_by_tenant.entry(owner.0.clone()).or_default() += 1;
+                    *state.held.entry(owner).or_default() += 1;
+                }
                 // Dropped as it is, it would take the lock.
                 Err(mut unwanted) => unwanted.0 = None,
             }
         }
-        state
-            .owners
-            .retain(|_, owner| owner.held > 0 || !owner.waiting.is_empty());
     }
 }
 
@@ -98,8 +120,17 @@ impl Drop for FairPermit {
         };
         let mut state = semaphore.state.lock();
         state.free += 1;
-        state.owners.get_mut(&owner).expect("it holds this").held -= 1;
+        count_down(&mut state.held_by_tenant, &owner.0);
+        count_down(&mut state.held, &owner);
         semaphore.grant(&mut state);
+    }
+}
+
+fn count_down<K: Eq + std::hash::Hash>(held: &mut HashMap<K, usize>, key: &K) {
+    let count = held.get_mut(key).expect("it holds a permit");
+    *count -= 1;
+    if *count == 0 {
+        held.remove(key);
     }
 }
 
@@ -109,16 +140,17 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn one_owner_cannot_keep_another_out() {
-        let semaphore = FairSemaphore::new(4);
-        let take = |owner| semaphore.acquire(owner).now_or_never();
-        let mut greedy: Vec<_> = (0..600).filter_map(|_| take("greedy")).collect();
+    /// `owner` gives the tenant and the person of a request of the greedy, or of the modest.
+    async fn check(permits: usize, owner: fn(&'static str, usize) -> (&'static str, String)) {
+        let semaphore = FairSemaphore::new(permits);
+        let acquire =
+            async |(tenant, person): (&str, String)| semaphore.acquire(tenant, &person).await;
+        let take = |name, number| acquire(owner(name, number)).now_or_never();
+        let mut greedy: Vec<_> = (0..600).filter_map(|at| take("greedy", at)).collect();
         assert_eq!(greedy.len(), 3);
-        let _first = take("modest").unwrap();
+        let _first = take("modest", 0).unwrap();
 
-        let [mut older, mut newer] =
-            ["greedy", "modest"].map(|owner| semaphore.acquire(owner).boxed());
+        let [mut older, mut newer] = ["greedy", "modest"].map(|it| acquire(owner(it, 0)).boxed());
         assert!(poll!(&mut older).is_pending() && poll!(&mut newer).is_pending());
         greedy.pop();
         assert!(
@@ -127,5 +159,15 @@ mod tests {
         );
         drop(newer);
         assert!(poll!(&mut older).is_ready());
+    }
+
+    #[tokio::test]
+    async fn one_tenant_cannot_keep_another_out_however_many_people_it_has() {
+        check(4, |tenant, number| (tenant, number.to_string())).await;
+    }
+
+    #[tokio::test]
+    async fn one_person_cannot_keep_another_out() {
+        check(5, |person, _| ("tenant", person.to_owned())).await;
     }
 }

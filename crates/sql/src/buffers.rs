@@ -40,7 +40,7 @@ pub(crate) fn bound(plan: LogicalPlan) -> Result<LogicalPlan> {
                     .is_ok_and(|it| nests_views(&it))
             };
             Ok(if is_built && nests() {
-                Transformed::yes(ScalarUDF::from(FewBuffers::new()).call(vec![node]))
+                Transformed::yes(function().call(vec![node]))
             } else {
                 Transformed::no(node)
             })
@@ -52,6 +52,10 @@ pub(crate) fn bound(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     });
     Ok(bounded?.data)
+}
+
+pub(crate) fn function() -> ScalarUDF {
+    FewBuffers::new().into()
 }
 
 fn nests_views(data_type: &DataType) -> bool {

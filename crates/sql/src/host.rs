@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
-use stratum_plan::ScanRequest;
+use stratum_plan::{ScanRequest, TimeCuts};
 use stratum_scan::{Counters, Result};
 
 /// One statement's way into stored data. The tenant and the snapshot are the host's own business.
@@ -18,4 +18,9 @@ pub trait Host: Send + Sync {
 
     /// A guess at how many rows pass its predicate, good for comparing two requests.
     fn rows_expected(&self, request: &ScanRequest) -> u64;
+
+    /// Where to cut its times, for several nodes to read a slice each. Any cuts give right answers.
+    fn time_cuts(&self, _request: &ScanRequest) -> TimeCuts {
+        TimeCuts::default()
+    }
 }

@@ -1,6 +1,9 @@
 //! A `ScanRequest` and its remainder, dressed as DataFusion's table and operator.
 
-use std::{fmt, sync::Arc};
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use async_trait::async_trait;
@@ -24,35 +27,48 @@ use datafusion::{
         stream::RecordBatchStreamAdapter,
     },
 };
-use futures::{FutureExt, StreamExt, TryStreamExt, future, stream::BoxStream};
-use stratum_plan::{Output, ScanRequest};
+use datafusion_distributed::DistributedTaskContext;
+use futures::{
+    FutureExt, StreamExt, TryStreamExt, future,
+    stream::{self, BoxStream, Fuse},
+};
+use stratum_plan::{Output, ScanRequest, TimeCuts};
 use stratum_scan::{Counters, QueryError};
+use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{
-    Host,
-    split::{Remainder, Split},
-    windows,
-};
+use crate::{Host, shuffle::MayShuffle, split::Split, windows};
 
 /// The remainder of a smaller batch is done sooner than it could be handed to another thread.
 const INLINE_ROWS_MAX: usize = 256;
 /// With more rows than this to choose from, the first few by time are sought window by window.
 const UNWINDOWED_ROWS_MAX: u64 = 20_000;
 
-/// One partition, since the scan spreads its own work over the cores.
+/// One partition, since the scan spreads its own work over the cores, unless it is sliced.
 #[derive(Clone)]
 pub(crate) struct Leaf {
     host: Arc<dyn Host>,
     cores: usize,
-    request: ScanRequest,
-    remainder: Arc<Remainder>,
-    /// What takes the place of both, if the first half of an aggregation turns out to be above.
+    pub split: Split,
+    /// What takes its place, if the first half of an aggregation turns out to be above.
     aggregating: Option<Split>,
     /// A guess at how many pass all its filters.
-    rows: u64,
+    pub rows: u64,
+    pub slicing: Option<Slicing>,
+    /// The batches that the partitions of a sliced leaf take in turns.
+    shared: Arc<OnceLock<Mutex<Fuse<BatchStream>>>>,
     counters: Arc<Counters>,
     properties: Arc<PlanProperties>,
+}
+
+type BatchStream = BoxStream<'static, Result<RecordBatch, QueryError>>;
+
+/// How a leaf is divided among the tasks of a shuffle. Each reads one slice of the request's times.
+#[derive(Clone)]
+pub(crate) struct Slicing {
+    /// In each task. With only one, DataFusion would take that for all of the rows.
+    pub partitions: usize,
+    pub cuts: TimeCuts,
 }
 
 impl Leaf {
@@ -60,7 +76,7 @@ impl Leaf {
         host: Arc<dyn Host>,
         cores: usize,
         schema: SchemaRef,
-        Split { request, remainder }: Split,
+        split: Split,
         aggregating: Option<Split>,
         rows: u64,
     ) -> Self {
@@ -73,18 +89,52 @@ impl Leaf {
         Self {
             host,
             cores,
-            request,
-            remainder,
+            split,
             aggregating,
             rows,
+            slicing: None,
+            shared: Arc::default(),
             counters: Arc::default(),
             properties,
         }
     }
 
-    fn batches(&self) -> BoxStream<'static, Result<RecordBatch, QueryError>> {
-        let request = self.request.clone();
-        if request.limit.is_none() || !self.remainder.has_filters() {
+    pub fn sliced(self, slicing: Option<Slicing>) -> Self {
+        let partitions = slicing.as_ref().map_or(1, |it| it.partitions);
+        let properties = self.properties.as_ref().clone();
+        Self {
+            properties: properties
+                .with_partitioning(Partitioning::UnknownPartitioning(partitions))
+                .into(),
+            slicing,
+            shared: Arc::default(),
+            ..self
+        }
+    }
+
+    pub fn is_sliced(&self) -> bool {
+        self.slicing.is_some()
+    }
+
+    /// For one partition: some of the batches of the task's slice.
+    fn batches_of_slice(&self, cuts: &TimeCuts, task: &DistributedTaskContext) -> BatchStream {
+        self.shared.get_or_init(|| {
+            let mut request = self.split.request.clone();
+            request.times = request
+                .times
+                .intersection(cuts.slice(task.task_index, task.task_count));
+            Mutex::new(self.scan(request).fuse())
+        });
+        let take_turn = async |shared: Arc<OnceLock<Mutex<Fuse<BatchStream>>>>| {
+            let batch = shared.get()?.lock().await.next().await?;
+            Some((batch, shared))
+        };
+        stream::unfold(self.shared.clone(), take_turn).boxed()
+    }
+
+    fn batches(&self) -> BatchStream {
+        let request = self.split.request.clone();
+        if request.limit.is_none() || !self.split.remainder.has_filters() {
             return self.scan(request);
         }
         if request.first_by_time().is_none()
@@ -102,9 +152,9 @@ impl Leaf {
     }
 
     /// The scan's batches, after the remainder.
-    fn scan(&self, request: ScanRequest) -> BoxStream<'static, Result<RecordBatch, QueryError>> {
+    fn scan(&self, request: ScanRequest) -> BatchStream {
         let batches = self.host.scan(request, self.counters.clone());
-        let (remainder, schema) = (self.remainder.clone(), TableProvider::schema(self));
+        let (remainder, schema) = (self.split.remainder.clone(), TableProvider::schema(self));
         let is_trivial = remainder.is_trivial();
         let apply = move |batch: RecordBatch| {
             let is_slight = is_trivial || batch.num_rows() <= INLINE_ROWS_MAX;
@@ -155,14 +205,17 @@ impl PhysicalOptimizerRule for AggregateInLeaf {
                 .aggregating
                 .clone()
                 .filter(|it| it.remainder.fits(&step.schema()))?;
-            Some(Arc::new(Leaf::new(
-                leaf.host.clone(),
-                leaf.cores,
-                step.schema(),
-                split,
-                None,
-                leaf.rows,
-            )))
+            Some(Arc::new(
+                Leaf::new(
+                    leaf.host.clone(),
+                    leaf.cores,
+                    step.schema(),
+                    split,
+                    None,
+                    leaf.rows,
+                )
+                .sliced(leaf.slicing.clone()),
+            ))
         };
         let absorbed = plan.transform_up(|step| {
             Ok(absorb(&step).map_or(Transformed::no(step), |leaf| Transformed::yes(leaf)))
@@ -183,12 +236,18 @@ impl TableProvider for Leaf {
 
     async fn scan(
         &self,
-        _: &dyn Session,
+        session: &dyn Session,
         _: Option<&Vec<usize>>,
         _: &[Expr],
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(self.clone()))
+        let (config, request) = (session.config(), &self.split.request);
+        let is_sliced = config.get_extension::<MayShuffle>().is_some() && request.limit.is_none();
+        let slicing = is_sliced.then(|| Slicing {
+            partitions: config.target_partitions(),
+            cuts: self.host.time_cuts(request),
+        });
+        Ok(Arc::new(self.clone().sliced(slicing)))
     }
 }
 
@@ -219,11 +278,16 @@ impl ExecutionPlan for Leaf {
         Ok(self)
     }
 
-    fn execute(&self, _: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = self.batches().err_into();
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let batches = match &self.slicing {
+            Some(Slicing { cuts, .. }) => {
+                self.batches_of_slice(cuts, &DistributedTaskContext::from_ctx(&context))
+            }
+            None => self.batches(),
+        };
         Ok(Box::pin(RecordBatchStreamAdapter::new(
             TableProvider::schema(self),
-            batches,
+            batches.err_into(),
         )))
     }
 
@@ -248,15 +312,17 @@ impl DisplayAs for Leaf {
 
 impl fmt::Debug for Leaf {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let is_grouped = matches!(self.request.output, Output::Groups { .. });
+        let is_grouped = matches!(self.split.request.output, Output::Groups { .. });
         write!(
             formatter,
             "Scan: {}{}",
-            self.request,
+            self.split.request,
             if is_grouped { ", aggregating" } else { "" }
         )?;
-        self.remainder
-            .filters()
+        self.split
+            .remainder
+            .filters
+            .iter()
             .try_for_each(|filter| write!(formatter, ", then {filter}"))
     }
 }

@@ -8,6 +8,8 @@
 //! 4. A `leaf` takes its place in the plan. It gives the request to the [`Host`], and works out the
 //!    remainder over the batches that come back. DataFusion does the rest.
 //!
+//! `shuffle` can then spread the plan over several nodes.
+//!
 //! This crate reads no data and knows no tenant. Only requests go out, and Arrow batches come in.
 //! It puts no bound on a statement's time, memory or stack, so a node runs it in a worker process.
 
@@ -22,6 +24,7 @@ mod lower;
 mod parse;
 mod pipeline;
 mod pushdown;
+mod shuffle;
 mod split;
 mod windows;
 
@@ -30,7 +33,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use chrono::{DateTime, Utc};
 use datafusion::{
     execution::{
-        SessionState, SessionStateBuilder,
+        FunctionRegistry, SessionState, SessionStateBuilder,
         context::{SessionConfig, SessionContext},
         runtime_env::RuntimeEnv,
     },
@@ -39,10 +42,14 @@ use datafusion::{
 };
 use futures::{StreamExt, TryStreamExt};
 use stratum_model::Signal;
-use stratum_scan::{Batches, Result};
+use stratum_scan::{Batches, Result, average_function, percentile_function, sum_function};
 
-pub use self::{has_token::HasToken, host::Host};
-use self::{leaf::AggregateInLeaf, pipeline::SignalTable};
+pub use self::{
+    has_token::HasToken,
+    host::Host,
+    shuffle::{Channels, Shuffler},
+};
+use self::{leaf::AggregateInLeaf, pipeline::SignalTable, shuffle::MayShuffle};
 
 /// Fewer rows are done sooner on one thread than they can be dealt out to several.
 const ROWS_PER_PARTITION: u64 = 1_000_000;
@@ -52,6 +59,7 @@ pub struct Planner {
     /// How many a plan may have.
     partitions: RangeInclusive<usize>,
     cores: usize,
+    shuffle_above_rows: Option<u64>,
     /// Cloned for each query. Its tables are only schemas, so it holds nothing of any tenant.
     state: SessionState,
 }
@@ -85,13 +93,7 @@ impl Planner {
             .with_optimizer_rules(dialect::optimizer_rules())
             .with_physical_optimizer_rules(rules);
         let mut context = SessionContext::new_with_state(state.build());
-        json::register(&mut context).expect("a session takes any function");
-
-        context.register_udf(ScalarUDF::from(HasToken::default()));
-        context.register_udaf(stratum_scan::percentile_function().as_ref().clone());
-        context.register_udaf(stratum_scan::sum_function().as_ref().clone());
-        context.register_udaf(stratum_scan::average_function());
-        extract::functions().for_each(|function| context.register_udf(function));
+        register_functions(&mut context).expect("a session takes any function");
         for signal in Signal::ALL {
             context
                 .register_table(signal.name(), Arc::new(SignalTable::new(signal)))
@@ -101,6 +103,7 @@ impl Planner {
             state: context.state(),
             partitions: 1..=cores,
             cores,
+            shuffle_above_rows: None,
         }
     }
 
@@ -120,13 +123,16 @@ impl Planner {
         }
     }
 
-    /// Plans the statement, with `now` for its `now()`. It runs as the answer is read.
-    pub async fn start(
-        &self,
-        host: Arc<dyn Host>,
-        sql: &str,
-        now: DateTime<Utc>,
-    ) -> Result<Batches> {
+    /// Plans statements that hand on so many rows, or more, in a way that can be shuffled.
+    pub fn shuffling_above(self, rows: Option<u64>) -> Self {
+        Self {
+            shuffle_above_rows: rows,
+            ..self
+        }
+    }
+
+    /// Plans the statement, with `now` for its `now()`.
+    pub async fn plan(&self, host: Arc<dyn Host>, sql: &str, now: DateTime<Utc>) -> Result<Plan> {
         let mut state = self.state.clone();
         state.mark_start_execution();
         state.execution_props_mut().query_execution_start_time = Some(now);
@@ -140,12 +146,7 @@ impl Planner {
                 self.prepare(&mut state, &host, &plan).await?
             }
         };
-        Ok(Batches {
-            schema: physical.schema(),
-            stream: execute_stream(physical, state.task_ctx())?
-                .err_into()
-                .boxed(),
-        })
+        Ok(Plan { physical, state })
     }
 
     async fn prepare(
@@ -160,12 +161,54 @@ impl Planner {
             self.cores,
             state.execution_props(),
         )?;
-        let partitions = ((expected.rows + expected.states) / ROWS_PER_PARTITION) as usize;
-        state.config_mut().options_mut().execution.target_partitions =
-            partitions.clamp(*self.partitions.start(), *self.partitions.end());
+        let (rows, (least, most)) = (
+            expected.rows + expected.states,
+            self.partitions.clone().into_inner(),
+        );
+        let mut partitions = ((rows / ROWS_PER_PARTITION) as usize).clamp(least, most);
+        // A recursion runs its leaves again and again, which a sliced one cannot do.
+        if self.shuffle_above_rows.is_some_and(|least| rows >= least) && !expected.is_recursive {
+            state.config_mut().set_extension(Arc::new(MayShuffle));
+            partitions = partitions.max(2);
+        }
+        state.config_mut().options_mut().execution.target_partitions = partitions;
         Ok(state
             .query_planner()
             .create_physical_plan(&lowered, state)
             .await?)
     }
+}
+
+/// A statement that is ready to run.
+pub struct Plan {
+    physical: Arc<dyn ExecutionPlan>,
+    state: SessionState,
+}
+
+impl Plan {
+    /// It runs as the answer is read.
+    pub fn start(self) -> Result<Batches> {
+        Ok(Batches {
+            schema: self.physical.schema(),
+            stream: execute_stream(self.physical, self.state.task_ctx())?
+                .err_into()
+                .boxed(),
+        })
+    }
+}
+
+/// Ours, some of which take the place of DataFusion's.
+fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::common::Result<()> {
+    json::register(registry)?;
+    for function in extract::functions().chain([ScalarUDF::from(HasToken::default())]) {
+        registry.register_udf(function.into())?;
+    }
+    for function in [
+        percentile_function(),
+        sum_function(),
+        average_function().into(),
+    ] {
+        registry.register_udaf(function)?;
+    }
+    Ok(())
 }

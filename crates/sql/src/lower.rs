@@ -28,6 +28,8 @@ pub(super) struct Expected {
     pub rows: u64,
     /// At most: rollups and cached morsels yield far fewer.
     pub states: u64,
+    /// Whether some may be run many times.
+    pub is_recursive: bool,
 }
 
 pub(super) fn lower(
@@ -77,6 +79,7 @@ enum Use {
 
 impl<'a> Lowering<'a> {
     fn node(&mut self, node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+        self.expected.is_recursive |= matches!(node, LogicalPlan::RecursiveQuery(_));
         if let Some(table) = self.table(node)? {
             return self.leaf(table, Use::All).map(Some);
         }

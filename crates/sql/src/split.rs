@@ -49,9 +49,9 @@ pub(crate) struct Split {
 /// The filters and the outputs that a scan cannot work out, over the columns that it yields.
 pub(crate) struct Remainder {
     /// One after another, so that each sees only the rows that those before it passed.
-    filters: Vec<Arc<dyn PhysicalExpr>>,
-    outputs: Vec<Arc<dyn PhysicalExpr>>,
-    input: SchemaRef,
+    pub filters: Vec<Arc<dyn PhysicalExpr>>,
+    pub outputs: Vec<Arc<dyn PhysicalExpr>>,
+    pub input: SchemaRef,
 }
 
 /// An `ORDER BY` and a `LIMIT`, as far as a scan can use them.
@@ -298,10 +298,6 @@ impl State {
 }
 
 impl Remainder {
-    pub fn filters(&self) -> impl Iterator<Item = &Arc<dyn PhysicalExpr>> {
-        self.filters.iter()
-    }
-
     pub fn has_filters(&self) -> bool {
         !self.filters.is_empty()
     }

@@ -87,6 +87,14 @@ pub struct Flags {
         default_value = "16MiB"
     )]
     pub fan_out_above: ByteSize,
+    /// SQL that joins or groups more rows than this runs on all the query nodes.
+    #[arg(
+        long,
+        env = "STRATUM_SHUFFLE_ABOVE",
+        value_name = "ROWS",
+        default_value_t = 2_000_000
+    )]
+    pub shuffle_above: u64,
     /// The longest that a record waits for others to share its file. It waits less while the
     /// cluster flushes under 5.5 files in that time [default: 500ms, or 100ms on a folder]
     #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration)]

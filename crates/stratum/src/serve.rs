@@ -314,6 +314,7 @@ impl Server {
                 command: vec![machine::own_program()?.into(), "sql-worker".into()],
                 memory_bytes: self.memory_bytes as usize,
                 workers_bytes_max: self.memory_bytes as usize / 5 * 3,
+                shuffle_above_rows: self.flags.shuffle_above,
             }),
         };
         let _runtime = self.background.queries.enter();

@@ -1,22 +1,26 @@
-//! A large statement, in a process of its own, as the node drives it.
+//! A worker that has one large statement, or one node's part of it, to itself.
 //!
 //! The worker opens scans as its operators need them. A task for each sends it batches, a few ahead
-//! of what it has taken. If the worker runs out of memory before any row of the answer has been
-//! passed on, the statement is tried once more, with a plan whose every operator can spill.
+//! of what it has taken.
 
-use std::{collections::HashMap, pin::pin, sync::Arc, task::Poll};
+use std::{
+    collections::HashMap, fs::Permissions, os::unix::fs::PermissionsExt, path::Path, sync::Arc,
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, poll, stream};
-use stratum_scan::{QueryError, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use stratum_scan::{Execution, QueryError, Result};
+use stratum_sql::Host;
+use tempfile::TempDir;
 use tokio::{sync::Semaphore, task::JoinSet};
 
 use crate::{
+    Pool,
     pieces::pieces,
     process::{Orders, Stopped, Worker},
     protocol::{BATCHES_IN_FLIGHT, Ipc, Order, Report, Settings},
     serve::stack_bytes,
-    statement::{Driver, HeldScan, Results, checked, out_of_turn},
+    statement::{HeldScan, Results, checked},
 };
 
 const THREADS_MAX: usize = 8;
@@ -25,84 +29,71 @@ const OPEN_SCANS_MAX: usize = 512;
 /// What each thread's operators need to make headway between spills.
 const POOL_BYTES_PER_THREAD: usize = 64 << 20;
 
-impl Driver {
-    pub async fn in_dedicated_worker(&mut self) -> Result<()> {
-        let pool = self.pool.clone();
-        let tenant = self.statement.query.tenant.clone();
-        let mut turn = pin!(pool.dedicated.acquire(tenant.as_str()));
-        let _permit = match poll!(&mut turn) {
-            Poll::Ready(permit) => permit,
-            Poll::Pending => {
-                // A scan that stands still holds the batches that it has decoded ahead.
-                self.scans.clear();
-                turn.await
-            }
-        };
-        let mut outcome = self.run(false).await;
-        if let Err(stopped @ (Stopped::TooLarge | Stopped::Killed)) = &outcome
-            && !self.has_answered
-        {
-            outcome = self.run(matches!(stopped, Stopped::TooLarge)).await;
-        }
-        outcome.map_err(|stopped| match stopped {
-            Stopped::TooLarge => QueryError::TooLarge(format!(
-                "the query needs more than the {} MiB of memory that SQL has on this node, or is nested too deeply: narrow its time range, simplify it, or raise --memory",
-                pool.monitor.budget_bytes_max() >> 20
-            )),
-            Stopped::Killed => QueryError::Overloaded(
-                "the query needs more memory than this node has free: narrow it, or try again".to_owned(),
-            ),
-            Stopped::Failed(error) => error,
-        })
-    }
+/// Dropping it kills the worker, stops its scans, and deletes what it has spilled.
+pub(crate) struct Dedicated {
+    worker: Worker,
+    feeders: JoinSet<Result<()>>,
+    /// For each open scan, how many more batches may be sent.
+    room: HashMap<u64, Arc<Semaphore>>,
+    /// After `worker`, so that it is deleted after that is killed.
+    dir: Option<TempDir>,
+}
 
-    async fn run(&mut self, is_frugal: bool) -> Result<(), Stopped> {
-        let pool = self.pool.clone();
-        // Before the worker, so that it is deleted after the worker is killed.
-        let spill_dir = tempfile::Builder::new()
+impl Dedicated {
+    /// The worker, and the settings that suit the memory which is free now.
+    pub async fn start(pool: &Pool, is_frugal: bool) -> Result<(Self, Settings)> {
+        let mut folder = tempfile::Builder::new();
+        folder
             .prefix("sql-")
+            .permissions(Permissions::from_mode(0o700));
+        let dir = folder
             .tempdir_in(&pool.spill_dir)
-            .or_else(|_| tempfile::tempdir());
-        let (available, most) = (
-            pool.monitor.available_bytes(),
-            pool.monitor.budget_bytes_max(),
-        );
+            .or_else(|_| folder.tempdir())
+            .ok();
         // The rest is for what operators hold without counting it.
-        let pool_bytes = available / 2;
+        let pool_bytes = pool.monitor.available_bytes() / 2;
         let threads = (pool_bytes / POOL_BYTES_PER_THREAD).clamp(1, pool.cores.min(THREADS_MAX));
-        let mut worker = Worker::start(
-            &pool.command,
-            most + stack_bytes(2 * threads),
-            &pool.monitor,
-        )
-        .await?;
-        let spill_to = spill_dir
-            .as_ref()
-            .ok()
-            .and_then(|dir| dir.path().to_str().map(str::to_owned));
+        let limit = pool.monitor.budget_bytes_max() + stack_bytes(2 * threads);
+        let dedicated = Self {
+            worker: Worker::start(&pool.command, limit, &pool.monitor).await?,
+            feeders: JoinSet::new(),
+            room: HashMap::new(),
+            dir,
+        };
         let how = Settings {
             threads,
             pool_bytes,
-            spill_dir: spill_to,
+            dir: dedicated.dir().and_then(Path::to_str).map(str::to_owned),
             is_frugal,
         };
-        worker
-            .orders
-            .send(&Order::Run {
-                statement: self.text.clone(),
-                how,
-            })
-            .await;
+        Ok((dedicated, how))
+    }
 
-        let (mut feeders, mut room) = (JoinSet::new(), HashMap::<u64, Arc<Semaphore>>::new());
+    /// The worker's own folder, unless none could be made.
+    pub fn dir(&self) -> Option<&Path> {
+        self.dir.as_ref().map(TempDir::path)
+    }
+
+    pub async fn send(&self, order: &Order) {
+        self.worker.orders.send(order).await;
+    }
+
+    /// The next report that is not about a scan. A scan that is in `held` goes on from there.
+    pub async fn next_report(
+        &mut self,
+        query: &Execution,
+        host: &dyn Host,
+        held: &mut HashMap<Bytes, HeldScan>,
+        row_bytes_max: usize,
+    ) -> Result<Report, Stopped> {
+        let (memory, room) = (query.reserve("a large row"), &mut self.room);
         loop {
             let report = tokio::select! {
                 biased;
-                error = first_failure(&mut feeders) => return Err(error.into()),
-                report = self.next_report(&mut worker) => report?,
+                error = first_failure(&mut self.feeders) => return Err(error.into()),
+                report = self.worker.report(&memory, row_bytes_max) => report?,
             };
             match report {
-                Report::Rows(rows) => self.pass_on(rows).await?,
                 Report::Scan { .. } if room.len() == OPEN_SCANS_MAX => {
                     let message = format!(
                         "the SQL is too complex: it reads over {OPEN_SCANS_MAX} tables at once"
@@ -113,44 +104,27 @@ impl Driver {
                     let room = room
                         .entry(scan)
                         .or_insert(Semaphore::new(BATCHES_IN_FLIGHT).into());
-                    let feeding = feed(
-                        worker.orders.clone(),
-                        scan,
-                        self.open(&request)?,
-                        room.clone(),
-                    );
-                    feeders.spawn_on(feeding, &self.statement.query.account.runtime());
+                    let opened = held
+                        .remove(&request)
+                        .map_or_else(|| open(host, &request), Ok)?;
+                    let feeding = feed(self.worker.orders.clone(), scan, opened, room.clone());
+                    self.feeders.spawn_on(feeding, &query.account.runtime());
                 }
                 Report::More(scan) => room
                     .get(&scan)
                     .into_iter()
                     .for_each(|room| room.add_permits(1)),
                 Report::Stop(scan) => room.remove(&scan).into_iter().for_each(|room| room.close()),
-                Report::Done => return Ok(()),
-                Report::Failed(failure) => return Err(failure.into()),
-                // With more of the memory free, it might have fitted.
-                Report::OutOfMemory if is_frugal && available < most / 2 => {
-                    return Err(Stopped::Killed);
-                }
-                Report::OutOfMemory => return Err(Stopped::TooLarge),
-                _ => return Err(out_of_turn("the end of a step").into()),
+                other => return Ok(other),
             }
         }
     }
+}
 
-    /// Goes on with a scan that was started for a shared worker, or starts one.
-    fn open(&mut self, request: &Bytes) -> Result<HeldScan> {
-        if let Some(held) = self.scans.remove(request) {
-            return Ok(held);
-        }
-        let counters = Arc::default();
-        let results = Results::Coming(
-            self.statement
-                .host
-                .scan(checked(request)?, Arc::clone(&counters)),
-        );
-        Ok(HeldScan { results, counters })
-    }
+fn open(host: &dyn Host, request: &[u8]) -> Result<HeldScan> {
+    let counters = Arc::default();
+    let results = Results::Coming(host.scan(checked(request)?, Arc::clone(&counters)));
+    Ok(HeldScan { results, counters })
 }
 
 async fn first_failure(feeders: &mut JoinSet<Result<()>>) -> QueryError {

@@ -16,7 +16,8 @@
 //! So a few workers serve thousands of statements that wait. One that needs more than a few
 //! megabytes, or a quarter of a second of processor, moves to a *dedicated* worker (`dedicated`): a
 //! new process of low priority, with several threads and a folder to spill to, which gets batches
-//! as they are scanned and ends with the statement.
+//! as they are scanned and ends with the statement. If it joins or groups many rows, the other query
+//! nodes each start one too (`shuffle`). `large` says what is tried when one fails.
 //!
 //! Invariants:
 //!
@@ -26,16 +27,19 @@
 //!   that the statement starts again on the same snapshot, or fails.
 
 mod dedicated;
+mod large;
 mod monitor;
 mod pieces;
 mod pool;
 mod process;
 mod protocol;
 mod serve;
+mod shuffle;
 mod statement;
 
 pub use self::{
     pool::{Config, Pool},
     serve::serve,
+    shuffle::Invitation,
     statement::Statement,
 };

@@ -9,10 +9,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use stratum_net::Peers;
 use stratum_scan::{FairPermit, FairSemaphore, Result};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{monitor::Monitor, process::Worker, serve::stack_bytes};
+use crate::{Statement, monitor::Monitor, process::Worker, serve::stack_bytes, shuffle::Cluster};
 
 /// The most that a shared worker may allocate.
 const SHARED_LIMIT_BYTES: usize = 128 << 20;
@@ -32,6 +33,9 @@ pub struct Config {
     pub memory_bytes: usize,
     /// The most of that which workers may have, and so the most that one statement may.
     pub workers_bytes_max: usize,
+    /// A large statement that joins or groups so many rows is shared with the other nodes. With 0,
+    /// every statement counts as large, which is for tests.
+    pub shuffle_above_rows: u64,
 }
 
 /// Starts workers as they are needed. Dropping it kills the idle ones.
@@ -40,6 +44,8 @@ pub struct Pool {
     pub(crate) cores: usize,
     pub(crate) spill_dir: PathBuf,
     pub(crate) monitor: Monitor,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) shuffle_above_rows: u64,
     pub(crate) dedicated: Arc<FairSemaphore>,
     shared: Arc<FairSemaphore>,
     /// The last to be released is the first to be taken.
@@ -57,7 +63,7 @@ pub(crate) struct Lease {
 
 impl Pool {
     /// It starts no process yet, only a task on the current runtime.
-    pub fn new(config: Config, cores: usize, spill_dir: PathBuf) -> Arc<Self> {
+    pub fn new(config: Config, cores: usize, spill_dir: PathBuf, peers: &Peers) -> Arc<Self> {
         let monitor = Monitor::start(config.memory_bytes, config.workers_bytes_max);
         let affordable = monitor.budget_bytes_max() / BYTES_PER_WORKER;
         let pool = Arc::new(Self {
@@ -65,6 +71,8 @@ impl Pool {
             cores,
             spill_dir,
             monitor,
+            cluster: Arc::new(Cluster::new(peers)),
+            shuffle_above_rows: config.shuffle_above_rows,
             dedicated: FairSemaphore::new(affordable.min(4 * cores).max(2)),
             shared: FairSemaphore::new((cores + 1).min(SHARED_WORKERS_MAX).min(affordable).max(2)),
             idle: Mutex::default(),
@@ -74,13 +82,25 @@ impl Pool {
         pool
     }
 
+    /// Takes the advertised addresses of this node and of the other query nodes.
+    pub fn set_peers(&self, own: &str, others: &[String]) {
+        *self.cluster.nodes.lock() = [&[own.to_owned()], others].concat();
+    }
+
     /// Takes the worker whose process is `preferred`, when that is free. If there is none, or it
     /// has died, waits its turn for any.
-    pub(crate) async fn lease(&self, owner: &str, preferred: Option<u32>) -> Result<Lease> {
+    pub(crate) async fn lease(
+        &self,
+        statement: &Statement,
+        preferred: Option<u32>,
+    ) -> Result<Lease> {
         if let Some(lease) = self.when_released(preferred).await {
             return Ok(lease);
         }
-        let _permit = self.shared.acquire(owner).await;
+        let _permit = self
+            .shared
+            .acquire(statement.query.tenant.as_str(), &statement.person)
+            .await;
         let kept = {
             let mut idle = self.idle.lock();
             idle.retain(|(worker, _)| worker.process.is_alive());

@@ -15,11 +15,12 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use nix::sys::signal::Signal;
 use stratum_scan::QueryError;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{
         UnixStream,
         unix::{OwnedReadHalf, OwnedWriteHalf},
     },
+    task::JoinHandle,
 };
 
 use crate::{
@@ -27,10 +28,14 @@ use crate::{
     protocol::{Order, Report, SHARED_BYTES_MAX, frame},
 };
 
+/// A worker that writes more gets errors for it.
+const STDERR_BYTES_MAX: u64 = 1 << 20;
+
 pub(crate) struct Worker {
     reports: BufReader<OwnedReadHalf>,
     pub orders: Orders,
     pub process: Arc<Process>,
+    last_words: JoinHandle<Option<LastWords>>,
 }
 
 /// Tasks that feed scans to a worker share its socket.
@@ -38,9 +43,10 @@ pub(crate) struct Worker {
 pub(crate) struct Orders(Arc<tokio::sync::Mutex<OwnedWriteHalf>>);
 
 /// Why a worker did not finish a statement.
+#[derive(Debug)]
 pub(crate) enum Stopped {
-    /// It passed its own limit on memory or on stack.
-    TooLarge,
+    /// It passed its own limit.
+    OutOfMemory,
     /// It was killed to make room for others, or by someone else.
     Killed,
     /// No other worker would do better.
@@ -75,9 +81,13 @@ impl Worker {
     }
 
     fn spawn(command: &[OsString], monitor: &Monitor) -> io::Result<Self> {
-        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
-        ours.set_nonblocking(true)?;
-        let (reports, orders) = UnixStream::from_std(ours)?.into_split();
+        let pair = || {
+            let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+            ours.set_nonblocking(true)?;
+            io::Result::Ok((UnixStream::from_std(ours)?, OwnedFd::from(theirs)))
+        };
+        let ((socket, stdin), (complaints, stderr)) = (pair()?, pair()?);
+        let (reports, orders) = socket.into_split();
         let child = Command::new(&command[0])
             .args(&command[1..])
             // The bucket's credentials are there.
@@ -85,7 +95,8 @@ impl Worker {
             // Or the allocator would map a gigabyte at once, all of which the limit counts.
             .env("MIMALLOC_ARENA_EAGER_COMMIT", "0")
             .env("MIMALLOC_ALLOW_THP", "0")
-            .stdin(OwnedFd::from(theirs))
+            .stdin(stdin)
+            .stderr(stderr)
             .stdout(Stdio::null())
             // Out of reach of the terminal's Ctrl-C, so that its statement can end while the node
             // drains.
@@ -95,6 +106,7 @@ impl Worker {
             reports: BufReader::new(reports),
             orders: Orders(Arc::new(orders.into())),
             process: monitor.watch(child),
+            last_words: tokio::spawn(listen_for_last_words(complaints)),
         })
     }
 
@@ -135,23 +147,58 @@ impl Worker {
         )
     }
 
-    async fn cause_of_death(&self) -> Stopped {
+    async fn cause_of_death(&mut self) -> Stopped {
         let status = self.process.ended().await;
         let signal = status.and_then(|status| Signal::try_from(status.signal()?).ok());
-        let is_too_large = match self.process.verdict() {
-            Some(verdict) => verdict == Verdict::TooLargeAlone,
-            // Rust aborts when an allocation fails or the stack overflows.
-            None => matches!(
-                signal,
-                Some(Signal::SIGABRT | Signal::SIGSEGV | Signal::SIGBUS)
-            ),
-        };
-        let cause = if is_too_large { "too_large" } else { "killed" };
+        let last_words = (&mut self.last_words).await.ok().flatten();
+        let (cause, stopped) = cause_of_death(self.process.verdict(), last_words, signal);
         metrics::counter!("stratum_sql_workers_lost_total", "cause" => cause).increment(1);
-        if is_too_large {
-            Stopped::TooLarge
-        } else {
-            Stopped::Killed
+        stopped
+    }
+}
+
+/// What Rust's runtime said before it aborted the process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LastWords {
+    OutOfMemory,
+    StackOverflow,
+}
+
+/// Reads a worker's standard error to its end. What is no refusal of the statement is logged.
+async fn listen_for_last_words(stderr: UnixStream) -> Option<LastWords> {
+    let mut lines = BufReader::new(stderr.take(STDERR_BYTES_MAX)).lines();
+    let mut last_words = None;
+    while let Ok(Some(line)) = lines.next_line().await {
+        if line.starts_with("memory allocation of ") {
+            last_words = Some(LastWords::OutOfMemory);
+        } else if line.ends_with("has overflowed its stack") {
+            last_words = Some(LastWords::StackOverflow);
+        } else if last_words.is_none() && !line.is_empty() {
+            tracing::warn!("an SQL worker says: {line:.1000}");
+        }
+    }
+    last_words
+}
+
+/// Its name in metrics, and what it means for the statement. Only a worker that is known to have
+/// met a limit makes its statement too large. Any other crash is our own bug.
+fn cause_of_death(
+    verdict: Option<Verdict>,
+    last_words: Option<LastWords>,
+    signal: Option<Signal>,
+) -> (&'static str, Stopped) {
+    match (verdict, last_words, signal) {
+        (Some(Verdict::TooLargeAlone), ..) | (_, Some(LastWords::OutOfMemory), _) => {
+            ("too_large", Stopped::OutOfMemory)
+        }
+        (_, Some(LastWords::StackOverflow), _) => {
+            let message = "the SQL is nested too deeply: simplify it".to_owned();
+            ("too_deep", QueryError::TooLarge(message).into())
+        }
+        (.., Some(Signal::SIGKILL | Signal::SIGTERM)) => ("killed", Stopped::Killed),
+        _ => {
+            let message = "its worker crashed; see this node's log".to_owned();
+            ("crashed", QueryError::Internal(message).into())
         }
     }
 }

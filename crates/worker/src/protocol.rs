@@ -17,6 +17,10 @@ pub(crate) const BATCHES_IN_FLIGHT: usize = 4;
 /// The most that a shared worker is sent, or answers with.
 pub(crate) const SHARED_BYTES_MAX: usize = 4 << 20;
 
+/// In a dedicated worker's folder, where its node and it listen during a shuffle.
+pub(crate) const NODE_SOCKET: &str = "node";
+pub(crate) const WORKER_SOCKET: &str = "task";
+
 /// From the node.
 pub(crate) enum Order {
     /// The first message. The worker limits itself before it reads another.
@@ -32,9 +36,13 @@ pub(crate) enum Order {
     Run {
         statement: Text,
         how: Settings,
+        /// `None` if it is to run on this node alone.
+        shuffle_above_rows: Option<u64>,
     },
-    /// The answer to [`Report::Estimate`].
-    Estimated(u64),
+    /// To a dedicated worker: run the tasks that another node's worker sends.
+    TakePart(Settings),
+    /// The answer to a report that waits for one.
+    Numbers(Vec<i64>),
     Rows {
         scan: u64,
         rows: Ipc,
@@ -48,16 +56,21 @@ pub(crate) enum Order {
 oneof!(Order {
     1 Limit { 1 memory_bytes },
     2 Step { 1 statement, 2 results },
-    3 Run { 1 statement, 2 how },
-    4 Estimated(rows),
+    3 Run { 1 statement, 2 how, 3 shuffle_above_rows },
+    4 Numbers(numbers),
     5 Rows { 1 scan, 2 rows },
     6 End { 1 scan, 2 counters },
+    7 TakePart(how),
 });
 
 /// From a worker. Each `request` is an encoded `ScanRequest`.
 pub(crate) enum Report {
     /// How many rows pass this request? The worker waits for the answer.
     Estimate(Bytes),
+    /// Where are this request's times to be cut? The worker waits for the answer.
+    Cut(Bytes),
+    /// It can be sent tasks. If the statement is its own, it waits to hear which nodes take part.
+    Listening,
     /// A step ends: the statement cannot go on without the results of these requests.
     Needs {
         heading: Ipc,
@@ -75,7 +88,9 @@ pub(crate) enum Report {
     More(u64),
     /// It wants no more of the scan.
     Stop(u64),
-    /// Part of a run's answer. The first has only the columns.
+    /// The columns of a run's answer.
+    Heading(Ipc),
+    /// Part of a run's answer.
     Rows(Ipc),
     /// A run's answer is whole.
     Done,
@@ -92,6 +107,9 @@ oneof!(Report {
     8 Rows(rows),
     9 Done,
     10 Failed(failure),
+    11 Cut(request),
+    12 Listening,
+    13 Heading(columns),
 });
 
 /// All that a statement's plan depends on.
@@ -111,11 +129,12 @@ pub(crate) struct Settings {
     pub threads: usize,
     /// What its operators may hold before they spill.
     pub pool_bytes: usize,
-    pub spill_dir: Option<String>,
+    /// For its sockets, and for what it spills.
+    pub dir: Option<String>,
     /// Whether to plan for little memory and not for speed.
     pub is_frugal: bool,
 }
-message!(Settings { 1 threads, 2 pool_bytes, 3 spill_dir, 4 is_frugal });
+message!(Settings { 1 threads, 2 pool_bytes, 3 dir, 4 is_frugal });
 
 /// All the results of one scan.
 #[derive(Clone)]

@@ -47,6 +47,10 @@ pub struct Statement {
     /// Its `now()`.
     pub now: DateTime<Utc>,
     pub query: Arc<Execution>,
+    /// Who asked, within the tenant. People share the workers equally.
+    pub person: Arc<str>,
+    /// Whether other nodes may run some of its scans, in place of `host`.
+    pub is_shareable: bool,
     /// Runs its scans.
     pub host: Arc<dyn Host>,
     /// The most that one row of the answer may take.
@@ -78,7 +82,7 @@ pub(crate) enum Results {
 }
 
 impl HeldScan {
-    fn whole(&self) -> Option<&Ipc> {
+    pub fn whole(&self) -> Option<&Ipc> {
         if let Results::Whole(rows) = &self.results {
             Some(rows)
         } else {
@@ -133,24 +137,26 @@ pub(crate) fn out_of_turn(what: &str) -> QueryError {
 
 impl Driver {
     async fn drive(mut self) -> Result<()> {
-        let is_answered = self.in_shared_workers().await?;
+        let is_forced_out = self.pool.shuffle_above_rows == 0 && self.may_shuffle();
+        let is_answered = !is_forced_out && self.in_shared_workers().await?;
         let lane = if is_answered { "shared" } else { "dedicated" };
         metrics::counter!("stratum_sql_statements_total", "worker" => lane).increment(1);
         if is_answered {
             Ok(())
         } else {
-            self.in_dedicated_worker().await
+            self.in_dedicated_workers().await
         }
+    }
+
+    pub fn may_shuffle(&self) -> bool {
+        self.statement.is_shareable && self.pool.cluster.nodes.lock().len() > 1
     }
 
     /// Returns whether that was enough.
     async fn in_shared_workers(&mut self) -> Result<bool> {
         let (memory, mut last_worker) = (self.statement.query.reserve("scans for SQL"), None);
         for _ in 0..STEPS_MAX {
-            let mut lease = self
-                .pool
-                .lease(self.statement.query.tenant.as_str(), last_worker)
-                .await?;
+            let mut lease = self.pool.lease(&self.statement, last_worker).await?;
             let process = lease.worker.process.clone();
             let report = tokio::select! {
                 biased;
@@ -160,7 +166,7 @@ impl Driver {
             let report = match report {
                 Ok(report) => report,
                 Err(Stopped::Failed(error)) => return Err(error),
-                Err(Stopped::TooLarge | Stopped::Killed) => return Ok(false),
+                Err(Stopped::OutOfMemory | Stopped::Killed) => return Ok(false),
             };
             last_worker = Some(process.pid);
             self.pool.release(lease);
@@ -208,18 +214,13 @@ impl Driver {
                 results,
             })
             .await;
-        self.next_report(worker).await
-    }
-
-    /// It answers the worker's requests for estimates on the way.
-    pub async fn next_report(&mut self, worker: &mut Worker) -> Result<Report, Stopped> {
         let memory = self.statement.query.reserve("a large row");
         loop {
             match worker.report(&memory, self.statement.row_bytes_max).await? {
                 Report::Estimate(request) => {
                     let rows = self.statement.host.rows_expected(&checked(&request)?);
                     self.text.estimates.push(rows);
-                    worker.orders.send(&Order::Estimated(rows)).await;
+                    worker.orders.send(&Order::Numbers(vec![rows as i64])).await;
                 }
                 report => return Ok(report),
             }

@@ -143,6 +143,7 @@ impl Args {
             _ if !self.kinds.is_empty() => &self.kinds[..],
             Scenario::Mixed => FaultKind::mixed(),
             Scenario::Accidents => FaultKind::WITH_ACCIDENTS,
+            Scenario::Shuffles => FaultKind::OF_SHUFFLES,
             Scenario::Failover => &[
                 FaultKind::KillLeader,
                 FaultKind::TerminateLeader,

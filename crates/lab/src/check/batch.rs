@@ -21,7 +21,7 @@ pub const CLASSES: u32 = 12;
 /// A trace takes `TRACE_RECORDS` records from each of `TRACE_BATCHES` batches in a row: logs and
 /// spans, late and not.
 const TRACE_BATCHES: u32 = 4;
-const TRACE_RECORDS: u32 = 3;
+pub const TRACE_RECORDS: u32 = 3;
 /// The service, host and route of every loose batch. Its level is [`LOOSE_LEVEL`].
 pub const LOOSE: &str = "loose";
 pub const LOOSE_LEVEL: &str = "FATAL";

@@ -56,6 +56,12 @@ pub enum Event {
         sql: String,
         summary_cells_used: u64,
     },
+    /// How many shuffles a node has coordinated since it last started.
+    Shuffles {
+        node: usize,
+        answered: u64,
+        failed: u64,
+    },
     /// How the wait for every node to ack and answer ended.
     Recovery {
         at: Moment,

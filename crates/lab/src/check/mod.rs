@@ -11,6 +11,7 @@ mod caller;
 mod campaign;
 mod history;
 mod judge;
+mod large;
 mod load;
 mod plan;
 mod promise;

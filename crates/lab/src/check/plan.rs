@@ -43,6 +43,7 @@ pub enum FaultKind {
     MistakenRetention,
     StoreThrottles,
     KillWorkers,
+    PauseWorkers,
 }
 
 impl FaultKind {
@@ -77,6 +78,20 @@ impl FaultKind {
         Self::KillWorkers,
     ];
 
+    /// Those that take a worker or a node from a shuffle that is under way.
+    pub const OF_SHUFFLES: &[Self] = &[
+        Self::KillWorkers,
+        Self::KillWorkers,
+        Self::PauseWorkers,
+        Self::PauseWorkers,
+        Self::KillNode,
+        Self::PauseNode,
+        Self::Partition,
+        Self::OneWayPartition,
+        Self::OneWayBucketPartition,
+        Self::BigSwap,
+    ];
+
     /// What is promised of these depends on when the leader changes and how soon they are undone,
     /// so they kill and pause nodes themselves.
     fn strikes_alone(self) -> bool {
@@ -108,6 +123,8 @@ pub enum Scenario {
     /// Mistakes with the bucket and the retention among other faults, with clients that regroup
     /// their retries, repeat themselves and count words.
     Accidents,
+    /// Large joins and distinct counts that all servers share, while their workers die and pause.
+    Shuffles,
     /// Kills and terminations of the leader and rolling restarts, one at a time, held to their time
     /// limits.
     Failover,
@@ -123,7 +140,7 @@ impl Scenario {
     /// The others hold times and rates to limits that were set for one tenant, the everyday
     /// questions and one fault at a time.
     pub fn is_mixed(self) -> bool {
-        matches!(self, Self::Mixed | Self::Accidents)
+        matches!(self, Self::Mixed | Self::Accidents | Self::Shuffles)
     }
 }
 

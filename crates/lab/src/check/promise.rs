@@ -31,7 +31,7 @@ promises! {
     ExactCounts: "Counts are exact, whether they come from scans, rollups, summaries or caches.",
     ExactLookups: "Lookups by token, substring or trace, and the newest lines, skip nothing that matches.",
     ExactJoins: "A join on trace ids finds every log of the trace, once.",
-    ExactWideJoins: "Inner, outer, semi and anti joins of many traces are exact, however they are shared out.",
+    ExactWideJoins: "Inner, outer, semi and anti joins of many traces, and distinct counts, are exact, however they are shared out.",
     ExactPages: "A search's pages, from any nodes, are of one snapshot and skip nothing.",
     ExactTail: "The tail, on any nodes, gives all that was stored after its start and nothing older.",
     WholeTraces: "A trace comes whole, and a search returns the newest traces that match.",

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use super::batch::{
     ALL_TIME, Batch, BatchId, CLASSES, LOOSE, Label, SECOND_NS, Signal, Trace, Window,
 };
+use super::large::Large;
 use super::sql::{column, during, rfc3339, table};
 use super::term::Term;
 use super::wide_join::WideJoin;
@@ -60,6 +61,7 @@ pub enum Question {
         window: Window,
     },
     WideJoin(WideJoin),
+    Large(Large),
     /// Like `Newest`, but put together from the search API's pages.
     Pages {
         service: String,
@@ -131,6 +133,7 @@ impl Question {
         match self {
             Self::Census { signal, .. } | Self::Tally(Tally { signal, .. }) => *signal,
             Self::Trace(_) | Self::Search(_) => Signal::Spans,
+            Self::Large(large) => large.signal(),
             _ => Signal::Logs,
         }
     }
@@ -163,6 +166,7 @@ impl Question {
                 format!("{LINES} WHERE {condition} AND {}", during(window))
             }
             Self::WideJoin(join) => join.sql(),
+            Self::Large(large) => large.sql(),
             Self::TraceLogs(trace) => {
                 format!("{LINES} WHERE trace_id = '{}'", hex::encode(trace.id()))
             }
@@ -238,6 +242,7 @@ impl Question {
         let line = |n| record_line(batch, n);
         match self {
             Self::Census { windows, .. } => census_line(batch, windows).into_iter().collect(),
+            Self::Large(large) => large.line(batch).into_iter().collect(),
             Self::Token { batch: id, n } if *id == batch.id && *n < batch.records => vec![line(*n)],
             Self::Substring { batch: id, n, .. } if *id == batch.id => vec![line(*n)],
             Self::TraceLogs(trace) | Self::Trace(trace) => {

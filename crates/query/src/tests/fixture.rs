@@ -57,6 +57,7 @@ pub fn workers() -> stratum_worker::Config {
         // The other tests share this process, so its size means nothing.
         memory_bytes: usize::MAX,
         workers_bytes_max: 300 << 20,
+        shuffle_above_rows: u64::MAX,
     }
 }
 

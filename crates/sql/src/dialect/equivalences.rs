@@ -72,13 +72,13 @@ fn mixes_rows(step: &Arc<dyn ExecutionPlan>) -> bool {
 }
 
 #[derive(Debug)]
-struct ForgetExec {
+pub(crate) struct ForgetExec {
     input: Arc<dyn ExecutionPlan>,
     properties: Arc<PlanProperties>,
 }
 
 impl ForgetExec {
-    fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+    pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
         let known = input.properties();
         let properties = PlanProperties::new(
             EquivalenceProperties::new(input.schema()),

@@ -31,12 +31,13 @@ use std::fmt::Display;
 
 use datafusion::{
     common::{DataFusionError, Result, alias::AliasGenerator},
-    logical_expr::LogicalPlan,
+    logical_expr::{LogicalPlan, ScalarUDF},
 };
 use stratum_scan::QueryError;
 
 pub(super) use self::{
     clauses::check_clauses,
+    equivalences::ForgetExec,
     overflow::CheckOverflow,
     rules::{cautious_rules, optimizer_rules, physical_rules},
 };
@@ -56,6 +57,14 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
         .data
         .transform_up_with_subqueries(subqueries::make_nullable)?
         .data)
+}
+
+/// Those that the corrections leave in a plan.
+pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
+    use self::{opaque::Opaque, overflow::Checked};
+    let checked = [Checked::Add, Checked::Subtract, Checked::Multiply].map(ScalarUDF::from);
+    let opaque = [Opaque::Nullable, Opaque::Repeated].map(ScalarUDF::from);
+    checked.into_iter().chain(opaque)
 }
 
 fn unsupported(construct: impl Display, advice: &str) -> DataFusionError {

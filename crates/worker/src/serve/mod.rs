@@ -3,6 +3,7 @@
 //! One thread reads the socket, and ends the process when the node closes it or dies. Another
 //! carries out the orders: `step` in a shared worker, `run` in a dedicated one.
 
+mod links;
 mod run;
 mod step;
 
@@ -27,11 +28,11 @@ const STACK_BYTES: usize = 16 << 20;
 /// of a dedicated worker.
 pub fn serve(lower_priority: fn()) -> io::Result<()> {
     let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let (estimated, estimates) = mpsc::channel();
+    let (answered, answers) = mpsc::channel();
     let (ordered, orders) = mpsc::channel();
     let node = Arc::new(Node {
         socket: Mutex::new(socket.try_clone()?),
-        estimates: Mutex::new(estimates),
+        answers: Mutex::new(answers),
         scans: run::Scans::default(),
     });
     let scans = node.scans.clone();
@@ -40,9 +41,17 @@ pub fn serve(lower_priority: fn()) -> io::Result<()> {
         for order in orders {
             let outcome = catch_unwind(AssertUnwindSafe(|| match order {
                 Order::Step { statement, results } => steps.step(&node, statement, results),
-                Order::Run { statement, how } => {
+                Order::Run {
+                    statement,
+                    how,
+                    shuffle_above_rows,
+                } => {
                     lower_priority();
-                    run::run(&node, statement, how)
+                    run::run(&node, statement, &how, shuffle_above_rows)
+                }
+                Order::TakePart(how) => {
+                    lower_priority();
+                    run::take_part(&node, &how)
                 }
                 _ => unreachable!("the reader keeps the others"),
             }));
@@ -65,7 +74,7 @@ pub fn serve(lower_priority: fn()) -> io::Result<()> {
     while let Ok(order) = read(&mut socket) {
         match order {
             Order::Limit { memory_bytes } => limit(memory_bytes)?,
-            Order::Estimated(rows) => drop(estimated.send(rows)),
+            Order::Numbers(numbers) => drop(answered.send(numbers)),
             Order::Rows { scan, rows } => scans.deliver(scan, Ok(rows)),
             Order::End { scan, counters } => scans.deliver(scan, Err(counters)),
             order => drop(ordered.send(order)),
@@ -112,7 +121,7 @@ pub(crate) fn stack_bytes(threads: usize) -> usize {
 /// The other end of the socket.
 struct Node {
     socket: Mutex<UnixStream>,
-    estimates: Mutex<mpsc::Receiver<u64>>,
+    answers: Mutex<mpsc::Receiver<Vec<i64>>>,
     scans: run::Scans,
 }
 
@@ -123,9 +132,14 @@ impl Node {
         let _ = self.socket.lock().write_all(&bytes);
     }
 
+    fn ask(&self, question: &Report) -> Vec<i64> {
+        let answers = self.answers.lock();
+        self.report(question);
+        answers.recv().unwrap_or_default()
+    }
+
     fn estimate(&self, request: &ScanRequest) -> u64 {
-        let estimates = self.estimates.lock();
-        self.report(&Report::Estimate(request.encode().into()));
-        estimates.recv().unwrap_or(0)
+        let answer = self.ask(&Report::Estimate(request.encode().into()));
+        answer.first().map_or(0, |rows| *rows as u64)
     }
 }

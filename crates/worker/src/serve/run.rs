@@ -20,30 +20,75 @@ use futures::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
-use stratum_plan::ScanRequest;
+use stratum_plan::{ScanRequest, TimeCuts};
 use stratum_scan::{Counters, QueryError, Result};
 use stratum_sql::{Host, Planner};
 use tokio::sync::mpsc;
 
-use super::{Node, STACK_BYTES};
+use super::{Node, STACK_BYTES, links};
 use crate::{
     pieces::pieces,
     protocol::{Ipc, Report, Settings, Text},
 };
 
-pub(super) fn run(node: &Arc<Node>, statement: Text, how: Settings) -> Result<Report> {
-    let disk = how.spill_dir.map_or(DiskManagerMode::Disabled, |dir| {
+pub(super) fn run(
+    node: &Arc<Node>,
+    statement: Text,
+    how: &Settings,
+    shuffle_above_rows: Option<u64>,
+) -> Result<Report> {
+    let planner = planner(how)?.shuffling_above(shuffle_above_rows);
+    on_threads(how, async {
+        let host = Arc::new(Streams(node.clone()));
+        let now = DateTime::from_timestamp_nanos(statement.now);
+        let mut plan = planner.plan(host.clone(), &statement.sql, now).await?;
+        if plan.can_shuffle()
+            && let Ok(shuffler) = links::listen(&planner, host, how)
+            && plan.survives_encoding(&shuffler)
+            && let others @ [_, ..] = &node.ask(&Report::Listening)[..]
+        {
+            links::exit_on_panic();
+            let nodes = [&[0], others].concat().into_iter().map(links::url_of);
+            plan = plan.shuffled(&shuffler, nodes.collect()).await?;
+        }
+        let mut answer = plan.start()?;
+        node.report(&Report::Heading(Ipc::heading(&answer.schema)?));
+        while let Some(batch) = answer.stream.try_next().await? {
+            for piece in pieces(batch) {
+                node.report(&Report::Rows(Ipc::of(&[piece?])?));
+            }
+        }
+        Ok(Report::Done)
+    })
+}
+
+/// Runs tasks of another node's statement, until this process is killed.
+pub(super) fn take_part(node: &Arc<Node>, how: &Settings) -> Result<Report> {
+    on_threads(how, async {
+        links::exit_on_panic();
+        links::listen(&planner(how)?, Arc::new(Streams(node.clone())), how)
+            .map_err(|error| QueryError::Unavailable(format!("cannot listen: {error}")))?;
+        node.report(&Report::Listening);
+        std::future::pending().await
+    })
+}
+
+fn planner(how: &Settings) -> Result<Planner> {
+    let disk = how.dir.as_ref().map_or(DiskManagerMode::Disabled, |dir| {
         DiskManagerMode::Directories(vec![dir.into()])
     });
     let operators = RuntimeEnvBuilder::new()
         .with_memory_pool(Arc::new(FairSpillPool::new(how.pool_bytes)))
         .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(disk));
     let planner = Planner::new(operators.build_arc()?, how.threads);
-    let planner = if how.is_frugal {
+    Ok(if how.is_frugal {
         planner.frugal()
     } else {
         planner
-    };
+    })
+}
+
+fn on_threads(how: &Settings, work: impl Future<Output = Result<Report>>) -> Result<Report> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(how.threads)
         // Those that read spilled files have stacks as large.
@@ -53,21 +98,9 @@ pub(super) fn run(node: &Arc<Node>, statement: Text, how: Settings) -> Result<Re
         .build();
     let runtime = runtime
         .map_err(|error| QueryError::Unavailable(format!("cannot start threads: {error}")))?;
-    let outcome = runtime.block_on(async {
-        let (host, now) = (
-            Arc::new(Streams(node.clone())),
-            DateTime::from_timestamp_nanos(statement.now),
-        );
-        let mut answer = planner.start(host, &statement.sql, now).await?;
-        node.report(&Report::Rows(Ipc::heading(&answer.schema)?));
-        while let Some(batch) = answer.stream.try_next().await? {
-            for piece in pieces(batch) {
-                node.report(&Report::Rows(Ipc::of(&[piece?])?));
-            }
-        }
-        Ok(Report::Done)
-    });
-    runtime.shutdown_background();
+    let outcome = runtime.block_on(work);
+    // Shut down, it would cancel its tasks, which other nodes could take for their end.
+    std::mem::forget(runtime);
     outcome
 }
 
@@ -158,5 +191,9 @@ impl Host for Streams {
 
     fn rows_expected(&self, request: &ScanRequest) -> u64 {
         self.0.estimate(request)
+    }
+
+    fn time_cuts(&self, request: &ScanRequest) -> TimeCuts {
+        TimeCuts(self.0.ask(&Report::Cut(request.encode().into())))
     }
 }

@@ -114,7 +114,8 @@ impl Started {
             asked_for: Default::default(),
         });
         let now = DateTime::from_timestamp_nanos(statement.now);
-        let answer = runtime.block_on(PLANNER.start(host.clone(), &statement.sql, now))?;
+        let plan = runtime.block_on(PLANNER.plan(host.clone(), &statement.sql, now))?;
+        let answer = runtime.block_on(async { plan.start() })?;
         let rows = vec![RecordBatch::new_empty(answer.schema.clone())];
         Ok(Self {
             id: statement.id,

@@ -100,6 +100,7 @@ fn promise_of(question: &Question) -> Promise {
         Question::Census { .. } => Promise::Whole,
         Question::Trace(_) | Question::Search(_) => Promise::WholeTraces,
         Question::Join { .. } => Promise::ExactJoins,
+        Question::Large(_) => Promise::ExactWideJoins,
         Question::Pages { .. } => Promise::ExactPages,
         Question::Tail { .. } => Promise::ExactTail,
         _ => Promise::ExactLookups,

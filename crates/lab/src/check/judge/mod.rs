@@ -73,7 +73,13 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
     let is_unanswered = |route| !facts.answers().any(|(reading, _)| reading.route == route);
     let has_tenants = facts.settings.has_tenants;
     let has_accidents = facts.settings.scenario == Scenario::Accidents;
+    let has_shuffles = facts.settings.scenario == Scenario::Shuffles;
+    let had_shuffle = |outcome: usize| measures.shuffles.values().any(|it| it[outcome] > 0);
     let vacuous = [
+        (
+            has_shuffles && !(had_shuffle(0) && had_shuffle(1)),
+            "no shuffle was answered, or none was cut short",
+        ),
         (
             has_accidents && Route::LATER.into_iter().any(is_unanswered),
             "no answer was rounded, or none in lines",
@@ -102,9 +108,9 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
             "nothing was verified",
         ),
         (
-            // The accidents have no faults of the cache among them.
+            // The other scenarios have no faults of the cache.
             has_tenants
-                && !has_accidents
+                && !(has_accidents || has_shuffles)
                 && measures.disk_bytes_max.is_some_and(|most| most < 64 << 10),
             "no cache reached its disk",
         ),

@@ -38,6 +38,8 @@ pub struct Measures {
     pub batches_expired: u64,
     pub counts_explained: u64,
     pub counts_from_summaries: u64,
+    /// At least, for each node: those that were answered, and those that failed.
+    pub shuffles: BTreeMap<usize, [u64; 2]>,
     pub interruptions: Vec<Interruption>,
     pub overloads: Vec<Overload>,
     pub resident_bytes_max: u64,
@@ -103,6 +105,14 @@ pub fn check(events: &[Event], facts: &Facts, findings: &mut Findings) -> Measur
             } => {
                 measures.counts_explained += 1;
                 measures.counts_from_summaries += u64::from(*summary_cells_used > 0);
+            }
+            Event::Shuffles {
+                node,
+                answered,
+                failed,
+            } => {
+                let most = measures.shuffles.entry(*node).or_default();
+                *most = [most[0].max(*answered), most[1].max(*failed)];
             }
             Event::Sampled(sample) => samples.push(sample),
             _ => {}

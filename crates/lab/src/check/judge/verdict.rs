@@ -134,6 +134,12 @@ impl Display for Verdict {
                 "counts:  {counts_from_summaries} of a sample of {counts_explained} used summaries"
             )?;
         }
+        for (node, [answered, failed]) in &self.measures.shuffles {
+            writeln!(
+                f,
+                "shuffle: node {node} had at least {answered} answered, and {failed} cut short"
+            )?;
+        }
         if !self.settings.record_only {
             let leader: Vec<_> = self
                 .measures

@@ -10,7 +10,8 @@ use rand::seq::IndexedRandom;
 use super::readers::{draw_question, draw_tally, window_around};
 use super::state::Load;
 use crate::check::batch::{Batch, Label, SECOND_NS, Signal};
-use crate::check::history::{Answer, Reply};
+use crate::check::history::{Answer, Event, Reply};
+use crate::check::large::{Large, LargeKind};
 use crate::check::question::{Call, Matcher, Question, Search, Tally};
 use crate::check::route::{HISTOGRAM_S_MIN, Route};
 use crate::check::wide_join::{JoinKind, WideJoin};
@@ -98,6 +99,40 @@ impl Load {
             rng,
         )
         .await;
+    }
+
+    /// Notes what one server has counted of its shuffles, too.
+    pub(super) async fn ask_largely(self: Arc<Self>, mut rng: SmallRng) {
+        let rng = &mut rng;
+        let seconds = *[10, 20, 40].choose(rng).expect("not empty");
+        let now_ns = self.recorder.now_ns();
+        let window = now_ns - seconds * SECOND_NS..now_ns;
+        let question = match rng.random_range(0..3) {
+            0 => Question::WideJoin(WideJoin {
+                kind: JoinKind::Semi,
+                window,
+                only: (Signal::Spans, Label::Route, "/pay".into()),
+            }),
+            number => Question::Large(Large {
+                kind: [LargeKind::Parents, LargeKind::Distinct][number - 1],
+                window,
+            }),
+        };
+        self.ask_and_call_roll(Route::Usual, &question, &[Signal::Logs, Signal::Spans], rng)
+            .await;
+        let node = self.any_node(rng);
+        if let Ok(metrics) = self.targets[node].client.metrics().await {
+            let [answered, failed] = ["answered", "failed"].map(|outcome| {
+                let name = format!("stratum_sql_shuffles_total{{outcome=\"{outcome}\"}} ");
+                let mut values = metrics.lines().filter_map(|line| line.strip_prefix(&name));
+                values.next().and_then(|it| it.parse().ok()).unwrap_or(0)
+            });
+            self.recorder.record(Event::Shuffles {
+                node,
+                answered,
+                failed,
+            });
+        }
     }
 
     pub(super) async fn ask_and_call_roll(

@@ -59,6 +59,9 @@ impl Load {
             self.repeat(4.0, 15, Self::count_terms);
             neighbour.repeat(0.25, 13, Self::cut_blocks);
         }
+        if self.settings.scenario == Scenario::Shuffles {
+            self.repeat(1.5, 16, Self::ask_largely);
+        }
         neighbour.repeat(
             writes_per_second * NEIGHBOUR_SHARE,
             1,

@@ -131,6 +131,7 @@ impl Strike<'_> {
             MistakenRetention => self.mistake_retention().await?,
             StoreThrottles => self.throttle_store().await?,
             KillWorkers => self.kill_workers().await,
+            PauseWorkers => self.pause_workers().await,
         };
         Ok(Some(detail))
     }
@@ -327,6 +328,23 @@ impl Strike<'_> {
             sleep(self.rng.random_range(0.0..0.25)).await;
         }
         format!("{killed} workers")
+    }
+
+    /// Some for a moment, and some for longer than their peers wait.
+    async fn pause_workers(&mut self) -> String {
+        let mut paused = 0;
+        for _ in 0..6 {
+            sleep(self.rng.random_range(0.0..1.0)).await;
+            let workers = self.rig.members[self.rng.random_range(0..SERVERS)].workers();
+            let signal_all = |signal| {
+                let is_sent = |worker: &&u32| kill(Pid::from_raw(**worker as i32), signal).is_ok();
+                workers.iter().filter(is_sent).count()
+            };
+            paused += signal_all(SIGSTOP);
+            sleep(self.rng.random_range(0.1..4.0)).await;
+            signal_all(SIGCONT);
+        }
+        format!("{paused} workers")
     }
 
     async fn linger_unless(&mut self, scenario: Scenario) {

@@ -21,6 +21,7 @@ use super::args::Args;
 use super::caller::KEYS;
 use super::history::{Event, Inventory, Sample, Verification};
 use super::load::{Load, Target, sleep};
+use super::plan::Scenario;
 use crate::cluster::{Cluster, NodeSpec, Store};
 use bucket::Bucket;
 use disk::Disk;
@@ -103,6 +104,9 @@ impl Rig {
             .flag("snapshot-lifetime", args.snapshot_lifetime)
             .flag("query-timeout-max", args.query_timeout_max)
             .flag("stale-limit", args.stale_limit());
+            if args.scenario == Scenario::Shuffles {
+                spec = spec.flag("shuffle-above", 1);
+            }
             if args.has_tenants() {
                 spec = spec.flag("keys", keys.display());
             }

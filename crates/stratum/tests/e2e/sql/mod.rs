@@ -1,6 +1,7 @@
 //! The dialect, the form of answers, and how little a narrow query reads.
 
 mod scripts;
+mod shuffles;
 mod workers;
 
 use std::collections::BTreeMap;
@@ -100,26 +101,32 @@ async fn a_span_that_ends_at_the_end_of_time_is_not_negative() {
     assert_eq!(bed.count("spans WHERE duration_ns > 1000000000").await, 1);
 }
 
-/// `make fuzz-sql` runs many more, from a new seed.
 #[tokio::test]
 async fn random_queries_agree_with_duckdb_or_are_refused_by_name() {
-    let bed = Bed::single().await;
-    let variable = |name, default: &str| std::env::var(name).unwrap_or(default.to_owned());
-    let (seed, count) = (
-        variable("STRATUM_FUZZ_SEED", "0"),
-        variable("STRATUM_FUZZ_QUERIES", "3000"),
-    );
+    agree_with_duckdb(&Bed::single().await, 3000);
+}
+
+/// Returns how many it asked. `make fuzz-sql` asks many times `count`, from a new seed.
+fn agree_with_duckdb(bed: &Bed, count: u64) -> u64 {
+    let variable = |name| {
+        std::env::var(name)
+            .ok()
+            .map(|text| text.parse::<u64>().unwrap())
+    };
+    let seed = variable("STRATUM_FUZZ_SEED").unwrap_or(0);
+    let count = variable("STRATUM_FUZZ_QUERIES").map_or(count, |all| all * count / 3000);
     let report = python_with(
         &[("PYTHONDONTWRITEBYTECODE", "1")],
         "differential.py",
-        &[bed.client(0).url(), &seed, &count],
+        &[bed.client(0).url(), &seed.to_string(), &count.to_string()],
     );
     println!("{report}");
     let tally: BTreeMap<String, u64> =
         serde_json::from_str(report.lines().last().unwrap()).unwrap();
     assert!(!tally.keys().any(|verdict| verdict.starts_with("failed")));
     // Or refusing everything would pass.
-    assert!(tally["agreed"] * 2 > count.parse().unwrap());
-    let alone = tally.get("overflow in Stratum alone").unwrap_or(&0);
-    assert!(tally["overflow in both"] > *alone);
+    assert!(tally["agreed"] * 2 > count);
+    let [both, alone] = ["overflow in both", "overflow in Stratum alone"].map(|it| tally.get(it));
+    assert!(count < 3000 || both > alone);
+    count
 }

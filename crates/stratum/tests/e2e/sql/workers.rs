@@ -8,7 +8,7 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::json;
-use stratum_lab::client::Query;
+use stratum_lab::{client::Query, cluster::Node};
 
 use crate::access::KeyFile;
 use crate::bed::{Bed, eventually, metric, status_of};
@@ -16,9 +16,13 @@ use crate::records::{CENSUS, census_of, now, numbered};
 
 const ENDLESS: &str = "SELECT levenshtein(repeat('a', 5000000), repeat('b', 5000000))";
 
-/// The children of the node.
 fn workers(bed: &Bed) -> Vec<Pid> {
-    let node = bed.cluster.nodes[0].pid().unwrap().to_string();
+    workers_of(&bed.cluster.nodes[0])
+}
+
+/// Its children.
+pub fn workers_of(node: &Node) -> Vec<Pid> {
+    let node = node.pid().unwrap().to_string();
     let child = |entry: fs::DirEntry| {
         let stat = fs::read_to_string(entry.path().join("stat")).ok()?;
         let (own, rest) = stat.split_once(" (")?;
@@ -37,7 +41,7 @@ fn is_running(worker: &Pid) -> bool {
 }
 
 /// Whether it has used a second of the processor, which only a dedicated worker is allowed at once.
-fn is_busy(worker: &Pid) -> bool {
+pub fn is_busy(worker: &Pid) -> bool {
     const TICKS_PER_SECOND: u64 = 100;
     let ticks = || {
         let stat = fs::read_to_string(format!("/proc/{worker}/stat")).ok()?;

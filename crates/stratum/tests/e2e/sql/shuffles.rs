@@ -1,0 +1,115 @@
+//! Joins and groups that run on several nodes.
+
+use futures::future::join_all;
+use nix::sys::signal::{Signal, kill};
+use serde_json::json;
+use stratum_lab::client::Query;
+
+use super::{
+    agree_with_duckdb,
+    workers::{is_busy, workers_of},
+};
+use crate::bed::{Bed, eventually, metric, node};
+use crate::records::{CENSUS, census_of, now, numbered};
+
+/// Too many for DataFusion to send one side of a join to every node.
+const ROWS: u64 = 160_000;
+const ANSWERED: &str = r#"stratum_sql_shuffles_total{outcome="answered"}"#;
+/// Each of three nodes computes for some seconds, after the first shuffle and before the second.
+const SLOW: &str =
+    "SELECT count(*), count(DISTINCT a.body) FROM logs a JOIN logs b ON a.body = b.body
+    WHERE levenshtein(rpad(a.body, 140, 'x'), rpad(b.body, 140, 'y')) > 0";
+
+/// Three nodes that shuffle all that they can, once they know of each other.
+async fn cluster() -> Bed {
+    let roles = ["ingest,query,catalog", "query", "query"];
+    Bed::start(roles.map(|roles| node(roles).flag("shuffle-above", 0))).await
+}
+
+async fn with_rows() -> Bed {
+    let bed = cluster().await;
+    for start in (0..ROWS).step_by(20_000) {
+        bed.store(&numbered(now(), start..start + 20_000)).await;
+    }
+    let explain = "EXPLAIN ANALYZE SELECT count(*) FROM logs a JOIN logs b ON a.body = b.body";
+    let plan = async || bed.rows(explain).await.to_string();
+    eventually("three nodes share a join", plan, |plan| {
+        plan.contains("tasks=3")
+    })
+    .await;
+    bed
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_queries_agree_with_duckdb_when_they_are_shuffled() {
+    let bed = cluster().await;
+    let queries = agree_with_duckdb(&bed, 300);
+    assert!(metric(&bed, ANSWERED).await * 5 > queries);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_node_reads_a_slice_and_the_answer_says_so() {
+    let bed = with_rows().await;
+    let before = metric(&bed, ANSWERED).await;
+    let grouped = "SELECT count(*), sum(n) FROM (SELECT body, count(*) n FROM logs GROUP BY 1)";
+    let answer = bed.client(0).sql(grouped).await.unwrap();
+    assert_eq!(json!(answer.rows), json!([[ROWS, ROWS]]));
+    assert_eq!(answer.stats.files_read, 8);
+    // It is larger than the buffers between the nodes, and is merged from all of them.
+    let sorted =
+        "SELECT rpad(a.body, 200, 'x') FROM logs a JOIN logs b ON a.body = b.body ORDER BY 1";
+    let answer = bed.client(0).sql(sorted).await.unwrap();
+    let texts: Vec<_> = answer.rows.iter().map(|row| row[0].as_str()).collect();
+    assert!(texts.len() as u64 == ROWS && texts.is_sorted_by(|a, b| a < b));
+    assert_eq!(metric(&bed, ANSWERED).await, before + 2);
+
+    // An error is that of one node alone.
+    let failure = bed
+        .client(0)
+        .sql("SELECT count(DISTINCT 1 / (CAST(body AS BIGINT) - 77)) FROM logs")
+        .await;
+    assert_eq!(failure.unwrap_err().status(), Some(400));
+    for node in &bed.cluster.nodes {
+        eventually("the workers end", async || workers_of(node), Vec::is_empty).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
+    let check = async |(signal, is_for_node): (Signal, bool)| {
+        let bed = with_rows().await;
+        let (slow, victim) = (
+            Query {
+                timeout_ms: Some(300_000),
+                ..Query::new(SLOW)
+            },
+            &bed.cluster.nodes[1],
+        );
+        let harm = async {
+            let busy = async || workers_of(victim).into_iter().find(is_busy);
+            let worker = eventually("a worker is busy", busy, Option::is_some).await;
+            let node = victim
+                .pid()
+                .map(|pid| nix::unistd::Pid::from_raw(pid as i32));
+            kill(if is_for_node { node } else { worker }.unwrap(), signal).unwrap();
+        };
+        let (answer, ()) = tokio::join!(bed.client(0).query(&slow), harm);
+        assert_eq!(
+            json!(answer.unwrap().rows),
+            json!([[ROWS, ROWS]]),
+            "{signal}"
+        );
+        assert_eq!(bed.rows(CENSUS).await, census_of(ROWS));
+        let metrics = bed.client(0).metrics().await.unwrap();
+        assert!(
+            metrics.contains(r#"shuffles_total{outcome="failed"}"#),
+            "{signal} cut nothing short"
+        );
+    };
+    let harms = [
+        (Signal::SIGKILL, false),
+        (Signal::SIGSTOP, false),
+        (Signal::SIGSTOP, true),
+    ];
+    join_all(harms.map(check)).await;
+}
