@@ -16,7 +16,11 @@ use stratum_query::{Engine, QueryError, TIMEOUT_DEFAULT};
 use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{access::Gate, failure::Failure, reply_budget::ReplyBudget};
+use crate::{
+    access::{Gate, person::PERSON},
+    failure::Failure,
+    reply_budget::ReplyBudget,
+};
 
 /// A stream whose reader stalls holds a queue of decoded row groups, which no budget counts. The
 /// queue grows with the node's threads, and those with its memory, up to an eighth of it. So this
@@ -155,7 +159,13 @@ impl Node {
             .queries
             .as_ref()
             .ok_or_else(|| lacks_role("query"))?;
-        let task = AbortOnDropHandle::new(queries.runtime.spawn(query(queries.clone())));
+        let for_person = Queries {
+            engine: queries
+                .engine
+                .for_person(PERSON.try_get().unwrap_or_default()),
+            ..queries.clone()
+        };
+        let task = AbortOnDropHandle::new(queries.runtime.spawn(query(for_person)));
         let outcome = tokio::time::timeout(timeout + DEADLINE_GRACE, task)
             .await
             .map_err(|_| QueryError::Deadline)?;

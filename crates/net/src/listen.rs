@@ -4,7 +4,7 @@
 //! while, and at once if its place is needed. One whose handshake or first headers are still
 //! trickling in counts as such.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
 use hyper::service::{Service, service_fn};
@@ -61,7 +61,7 @@ impl Default for Listening {
 
 impl Listening {
     /// Once `stop` is cancelled, accepts no more, and ends when the requests under way have been
-    /// answered.
+    /// answered. Each request has its client's [`IpAddr`] among its extensions.
     pub async fn serve(self, listener: TcpListener, routes: Router, stop: CancellationToken) {
         let (places, connections) = (
             Arc::new(Semaphore::new(self.connections_max)),
@@ -118,7 +118,10 @@ struct Port {
 
 impl Port {
     async fn open(&self, stream: TcpStream) {
-        let unwanted = Unwanted::default();
+        let (unwanted, client) = (
+            Unwanted::default(),
+            stream.peer_addr().ok().map(|it| it.ip()),
+        );
         let Some(tls) = &self.listening.tls else {
             return self
                 .converse(
@@ -127,13 +130,14 @@ impl Port {
                         unwanted: unwanted.clone(),
                     },
                     unwanted,
+                    client,
                 )
                 .await;
         };
         select! {
             biased;
             shaken = TlsAcceptor::from(tls.clone()).accept(stream) => match shaken {
-                Ok(stream) => self.converse(stream, unwanted).await,
+                Ok(stream) => self.converse(stream, unwanted, client).await,
                 Err(error) => {
                     count_closed("handshake");
                     tracing::debug!(%error, "a TLS handshake failed");
@@ -148,14 +152,20 @@ impl Port {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         unwanted: Unwanted,
+        client: Option<IpAddr>,
     ) {
         let exchanges = Exchanges::new(self.listening.idle_timeout);
         let (routes, answering) = (
             TowerToHyperService::new(self.routes.clone()),
             exchanges.clone(),
         );
-        let service =
-            service_fn(move |request| answering.watch(routes.call(unwanted.attach_to(request))));
+        let service = service_fn(move |request| {
+            let mut request = unwanted.attach_to(request);
+            if let Some(address) = client {
+                request.extensions_mut().insert(address);
+            }
+            answering.watch(routes.call(request))
+        });
         let protocols = self.protocols();
         let mut connection =
             pin!(protocols.serve_connection_with_upgrades(TokioIo::new(stream), service));

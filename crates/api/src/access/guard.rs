@@ -16,6 +16,7 @@ use stratum_net::discard;
 use super::{
     gate::Gate,
     limits::RunningQuery,
+    person::{PERSON, person_of},
     policy::{self, Need},
 };
 use crate::failure::Failure;
@@ -33,10 +34,11 @@ pub async fn check(
     mut request: Request,
     next: Next,
 ) -> Response {
+    let person = person_of(&request);
     match admit(&guard.gate, route.as_str(), &mut request) {
         Ok(None) => next.run(request).await,
-        Ok(Some(query)) => next
-            .run(request)
+        Ok(Some(query)) => PERSON
+            .scope(person, next.run(request))
             .await
             .map(|body| hold_while_streaming(body, query)),
         Err(failure) => {

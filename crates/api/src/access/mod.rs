@@ -8,6 +8,7 @@ mod gate;
 pub mod guard;
 mod keys;
 mod limits;
+pub mod person;
 pub mod policy;
 
 use axum::extract::FromRequestParts;

@@ -186,7 +186,7 @@ async fn an_answer_is_whole_or_an_error_while_workers_are_killed_and_paused() {
 }
 
 #[tokio::test]
-async fn endless_sql_keeps_out_neither_other_tenants_nor_searches() {
+async fn endless_sql_keeps_out_no_other_tenant_or_person_and_no_search() {
     let keys = KeyFile::new();
     let [greedy, modest] = ["greedy", "modest"].map(|tenant| keys.add(tenant, "read"));
     let bed = Bed::start([keys.node("all").flag("memory", "1GiB")]).await;
@@ -203,6 +203,12 @@ async fn endless_sql_keeps_out_neither_other_tenants_nor_searches() {
         )
         .await;
         modest.sql("SELECT count(*) FROM logs").await.unwrap();
+        // It is too much for a shared worker.
+        let large = json!({ "sql": "SELECT count(DISTINCT v) FROM range(5000000) g(v)", "timeout_ms": 300_000 });
+        let colleague = greedy
+            .post("/api/v1/sql")
+            .header("x-grafana-user", "colleague");
+        assert_eq!(colleague.json(&large).send().await.unwrap().status(), 200);
         greedy.search("/api/v1/search", &json!({})).await.unwrap();
     };
     tokio::select! {
