@@ -15,6 +15,7 @@ use stratum_ingest::Ingester;
 use stratum_query::{Engine, QueryError, TIMEOUT_DEFAULT};
 use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
 
 use crate::{
     access::{Gate, person::PERSON},
@@ -165,7 +166,8 @@ impl Node {
                 .for_person(PERSON.try_get().unwrap_or_default()),
             ..queries.clone()
         };
-        let task = AbortOnDropHandle::new(queries.runtime.spawn(query(for_person)));
+        let task =
+            AbortOnDropHandle::new(queries.runtime.spawn(query(for_person).in_current_span()));
         let outcome = tokio::time::timeout(timeout + DEADLINE_GRACE, task)
             .await
             .map_err(|_| QueryError::Deadline)?;

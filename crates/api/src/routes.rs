@@ -12,7 +12,9 @@ use axum::{
 };
 use http::{HeaderMap, StatusCode};
 use stratum_model::Signal;
+use stratum_telemetry::TRACEPARENT;
 use tower_http::catch_panic::CatchPanicLayer;
+use tracing::{Instrument, Span};
 
 use crate::{
     Node,
@@ -145,13 +147,29 @@ fn panicked() -> Failure {
 
 async fn measure(path: MatchedPath, request: Request, next: Next) -> Response {
     let started = Instant::now();
-    let response = next.run(request).await;
+    let traceparent = request
+        .headers()
+        .get(TRACEPARENT)
+        .and_then(|it| it.to_str().ok());
+    let span = match path.as_str() {
+        "/ready" | "/metrics" => Span::none(),
+        route => {
+            stratum_telemetry::request(|| format!("{} {route}", request.method()), traceparent)
+        }
+    };
+    let mut response = next.run(request).instrument(span.clone()).await;
+    if let Some(Ok(value)) = stratum_telemetry::traceparent(&span).map(TryInto::try_into) {
+        response.headers_mut().insert("traceresponse", value);
+    }
     // A gRPC failure travels in a 200, so it leaves its HTTP equivalent here.
     let status = response
         .extensions()
         .get()
         .copied()
         .unwrap_or(response.status());
+    if !status.is_success() {
+        stratum_telemetry::fail(&span, status);
+    }
     let labels = [
         ("route", path.as_str().to_owned()),
         ("status", status.as_str().to_owned()),

@@ -177,9 +177,10 @@ impl ScatterGather {
                         .await?;
                     Ok(TaskResult { node, sent, undone })
                 };
-                dispatch
-                    .in_flight
-                    .spawn_on(flight, &scan.query.account.runtime());
+                dispatch.in_flight.spawn_on(
+                    tracing::Instrument::in_current_span(flight),
+                    &scan.query.account.runtime(),
+                );
                 continue;
             }
             // One task goes ahead regardless, so that scans cannot deadlock each other.

@@ -7,6 +7,7 @@ use stratum_format::Rows;
 use stratum_model::{Signal, Tenant};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, error::SendError, unbounded_channel};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tracing::{Instrument, Span};
 
 use crate::{
     flush::{Flusher, Member},
@@ -67,8 +68,15 @@ impl Batcher {
         let batcher = self.clone();
         self.tasks.spawn(async move {
             let members = batcher.gather(first, arrivals).await;
-
-            batcher.flusher.flush(&tenant, members).await;
+            // A flush is part of the trace of its first request that has one.
+            let traced = members.iter().find(|member| !member.span.is_disabled());
+            let flush = || stratum_telemetry::span!("flush", requests = members.len());
+            let span = traced.map_or(Span::none(), |member| member.span.in_scope(flush));
+            batcher
+                .flusher
+                .flush(&tenant, members)
+                .instrument(span)
+                .await;
         });
         OpenBatch {
             members,

@@ -18,7 +18,9 @@ use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection}
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_model::{Kind, Lineage, ObjectName, Tenant, Version};
 use stratum_store::Store;
+use stratum_telemetry::span;
 use tokio::time::{Instant, sleep};
+use tracing::{Instrument, Span};
 
 use crate::{
     Ack, WriteError, copies::Promise, cpu_pool::CpuPool, intake::Request, pressure::Pressure,
@@ -38,6 +40,8 @@ const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen beh
 pub(crate) struct Member {
     pub request: Request,
     pub promise: Promise,
+    /// None, unless the request is traced.
+    pub span: Span,
 }
 
 pub(crate) struct Flusher {
@@ -223,6 +227,7 @@ impl Flusher {
         };
         self.encoding
             .run(job)
+            .instrument(span!("encode"))
             .await?
             .map_err(WriteError::unavailable)
     }
@@ -241,12 +246,14 @@ impl Flusher {
         let entry = file.entry(object.clone());
         self.store
             .put(&entry.object, file.bytes)
+            .instrument(span!("upload", bytes = entry.bytes))
             .await
             .map_err(WriteError::unavailable)?;
         let (signal, rows, bytes) = (entry.signal.name(), entry.rows, entry.bytes);
         let outcome = self
             .catalog
             .commit(entry, ids)
+            .instrument(span!("commit"))
             .await
             .map_err(WriteError::unavailable)?;
         if let CommitOutcome::Committed(_) = outcome {

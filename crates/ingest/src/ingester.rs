@@ -7,7 +7,9 @@ use stratum_catalog::Catalog;
 use stratum_dedup::IdentityBuilder;
 use stratum_model::{DAY, Signal, Tenant, nanos};
 use stratum_store::Store;
+use stratum_telemetry::span;
 use tokio::time::Instant;
+use tracing::{Instrument, Span};
 
 use crate::{
     Ack, Intake, Reservation, WriteError,
@@ -110,16 +112,22 @@ impl Ingester {
         decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
     ) -> Result<Ack, WriteError> {
         let ingester = self.clone();
-        let write = self.batcher.tasks.spawn(async move {
-            // Again, since many requests may have been admitted together, or this one's body may
-            // have been slow.
-            ingester.check_room()?;
-            let request = ingester.decode(memory, &envelope, decode).await?;
-            match Ack::for_nothing_to_store(&request) {
-                Some(ack) => Ok(ack),
-                None => ingester.submit(envelope.tenant, request).wait().await,
+        let write = self.batcher.tasks.spawn(
+            async move {
+                // Again, since many requests may have been admitted together, or this one's body may
+                // have been slow.
+                ingester.check_room()?;
+                let request = ingester
+                    .decode(memory, &envelope, decode)
+                    .instrument(span!("decode"))
+                    .await?;
+                match Ack::for_nothing_to_store(&request) {
+                    Some(ack) => Ok(ack),
+                    None => ingester.submit(envelope.tenant, request).wait().await,
+                }
             }
-        });
+            .in_current_span(),
+        );
         write.await.map_err(WriteError::unavailable)?
     }
 
@@ -180,7 +188,14 @@ impl Ingester {
     fn submit(&self, tenant: Tenant, request: Request) -> PendingAnswer {
         let (reply, promise) = self.copies.enter(request.identity.request);
         match promise {
-            Some(promise) => self.batcher.add(tenant, Member { request, promise }),
+            Some(promise) => self.batcher.add(
+                tenant,
+                Member {
+                    request,
+                    promise,
+                    span: Span::current(),
+                },
+            ),
             None => {
                 metrics::counter!("stratum_ingest_copies_total").increment(1);
                 count_duplicates(request.identity.rows as usize);

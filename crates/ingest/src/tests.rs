@@ -100,6 +100,7 @@ impl Cluster {
         let (reply, promise) = Arc::<Copies>::default().enter(None);
         (
             Member {
+                span: tracing::Span::none(),
                 request: intake.finish().unwrap(),
                 promise: promise.unwrap(),
             },

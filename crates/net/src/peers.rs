@@ -7,7 +7,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{
+    Router,
+    extract::Request,
+    middleware::{Next, from_fn},
+    response::Response,
+};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme,
@@ -26,8 +31,10 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
+use stratum_telemetry::TRACEPARENT;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
+use tracing::{Instrument, Span};
 
 use crate::Listening;
 
@@ -70,7 +77,11 @@ impl Peers {
     /// A call to the node that advertises `address`. It has no deadline until the caller gives it
     /// one.
     pub fn post(&self, address: &str, path: &str) -> reqwest::RequestBuilder {
-        self.client.post(format!("https://{address}{path}"))
+        let post = self.client.post(format!("https://{address}{path}"));
+        let traceparent = stratum_telemetry::traceparent(&Span::current());
+        traceparent
+            .into_iter()
+            .fold(post, |post, it| post.header(TRACEPARENT, it))
     }
 
     /// Never ends. Only nodes of this cluster get as far as `routes`.
@@ -80,9 +91,23 @@ impl Peers {
             ..Listening::default()
         };
         listening
-            .serve(listener, routes, CancellationToken::new())
+            .serve(
+                listener,
+                routes.layer(from_fn(continue_trace)),
+                CancellationToken::new(),
+            )
             .await;
     }
+}
+
+async fn continue_trace(request: Request, next: Next) -> Response {
+    let traceparent = request
+        .headers()
+        .get(TRACEPARENT)
+        .and_then(|it| it.to_str().ok());
+    let name = || request.uri().path().to_owned();
+    let span = stratum_telemetry::continued(name, traceparent);
+    next.run(request).instrument(span).await
 }
 
 /// The two secrets differ only for the impostors in tests.

@@ -13,6 +13,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     runtime::Handle,
 };
+use tracing::Instrument;
 
 use crate::Peers;
 
@@ -44,11 +45,14 @@ pub fn accept_tunnel<F: Future + Send>(
     runtime: &Handle,
     serve: impl FnOnce(Tunnel) -> F + Send + 'static,
 ) -> Response {
-    runtime.spawn(async move {
-        if let Ok(upgraded) = hyper::upgrade::on(request).await {
-            serve(Box::new(TokioIo::new(upgraded))).await;
+    runtime.spawn(
+        async move {
+            if let Ok(upgraded) = hyper::upgrade::on(request).await {
+                serve(Box::new(TokioIo::new(upgraded))).await;
+            }
         }
-    });
+        .in_current_span(),
+    );
     Response::builder()
         .status(StatusCode::SWITCHING_PROTOCOLS)
         .header(header::CONNECTION, "upgrade")

@@ -18,6 +18,7 @@ use stratum_scan::{
 };
 use stratum_sql::{Host, Planner};
 use stratum_store::Store;
+use stratum_telemetry::span;
 use stratum_worker::{Invitation, Pool, Statement};
 use tokio::{
     runtime::Handle,
@@ -25,6 +26,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
 
 use crate::{
     interest::Interest,
@@ -540,7 +542,12 @@ impl Engine {
                 stats: query.stats(started.elapsed()),
             })
         };
-        let answer = match timeout_at(started + timeout, run).await {
+        let span =
+            span!("query", kind = terms.kind, %tenant, text = format!("{:.2000}", terms.text));
+        let answer = match timeout_at(started + timeout, run)
+            .instrument(span.clone())
+            .await
+        {
             // A node that was paused may wake to find a file rightly deleted, before it notices the
             // time.
             Ok(Err(QueryError::Damaged(_))) if started.elapsed() >= timeout => {
@@ -550,6 +557,9 @@ impl Engine {
             Err(_) => Err(QueryError::Deadline),
         };
         stopwatch.stop(answer.as_ref().map(drop));
+        if let Err(error) = &answer {
+            stratum_telemetry::fail(&span, error);
+        }
         let outcome = if answer.is_ok() { "answered" } else { "failed" };
         metrics::histogram!("stratum_query_seconds", "kind" => terms.kind, "outcome" => outcome)
             .record(started.elapsed());

@@ -18,6 +18,7 @@ use stratum_model::{Kind, TimeRange};
 use stratum_plan::{ScanRequest, TimeCuts};
 use stratum_scan::{Batches, Counters, Execution, QueryError, Result, Scan, compacted, finish};
 use stratum_sql::Host;
+use stratum_telemetry::span;
 
 use crate::progress::RecordedQuery;
 
@@ -165,6 +166,29 @@ impl Session {
     }
 }
 
+/// If the query is traced, the scan is a span, which ends with what `EXPLAIN ANALYZE` would show.
+fn traced(
+    scan: &Scan,
+    mut batches: BoxStream<'static, Result<RecordBatch>>,
+) -> BoxStream<'static, Result<RecordBatch>> {
+    let span = span!(
+        "scan",
+        request = format!("{:.2000}", scan.request.to_string())
+    );
+    if span.is_disabled() {
+        return batches;
+    }
+    let counters = scan.counters.clone();
+    let traced = stream::poll_fn(move |context| {
+        let next = span.in_scope(|| batches.poll_next_unpin(context));
+        if matches!(next, Poll::Ready(None)) {
+            stratum_telemetry::add_counts(&span, counters.counts());
+        }
+        next
+    });
+    traced.boxed()
+}
+
 impl Host for Session {
     fn scan(
         &self,
@@ -172,7 +196,7 @@ impl Host for Session {
         counters: Arc<Counters>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
         let run = |request| match Scan::new(self.query.clone(), request, counters) {
-            Ok(scan) => scan.partial_results(),
+            Ok(scan) => traced(&scan, scan.partial_results()),
             Err(error) => stream::iter([Err(error)]).boxed(),
         };
         match &self.scans {

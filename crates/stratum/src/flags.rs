@@ -102,6 +102,20 @@ pub struct Flags {
     /// Queries that take this long are logged, with their SQL
     #[arg(long, env = "STRATUM_SLOW_QUERY", value_parser = parse_duration, default_value = "5s")]
     pub slow_query: Duration,
+    /// Traces this node's own work, and sends the spans to this OTLP/HTTP address, which may be its own
+    #[arg(long, env = "STRATUM_TRACE_TO", value_name = "URL")]
+    pub trace_to: Option<reqwest::Url>,
+    /// The share of requests to trace, among those with no traceparent header
+    #[arg(long, env = "STRATUM_TRACE_SHARE", value_name = "0..1", value_parser = share, default_value = "0.01")]
+    pub trace_share: f64,
+    /// A key that may write to --trace-to
+    #[arg(
+        long,
+        env = "STRATUM_TRACE_KEY",
+        value_name = "KEY",
+        hide_env_values = true
+    )]
+    pub trace_key: Option<String>,
     /// For a new store: older records are refused and expire. Later, use `stratum retention`
     #[arg(long, env = "STRATUM_RETENTION", value_parser = parse_duration, default_value = "30d")]
     pub retention: Duration,
@@ -173,6 +187,11 @@ impl Flags {
         }
         Ok(())
     }
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|it| (0.0..=1.0).contains(it));
+    share.ok_or("write a number from 0 to 1")
 }
 
 fn address(text: &str) -> Result<SocketAddr, String> {

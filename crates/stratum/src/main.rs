@@ -6,6 +6,7 @@ mod direct;
 mod flags;
 mod key;
 mod machine;
+mod own_traces;
 mod reload;
 mod retention;
 mod runtimes;
@@ -18,7 +19,12 @@ mod vitals;
 use std::{io::IsTerminal, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{
+    EnvFilter, Layer, Registry,
+    filter::{FilterExt, filter_fn},
+    layer::SubscriberExt,
+    util::SubscriberInitExt,
+};
 
 /// A store for logs and traces that lives in an object-storage bucket.
 #[derive(Parser)]
@@ -45,19 +51,27 @@ enum Command {
 fn main() -> ExitCode {
     let done = match Command::parse() {
         Command::Serve(flags) => {
-            start_logging("warn,stratum=info");
-            serve::run(*flags)
+            let own_traces = own_traces::OwnTraces::default();
+            let tracing = flags.trace_to.is_some().then(|| {
+                let node = flags.advertise.clone().unwrap_or(flags.peer.to_string());
+                stratum_telemetry::layer("stratum", node, flags.trace_share, own_traces.sink())
+            });
+            tracing_subscriber::registry()
+                .with(logging("warn,stratum=info"))
+                .with(tracing)
+                .init();
+            serve::run(*flags, own_traces)
         }
         Command::SqlWorker => {
             stratum_worker::serve(runtimes::lower_for_large_sql).map_err(Into::into)
         }
         Command::Key(command) => key::run(command),
         Command::Retention(args) => {
-            start_logging("error");
+            tracing_subscriber::registry().with(logging("error")).init();
             retention::run(args)
         }
         Command::Verify(args) => {
-            start_logging("error");
+            tracing_subscriber::registry().with(logging("error")).init();
             verify::run(args)
         }
         Command::Client(command) => return command.run(),
@@ -74,14 +88,13 @@ fn main() -> ExitCode {
     done.map_or_else(report, |()| ExitCode::SUCCESS)
 }
 
-fn start_logging(default_filter: &str) {
+fn logging(default_filter: &str) -> impl Layer<Registry> + use<> {
     let filter = EnvFilter::try_from_env("STRATUM_LOG").unwrap_or_else(|_| default_filter.into());
     let is_terminal = std::io::stderr().is_terminal();
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
+    tracing_subscriber::fmt::layer()
         .with_writer(std::io::stderr)
         .with_ansi(is_terminal)
-        .init();
+        .with_filter(filter.and(filter_fn(|it| it.target() != stratum_telemetry::TARGET)))
 }
 
 fn report(error: anyhow::Error) -> ExitCode {

@@ -22,6 +22,7 @@ use crate::{
     access, allocator,
     flags::{Flags, Role},
     machine,
+    own_traces::OwnTraces,
     runtimes::{Background, Runtimes},
     scratch::Scratch,
     shares::{MEMORY_BYTES_MIN, Shares, affordable_cores, affordable_idle_connections},
@@ -38,7 +39,7 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(750);
 /// For a machine that does not tell its size.
 const MEMORY_BYTES_FALLBACK: u64 = 4 << 30;
 
-pub fn run(flags: Flags) -> anyhow::Result<()> {
+pub fn run(flags: Flags, own_traces: OwnTraces) -> anyhow::Result<()> {
     flags.check_exposure()?;
     let half_the_machine =
         || machine::memory_bytes().map_or(MEMORY_BYTES_FALLBACK, |bytes| bytes / 2);
@@ -55,6 +56,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
 
     let cores = affordable_cores(machine::cores(), memory_bytes);
     let runtimes = Runtimes::start(&flags, cores, memory_bytes).context("cannot start threads")?;
+
+    runtimes
+        .io
+        .block_on(async { own_traces.start_sending(&flags) })?;
 
     let cache_dir = flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
     let scratch = Scratch::create_in(&cache_dir)

@@ -115,6 +115,7 @@ impl Dedicated {
                     .into_iter()
                     .for_each(|room| room.add_permits(1)),
                 Report::Stop(scan) => room.remove(&scan).into_iter().for_each(|room| room.close()),
+                Report::Spans(spans) => stratum_telemetry::forward(&spans),
                 other => return Ok(other),
             }
         }

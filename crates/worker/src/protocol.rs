@@ -95,6 +95,8 @@ pub(crate) enum Report {
     /// A run's answer is whole.
     Done,
     Failed(Failure),
+    /// Some of its own spans, in OTLP.
+    Spans(Bytes),
 }
 oneof!(Report {
     1 Estimate(request),
@@ -110,6 +112,7 @@ oneof!(Report {
     11 Cut(request),
     12 Listening,
     13 Heading(columns),
+    14 Spans(spans),
 });
 
 /// All that a statement's plan depends on.
@@ -122,8 +125,10 @@ pub(crate) struct Text {
     pub now: i64,
     /// The answers to earlier [`Report::Estimate`]s, in their order.
     pub estimates: Vec<u64>,
+    /// If the statement is traced.
+    pub traceparent: Option<String>,
 }
-message!(Text { 1 id, 2 sql, 3 now, 4 estimates });
+message!(Text { 1 id, 2 sql, 3 now, 4 estimates, 5 traceparent });
 
 pub(crate) struct Settings {
     pub threads: usize,

@@ -100,6 +100,7 @@ impl Pool {
             sql: statement.sql.clone(),
             now: statement.now.timestamp_nanos_opt().unwrap_or(i64::MAX),
             estimates: Vec::new(),
+            traceparent: stratum_telemetry::traceparent(&tracing::Span::current()),
         };
         // With no room in the queue, the driver goes on only when its last batch has been taken.
         let (answer, batches) = mpsc::channel(0);
@@ -222,6 +223,7 @@ impl Driver {
                     self.text.estimates.push(rows);
                     worker.orders.send(&Order::Numbers(vec![rows as i64])).await;
                 }
+                Report::Spans(spans) => stratum_telemetry::forward(&spans),
                 report => return Ok(report),
             }
         }

@@ -22,6 +22,7 @@ mod jaeger;
 mod month;
 mod operation;
 mod overload;
+mod own_traces;
 mod progress;
 mod python;
 mod real_data;

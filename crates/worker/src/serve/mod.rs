@@ -18,8 +18,9 @@ use std::{
 use nix::sys::resource::{Resource, setrlimit};
 use parking_lot::Mutex;
 use stratum_plan::ScanRequest;
+use tracing::Span;
 
-use crate::protocol::{Failure, Order, Report, frame};
+use crate::protocol::{Failure, Order, Report, Text, frame};
 
 /// Planning recurses once for each level of a statement's nesting.
 const STACK_BYTES: usize = 16 << 20;
@@ -40,13 +41,17 @@ pub fn serve(lower_priority: fn()) -> io::Result<()> {
         let mut steps = step::Steps::default();
         for order in orders {
             let outcome = catch_unwind(AssertUnwindSafe(|| match order {
-                Order::Step { statement, results } => steps.step(&node, statement, results),
+                Order::Step { statement, results } => {
+                    let _span = node.span("step", &statement).entered();
+                    steps.step(&node, statement, results)
+                }
                 Order::Run {
                     statement,
                     how,
                     shuffle_above_rows,
                 } => {
                     lower_priority();
+                    let _span = node.span("run", &statement).entered();
                     run::run(&node, statement, &how, shuffle_above_rows)
                 }
                 Order::TakePart(how) => {
@@ -130,6 +135,16 @@ impl Node {
     fn report(&self, report: &Report) {
         let bytes = frame(report);
         let _ = self.socket.lock().write_all(&bytes);
+    }
+
+    /// None, unless the statement is traced. When a span ends, the node is sent it.
+    fn span(self: &Arc<Self>, name: &str, statement: &Text) -> Span {
+        if statement.traceparent.is_some() {
+            let node = self.clone();
+            let sink = move |spans: &[u8]| node.report(&Report::Spans(spans.to_vec().into()));
+            stratum_telemetry::export_to("stratum-sql-worker", Box::new(sink));
+        }
+        stratum_telemetry::continued(|| name.to_owned(), statement.traceparent.as_deref())
     }
 
     fn ask(&self, question: &Report) -> Vec<i64> {

@@ -23,7 +23,9 @@ use parking_lot::Mutex;
 use stratum_plan::{ScanRequest, TimeCuts};
 use stratum_scan::{Counters, QueryError, Result};
 use stratum_sql::{Host, Planner};
+use stratum_telemetry::span;
 use tokio::sync::mpsc;
+use tracing::Instrument;
 
 use super::{Node, STACK_BYTES, links};
 use crate::{
@@ -41,7 +43,10 @@ pub(super) fn run(
     on_threads(how, async {
         let host = Arc::new(Streams(node.clone()));
         let now = DateTime::from_timestamp_nanos(statement.now);
-        let mut plan = planner.plan(host.clone(), &statement.sql, now).await?;
+        let mut plan = planner
+            .plan(host.clone(), &statement.sql, now)
+            .instrument(span!("plan"))
+            .await?;
         if plan.can_shuffle()
             && let Ok(shuffler) = links::listen(&planner, host, how)
             && plan.survives_encoding(&shuffler)

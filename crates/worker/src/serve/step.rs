@@ -24,10 +24,12 @@ use parking_lot::Mutex;
 use stratum_plan::ScanRequest;
 use stratum_scan::{Batches, Counters, QueryError, Result};
 use stratum_sql::{Host, Planner};
+use stratum_telemetry::span;
 use tokio::{
     runtime::Runtime,
     sync::{Notify, watch},
 };
+use tracing::Instrument;
 
 use super::Node;
 use crate::{
@@ -114,7 +116,11 @@ impl Started {
             asked_for: Default::default(),
         });
         let now = DateTime::from_timestamp_nanos(statement.now);
-        let plan = runtime.block_on(PLANNER.plan(host.clone(), &statement.sql, now))?;
+        let plan = runtime.block_on(
+            PLANNER
+                .plan(host.clone(), &statement.sql, now)
+                .instrument(span!("plan")),
+        )?;
         let answer = runtime.block_on(async { plan.start() })?;
         let rows = vec![RecordBatch::new_empty(answer.schema.clone())];
         Ok(Self {

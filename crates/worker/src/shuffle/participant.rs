@@ -12,7 +12,9 @@ use futures::FutureExt;
 use stratum_net::{Tunnel, accept_tunnel};
 use stratum_scan::{Execution, Result};
 use stratum_sql::Host;
+use stratum_telemetry::span;
 use tokio::{io::AsyncReadExt, runtime::Handle, time::timeout};
+use tracing::Instrument;
 
 use super::{
     INVITE_PATH, Invitation, Response, TUNNEL_PATH, build, receive, send,
@@ -45,7 +47,10 @@ impl Pool {
                     pool.take_part(&invitation, &query, &*host, connection)
                         .await
                 };
-                timeout(invitation.time_left, work).await.ok()?
+                timeout(invitation.time_left, work)
+                    .instrument(span!("take part in shuffles"))
+                    .await
+                    .ok()?
             })
         };
         let tunnel = async move |Path(shuffle): Path<u64>, request: Request| {
