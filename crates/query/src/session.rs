@@ -5,10 +5,7 @@ use std::{
     task::{Poll, ready},
 };
 
-use arrow::{
-    array::{Array, RecordBatch},
-    datatypes::SchemaRef,
-};
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use datafusion::execution::memory_pool::MemoryLimit;
 use futures::{
     StreamExt, TryStreamExt,
@@ -147,11 +144,7 @@ impl Session {
         let bytes_max = self.answer_bytes_max();
         while let Some(batch) = stream.try_next().await? {
             let batch = compacted(&batch)?;
-            let sizes = batch
-                .columns()
-                .iter()
-                .map(|column| column.to_data().get_slice_memory_size());
-            let bytes = sizes.sum::<Result<usize, _>>()?;
+            let bytes = stratum_worker::bytes_of(&batch);
             if memory.size() + bytes > bytes_max {
                 let message = format!(
                     "the result is too large, at over {} MiB: add a LIMIT",

@@ -7,7 +7,8 @@
 //! Sizes come from `/proc`. Where there is none, nothing is killed.
 
 use std::{
-    fs,
+    fs::{self, File},
+    os::unix::fs::FileExt,
     process::{Child, ExitStatus},
     sync::{
         Arc, OnceLock, Weak,
@@ -16,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use nix::unistd::{SysconfVar, sysconf};
 use parking_lot::Mutex;
 
 const PERIOD: Duration = Duration::from_millis(10);
@@ -32,12 +34,14 @@ pub(crate) struct Monitor(Arc<Shared>);
 struct Shared {
     memory_bytes: usize,
     budget_bytes_max: usize,
+    node: Size,
     processes: Mutex<Vec<Arc<Process>>>,
 }
 
 pub(crate) struct Process {
     pub pid: u32,
     child: Mutex<Child>,
+    size: Size,
     bytes: AtomicUsize,
     verdict: OnceLock<Verdict>,
     is_killed: AtomicBool,
@@ -56,6 +60,7 @@ impl Monitor {
         let shared = Arc::new(Shared {
             memory_bytes,
             budget_bytes_max,
+            node: Size::of("self"),
             processes: Mutex::default(),
         });
         let weak: Weak<Shared> = Arc::downgrade(&shared);
@@ -74,6 +79,7 @@ impl Monitor {
     pub fn watch(&self, child: Child) -> Arc<Process> {
         let process = Arc::new(Process {
             pid: child.id(),
+            size: Size::of(&child.id().to_string()),
             child: Mutex::new(child),
             bytes: 0.into(),
             verdict: OnceLock::new(),
@@ -100,16 +106,19 @@ impl Monitor {
 
 impl Shared {
     fn budget(&self) -> usize {
-        budget(self.memory_bytes, stated_bytes("self", "VmRSS:")).min(self.budget_bytes_max)
+        budget(self.memory_bytes, self.node.read().resident).min(self.budget_bytes_max)
     }
 
     fn look(&self) {
-        self.processes.lock().retain(|process| process.is_alive());
+        // One that had memory at the last look is spared the call. If it has died, it has none at this.
+        self.processes
+            .lock()
+            .retain(|process| process.bytes() > 0 || process.is_alive());
         let mut processes = self.processes.lock().clone();
         // The memory of the dying is as good as free.
         processes.retain(|process| !process.is_killed.load(Relaxed));
         // The pages of the binary are shared with the node, and counted there.
-        let measure = |process: &Arc<Process>| stated_bytes(&process.pid.to_string(), "RssAnon:");
+        let measure = |process: &Arc<Process>| process.size.read().anonymous;
         let mut sizes: Vec<_> = processes.iter().map(measure).collect();
         processes
             .iter()
@@ -145,16 +154,35 @@ fn victim(sizes: &[usize], budget: usize, budget_max: usize) -> Option<(usize, V
     (sizes.iter().sum::<usize>() > budget).then_some((at, verdict))
 }
 
-fn stated_bytes(process: &str, label: &str) -> usize {
-    let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
-    let kibibytes = status.lines().find_map(|line| {
-        line.strip_prefix(label)?
-            .strip_suffix("kB")?
-            .trim()
-            .parse()
-            .ok()
-    });
-    kibibytes.unwrap_or(0_usize) << 10
+/// A process's `statm`, kept open. Opening and parsing `status` costs ten times as much.
+struct Size(Option<File>);
+
+#[derive(Default)]
+struct Bytes {
+    resident: usize,
+    anonymous: usize,
+}
+
+impl Size {
+    fn of(process: &str) -> Self {
+        Self(File::open(format!("/proc/{process}/statm")).ok())
+    }
+
+    fn read(&self) -> Bytes {
+        let read = || {
+            let mut line = [0; 128];
+            let length = self.0.as_ref()?.read_at(&mut line, 0).ok()?;
+            let mut pages = str::from_utf8(&line[..length]).ok()?.split(' ').skip(1);
+            let mut next = || pages.next()?.parse::<usize>().ok();
+            let (resident, of_files) = (next()?, next()?);
+            let page_bytes = sysconf(SysconfVar::PAGE_SIZE).ok()?? as usize;
+            Some(Bytes {
+                resident: resident * page_bytes,
+                anonymous: resident.saturating_sub(of_files) * page_bytes,
+            })
+        };
+        read().unwrap_or_default()
+    }
 }
 
 impl Process {

@@ -34,7 +34,7 @@ pub(crate) fn pieces(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBa
 }
 
 /// What its values take if they share nothing.
-pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
+pub fn bytes_of(batch: &RecordBatch) -> usize {
     batch
         .columns()
         .iter()

@@ -4,6 +4,7 @@
 //! carries out the orders: `step` in a shared worker, `run` in a dedicated one.
 
 mod links;
+mod memory;
 mod run;
 mod step;
 

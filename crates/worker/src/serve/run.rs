@@ -12,7 +12,6 @@ use arrow::array::RecordBatch;
 use chrono::DateTime;
 use datafusion::execution::{
     disk_manager::{DiskManagerBuilder, DiskManagerMode},
-    memory_pool::FairSpillPool,
     runtime_env::RuntimeEnvBuilder,
 };
 use futures::{
@@ -27,7 +26,7 @@ use stratum_telemetry::span;
 use tokio::sync::mpsc;
 use tracing::Instrument;
 
-use super::{Node, STACK_BYTES, links};
+use super::{Node, STACK_BYTES, links, memory::SpillPool};
 use crate::{
     pieces::pieces,
     protocol::{Ipc, Report, Settings, Text},
@@ -83,7 +82,7 @@ fn planner(how: &Settings) -> Result<Planner> {
         DiskManagerMode::Directories(vec![dir.into()])
     });
     let operators = RuntimeEnvBuilder::new()
-        .with_memory_pool(Arc::new(FairSpillPool::new(how.pool_bytes)))
+        .with_memory_pool(Arc::new(SpillPool::new(how.pool_bytes, how.is_frugal)))
         .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(disk));
     let planner = Planner::new(operators.build_arc()?, how.threads);
     Ok(if how.is_frugal {

@@ -1,0 +1,82 @@
+//! Tells a dedicated worker's operators when to spill.
+//!
+//! An operator that is refused memory spills what it holds, and asks again. If it holds nothing, or
+//! cannot spill, the statement fails. DataFusion's fair pool gives each operator an equal part, and a
+//! join has dozens, so a sort was refused its first batch while most of the memory was free. Here
+//! the pool only advises. The real limit is the kernel's, at about twice the pool.
+
+use std::{
+    fmt,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use datafusion::{
+    common::{Result, resources_err},
+    execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation},
+};
+
+/// Any operator may hold so large a part of the pool, however much the others have taken.
+const PARTS: usize = 16;
+
+#[derive(Debug)]
+pub(super) struct SpillPool {
+    bytes_max: usize,
+    /// Whether the plan is the last to be tried. If not, it had better fail early.
+    is_frugal: bool,
+    reserved: AtomicUsize,
+}
+
+impl SpillPool {
+    pub fn new(bytes_max: usize, is_frugal: bool) -> Self {
+        Self {
+            bytes_max,
+            is_frugal,
+            reserved: AtomicUsize::new(0),
+        }
+    }
+
+    fn grants(&self, held: usize, more: usize, can_spill: bool) -> bool {
+        let total = self.reserved.load(Relaxed).saturating_add(more);
+        let has_no_other_way = if can_spill { held == 0 } else { self.is_frugal };
+        total <= self.bytes_max
+            || held.saturating_add(more) <= self.bytes_max / PARTS
+            || has_no_other_way && total <= 2 * self.bytes_max
+    }
+}
+
+impl MemoryPool for SpillPool {
+    fn name(&self) -> &str {
+        "spill"
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
+        let operator = reservation.consumer();
+        if !self.grants(reservation.size(), more, operator.can_spill()) {
+            return resources_err!("{} cannot have {more} more bytes", operator.name());
+        }
+        self.grow(reservation, more);
+        Ok(())
+    }
+
+    fn grow(&self, _: &MemoryReservation, more: usize) {
+        self.reserved.fetch_add(more, Relaxed);
+    }
+
+    fn shrink(&self, _: &MemoryReservation, less: usize) {
+        self.reserved.fetch_sub(less, Relaxed);
+    }
+
+    fn reserved(&self) -> usize {
+        self.reserved.load(Relaxed)
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        MemoryLimit::Finite(self.bytes_max)
+    }
+}
+
+impl fmt::Display for SpillPool {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{self:?}")
+    }
+}
