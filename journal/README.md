@@ -41,7 +41,8 @@ One file for each decision that would be costly to undo: the problem, the option
 | [overload.md](overload.md) | keeping acks up when five times too much is offered |
 | [level-memory.md](level-memory.md) | what made memory creep, and mimalloc against jemalloc |
 | [starved.md](starved.md) | why a node that is short of processor time is late, and neither unavailable nor partial |
-| [benchmark.md](benchmark.md), [lifelike-benchmarks.md](lifelike-benchmarks.md), [s3-stand-in.md](s3-stand-in.md), [clickhouse.md](clickhouse.md) | how speed is measured |
+| [outside-references.md](outside-references.md) | holding summaries to DuckDB, and measuring them on real logs |
+| [benchmark.md](benchmark.md), [lifelike-benchmarks.md](lifelike-benchmarks.md), [synthesised-past.md](synthesised-past.md), [s3-stand-in.md](s3-stand-in.md), [clickhouse.md](clickhouse.md) | how speed is measured |
 
 The prototypes that the design was first measured on are in commit 8ffcbfd.
 

@@ -79,10 +79,7 @@ which is the newest, and holds the answer to the records that were stored when i
 - I sized the first large runs by what the store would finally hold, 47 bytes a record, and filled the disks. At 1.2M records a second, files that had been replaced and not yet deleted took as much again.
   A kept store also kept them for good. It now waits for their deletion.
 
-## Not built
-
-`wide` was meant to have thirty days of past behind its real minutes, made up of catalog entries and summaries that the real writers write. It has only the real minutes, and `wide-days` only thin days.
-So nothing here shows 3,000 services at their true density over a long range.
+`wide` has only its real minutes. [synthesised-past.md](synthesised-past.md) says how thirty days are put behind them.
 
 ## The code that lost
 

@@ -47,8 +47,8 @@
         <storage_policy>s3</storage_policy>
         <!-- A small part is one object, and not one for each column and index. -->
         <min_bytes_for_full_part_storage>134217728</min_bytes_for_full_part_storage>
-        <!-- A day that nothing is written to becomes one part: the best that weeks of merging could leave. -->
-        <min_age_to_force_merge_seconds>10</min_age_to_force_merge_seconds>
+        <!-- In a new store, a partition that nothing is written to becomes one part: the best that weeks of merging could leave. -->
+        <min_age_to_force_merge_seconds>{force_merge_after}</min_age_to_force_merge_seconds>
         <min_age_to_force_merge_on_partition_only>1</min_age_to_force_merge_on_partition_only>
         <!-- Or a fast load would leave several times its size behind, for eight minutes. -->
         <old_parts_lifetime>5</old_parts_lifetime>

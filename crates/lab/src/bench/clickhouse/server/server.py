@@ -45,11 +45,12 @@ QUERIES_IN_FLIGHT_MAX = 8 * CORES
 # ClickHouse refuses a cache that holds too few segments.
 CACHE_BYTES_MIN = 16 << 20
 
-# A day's partition is settled when it is one part.
+# While history is loaded, a partition is settled when it is one part. Later, when no merge runs.
+BACKLOGS = {True: "files - uniqExact(table, partition)", False: "(SELECT count() FROM system.merges)"}
 STATUS = """
 SELECT 0 AS snapshot, count() AS files, sum(bytes_on_disk) AS bytes,
        sumIf(rows, table IN ('otel_logs', 'otel_traces')) AS records,
-       files - uniqExact(table, partition) AS compaction_backlog
+       {backlog} AS compaction_backlog
 FROM system.parts WHERE active AND database = 'otel'
 """
 
@@ -58,6 +59,7 @@ class Engine:
     """Connections to the one ClickHouse in this process. Python's lock is released while a query runs."""
 
     def __init__(self, args):
+        self.is_new = not args.state_dir.exists()
         config = (HERE / "config.xml").read_text().format(
             **os.environ,
             endpoint=f"{os.environ['AWS_ENDPOINT_URL']}/{args.store.removeprefix('s3://')}/data/",
@@ -65,6 +67,7 @@ class Engine:
             half_of_memory=args.memory // 2,
             cache_dir=args.cache_dir.resolve(),
             cache_size=max(args.cache_size, CACHE_BYTES_MIN),
+            force_merge_after=10 if self.is_new else 0,
             disk="cached_bucket" if args.cache_size else "bucket",
         )
         args.state_dir.mkdir(parents=True, exist_ok=True)
@@ -98,7 +101,7 @@ class Engine:
             return connection.query(sql, form).bytes()
 
     def status(self):
-        status = json.loads(self.query(STATUS, "JSONEachRow"))
+        status = json.loads(self.query(STATUS.format(backlog=BACKLOGS[self.is_new]), "JSONEachRow"))
         return json.dumps({**status, "rows": status["records"], "nodes": []}).encode()
 
     def close(self):
