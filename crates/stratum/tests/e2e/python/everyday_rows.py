@@ -21,8 +21,8 @@ SCHEMAS = {
     "logs": pyarrow.schema([("time", pyarrow.int64()), *TEXTS, *((name, pyarrow.string()) for name in ["level", "body", "searched"])]),
     "spans": pyarrow.schema([("time", pyarrow.int64()), *TEXTS, ("name", pyarrow.string()), ("status", pyarrow.string()), ("duration_ns", pyarrow.int64())]),
 }
-# Each wave's share of the rows, and how many of those are stragglers.
-WAVES = [(0.55, 0), (0.01, 0.5), (0.42, 0.002), (0.02, 0.1)]
+# Each wave's share of the rows, and how many of those are stragglers. The first must bring one day 100,000 rows, for a summary.
+WAVES = [(0.6, 0), (0.01, 0.5), (0.37, 0.002), (0.02, 0.1)]
 
 COLOUR = re.compile(r"\x1b\[[0-9;]*[A-Za-z]")
 ESCAPE = re.compile(r"(?:\\u[0-9a-fA-F]{4}|\\.)+")
@@ -31,7 +31,7 @@ GAPS = [" ", " ", " ", " ", ", ", ": ", "=", "_", "-", ".", "/", "\n", " — ", 
 
 
 def dense_times(midnight):
-    return midnight - 20 * SECOND, midnight + 70 * SECOND
+    return midnight - 10 * SECOND, midnight + 70 * SECOND
 
 
 def readings(body):
