@@ -62,6 +62,11 @@ impl Condition {
                         Extraction::Values,
                         Pattern::Tokens(needle),
                     ) => Key::of_needle(needle).map_or(Self::UNKNOWN, Self::key),
+                    (
+                        Some(events @ Column::Fixed(Fixed::Events)),
+                        Extraction::Exceptions,
+                        Pattern::Tokens(needle),
+                    ) => Self::holds(events.clone(), needle),
                     (column, ..) => column.cloned().map_or(Self::UNKNOWN, Self::not_null),
                 }
             }
@@ -111,7 +116,8 @@ impl Condition {
         }
         if matches!(
             column,
-            Column::Fixed(Fixed::Body) | Column::Attribute(AttributeMap::Attributes, _)
+            Column::Fixed(Fixed::Body | Fixed::Name | Fixed::Events)
+                | Column::Attribute(AttributeMap::Attributes, _)
         ) {
             parts.extend(Key::of_needle(needle).map(Self::key));
         }
@@ -135,6 +141,8 @@ impl Condition {
                     Self::Is(Fact::NotNull(column)),
                 ])
             }
+            // A long name looks like an id, but is on many rows, which counts tell sooner.
+            Column::Fixed(Fixed::Name) => Self::not_null(column),
             _ => Self::holds(column, value),
         }
     }

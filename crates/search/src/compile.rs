@@ -128,15 +128,10 @@ fn free_text(signal: Signal, term: &Term) -> Result<Predicate> {
         return Ok(Predicate::TRUE);
     }
     let (pattern, trace_id) = (text_pattern(term)?, bare_trace_id(term));
-    let mut texts = match (signal, trace_id) {
-        // Names and exceptions are in no index, and this search may cover all of history.
-        (Signal::Spans, Some(_)) => Vec::new(),
-        (Signal::Spans, None) => vec![
-            Fixed::Name.into(),
-            Scalar::from(Fixed::Events).extract(Extraction::Exceptions),
-        ],
-        (Signal::Logs, _) => vec![text_column(signal).into()],
-    };
+    let mut texts = vec![Scalar::from(text_column(signal))];
+    if signal == Signal::Spans {
+        texts.push(Scalar::from(Fixed::Events).extract(Extraction::Exceptions));
+    }
     if matches!(&pattern, Pattern::Tokens(text) if looks_like_id(text)) {
         texts.push(
             Scalar::Column(Column::Whole(AttributeMap::Attributes)).extract(Extraction::Values),

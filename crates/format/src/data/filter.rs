@@ -5,7 +5,7 @@ use ahash::AHashSet;
 use stratum_model::TraceId;
 
 use super::{footer::Filters, gather::GroupBuilder};
-use crate::{Bloom, Key};
+use crate::{Bloom, Fixed, Key};
 
 /// A look-up asks every flushed file, and the smaller they are the more there are. So small ones
 /// get filters that err once in 25,000 times or less.
@@ -27,7 +27,8 @@ pub(super) fn of_group(group: &GroupBuilder, filters: Filters) -> Option<Vec<u8>
                     .filter_map(TraceId::from_bytes)
                     .map(Key::of_trace),
             );
-            for text in group.bodies().chain(group.attribute_values()) {
+            let texts = [Fixed::Body, Fixed::Name, Fixed::Events].map(|it| group.texts(it));
+            for text in texts.into_iter().flatten().chain(group.attribute_values()) {
                 Key::for_each_id(text, |key| _ = keys.insert(key));
             }
         }

@@ -114,19 +114,20 @@ impl GroupBuilder {
         }
     }
 
-    pub fn bodies(&self) -> impl Iterator<Item = &[u8]> {
-        self.body_texts().into_iter().flat_map(Texts::distinct)
+    /// Each at least once. Empty if the signal has no such column.
+    pub fn texts(&self, column: Fixed) -> impl Iterator<Item = &[u8]> {
+        self.all_texts(column).into_iter().flat_map(Texts::distinct)
     }
 
     /// Texts that together have every word of the bodies.
     pub fn words(&self) -> impl Iterator<Item = &[u8]> {
         let templates = self.templates.distinct();
-        let bodies = templates.is_none().then(|| self.bodies());
+        let bodies = templates.is_none().then(|| self.texts(Fixed::Body));
         (templates.into_iter().flatten()).chain(bodies.into_iter().flatten())
     }
 
-    fn body_texts(&self) -> Option<&Texts> {
-        match self.values(Fixed::Body) {
+    fn all_texts(&self, column: Fixed) -> Option<&Texts> {
+        match self.values(column) {
             Some(FixedValues::Texts(texts)) => Some(texts),
             _ => None,
         }
@@ -162,7 +163,7 @@ impl GroupBuilder {
         for builder in &mut self.fixed {
             builder.encode(&mut chunks, self.filters)?;
         }
-        let body_bytes = self.body_texts().map_or(0, Texts::bytes);
+        let body_bytes = self.all_texts(Fixed::Body).map_or(0, Texts::bytes);
         self.templates.encode(&mut chunks, body_bytes)?;
         for map in &mut self.maps {
             map.encode(&mut chunks)?;

@@ -113,6 +113,12 @@ impl IndexBuilder {
         }
         if table.signal == Signal::Logs {
             Key::for_each_id(table.bytes(table.cell(Fixed::Body, row)), &mut add);
+        } else {
+            Key::for_each_id(table.bytes(table.cell(Fixed::Events, row)), &mut add);
+            let name = table.cell(Fixed::Name, row);
+            if is_new(name, Role::Value(AttributeMap::Attributes)) {
+                Key::for_each_id(table.bytes(name), &mut add);
+            }
         }
         let host = table.cell(Fixed::Host, row);
         if host != Cell::NULL && is_new(host, Role::Value(AttributeMap::Resource)) {

@@ -85,7 +85,7 @@ async fn what_is_pasted_is_found_and_an_empty_result_says_why() {
     bed.store(&logs_of("checkout", logs)).await;
     let stack = [(
         "exception.stacktrace",
-        "it broke\njava.io.EOFException: closed",
+        "it broke\njava.io.EOFException: closed\nreq_5c01d2e4",
     )];
     let events = vec![Event {
         name: "exception".into(),
@@ -94,7 +94,7 @@ async fn what_is_pasted_is_found_and_an_empty_result_says_why() {
     }];
     let ordered = Span {
         attributes: attributes(&[("order", "ord_77aa01")]),
-        ..span(1, 2, "pack", time)
+        ..span(1, 2, "pack box_90ab12", time)
     };
     bed.store(&spans_of(
         "checkout",
@@ -116,11 +116,22 @@ async fn what_is_pasted_is_found_and_an_empty_result_says_why() {
         assert_eq!(found(&bed, "logs", "shard=3").await, bodies[1..]);
         assert_eq!(found(&bed, "logs", "pay_8f3a77c1").await, bodies[2..]);
         assert_eq!(found(&bed, "spans", "java.io.EOFException").await, ["read"]);
-        assert_eq!(found(&bed, "spans", "ord_77aa01").await, ["pack"]);
+        assert_eq!(found(&bed, "spans", "req_5c01d2e4").await, ["read"]);
+        for id in ["ord_77aa01", "box_90ab12"] {
+            assert_eq!(found(&bed, "spans", id).await, ["pack box_90ab12"]);
+        }
         assert_eq!(found(&bed, "spans", "stacktrace").await, [""; 0]);
         let backlog = async || bed.client(0).status().await.unwrap().compaction_backlog;
         eventually("the files are indexed", backlog, |backlog| *backlog == 0).await;
     }
+
+    let absent = ask(
+        &bed,
+        "",
+        json!({ "signal": "spans", "query": "req_00000000" }),
+    )
+    .await;
+    assert_eq!(absent["stats"]["files_read"], 0, "{absent}");
 
     let hint = async |query: &str| {
         ask(&bed, "/hints", json!({ "query": query })).await["hints"][0].clone()
