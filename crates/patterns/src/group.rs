@@ -43,6 +43,17 @@ pub struct Group {
     pub members: Vec<usize>,
 }
 
+impl Group {
+    /// Of one text, which has this place in the list.
+    pub fn alone(text: &str, place: usize) -> Self {
+        Self {
+            pattern: text.to_owned(),
+            exceptions: Vec::new(),
+            members: vec![place],
+        }
+    }
+}
+
 /// `texts` are masked, and distinct.
 pub fn group(texts: &[&str]) -> Vec<Group> {
     let (mut groups, mut owners) = (Vec::<Group>::new(), vec![None; texts.len()]);
@@ -71,11 +82,7 @@ pub fn group(texts: &[&str]) -> Vec<Group> {
         }
     }
     let alone = (0..texts.len()).filter(|&it| owners[it].is_none());
-    groups.extend(alone.map(|it| Group {
-        pattern: texts[it].to_owned(),
-        exceptions: Vec::new(),
-        members: vec![it],
-    }));
+    groups.extend(alone.map(|it| Group::alone(texts[it], it)));
     groups
 }
 

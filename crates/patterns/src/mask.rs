@@ -43,12 +43,17 @@ pub fn mask(message: &str, masked: &mut String) {
     mask_plain(&plain, masked);
 }
 
-/// What [`mask`] gives for every message of a template, which has a digit for each of its slots.
+/// What [`mask`] gives for every message of a template, whose slots are the byte `slot`.
 /// That text masks to itself, so it can stand in for those messages. `None` in the rare case that
 /// it would not.
-pub fn of_template(template: &[u8]) -> Option<String> {
+pub fn of_template(template: &[u8], slot: u8) -> Option<String> {
+    let filled = Vec::from_iter(
+        template
+            .iter()
+            .map(|&it| if it == slot { b'0' } else { it }),
+    );
     let (mut masked, mut again) = (String::new(), String::new());
-    mask_plain(&plain(template), &mut masked);
+    mask_plain(&plain(&filled), &mut masked);
     mask(&masked, &mut again);
     (masked == again).then_some(masked)
 }

@@ -31,6 +31,8 @@ pub struct Search {
     /// To the relations that have been resolved.
     answers: Vec<Predicate>,
     pipeline: Pipeline,
+    /// What rows must pass besides, which the text does not say.
+    among: Predicate,
 }
 
 impl Search {
@@ -43,6 +45,7 @@ impl Search {
             statement,
             answers: Vec::new(),
             pipeline,
+            among: Predicate::TRUE,
         })
     }
 
@@ -84,6 +87,12 @@ impl Search {
         let Statement { filter, steps, .. } = &self.statement;
         let pipeline = Pipeline::new(self.signal, filter, steps, &self.answers);
         self.pipeline = pipeline.expect("answers cannot make a mistake");
+    }
+
+    /// Narrows its [`Self::request`]s from now on.
+    pub fn keep_services(&mut self, services: &[String]) {
+        let names = services.iter().map(|it| it.as_str().into());
+        self.among = Predicate::In(Fixed::Service.into(), names.collect());
     }
 
     /// Its `stats` step, with those after it.
@@ -135,7 +144,8 @@ impl Search {
 
     /// A request for `output` of the rows that match in these times.
     pub fn request(&self, times: TimeRange, output: Output) -> ScanRequest {
-        ScanRequest::new(self.signal, times, self.predicate().clone(), output)
+        let predicate = Predicate::all([self.among.clone(), self.predicate().clone()]);
+        ScanRequest::new(self.signal, times, predicate, output)
     }
 
     /// The search as a person would write it in SQL.

@@ -76,6 +76,7 @@ export interface Differences extends SearchAnswer {
   selection: { total: number; rows: number };
   baseline: { total: number; rows: number };
   sampled: boolean;
+  shortlist: string[] | null;
 }
 
 export interface Evidence {
@@ -106,7 +107,12 @@ export interface Pattern {
   change: "new" | "vanished" | null;
 }
 
-export type PatternList = SearchAnswer & { patterns: Pattern[]; total: number; distinct: number };
+export type PatternList = SearchAnswer & {
+  patterns: Pattern[];
+  total: number;
+  distinct: number;
+  only_commonest: boolean;
+};
 export type StatsTable = SearchAnswer & Table & { groups: number | null; more: boolean };
 
 export interface Hint {

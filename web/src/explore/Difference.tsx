@@ -63,6 +63,7 @@ export function Difference({ scope, counts, spike, onNarrow }: Props) {
             ) : (
               "Every row was compared."
             )}
+            {data.shortlist && ` Only of the services that are busiest or grew most: ${data.shortlist.join(", ")}.`}
           </p>
           <Cost answers={[data]} />
         </footer>

@@ -127,9 +127,9 @@ export function Explore({ signal }: { signal: Signal }) {
           onSubmit={submit}
         />
         <RangeTools range={range} resolved={pinned}>
-          <button aria-pressed={isLive} title="Live tail (l)" onClick={toggleLive}>
+          <button aria-label="Live" aria-pressed={isLive} title="Live tail (l)" onClick={toggleLive}>
             {isLive ? <i className="pulse" /> : <Icon name="play" />}
-            Live
+            <span className="wide-only">Live</span>
           </button>
         </RangeTools>
       </div>
@@ -158,7 +158,7 @@ export function Explore({ signal }: { signal: Signal }) {
                 {counts && <Legend signal={signal} counts={counts} onNarrow={narrow} />}
                 <span className="grow" />
                 <button
-                  className="quiet small wide-only"
+                  className="quiet small wide-only roomy-only"
                   aria-pressed={Boolean(spike) && !showsSuspects}
                   disabled={!spike && !suggestedSpike}
                   title="Compare the spike's fields with those of the time around it (d)"

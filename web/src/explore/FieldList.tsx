@@ -11,7 +11,7 @@ const FIELDS_SHOWN_MAX = 100;
 const VALUES_AT_FIRST = 5;
 const EXACT_VALUES = 20;
 /** Nearly every row has its own value of these, or they repeat another field. */
-const UNHELPFUL = new Set(["body", "trace_id", "span_id", "parent_span_id", "duration", "duration_ns"]);
+export const UNHELPFUL = new Set(["body", "trace_id", "span_id", "parent_span_id", "duration", "duration_ns"]);
 const OPEN_AT_FIRST = ["service", "level", "status", "name"];
 
 interface Props extends FieldActions {

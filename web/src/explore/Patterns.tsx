@@ -51,7 +51,9 @@ export function Patterns({ scope, onNarrow }: { scope?: api.Scope; onNarrow(term
         ))}
         <SoFar preview={exact ? undefined : soFar} />
         <span className="grow clip muted number">
-          {data.distinct > data.patterns.length && `of ${plural(data.distinct, "pattern")}`}
+          {data.only_commonest
+            ? "Only the commonest messages. Name a service to see all."
+            : data.distinct > data.patterns.length && `of ${plural(data.distinct, "pattern")}`}
         </span>
         <ExportButton table={exact && (() => table)} isPartial={data.partial} />
       </div>

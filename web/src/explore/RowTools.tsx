@@ -29,7 +29,7 @@ export function RowTools(props: { signal: Signal; query: string; rows: Row[]; is
         onChange={(order) => update({ q: writeSort(query, order), live: undefined, row: undefined })}
       />
       <button
-        className="small wide-only"
+        className="small wide-only roomy-only"
         aria-pressed={Boolean(params.wrap)}
         onClick={() => amend({ wrap: params.wrap ? undefined : "1" })}
       >

@@ -6,6 +6,7 @@ import { draftAt, spellValue, type Draft } from "../records/query";
 import { Icon } from "../ui/Icon";
 import { compact } from "../ui/numbers";
 import { useShortcuts } from "../ui/shortcuts";
+import { UNHELPFUL } from "./FieldList";
 
 const SUGGESTIONS_MAX = 10;
 const EXAMPLES = {
@@ -174,12 +175,12 @@ function useSuggestions(scope: api.Scope, fields: api.Field[], draft?: Draft): S
     }));
   }
   const words = (draft.wants ? WORDS[draft.wants] : prefix ? RELATIONS : [])
-    .filter(([insert]) => insert.startsWith(prefix))
+    .filter(([insert]) => insert.startsWith(prefix) && (scope.signal === "spans" || !insert.includes("duration")))
     .map(([insert, detail]) => ({ label: insert.trim(), detail, insert }));
   if (draft.wants && !["group", "name"].includes(draft.wants)) return words;
   const place = ({ name }: api.Field) => name.toLowerCase().indexOf(prefix);
   const names = fields
-    .filter((field) => place(field) >= 0)
+    .filter((field) => place(field) >= 0 && !(draft.wants === "group" && !prefix && UNHELPFUL.has(field.name)))
     .sort((a, b) => Math.sign(place(a)) - Math.sign(place(b)))
     .map(({ name, values }) => ({
       label: name,

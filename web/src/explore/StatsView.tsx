@@ -35,7 +35,7 @@ export function StatsView({ scope, query, fields, onCompare }: Props) {
   const [now, then] = [useTable(scope), useTable(weekAgo)];
   const shown = now.data ?? now.preview;
   const table = useMemo(
-    () => (shown?.groups != null && then.data ? beside(shown, then.data, shown.groups, WEEK_MS) : shown),
+    () => (shown?.groups != null && then.data?.rows.length ? beside(shown, then.data, shown.groups, WEEK_MS) : shown),
     [shown, then.data],
   );
   const isChart = !params.grid && Boolean(shown?.groups);
@@ -48,7 +48,7 @@ export function StatsView({ scope, query, fields, onCompare }: Props) {
           <Controls stats={stats} fields={fields} onChange={(next) => update({ q: writeStats(query, next) })} />
         )}
         <SoFar preview={now.preview} />
-        <span className="grow muted">{now.data?.more && `The first ${whole(now.data.rows.length)} rows.`}</span>
+        <span className="grow clip muted">{now.data?.more && `The first ${whole(now.data.rows.length)} rows.`}</span>
         <button
           className="small"
           aria-pressed={Boolean(params.week)}
@@ -67,6 +67,7 @@ export function StatsView({ scope, query, fields, onCompare }: Props) {
         />
         <ExportButton table={now.data && (() => table!)} isPartial={now.data?.partial} />
       </div>
+      {then.data?.rows.length === 0 && <p className="aside">Nothing matched a week earlier.</p>}
       {error ? (
         <Refusal query={query} error={error} />
       ) : !table || (now.preview && table.rows.length === 0) ? (

@@ -32,7 +32,7 @@ export function RangePicker({ range, onChange }: Props) {
           {describe(range, zone)}
         </button>
         <IconButton icon="right" label="Later" shortcut="]" disabled={range.to === "now"} onClick={later} />
-        <IconButton icon="zoomOut" label="Zoom out" shortcut="-" onClick={zoomOut} />
+        <IconButton className="wide-only" icon="zoomOut" label="Zoom out" shortcut="-" onClick={zoomOut} />
       </div>
       {isOpen && (
         <>

@@ -35,7 +35,7 @@ export function Lines({
               {clock(Date.parse(row.time), zone)}
             </Link>
             <Severity of={severityOf(row)} />
-            <span className="grow">
+            <span className={text.includes("\n") ? "multiline" : "grow"}>
               {showsService && <span className="muted">{row.service} </span>}
               {text.length > TEXT_SHOWN_MAX ? `${text.slice(0, TEXT_SHOWN_MAX)}…` : text}
             </span>

@@ -48,8 +48,10 @@ export function summarise(counts: unknown[][], percentiles: unknown[][] = []): H
   return [...all.values()];
 }
 
+/** A share of fewer rows than this says little. */
+const FEW_ROWS = 20;
 /** Errors times their share: neither a giant's usual 1% nor a tiny service's only failure outranks a real outage. */
-const harm = ({ errors, total }: Health) => (errors * errors) / total;
+const harm = ({ errors, total }: Health) => (errors * errors) / (total + FEW_ROWS);
 
 export function rank(services: Health[], order: Order): Health[] {
   const score = (it: Health) =>

@@ -51,3 +51,9 @@ test("last week's measures join the same groups, a week on", () => {
   const { columns, rows } = beside(now, then, 2, 7 * 86_400_000);
   expect([columns[3], ...rows.map((row) => row[3])]).toEqual(["count a week earlier", 3, null]);
 });
+
+test("a count that is left out is drawn as zero", () => {
+  const rows = [0, 1, 3].map((minute) => [`2027-01-01T10:0${minute}:00Z`, 7]);
+  const chart = toChart({ columns: ["time", "count"], types: ["timestamp", "integer"], rows });
+  expect(chart).toMatchObject({ lines: [{ values: [7, 7, 0, 7] }] });
+});

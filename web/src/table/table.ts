@@ -5,6 +5,7 @@ import type { Table } from "../api/sql";
 /** More lines than colours cannot be told apart. */
 const LINES_MAX = 10;
 const BARS_MAX = 200;
+const STEPS_MAX = 2000;
 
 export const isNumeric = (type?: string) => type === "integer" || type === "float" || type === "decimal";
 
@@ -62,8 +63,12 @@ export function toChart({ columns, types, rows }: Table): Chart | undefined {
       points.set(name, (points.get(name) ?? new Map()).set(timeOf(row), number(row[measure])));
     }
   }
-  const times = [...new Set(timed.map(timeOf))].sort((a, b) => a - b);
-  const lines = [...points]
+  // A group with no rows is left out of a result, and a line drawn across it would show rows that are not there.
+  const areCounts = measures.every((measure) => /^count\b/.test(columns[measure]!));
+  const listed = [...new Set(timed.map(timeOf))].sort((a, b) => a - b);
+  const times = areCounts ? withEveryStep(listed) : listed;
+  const drawn = [...points].filter(([, values]) => [...values.values()].some((value) => value !== null));
+  const lines = drawn
     .map(([name, values]) => ({
       name,
       values,
@@ -71,8 +76,16 @@ export function toChart({ columns, types, rows }: Table): Chart | undefined {
     }))
     .sort((a, b) => b.size - a.size)
     .slice(0, LINES_MAX)
-    .map(({ name, values }) => ({ name, values: times.map((ms) => values.get(ms) ?? null) }));
-  return { kind: "lines", times, lines, omitted: points.size - lines.length };
+    .map(({ name, values }) => ({ name, values: times.map((ms) => values.get(ms) ?? (areCounts ? 0 : null)) }));
+  return { kind: "lines", times, lines, omitted: drawn.length - lines.length };
+}
+
+/** The times with those between them, if they are all whole steps apart and not too many. */
+function withEveryStep(times: number[]): number[] {
+  const step = times.slice(1).reduce((least, ms, at) => Math.min(least, ms - times[at]!), Infinity);
+  const length = (times.at(-1)! - times[0]!) / step + 1;
+  const areSteps = length > times.length && length <= STEPS_MAX && times.every((ms) => (ms - times[0]!) % step === 0);
+  return areSteps ? Array.from({ length }, (_, at) => times[0]! + at * step) : times;
 }
 
 /** Ends the name of a measure that `beside` has added. */

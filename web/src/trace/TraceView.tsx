@@ -164,7 +164,7 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
             />
             <span className="grow" />
             {params.zoom && <button onClick={() => amend({ zoom: undefined })}>Reset zoom</button>}
-            <span className="legend">
+            <span className="legend roomy-only">
               <span>
                 <i className="critical" /> Critical path
               </span>

@@ -19,9 +19,16 @@ export function bytes(count: number): string {
   return `${Number(value.toFixed(value < 10 ? 1 : 0))} ${units[power]}`;
 }
 
+/** By the second, unless that is under one. */
 export function rate(count: number, overMs: number): string {
-  const perSecond = (count / overMs) * 1000;
-  return `${compact(perSecond < 1 ? Number(perSecond.toPrecision(2)) : perSecond)}/s`;
+  const units = [
+    ["s", 1000],
+    ["min", 60_000],
+    ["h", 3_600_000],
+  ] as const;
+  const [unit, ms] = units.find(([, ms]) => count * ms >= overMs) ?? ["day", 86_400_000];
+  const each = (count / overMs) * ms;
+  return `${compact(each < 10 ? Number(each.toPrecision(2)) : each)}/${unit}`;
 }
 
 /** A share as a CSS length. */

@@ -2,6 +2,9 @@
 //!
 //! One scan counts the rows by masked text, step of time and severity. `stratum-patterns` then
 //! merges the texts, and the counts of a pattern's texts are added up. So every count is exact.
+//!
+//! Millions of different texts cannot all be held. A second scan then counts only the commonest, and
+//! those are not merged, since a merged pattern might lack the rows of rarer texts.
 
 use std::{cmp::Reverse, collections::HashMap};
 
@@ -10,11 +13,17 @@ use arrow::{
     datatypes::{Int64Type, TimestampNanosecondType},
 };
 use axum::response::Response;
+use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use stratum_patterns::Group;
+use stratum_plan::{Literal, Predicate, SortKey};
 use stratum_search::{Search, Steps, format_time, spell_pattern};
 
-use super::context::{Route, SearchContext};
+use super::{
+    context::{Route, SearchContext},
+    counts::count_by_step,
+};
 use crate::failure::Failure;
 
 const PATTERNS_MAX: usize = 10_000;
@@ -22,7 +31,8 @@ const PATTERNS_MAX: usize = 10_000;
 const STEPS_MAX: usize = 32;
 /// Of masked text, step and severity. They take about 100 MB.
 const GROUPS_MAX: usize = 500_000;
-const TOO_MANY: &str = "too many different messages to group: name a service, or a shorter range";
+/// Of the texts that are counted again, if there were more groups than that.
+const COMMONEST_TEXTS_MAX: usize = 2000;
 /// The logarithm of how unlikely it must be that chance kept a pattern out of a stretch of time.
 /// Thousands of patterns are looked at.
 const SURPRISE_MIN: f64 = 12.0;
@@ -41,6 +51,8 @@ pub(super) struct PatternsReply {
     patterns: Vec<Pattern>,
     /// How many there are, listed or not.
     distinct: usize,
+    /// There were too many different messages, so only the commonest are listed, each by itself.
+    only_commonest: bool,
     /// Of the first step of `counts`.
     start: String,
     step_ms: i64,
@@ -82,22 +94,44 @@ impl Route for PatternsRequest {
         let steps = context.steps(STEPS_MAX);
 
         let times = context.times;
-        let request = move |it: &Search| it.patterns(times, steps).limited_to(GROUPS_MAX + 1);
-        let table = context.scan_matches(request).await?;
+        let request = move |it: &Search| {
+            let largest = it
+                .patterns(times, steps)
+                .ordered_by([SortKey::descending(3)]);
+            largest.limited_to(GROUPS_MAX + 1)
+        };
+        let mut table = context.scan_matches(request).await?;
+        let mut all_rows = None;
         if table.num_rows() > GROUPS_MAX {
-            return Err(Failure::invalid(TOO_MANY));
+            let texts = table.column(0).as_string_view().iter().flatten().unique();
+            let texts: Vec<Literal> = texts.take(COMMONEST_TEXTS_MAX).map(Literal::from).collect();
+            let request = move |search: &Search| {
+                let mut request = search.patterns(times, steps);
+                let is_common = Predicate::In(request.output.parts().0[0].clone(), texts.clone());
+                request.predicate = Predicate::all([request.predicate, is_common]);
+                request
+            };
+            table = context.scan_matches(request).await?;
+            let by_step = count_by_step(&mut context, times, steps).await?;
+            all_rows = Some(by_step.values().map(|it| it.values().sum()).collect());
         }
         let limit = self.limit.unwrap_or(100).min(PATTERNS_MAX);
-        context
-            .respond_after(move |context| {
-                context.respond(reply(&context.search, &table, steps, limit))
-            })
-            .await
+        let work = move |context: SearchContext| {
+            context.respond(reply(&context.search, &table, all_rows, steps, limit))
+        };
+        context.respond_after(work).await
     }
 }
 
-/// `table` is the answer to [`Search::patterns`].
-fn reply(search: &Search, table: &RecordBatch, steps: Steps, limit: usize) -> PatternsReply {
+/// `table` is the answer to [`Search::patterns`]. If it has only the commonest texts, `all_rows` has
+/// the number of matches in each step.
+fn reply(
+    search: &Search,
+    table: &RecordBatch,
+    all_rows: Option<Vec<u64>>,
+    steps: Steps,
+    limit: usize,
+) -> PatternsReply {
     let starts: Vec<_> = steps.starts().collect();
     let times = table
         .column(1)
@@ -127,7 +161,18 @@ fn reply(search: &Search, table: &RecordBatch, steps: Steps, limit: usize) -> Pa
         totals[step] += count;
     }
     let (texts, cells): (Vec<_>, Vec<_>) = texts.into_iter().unzip();
-    let groups = stratum_patterns::group(&texts);
+    let only_commonest = all_rows.is_some();
+    let (totals, groups) = match all_rows {
+        None => (totals, stratum_patterns::group(&texts)),
+        Some(totals) => (
+            totals,
+            texts
+                .iter()
+                .enumerate()
+                .map(|(at, it)| Group::alone(it, at))
+                .collect(),
+        ),
+    };
     let distinct = groups.len();
     let patterns = groups.into_iter().map(|group| {
         let (mut counts, mut errors) = (vec![0; starts.len()], 0);
@@ -156,6 +201,7 @@ fn reply(search: &Search, table: &RecordBatch, steps: Steps, limit: usize) -> Pa
         total,
         patterns,
         distinct,
+        only_commonest,
         start,
         step_ms: steps.milliseconds(),
     }
@@ -183,10 +229,12 @@ fn change(counts: &[u64], totals: &[u64]) -> Option<Change> {
     let surprise = |empty: &[u64]| -sum(counts) * (1.0 - sum(empty) / sum(totals)).ln();
     // A single step may be cut short by the range.
     let is_missed = |empty: &[u64]| empty.len() > 1 && surprise(empty) > SURPRISE_MIN;
-    let vanished = is_missed(&totals[last + 1..]).then_some(Change::Vanished);
-    is_missed(&totals[..first])
+    let has_ended = is_missed(&totals[last + 1..]);
+    // A burst that has ended was still not there before.
+    let is_new = is_missed(&totals[..first]) || has_ended && first > counts.len() / 4;
+    is_new
         .then_some(Change::New)
-        .or(vanished)
+        .or(has_ended.then_some(Change::Vanished))
 }
 
 #[cfg(test)]
@@ -199,6 +247,7 @@ mod tests {
         check([0, 0, 0, 20, 20, 20], Some(Change::New));
         check([0, 0, 0, 40, 0, 0], Some(Change::New));
         check([20, 20, 20, 0, 0, 0], Some(Change::Vanished));
+        check([0, 0, 20, 0, 0, 0], Some(Change::New));
         check([0, 0, 0, 0, 1, 1], None);
         check([0, 90, 90, 90, 90, 90], None);
     }

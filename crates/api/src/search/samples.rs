@@ -1,15 +1,18 @@
 //! The answers that look at every field, and so at only some of the rows: which fields there are,
 //! and what is different about a stretch of time. Both say when they sampled.
 
+use std::collections::HashMap;
+
 use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, RecordBatch},
-    datatypes::DataType,
+    datatypes::{DataType, Int64Type},
 };
 use axum::response::Response;
+use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Signal, TimeRange};
-use stratum_search::{Difference, FieldSummary, Search, Source, Steps, Tally};
+use stratum_search::{Difference, FieldSummary, GROUPS_MAX, Search, Source, Steps, Tally};
 
 use super::{
     context::{Route, SearchContext, cast_to},
@@ -27,6 +30,12 @@ const DIFFERENCE_ROWS: u64 = 5000;
 const SHARE_MIN: f64 = 0.02;
 /// Each slice of a range is one query.
 const SLICES_MAX: usize = 12;
+/// Rows lie by service, so one moment of many busy services takes a read for each. Beyond these, only
+/// a shortlist of services is compared.
+const SERVICES_MAX: usize = 40;
+const ROWS_OF_ALL_SERVICES_MAX: i64 = 5_000_000;
+/// Of those that grew most, and again of the busiest, without which growing would not stand out.
+const SHORTLISTED: usize = 4;
 /// How far the baseline reaches on each side, in widths of the selection.
 const REACH_DEFAULT: i64 = 3;
 
@@ -72,6 +81,8 @@ pub(super) struct DifferenceReply<'t> {
     selection: Coverage,
     baseline: Coverage,
     sampled: bool,
+    /// If there were too many services to read: those that were. All else is of their rows alone.
+    shortlist: Option<Vec<String>>,
 }
 
 /// How many rows match, and how many of them were looked at.
@@ -122,6 +133,10 @@ impl Route for Baseline {
             TimeRange::since(selected.max + 1),
         ];
 
+        let shortlist = shortlist(&mut context, [selected, around.hull(selected)]).await?;
+        if let Some(services) = &shortlist {
+            context.search.keep_services(services);
+        }
         let (selection, selection_total) = draw(&mut context, &[selected]).await?;
         let (baseline, baseline_total) =
             draw(&mut context, &sides.map(|side| side.intersection(around))).await?;
@@ -136,8 +151,52 @@ impl Route for Baseline {
                 rows: baseline.rows,
             },
             sampled: ((selection.rows + baseline.rows) as u64) < selection_total + baseline_total,
+            shortlist,
         })
     }
+}
+
+/// `ranges` are the selection, and the same with its baseline.
+async fn shortlist(
+    context: &mut SearchContext,
+    ranges: [TimeRange; 2],
+) -> Result<Option<Vec<String>>, Failure> {
+    let mut sides = Vec::new();
+    for times in ranges {
+        let table = context
+            .scan_matches(move |it| it.values(times, "service", "", GROUPS_MAX))
+            .await?;
+        let services = table
+            .column(0)
+            .as_string_view()
+            .iter()
+            .flatten()
+            .map(str::to_owned);
+        let rows = table.column(1).as_primitive::<Int64Type>().values();
+        sides.push((
+            Vec::from_iter(services.zip(rows.iter().copied())),
+            rows.iter().sum::<i64>(),
+        ));
+    }
+    let [(selected, selected_rows), (all, all_rows)] = &sides[..] else {
+        unreachable!("there is one for each range")
+    };
+    if all.len() <= SERVICES_MAX || *all_rows <= ROWS_OF_ALL_SERVICES_MAX {
+        return Ok(None);
+    }
+    let (usual, share) = (
+        HashMap::<_, _>::from_iter(all.iter().cloned()),
+        *selected_rows as f64 / *all_rows as f64,
+    );
+    let excess = |(service, rows): &&(String, i64)| {
+        let expected = usual.get(service).map_or(0.0, |&it| it as f64 * share);
+        (*rows as f64 - expected) / (expected + 1.0).sqrt()
+    };
+    let grown = selected
+        .iter()
+        .sorted_by(|a, b| excess(b).total_cmp(&excess(a)));
+    let listed = grown.take(SHORTLISTED).chain(all.iter().take(SHORTLISTED));
+    Ok(Some(listed.map(|it| it.0.clone()).unique().collect()))
 }
 
 /// Rows from each slice of time, in proportion to how many it has, and the number of all rows. Only

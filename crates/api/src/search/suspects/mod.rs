@@ -13,7 +13,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{HOUR, Nanos, SECOND, Signal, TimeRange};
 use stratum_plan::Predicate;
-use stratum_search::Search;
+use stratum_search::{GROUPS_MAX, Search};
 use stratum_suspects::Focus;
 use tokio::sync::Semaphore;
 
@@ -31,6 +31,8 @@ use crate::failure::Failure;
 const IN_FLIGHT: Nanos = 15 * SECOND;
 /// A search that matches in more services than this does not narrow the traces.
 const FOCUS_SERVICES_MAX: usize = 20;
+/// Of more than that, if only the matching traces are selected and not all services can be read.
+const MATCHING_SERVICES_READ: usize = 3;
 /// How much further the default baseline reaches if it has fewer rows than half the selection.
 const FURTHER: Nanos = HOUR;
 
@@ -88,34 +90,39 @@ impl Route for SuspectsRequest {
         context.resolve(selected).await?;
         let is_everything =
             context.search.unresolved().is_none() && *context.search.predicate() == Predicate::TRUE;
-        let by_service =
-            move |it: &Search| it.values(selected, "service", "", FOCUS_SERVICES_MAX + 1);
+        let by_service = move |it: &Search| it.values(selected, "service", "", GROUPS_MAX);
         let matches = context.scan_matches(by_service).await?;
+        let only_matching = self.only_matching == Some(true) && !is_everything;
+        let matched = matches
+            .column(0)
+            .as_string_view()
+            .iter()
+            .flatten()
+            .map(str::to_owned);
         // A search for errors or slow spans must not pick the baseline's traces, or that would be as
         // sick as the selection. So it only names the services that they pass through.
-        let focus: Vec<_> = match is_everything || matches.num_rows() > FOCUS_SERVICES_MAX {
-            true => Vec::new(),
-            false => matches
-                .column(0)
-                .as_string_view()
-                .iter()
-                .flatten()
-                .map(str::to_owned)
-                .collect(),
+        let focus: Vec<_> = match matches.num_rows() <= FOCUS_SERVICES_MAX && !is_everything {
+            true => matched.clone().collect(),
+            false => Vec::new(),
+        };
+        // Spans can be slow without having changed, and their services must be read all the same.
+        let wanted: Vec<_> = match only_matching && focus.is_empty() {
+            true => matched.take(MATCHING_SERVICES_READ).collect(),
+            false => focus.clone(),
         };
 
         let now = context.now;
         let mut sample =
-            Sample::choose(&mut context, &sides(selected, around, now), &focus).await?;
+            Sample::choose(&mut context, &sides(selected, around, now), &wanted).await?;
         if self.baseline.is_default() && sample.rows[1] < sample.rows[0] / 2.0 {
             let further = TimeRange {
                 min: (around.min - FURTHER).max(0),
                 max: around.max.saturating_add(FURTHER),
             };
-            sample = Sample::choose(&mut context, &sides(selected, further, now), &focus).await?;
+            sample = Sample::choose(&mut context, &sides(selected, further, now), &wanted).await?;
         }
         sample.list_traces_through(&mut context, &focus).await?;
-        if self.only_matching == Some(true) && !is_everything {
+        if only_matching {
             sample
                 .list_matching(&mut context, count_in(&matches))
                 .await?;

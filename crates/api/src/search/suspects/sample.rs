@@ -52,7 +52,7 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// `sides` are the times of the selection and of the baseline.
+    /// `sides` are the times of the selection and of the baseline. A shortlist has those of `focus`.
     pub async fn choose(
         context: &mut SearchContext,
         sides: &[Vec<TimeRange>; 2],
@@ -111,7 +111,8 @@ impl Sample {
         context: &mut SearchContext,
         rows: f64,
     ) -> Result<(), Failure> {
-        let (times, windows) = (context.times, self.windows.clone());
+        let (times, windows) = (context.times, &self.windows);
+        let (_, among) = self.bounds(self.services.as_deref());
         let length = |it: TimeRange| (it.max as f64 - it.min as f64).max(0.0);
         let read: f64 = windows
             .iter()
@@ -120,7 +121,7 @@ impl Sample {
         let share = LISTED_TRACES_MAX / (rows * read / length(times));
         let request = move |search: &Search| {
             let mut request = search.request(times, count());
-            request.predicate = Predicate::all([trace_sample::within(&windows), request.predicate]);
+            request.predicate = Predicate::all([among.clone(), request.predicate]);
             a_share_of(request, share)
         };
         self.matching = Some(ids_in(&context.scan_matches(request).await?));
