@@ -71,6 +71,11 @@ impl Scalar {
         *self == column.into()
     }
 
+    /// Whether it is a log's masked body, and nothing more.
+    pub fn is_pattern_of_body(&self) -> bool {
+        matches!(self, Self::Extract(of, Extraction::Pattern) if of.is(Fixed::Body))
+    }
+
     /// The type that it has in an answer, which is the type that SQL gives it.
     pub fn data_type(&self) -> DataType {
         match self {

@@ -16,7 +16,8 @@ struct Extract {
     signature: Signature,
 }
 
-pub(crate) fn functions() -> impl Iterator<Item = ScalarUDF> {
+/// One for each of [`Extraction::FUNCTIONS`].
+pub fn functions() -> impl Iterator<Item = ScalarUDF> {
     Extraction::FUNCTIONS.into_iter().map(|(name, constants)| {
         let types = match name == Extraction::Values.name() {
             true => vec![Scalar::Column(Column::Whole(AttributeMap::Attributes)).data_type()],

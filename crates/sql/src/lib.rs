@@ -45,6 +45,7 @@ use stratum_model::Signal;
 use stratum_scan::{Batches, Result, average_function, percentile_function, sum_function};
 
 pub use self::{
+    extract::functions as extraction_functions,
     has_token::HasToken,
     host::Host,
     shuffle::{Channels, Shuffler},

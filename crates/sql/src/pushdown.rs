@@ -15,7 +15,9 @@ use datafusion::{
     logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, cast},
 };
 use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, Signal};
-use stratum_plan::{AttributeMap, Column, Comparison, Fixed, Literal, Pattern, Predicate, Scalar};
+use stratum_plan::{
+    AttributeMap, Column, Comparison, Extraction, Fixed, Literal, Pattern, Predicate, Scalar,
+};
 
 /// The node compiles what is pushed down, and cannot be interrupted meanwhile. So a pattern is left to
 /// the worker if it is longer than this,
@@ -69,6 +71,10 @@ pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
                 width,
                 origin: origin.rem_euclid(width),
             })
+        }
+        Expr::ScalarFunction(call) if call.name() == Extraction::Pattern.name() => {
+            let text = scalar(signal, &call.args[0]).filter(|it| it.data_type().is_string())?;
+            Some(text.extract(Extraction::Pattern))
         }
         Expr::ScalarFunction(call) if call.name() == "nanvl" => {
             let Scalar::Float(of) = scalar(signal, &call.args[0])? else {

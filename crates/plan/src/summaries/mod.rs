@@ -1,7 +1,7 @@
 //! Whether summaries can answer a request for groups, and how.
 //!
 //! 1. The measures must take weights, and every column must be one that summaries count by. The
-//!    body may only be searched for words and phrases.
+//!    body may only be searched for words and phrases, or be read as its pattern.
 //! 2. The times are tiled with whole periods, each as coarse as the request's buckets allow.
 //! 3. In each tile the counts of the request's terms come first. They settle one term, and tell
 //!    which services have the others (`terms`).
@@ -51,6 +51,8 @@ pub struct SummaryPlan {
     pub output_fields: Vec<usize>,
     /// Whether the output reads durations, which shapes have only by bucket.
     pub outputs_durations: bool,
+    /// Whether the output reads the body's pattern, which follows from its template.
+    pub outputs_patterns: bool,
     signal: Signal,
     coarsest: Resolution,
     has_totals: bool,
@@ -72,6 +74,7 @@ impl SummaryPlan {
             fields: Vec::new(),
             output_fields: Vec::new(),
             outputs_durations: false,
+            outputs_patterns: false,
             signal: request.signal,
             coarsest: Resolution::Hour,
             has_totals: false,
@@ -140,9 +143,15 @@ impl SummaryPlan {
         self.outputs_durations || self.leaves.iter().any(is_duration)
     }
 
+    /// Whether it must tell logs apart by their patterns.
+    pub fn reads_patterns(&self) -> bool {
+        let is_pattern = |leaf: &Leaf| matches!(leaf.kind, LeafKind::Pattern);
+        self.outputs_patterns || self.leaves.iter().any(is_pattern)
+    }
+
     /// Whether the service, the severity and the period are all that the output reads.
     fn outputs_only_labels(&self) -> bool {
-        self.output_fields.is_empty() && !self.outputs_durations
+        self.output_fields.is_empty() && !self.outputs_durations && !self.outputs_patterns
     }
 
     fn is_exact_phrase(&self, leaf: &Leaf) -> bool {
@@ -153,6 +162,10 @@ impl SummaryPlan {
     fn add_output(&mut self, scalar: &Scalar) -> Option<()> {
         if matches!(scalar, Scalar::RoundedDown(of) if of.is(Fixed::Duration)) {
             self.outputs_durations = true;
+            return Some(());
+        }
+        if scalar.is_pattern_of_body() {
+            self.outputs_patterns = true;
             return Some(());
         }
         for leaf in scalar.leaves() {
@@ -205,6 +218,14 @@ impl SummaryPlan {
                 let term = phrase.term().cloned();
                 self.phrases.push(phrase);
                 (LeafKind::Phrase(self.phrases.len() - 1), term)
+            }
+            Predicate::Exists(value)
+            | Predicate::Compare(value, ..)
+            | Predicate::In(value, _)
+            | Predicate::Matches(value, _)
+                if value.is_pattern_of_body() =>
+            {
+                (LeafKind::Pattern, None)
             }
             &Predicate::Compare(ref value, comparison, Literal::Integer(bound))
                 if value.is(Fixed::Duration) =>

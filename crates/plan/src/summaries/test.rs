@@ -33,6 +33,8 @@ pub enum LeafKind {
     Fields(Vec<usize>),
     /// Whether the body has the phrase with this number.
     Phrase(usize),
+    /// The body's pattern.
+    Pattern,
     Duration(Comparison, i64),
 }
 

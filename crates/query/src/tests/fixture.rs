@@ -262,6 +262,7 @@ impl Fixture {
             .set_str("datafusion.execution.time_zone", "UTC");
         let context = SessionContext::new_with_config(config);
         context.register_udf(ScalarUDF::from(HasToken::default()));
+        stratum_sql::extraction_functions().for_each(|it| context.register_udf(it));
         context.register_udaf(stratum_scan::percentile_function().as_ref().clone());
         let (mut logs, mut spans) = (Vec::new(), Vec::new());
         for record in &self.records {

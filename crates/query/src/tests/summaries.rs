@@ -61,6 +61,7 @@ pub fn test(random: &mut SmallRng, signal: Signal, depth: u32) -> String {
             format!("has_token(body, '{word}')"),
             format!("has_token(body, '{word}')"),
             format!("has_token(body, '{word} {other}')"),
+            format!("log_pattern(body) LIKE '{word} %<*>'"),
             format!("has_token(body, '{word} {other} id')"),
             format!(
                 "has_token(body, '{}')",
@@ -121,6 +122,11 @@ fn query(fixture: &mut Fixture) -> String {
         "attributes['ref']",
         "coalesce(attributes['code'], resource['code'])",
         "resource['version']",
+        if signal == Signal::Logs {
+            "log_pattern(body)"
+        } else {
+            "log_pattern(name)"
+        },
     ];
     let (one, other) = (pick(random, &keys), pick(random, &keys[..5]));
     let measure = pick(
@@ -227,6 +233,14 @@ async fn everyday_counts_open_no_data_file() {
     for (key, rows) in [
         (bars, "logs WHERE has_token(body, 'timeout')"),
         ("host", "logs WHERE service = 'api'"),
+        (
+            "log_pattern(body)",
+            "logs WHERE service = 'api' AND level = 'ERROR'",
+        ),
+        (
+            bars,
+            "logs WHERE has_token(body, 'card') AND log_pattern(body) LIKE 'card %'",
+        ),
         (
             "service",
             "logs WHERE has_token(body, 'card declined') IS NOT TRUE",

@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use stratum_format::derived::{Damage, decode};
+use stratum_format::template::SLOT;
 use stratum_model::{Extent, Nanos, TimeRange};
+use stratum_patterns::of_template;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -13,7 +15,7 @@ use super::{
     labels::{Labels, StoredLabels},
     projection::{Detail, Groups, Projection},
 };
-use crate::{Field, Phrase, Resolution, Truth};
+use crate::{Field, FieldValue, Phrase, Resolution, Truth};
 
 /// Where a service's segments are, as a catalog entry's part counts positions. They are in the upper
 /// half, after all terms.
@@ -163,6 +165,20 @@ impl Segment {
     /// The blocks that have a log's contents, in order.
     pub fn template_extents(&self) -> impl Iterator<Item = Extent> {
         self.templates.iter().map(|&it| self.in_object(it))
+    }
+
+    /// Visits the pattern of each template at one of those extents: a text that has the same pattern
+    /// as all of its bodies.
+    pub fn visit_patterns(bytes: &[u8], mut visit: impl FnMut(FieldValue)) -> Result<(), Damage> {
+        Dictionary::visit(bytes, |text, _| {
+            visit(match text {
+                [TEMPLATE, text @ ..] => {
+                    of_template(text, SLOT).map_or(FieldValue::Unknown, FieldValue::Text)
+                }
+                NO_BODY_TEMPLATE => FieldValue::Null,
+                _ => FieldValue::Unknown,
+            })
+        })
     }
 
     /// Appends the truth of each phrase, as a byte, for each template at one of those extents.

@@ -257,3 +257,18 @@ fn fuzz_segments() {
         answer(&segment, &question).is_ok() & merge(&[segment.clone(), segment]).is_ok()
     });
 }
+
+proptest::proptest! {
+    #![proptest_config(proptest::prelude::ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn a_template_gives_the_pattern_of_its_bodies(
+        body in r#"(a|ab|dead|deadbeef|x7|7|503|status|Sun|Err|É|K|中|ㄅ|ー|、|—|[-.:,=?"(){}\[\] \n\\]|\x1b\[1m|\x1b\[|[\x01-\x05]|<\*>){0,14}"#
+    ) {
+        let (mut template, mut expected) = (Vec::new(), String::new());
+        stratum_format::template::mask(body.as_bytes(), &mut template);
+        stratum_patterns::mask(&body, &mut expected);
+        let found = stratum_patterns::of_template(&template, stratum_format::template::SLOT);
+        proptest::prop_assert!(found.as_ref().is_none_or(|it| *it == expected), "{found:?} {expected:?}");
+    }
+}

@@ -9,6 +9,7 @@ use stratum_summary::{DistinctLabels, DurationBucket, FieldValue, Label, Truth, 
 
 use super::{
     SummaryScan,
+    patterns::Content,
     shapes::{Numbered, Shape},
 };
 use crate::{Result, aggregate::weighted::Weighted};
@@ -48,6 +49,20 @@ impl<T> Classified<T> {
             }
         }
         all
+    }
+}
+
+impl<T: Clone + Eq + std::hash::Hash> Classified<T> {
+    /// Equal things are of one class, and `None` is unwanted.
+    pub fn by_value(things: impl Iterator<Item = Option<T>>) -> Self {
+        let mut distinct = Numbered::default();
+        let classes = things
+            .map(|it| it.map_or(UNWANTED, |it| distinct.number(it)))
+            .collect();
+        Self {
+            classes,
+            examples: distinct.values,
+        }
     }
 }
 
@@ -146,7 +161,7 @@ impl SummaryScan {
     }
 
     /// `truths` has those of the query's phrases, as bytes, for one template after another.
-    pub(super) fn classify_templates(&self, truths: &[u8]) -> Classified<Vec<Truth>> {
+    pub(super) fn classify_templates(&self, truths: &[u8]) -> Classified<Content> {
         let (mut all, mut known) = (Classified::default(), Vec::<(&[u8], u32)>::new());
         for bytes in truths.chunks(self.plan.phrases.len()) {
             // There are few kinds, and neighbours are mostly alike.
@@ -166,7 +181,10 @@ impl SummaryScan {
             } else {
                 UNWANTED
             };
-            all.examples.extend(is_wanted.then_some(truths));
+            all.examples.extend(is_wanted.then(|| Content {
+                phrases: truths,
+                ..Content::default()
+            }));
             all.classes.push(class);
             known.push((bytes, class));
         }

@@ -9,6 +9,7 @@
 
 mod blocks;
 mod classes;
+mod patterns;
 mod segments;
 mod shapes;
 mod terms;
@@ -87,7 +88,9 @@ impl SummaryScan {
                 .collect();
             let compiler = &mut Compiler::default();
             let formulas = plan.leaves.iter().map(|leaf| match leaf.kind {
-                LeafKind::Fields(_) => compiler.predicate(&leaf.predicate).map(Some),
+                LeafKind::Fields(_) | LeafKind::Pattern => {
+                    compiler.predicate(&leaf.predicate).map(Some)
+                }
                 _ => Ok(None),
             });
             let (formulas, services) = (formulas.collect::<Result<_>>()?, scan.filter.services());

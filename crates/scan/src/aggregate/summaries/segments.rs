@@ -16,11 +16,11 @@ use stratum_model::{DAY, Entry, Extent, Nanos, Signal, TimeRange};
 use stratum_plan::summaries::{Periods, Tile};
 use stratum_summary::{
     Classes, DurationBucket, Gap, Label, Reading, Resolution, Segment, SegmentEntry, SummaryFooter,
-    Truth, UNWANTED,
+    UNWANTED,
 };
 use tokio::task::JoinSet;
 
-use super::{SummaryScan, classes::Classified};
+use super::{SummaryScan, classes::Classified, patterns::Content};
 use crate::{QueryError, Result};
 
 const TASK_BYTES_MAX: usize = 2 << 20;
@@ -38,8 +38,8 @@ pub(super) struct Asked {
 /// A segment's rows by class, and an example of each class.
 pub(super) struct Sums {
     pub streams: Vec<Label>,
-    /// A content is a log's truths for the query's phrases, or a span's bucket.
-    pub phrases: Vec<Vec<Truth>>,
+    /// A content is what is known of a log's body, or a span's bucket.
+    pub bodies: Vec<Content>,
     pub buckets: Arc<[DurationBucket]>,
     pub attributes: Vec<Label>,
     pub times: Vec<Nanos>,
@@ -183,16 +183,28 @@ impl SummaryScan {
             .judge_templates(task, &Vec::from_iter(wanted.iter().map(|it| it.1)))
             .await?;
 
+        let mut patterns = None;
+        if self.plan.reads_patterns() {
+            let extents = Vec::from_iter(wanted.iter().flat_map(|it| it.1.template_extents()));
+            patterns = Some(self.read_patterns(&task.object, &extents).await?);
+        }
+
         let (mut truths, mut readings) = (&truths[..], Vec::new());
         let permit = query.cpu_permit().await;
         for (service, segment, [attributes, streams], ticks) in wanted {
             let own = truths.split_off(..segment.contents() * self.plan.phrases.len());
             let contents = own.and_then(|own| self.classify_contents(segment, own));
-            let (contents, phrases, buckets) = contents
-                .ok_or_else(|| damaged(Damage::new("a segment lacks some of its contents")))?;
+            let lacking = || damaged(Damage::new("a segment lacks some of its contents"));
+            let (mut contents, buckets) = contents.ok_or_else(lacking)?;
+            if let Some(rest) = &mut patterns {
+                let count = segment.contents();
+                let left = rest.num_rows().checked_sub(count).ok_or_else(lacking)?;
+                contents = self.classify_patterns(contents, &rest.slice(0, count))?;
+                *rest = rest.slice(count, left);
+            }
             let classes = Classes {
                 streams: streams.classes,
-                contents,
+                contents: contents.classes,
                 attributes: attributes.classes,
                 ticks: ticks.classes,
             };
@@ -205,7 +217,7 @@ impl SummaryScan {
                 (streams.examples, attributes.examples, ticks.examples);
             let sums = Sums {
                 streams,
-                phrases,
+                bodies: contents.examples,
                 buckets,
                 attributes,
                 times,
@@ -242,28 +254,25 @@ impl SummaryScan {
         Ok(all)
     }
 
-    /// The class of each content, and examples for logs or for spans. `None` if it has too many.
-    #[expect(clippy::type_complexity, reason = "it is taken apart at once")]
+    /// The classes of its contents, and for spans their examples. `None` if it has too many.
     fn classify_contents(
         &self,
         segment: &Segment,
         truths: &[u8],
-    ) -> Option<(Vec<u32>, Vec<Vec<Truth>>, Arc<[DurationBucket]>)> {
+    ) -> Option<(Classified<Content>, Arc<[DurationBucket]>)> {
+        let examples = vec![Content::default()];
         if !self.plan.phrases.is_empty() {
-            let Classified { classes, examples } = self.classify_templates(truths);
-            Some((classes, examples, Arc::default()))
+            Some((self.classify_templates(truths), Arc::default()))
         } else if self.scan.filter.signal == Signal::Spans && self.plan.reads_durations() {
-            let (classes, examples) = self.buckets.get_or_init(|| {
+            let (classes, buckets) = self.buckets.get_or_init(|| {
                 let Classified { classes, examples } = self.classify_buckets();
                 (classes, examples.into())
             });
-            Some((
-                classes.get(..segment.contents())?.to_vec(),
-                Vec::new(),
-                examples.clone(),
-            ))
+            let classes = classes.get(..segment.contents())?.to_vec();
+            Some((Classified { classes, examples }, buckets.clone()))
         } else {
-            Some((vec![0; segment.contents()], Vec::new(), Arc::default()))
+            let classes = vec![0; segment.contents()];
+            Some((Classified { classes, examples }, Arc::default()))
         }
     }
 
@@ -300,7 +309,11 @@ impl SummaryScan {
             .to_vec())
     }
 
-    async fn fetch_extents(&self, entry: &Entry, extents: &[Extent]) -> Result<Vec<Bytes>> {
+    pub(super) async fn fetch_extents(
+        &self,
+        entry: &Entry,
+        extents: &[Extent],
+    ) -> Result<Vec<Bytes>> {
         let query = &self.scan.query;
         self.scan.counters.summary_blocks_read.add(extents.len());
         Ok(query

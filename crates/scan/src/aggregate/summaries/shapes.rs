@@ -14,6 +14,7 @@ use stratum_summary::{DurationBucket, FieldValue, Truth};
 
 use super::{
     Open, SummaryScan,
+    patterns::{Content, body_column},
     segments::{Asked, Sums},
     terms::time_column,
 };
@@ -26,8 +27,8 @@ pub(super) struct Shape {
     pub time: Nanos,
     pub severity: Severity,
     pub bucket: DurationBucket,
-    /// Their place in [`Shapes::phrases`].
-    pub phrases: u32,
+    /// Their place in [`Shapes::bodies`].
+    pub body: u32,
     /// The places in [`Shapes::values`] of their own fields, and of their stream's.
     pub values: [u32; 2],
 }
@@ -36,8 +37,7 @@ pub(super) struct Shape {
 #[derive(Default)]
 struct Shapes {
     rows: HashMap<Shape, i64, RandomState>,
-    /// Each has a truth for each of the query's phrases.
-    phrases: Numbered<Vec<Truth>>,
+    bodies: Numbered<Content>,
     /// Each has a value for each of the query's fields.
     values: Numbered<Vec<FieldValue>>,
 }
@@ -76,13 +76,13 @@ impl Shapes {
         let attributes = sums.attributes.into_iter();
         let attributes =
             Vec::from_iter(attributes.map(|it| (it.severity, self.values.number(it.values))));
-        let phrases = Vec::from_iter(sums.phrases.into_iter().map(|it| self.phrases.number(it)));
+        let bodies = Vec::from_iter(sums.bodies.into_iter().map(|it| self.bodies.number(it)));
         for ([stream, content, own, period], rows) in sums.rows {
             let shape = Shape {
                 time: sums.times[period],
                 severity: attributes[own].0,
                 bucket: sums.buckets.get(content).copied().unwrap_or_default(),
-                phrases: phrases.get(content).copied().unwrap_or_default(),
+                body: bodies.get(content).copied().unwrap_or_default(),
                 values: [attributes[own].1, streams[stream]],
             };
             *self.rows.entry(shape).or_default() += rows;
@@ -90,7 +90,8 @@ impl Shapes {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<(Shape, i64)>() + self.values.values.len() * 256
+        self.rows.capacity() * size_of::<(Shape, i64)>()
+            + (self.values.values.len() + 2 * self.bodies.values.len()) * 256
     }
 }
 
@@ -151,19 +152,25 @@ impl SummaryScan {
     /// The shapes that pass, in the periods that are decided, and the periods that are not.
     fn judge_shapes(&self, tile: Tile, service: &str, all: &Shapes) -> Result<(Weighted, Periods)> {
         let (shapes, values) = (Vec::from_iter(all.rows.keys().copied()), &all.values.values);
-        let mut rows = Weighted::new(
-            self.columns_of(service, &shapes, values)?,
-            all.rows.values().copied(),
-        );
+        let mut columns = self.columns_of(service, &shapes, values)?;
+        if self.plan.outputs_patterns {
+            columns.push(body_column(
+                &all.bodies.values,
+                shapes.iter().map(|it| it.body),
+            ));
+        }
+        let mut rows = Weighted::new(columns, all.rows.values().copied());
         let of_fields = self.judge_fields(&mut rows, &shapes, values)?;
         let (mut passing, mut undecided) = (Vec::new(), Periods::default());
         for (row, shape) in shapes.iter().enumerate() {
+            let body = &all.bodies.values[shape.body as usize];
             let truth = self
                 .plan
                 .test
                 .truth(&|leaf| match self.plan.leaves[leaf].kind {
                     LeafKind::Fields(_) => of_fields[leaf][row],
-                    LeafKind::Phrase(phrase) => all.phrases.values[shape.phrases as usize][phrase],
+                    LeafKind::Phrase(phrase) => body.phrases[phrase],
+                    LeafKind::Pattern => body.tests[leaf],
                     LeafKind::Duration(comparison, bound) => {
                         comparison.truth_within(shape.bucket.durations(), bound)
                     }
@@ -175,6 +182,7 @@ impl SummaryScan {
                 )
             };
             let has_output = self.plan.output_fields.iter().all(is_shown)
+                && body.pattern != Some(FieldValue::Unknown)
                 && (!self.plan.outputs_durations || shape.bucket.middle().is_some());
             let (period, passes) = (
                 tile.period_of(shape.time),

@@ -1,0 +1,140 @@
+//! Tells templates apart by their patterns, for a request that groups by those or tests them.
+//!
+//! A pattern masks to itself. So it stands in for the bodies of its template, and the request's own
+//! formulas are evaluated on it.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, RecordBatch, StringViewArray,
+    StringViewBuilder,
+};
+use arrow::datatypes::Int32Type;
+use stratum_format::{Column, Fixed};
+use stratum_model::Extent;
+use stratum_plan::summaries::LeafKind;
+use stratum_summary::{FieldValue, Segment, Truth, UNWANTED};
+
+use super::{SummaryScan, classes::Classified, segments::Object};
+use crate::{Result, aggregate::weighted::Weighted};
+
+/// What a query knows of the bodies of one class of templates.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Content {
+    /// For each of its phrases.
+    pub phrases: Vec<Truth>,
+    /// By leaf, for those that test the pattern.
+    pub tests: Vec<Truth>,
+    /// Only if the output reads it.
+    pub pattern: Option<FieldValue>,
+}
+
+impl SummaryScan {
+    /// For each template at the extents: its pattern, and whether that is known.
+    pub(super) async fn read_patterns(
+        &self,
+        (entry, footer): &Object,
+        extents: &[Extent],
+    ) -> Result<RecordBatch> {
+        let query = &self.scan.query;
+        let read = async {
+            let (mut patterns, mut known) = (
+                StringViewBuilder::new().with_deduplicate_strings(),
+                Vec::new(),
+            );
+            for block in self.fetch_extents(entry, extents).await? {
+                let _permit = query.cpu_permit().await;
+                let visited = Segment::visit_patterns(&block, |pattern| {
+                    known.push(pattern != FieldValue::Unknown);
+                    patterns.append_option(text_of(&pattern));
+                });
+                visited.map_err(|damage| footer.damaged(damage))?;
+            }
+            let columns: [(_, ArrayRef); 2] = [
+                ("patterns", Arc::new(patterns.finish())),
+                ("known", Arc::new(BooleanArray::from(known))),
+            ];
+            Ok(RecordBatch::try_from_iter(columns)?)
+        };
+        let Some(cache) = &query.resources.aggregate_cache else {
+            return read.await;
+        };
+        let key = cache.key(0, ("patterns", &entry.object, extents));
+        Ok(cache.get_or_compute(key, read).await?.0)
+    }
+
+    /// Divides the classes of one segment's templates further. `patterns` are those of the templates.
+    pub(super) fn classify_patterns(
+        &self,
+        by_phrases: Classified<Content>,
+        patterns: &RecordBatch,
+    ) -> Result<Classified<Content>> {
+        let (texts, known) = (
+            patterns.column(0).as_string_view(),
+            patterns.column(1).as_boolean(),
+        );
+        let bodies = vec![(Column::Fixed(Fixed::Body), patterns.column(0).clone())];
+        let mut rows = Weighted::new(bodies, texts.iter().map(|_| 1));
+        let mut verdicts = Vec::new();
+        for (leaf, formula) in self.plan.leaves.iter().zip(&self.formulas) {
+            let formula = formula
+                .as_ref()
+                .filter(|_| matches!(leaf.kind, LeafKind::Pattern));
+            verdicts.push(
+                formula
+                    .map(|it| it.evaluate(&mut rows, &self.scan.query.interrupt))
+                    .transpose()?,
+            );
+        }
+        let key = |(at, &class): (usize, &u32)| {
+            let phrases = &by_phrases
+                .examples
+                .get(class as usize)
+                .filter(|_| class != UNWANTED)?
+                .phrases;
+            let test = |verdicts: &Option<ArrayRef>| match verdicts {
+                Some(all) if known.value(at) => {
+                    all.is_valid(at).then(|| all.as_boolean().value(at)).into()
+                }
+                _ => Truth::ANY,
+            };
+            let tests = Vec::from_iter(verdicts.iter().map(test));
+            let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
+                LeafKind::Phrase(phrase) => phrases[phrase],
+                _ => tests[leaf],
+            };
+            self.plan.test.truth(&of_leaf).may_pass().then(|| Content {
+                phrases: phrases.clone(),
+                pattern: self.plan.outputs_patterns.then(|| {
+                    match (known.value(at), texts.is_valid(at)) {
+                        (false, _) => FieldValue::Unknown,
+                        (true, false) => FieldValue::Null,
+                        (true, true) => FieldValue::Text(texts.value(at).to_owned()),
+                    }
+                }),
+                tests,
+            })
+        };
+        Ok(Classified::by_value(
+            by_phrases.classes.iter().enumerate().map(key),
+        ))
+    }
+}
+
+/// The stand-ins for the bodies of rows that have these places among the contents.
+pub(super) fn body_column(
+    contents: &[Content],
+    places: impl Iterator<Item = u32>,
+) -> (Column, ArrayRef) {
+    let texts = StringViewArray::from_iter(contents.iter().map(|it| text_of(it.pattern.as_ref()?)));
+    let places = places.map(|it| texts.is_valid(it as usize).then_some(it as i32));
+    let bodies = DictionaryArray::<Int32Type>::new(places.collect(), Arc::new(texts));
+    (Column::Fixed(Fixed::Body), Arc::new(bodies))
+}
+
+fn text_of(pattern: &FieldValue) -> Option<&str> {
+    match pattern {
+        FieldValue::Text(text) => Some(text),
+        _ => None,
+    }
+}
