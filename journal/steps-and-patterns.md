@@ -22,21 +22,54 @@ A click on a pattern has to show exactly the rows that were counted. Drain and i
 lines before it. So masking is a function of one message, which a scan can group by and test, and only merging looks at the whole result.
 
 - On 16 labelled systems, masking tokens had a grouping accuracy of 0.65, masking whole words 0.80, and that followed by merging where one
-  position has three values 0.84. This is the last, with changes that were **not measured** on labels: words also end at quotes, commas and
-  `=` (else a line of compact JSON is one word); values in a row share a slot; a masked value counts as two of the three; keys and a stack's
-  frames never merge; a pattern keeps two fixed words.
+  position has three values 0.84. The first version was the last of those, with changes that seemed obviously good. [They were not](#accuracy).
 - Merged patterns overlap, in 10 of those 16 systems. Each text goes to the pattern that matches most, and the others' searches exclude it.
   Refusing to merge on any overlap is simpler, but one shared text would then leave a hundred users as a hundred patterns.
 - A regular expression on the raw body could stand for a pattern, with no new scalar. It is unreadable in the search box, and cannot say
   "long words are values" within the size allowed for one.
 
-The scan reads every matching body. Counts by template, kept at write time, would answer most of it without.
+### Accuracy
+
+A line is right if its group has all the lines of its statement and no other. Nine other logs were used, 1,000 or 2,000 lines of each, without
+their headers. TrainTicket's and Google Drive's lines name their statement. I labelled the rest by rules written from reading them, so those labels are one
+person's, and the rules below were chosen on these same logs.
+
+| | auth.log (3 hosts) | Kafka (3 logs) | Redis | Drive | TrainTicket | mean | with headers |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| the method that has 0.84 on the 16 systems | 0.54 | 0.71 | 1.00 | 0.64 | 0.47 | 0.65 | 0.59 |
+| the first version | 0.56 | 0.55 | 1.00 | 0.64 | 0.54 | 0.61 | 0.58 |
+| **now** | 0.72 | 0.87 | 1.00 | 0.79 | 0.59 | **0.79** | **0.74** |
+
+- Cutting words at commas was the mistake: `[orders,3]` became a pattern for each topic. Undoing it gave 0.05.
+- Hiding the dumps of objects gave the most, about 0.1. Their length varies, which no merging of one word can mend.
+- Letting two names make a slot, where plain words need three, gave 0.03. Hiding every path, or every value after `=`, gave 0.01 at most, and is not done.
+- What is still wrong is mostly an empty value, which changes the number of words, and statements that print the very same words.
+- An Apache access log of 10,000 lines has 511 patterns, and had 940. User agents still split it.
+
+`crates/patterns/tests/real_logs.rs` measures TrainTicket.
+
+### From templates
+
+A summary's template hides tokens, and a pattern hides whole words, so a pattern can be worked out from a template if masking never depends on
+what a slot hid. That took three changes: templates keep their case, patterns drop colour codes and fold other alphabets as templates do, and no
+rule looks at a length in bytes. A property test holds the two together. A pattern also masks to itself, so it stands in for the body, and the
+request's own formulas run on it unchanged. Lower-case templates would have needed a second query, to find a spelling for each pattern.
 
 ## Relations become lists of ids
 
 `in_trace:` is a semi-join, and a scan has none. The node first finds the traces, from whichever side has at most 20,000 rows, and the search
-then tests ids. Every route gets relations that way, including `stats` and patterns. Where both sides are large the list is capped at
-250,000. Going through the range piece by piece would lift that, once answers can be progressive.
+then tests ids. Every route gets relations that way, including `stats` and patterns.
+
+Where both sides are large, the first version refused beyond 250,000 ids and showed nothing until the end.
+
+| option | |
+|---|---|
+| Answer each piece of the range, and add up the answers | Percentiles and distinct counts cannot be added |
+| **Chain the pieces' partial results into one scan** | Every measure merges as it does across nodes, and previews come free. A page of rows stops after a piece or two |
+| Cut by trace id and not by time | Fewer passes where the spans' side is much the smaller, but every pass reads the whole range, and rows come in no order. Not built |
+
+A piece ends after so many rows and not after so much time, so its list has a bound at any rate. Its price is that each looks for spans 15 minutes
+to either side. Counting all 20M spans of 50 s of the whole company by `in_trace:(status:error)` did not end in a minute; one service's took 2.6 s.
 
 ## Pasted text
 

@@ -47,8 +47,14 @@ A live tail starts from that same snapshot. Its rows are listed as they arrive a
 days late would otherwise be filed where nobody looks. They are added to the histogram in the browser, so a tail costs one long
 poll and no repeated counting. Its first search has no end time, or a record stamped in the future would be in neither part.
 
-The field list is the one place that is sampled without being asked, from the newest 1,000 rows. It says so, and "Count all"
-gives the exact figures. Exact counts of every field would be a scan for each, at every search.
+The list of fields comes from the newest 1,000 rows, and says so. Those once showed 32% for a true 3.9%, so a field that is open is counted in
+full, and its shares are marked until then. Counting every field would be a query for each, at every search.
+
+## The heat map
+
+Its cells are `stats count() by time(…), bucket(duration)`, so it needed no route of its own, and summaries answer it. The rows are cut at 1, 1.5,
+2, 3, 5 and 7 times a power of ten. Even steps of a logarithm would look smoother, but these are edges of the summaries' buckets, so the counts
+are exact, and a selection reads as "1 s to 5 s". The colour is logarithmic, because the spans that matter are often a thousandth of the rest.
 
 ## Large results
 
@@ -81,7 +87,7 @@ Partial and stale answers are put in by the test between the web UI and the serv
 ## Not done
 
 - A relative range stays relative in the address. The link button copies it with the times fixed; an open row or span is always fixed.
-- Only Chromium has been tried, and no screen narrower than 1,200 pixels.
+- Only Chromium has been tried, at 1,440, 720 and 390 pixels, and with a mouse: a finger cannot drag a selection.
 - The side panel has the fields that a search returns. The scope, the observed time and the like are only in SQL.
 
 ## The code that lost

@@ -49,6 +49,8 @@ export function ServiceMap({ scope, filter }: { scope: Scope; filter: string }) 
                 key={`${parent}\n${child}`}
                 d={`M${x} ${y}C${x + 40} ${y} ${to.x - 40} ${endY} ${to.x} ${endY}`}
                 data-bad={failing.includes(call) || undefined}
+                // A call back against the flow crosses the others, so it is faint unless it fails.
+                strokeOpacity={to.x <= from.x && !failing.includes(call) ? 0.3 : undefined}
                 strokeWidth={1 + 3 * Math.sqrt(callCount / peak)}
               >
                 <title>
