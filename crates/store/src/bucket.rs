@@ -32,6 +32,8 @@ pub(crate) const PART_BYTES: u64 = 8 << 20;
 const PARTS_IN_FLIGHT_MAX: usize = 4;
 /// S3 takes 1,000 in a request, but needs seconds for so many.
 const DELETES_PER_REQUEST_MAX: usize = 250;
+/// At a second each, that is 2,000 objects a second. S3 allows 3,500 before it has divided a bucket.
+const DELETES_IN_FLIGHT_MAX: usize = 8;
 
 pub(crate) struct Bucket {
     pub backend: Backend,
@@ -171,20 +173,26 @@ impl Bucket {
     }
 
     pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
-        for objects in objects.chunks(DELETES_PER_REQUEST_MAX) {
-            retry("DELETE", self.backend.timeout * 4, |timeout| async move {
-                let paths: Vec<_> = objects.iter().map(|object| Ok(path(object))).collect();
-                let mut outcomes = self.backend.data.delete_stream(stream::iter(paths).boxed());
-                while let Some(outcome) = within(timeout, outcomes.next()).await? {
-                    if !matches!(outcome, Err(object_store::Error::NotFound { .. })) {
-                        outcome?;
-                    }
+        let chunks = objects.chunks(DELETES_PER_REQUEST_MAX);
+        let requests = Vec::from_iter(chunks.map(|objects| self.delete_at_once(objects)));
+        stream::iter(requests)
+            .buffer_unordered(DELETES_IN_FLIGHT_MAX)
+            .try_collect()
+            .await
+    }
+
+    async fn delete_at_once(&self, objects: &[ObjectName]) -> Result<()> {
+        retry("DELETE", self.backend.timeout * 4, |timeout| async move {
+            let paths: Vec<_> = objects.iter().map(|object| Ok(path(object))).collect();
+            let mut outcomes = self.backend.data.delete_stream(stream::iter(paths).boxed());
+            while let Some(outcome) = within(timeout, outcomes.next()).await? {
+                if !matches!(outcome, Err(object_store::Error::NotFound { .. })) {
+                    outcome?;
                 }
-                Ok(())
-            })
-            .await?;
-        }
-        Ok(())
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Through the control client, because only a client can retry one page of a listing.

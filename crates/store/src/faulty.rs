@@ -39,6 +39,7 @@ pub struct FaultyStore {
     objects: InMemory,
     faults: Mutex<VecDeque<Fault>>,
     clock_behind: Duration,
+    delete_latency: Mutex<Duration>,
     rate: Mutex<Option<Rate>>,
     standing_fault: Mutex<Option<(&'static str, Fault)>>,
 }
@@ -100,6 +101,11 @@ impl FaultyStore {
     pub fn served_and_refused(&self) -> (u32, u32) {
         let rate = self.rate.lock();
         rate.as_ref().map_or((0, 0), |it| (it.served, it.refused))
+    }
+
+    /// Of each request to delete, however many objects it names.
+    pub fn set_delete_latency(&self, latency: Duration) {
+        *self.delete_latency.lock() = latency;
     }
 
     /// How many faults no request has met yet.
@@ -202,7 +208,15 @@ impl ObjectStore for FaultyStore {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.objects.delete_stream(paths)
+        let (deleted, latency) = (
+            self.objects.delete_stream(paths),
+            *self.delete_latency.lock(),
+        );
+        let wait = async move {
+            tokio::time::sleep(latency).await;
+            deleted
+        };
+        stream::once(wait).flatten().boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

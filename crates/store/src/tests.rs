@@ -129,6 +129,20 @@ async fn suite(store: Store) {
     );
 }
 
+/// Five hundred ingesters that flush every second leave 680 files a second to delete.
+#[tokio::test(start_paused = true)]
+async fn deleting_keeps_up_with_the_busiest_store_at_a_second_a_request() {
+    let bucket = std::sync::Arc::new(crate::faulty::FaultyStore::default());
+    bucket.set_delete_latency(std::time::Duration::from_secs(1));
+    let minute = Vec::from_iter((0..680 * 60).map(name));
+    let started = tokio::time::Instant::now();
+    Store::from_object_store(bucket)
+        .delete(&minute)
+        .await
+        .unwrap();
+    assert!(started.elapsed().as_secs() <= 30, "in simulated time");
+}
+
 #[tokio::test(start_paused = true)]
 async fn memory_passes_the_suite() {
     suite(Store::in_memory()).await;

@@ -37,8 +37,8 @@ use crate::{
     world::Condition,
 };
 
-/// As many as S3 deletes in one request.
-const DELETE_OBJECTS_MAX: usize = 1000;
+/// As many as the store deletes in one round of requests.
+const DELETE_OBJECTS_MAX: usize = 2000;
 /// The unknown objects, each with the uptime at which it was found. Losing it restarts their wait.
 const UNKNOWN_PATH: &str = "cluster/unknown.json";
 /// Ten megabytes of that list. Any others begin their wait when these have gone.
