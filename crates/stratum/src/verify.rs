@@ -1,13 +1,23 @@
 //! `stratum verify`.
+//!
+//! Files are checked in the order of their newest times, so one time says how far a check has got,
+//! and `--from` carries on from there. A large store takes longer than a snapshot lasts, so the
+//! list of files is fetched anew every few minutes. What a merge has made of unchecked files by then
+//! is still ahead.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::HashSet,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use stratum_catalog::Snapshot;
 use stratum_format::{Footer, FormatError, IndexFooter, RollupFooter, derived::verified};
-use stratum_model::{Entry, Kind, Signal, TimeRange};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, TimeRange, nanos};
+use stratum_search::{format_time, parse_time};
 use stratum_store::{Store, StoreError};
 use stratum_summary::SummaryFooter;
 use tokio::sync::Semaphore;
@@ -16,6 +26,8 @@ use crate::{direct, flags::STORE_DEFAULT};
 
 const FILES_AT_ONCE_MAX: usize = 32;
 const BYTES_AT_ONCE_MAX: u32 = 512 << 20;
+const ROUND: Duration = Duration::from_secs(300);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,6 +38,18 @@ pub struct Args {
     /// touched
     #[arg(long)]
     repair: bool,
+    /// Only files with records from this time on, such as now-2h or 2026-03-01T12:00:00Z. A check
+    /// that was cut short says which time carries it on
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    from: Option<Nanos>,
+    /// Only files with records before this time. Ranges can be checked side by side
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    to: Option<Nanos>,
+}
+
+fn time(text: &str) -> anyhow::Result<Nanos> {
+    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?;
+    parse_time(text, nanos(now)).context("write it as now-2h or 2026-03-01T12:00:00Z")
 }
 
 struct Damage {
@@ -36,11 +60,15 @@ struct Damage {
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let store = Store::open(&args.store)?;
+    let times = TimeRange {
+        min: args.from.unwrap_or(Nanos::MIN),
+        max: args.to.map_or(Nanos::MAX, |to| to - 1),
+    };
+    ensure!(!times.is_empty(), "--from must be before --to");
     let current =
         async || direct::with_catalog(&store, async |catalog| catalog.snapshot(None).await).await;
     let snapshot = current().await?;
-    let files = live_files(&snapshot);
-    let mut damages = find_damage(&store, &files).await?;
+    let mut files = live_files(&snapshot, times);
     let bytes = ByteSize(files.iter().map(|file| file.bytes).sum());
     let [data, indexes, rollups, summaries] =
         Kind::ALL.map(|kind| files.iter().filter(|file| file.object.kind == kind).count());
@@ -49,91 +77,159 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         snapshot.version()
     );
 
-    if !damages.is_empty() {
-        // A long check outlives its snapshot, whose replaced files are then rightly deleted.
-        let still_live: HashSet<_> = live_files(&current().await?)
-            .iter()
-            .map(|file| file.object.clone())
-            .collect();
-        let replaced = damages
-            .extract_if(.., |damage| !still_live.contains(&damage.file.object))
-            .count();
-        if replaced > 0 {
-            println!(
-                "{replaced} were replaced meanwhile. What replaced them has not been checked."
-            );
+    let mut progress = Progress {
+        done: 0,
+        total: bytes,
+        shown: Instant::now(),
+    };
+    // Otherwise it would chase the writes for ever.
+    let end = files.last().map(|file| place(file));
+    let (mut found, mut left) = (0, 0);
+    while !files.is_empty() {
+        let (checked, mut damages, outcome) = check_round(&store, &files, &mut progress).await;
+        let next = files.get(checked).map(|file| place(file));
+        files.clear();
+        if !damages.is_empty() || outcome.is_ok() && next.is_some() {
+            files = live_files(&current().await?, times);
+            forget_replaced(&mut damages, &files);
         }
-    }
-    let mut left = 0;
-    for Damage { file, problem } in &damages {
-        println!("{problem}");
-        if file.object.kind == Kind::Data {
-            let TimeRange { min, max } = file.times.hull();
-            let [from, to] = [min, max].map(chrono::DateTime::from_timestamp_nanos);
-            println!(
-                "  It holds {} rows of {:?}, from {from} to {to}.",
-                file.rows, file.signal
-            );
-            left += 1;
-        } else if args.repair {
-            direct::with_catalog(&store, async |catalog| catalog.rederive(file).await).await?;
-            println!("  A compactor will build it again.");
-        } else {
-            println!("  No rows are lost: run this with --repair to have it built again.");
-            left += 1;
+        for damage in &damages {
+            found += 1;
+            left += usize::from(!report(&store, damage, args.repair).await?);
         }
+        let Some(next) = next else { break };
+        outcome.with_context(|| format!("to carry on, add --from {}", resuming_at(next.0)))?;
+        files.retain(|file| place(file) >= next && Some(place(file)) <= end);
     }
     ensure!(left == 0, "damaged or missing files: {left}");
-    println!(
-        "No damage{}.",
-        if damages.is_empty() { "" } else { " is left" }
-    );
+    println!("No damage{}.", if found == 0 { "" } else { " is left" });
     Ok(())
 }
 
-fn live_files(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
+fn place(file: &Entry) -> (Nanos, ObjectName) {
+    (file.times.hull().max, file.object.clone())
+}
+
+fn resuming_at(time: Nanos) -> String {
+    format_time(time.max(0))
+}
+
+/// In the order of their places.
+fn live_files(snapshot: &Snapshot, times: TimeRange) -> Vec<Arc<Entry>> {
     let streams = snapshot
         .tenants()
         .flat_map(|tenant| Signal::ALL.map(|signal| (tenant, signal)));
-    let file_index =
+    let entry_sets =
         streams.flat_map(|(tenant, signal)| Kind::ALL.map(|kind| (tenant, signal, kind)));
-    file_index
-        .flat_map(|(tenant, signal, kind)| snapshot.entries(tenant, signal, kind, TimeRange::ALL))
-        .collect()
+    let mut files: Vec<_> = entry_sets
+        .flat_map(|(tenant, signal, kind)| snapshot.entries(tenant, signal, kind, times))
+        .collect();
+    files.sort_by_cached_key(|file| place(file));
+    files
 }
 
-/// An outage, or a file of a newer release, says nothing about damage and ends the search.
-async fn find_damage(store: &Store, files: &[Arc<Entry>]) -> anyhow::Result<Vec<Damage>> {
+/// A round may outlive its snapshot, whose replaced files are then rightly deleted.
+fn forget_replaced(damages: &mut Vec<Damage>, live: &[Arc<Entry>]) {
+    let live: HashSet<_> = live.iter().map(|file| &file.object).collect();
+    let replaced = damages.extract_if(.., |damage| !live.contains(&damage.file.object));
+    if let replaced @ 1.. = replaced.count() {
+        println!("{replaced} were replaced meanwhile. What replaced them may not be checked.");
+    }
+}
+
+/// Returns whether it will be repaired.
+async fn report(store: &Store, damage: &Damage, repair: bool) -> anyhow::Result<bool> {
+    let Damage { file, problem } = damage;
+    println!("{problem}");
+    if file.object.kind == Kind::Data {
+        let TimeRange { min, max } = file.times.hull();
+        let [from, to] = [min, max].map(chrono::DateTime::from_timestamp_nanos);
+        println!(
+            "  It holds {} rows of {:?}, from {from} to {to}.",
+            file.rows, file.signal
+        );
+        return Ok(false);
+    }
+    if repair {
+        direct::with_catalog(store, async |catalog| catalog.rederive(file).await).await?;
+        println!("  A compactor will build it again.");
+    } else {
+        println!("  No rows are lost: run this with --repair to have it built again.");
+    }
+    Ok(repair)
+}
+
+struct Progress {
+    done: u64,
+    total: ByteSize,
+    shown: Instant,
+}
+
+impl Progress {
+    /// All before `file` have been checked, and their damage reported.
+    fn show(&mut self, file: &Entry) {
+        if self.shown.elapsed() >= PROGRESS_PERIOD {
+            self.shown = Instant::now();
+            eprintln!(
+                "{} of {} checked. To carry on from here: --from {}",
+                ByteSize(self.done),
+                self.total,
+                resuming_at(place(file).0)
+            );
+        }
+    }
+}
+
+/// Checks files in order for up to a round. Returns how many, and the damaged ones.
+///
+/// An outage, or a file of a newer release, says nothing about damage, and ends it with an error.
+async fn check_round(
+    store: &Store,
+    files: &[Arc<Entry>],
+    progress: &mut Progress,
+) -> (usize, Vec<Damage>, anyhow::Result<()>) {
     let memory = Semaphore::new(BYTES_AT_ONCE_MAX as usize);
     let check = async |file: &Arc<Entry>| {
         let _held = memory
             .acquire_many(file.bytes.min(BYTES_AT_ONCE_MAX.into()) as u32)
             .await?;
-        let problem = match store
-            .get(&file.object, file.bytes)
-            .await
-            .map(|bytes| check_object(file, &bytes))
-        {
-            Ok(Ok(())) => return anyhow::Ok(None),
+        let whole = store.get(&file.object, file.bytes).await;
+        match whole.map(|bytes| check_object(file, &bytes)) {
+            Ok(Ok(())) => anyhow::Ok(None),
             Ok(Err(FormatError::Damaged { object, reason })) => {
-                format!("{object} is damaged: {reason}")
+                Ok(Some(format!("{object} is damaged: {reason}")))
             }
-            Err(error @ (StoreError::Missing(_) | StoreError::Damaged(_))) => error.to_string(),
-            Ok(Err(error)) => return Err(error.into()),
-            Err(error) => return Err(error.into()),
-        };
-        Ok(Some(Damage {
-            file: file.clone(),
-            problem,
-        }))
+            Err(error @ (StoreError::Missing(_) | StoreError::Damaged(_))) => {
+                Ok(Some(error.to_string()))
+            }
+            Ok(Err(error)) => Err(error.into()),
+            Err(error) => Err(error.into()),
+        }
     };
-    let outcomes = stream::iter(files)
-        .map(check)
-        .buffer_unordered(FILES_AT_ONCE_MAX);
-    outcomes
-        .try_filter_map(async |damage| Ok(damage))
-        .try_collect()
-        .await
+    let mut outcomes = stream::iter(files).map(check).buffered(FILES_AT_ONCE_MAX);
+    let (started, mut checked, mut damages) = (Instant::now(), 0, Vec::new());
+    while let Some(outcome) = outcomes.next().await {
+        let file = files[checked].clone();
+        if damages.is_empty() {
+            progress.show(&file);
+        }
+        progress.done += file.bytes;
+        match outcome {
+            Ok(problem) => damages.extend(problem.map(|problem| Damage { file, problem })),
+            Err(error) => return (checked, damages, Err(error)),
+        }
+        checked += 1;
+        // Damage is reported between rounds.
+        let lasts = if damages.is_empty() {
+            ROUND
+        } else {
+            PROGRESS_PERIOD
+        };
+        if started.elapsed() >= lasts {
+            break;
+        }
+    }
+    (checked, damages, Ok(()))
 }
 
 /// Every byte that Stratum reads is under a checksum. Parquet's footer, which is there for other

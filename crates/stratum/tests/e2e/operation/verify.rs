@@ -1,6 +1,7 @@
 //! `stratum verify`.
 
 use stratum_lab::s3::{Family, Faults, Outage};
+use stratum_model::ObjectName;
 
 use super::samples::{check_answers, fill};
 use crate::bed::{Bed, eventually, node};
@@ -80,6 +81,37 @@ async fn damage_is_found_in_every_kind_of_file_and_what_is_derived_is_rebuilt() 
     )
     .await;
     check_answers(&bed).await;
+}
+
+#[tokio::test]
+async fn a_check_takes_a_range_and_carries_on_where_an_outage_ended_it() {
+    let bed = fill().await;
+    // The merged files have the first 100 seconds, and the flushed ones the next.
+    let (is_sound, said) = verify(&bed, &["--to", "2024-01-01T00:01:41Z"]).await;
+    assert!(
+        is_sound && said.contains("2 data files, 2 indexes"),
+        "{said}"
+    );
+
+    let mut files = bed.objects(&[Family::Data]).await;
+    files.sort_by_key(|file| ObjectName::parse(&file.path[file.path.find("data/").unwrap()..]));
+    let outage = Faults {
+        outage: Some(Outage::Refuse),
+        path_contains: files.pop().unwrap().path.rsplit('/').next().unwrap().into(),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&outage).await.unwrap();
+    let (is_sound, said) = verify(&bed, &[]).await;
+    let from = said.split_once("add --from ").expect(&said).1;
+    assert!(!is_sound);
+
+    bed.bucket.set_faults(&Faults::default()).await.unwrap();
+    let from = &from[..=from.find('Z').unwrap()];
+    let (is_sound, said) = verify(&bed, &["--from", from]).await;
+    assert!(
+        is_sound && said.contains("2 data files, 0 indexes"),
+        "{said}"
+    );
 }
 
 #[tokio::test]
