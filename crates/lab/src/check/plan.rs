@@ -44,6 +44,7 @@ pub enum FaultKind {
     StoreThrottles,
     KillWorkers,
     PauseWorkers,
+    LostDerived,
 }
 
 impl FaultKind {
@@ -110,7 +111,7 @@ impl FaultKind {
                 StoreErrors
             }
             RivalCompactors | BigSwap => BigSwap,
-            FlippedBytes | LostFile | DamagedIndex => LostFile,
+            FlippedBytes | LostFile | DamagedIndex | LostDerived => LostFile,
             other => other,
         }
     }

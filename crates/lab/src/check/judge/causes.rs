@@ -56,7 +56,12 @@ pub fn check(facts: &Facts, findings: &mut Findings) {
 fn fails_reads(kind: FaultKind) -> bool {
     matches!(
         kind,
-        BucketPartition | OneWayBucketPartition | FlippedBytes | LostFile | DamagedIndex
+        BucketPartition
+            | OneWayBucketPartition
+            | FlippedBytes
+            | LostFile
+            | DamagedIndex
+            | LostDerived
     ) || matches!(
         kind,
         StoreErrors | StoreLostReplies | StoreHangs | StoreOutage | StoreThrottles

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 use nix::sys::signal::kill;
@@ -124,6 +124,7 @@ impl Strike<'_> {
             Expiry => self.expire().await?,
             Overload => self.overload().await?,
             FlippedBytes | LostFile | DamagedIndex => return self.damage(kind).await,
+            LostDerived => self.lose_derived().await?,
             BucketClock => self.shift_bucket_clock().await?,
             IgnoredConditions => self.ignore_conditions().await?,
             ClusterFolderDeleted => self.delete_cluster_folder(any).await?,
@@ -426,24 +427,27 @@ impl Strike<'_> {
 
     pub async fn set_retention(&self, retention: Duration) -> anyhow::Result<String> {
         let retention = format!("{}s", retention.as_secs());
+        self.insist_on("retention", &retention).await?;
+        Ok(format!("retention {retention}"))
+    }
+
+    /// Runs a command of `stratum` until it succeeds, since other faults may be in its way.
+    async fn insist_on(&self, name: &str, argument: &str) -> anyhow::Result<()> {
         let mut failure = String::new();
         for _ in 0..12 {
-            let mut command =
-                tokio::process::Command::from(self.rig.members[0].command("retention"));
+            let mut command = tokio::process::Command::from(self.rig.members[0].command(name));
             match tokio::time::timeout(
                 Duration::from_secs(15),
-                command.arg(&retention).kill_on_drop(true).output(),
+                command.arg(argument).kill_on_drop(true).output(),
             )
             .await
             {
-                Ok(Ok(output)) if output.status.success() => {
-                    return Ok(format!("retention {retention}"));
-                }
+                Ok(Ok(output)) if output.status.success() => return Ok(()),
                 other => failure = format!("{other:?}"),
             }
             sleep(3.0).await;
         }
-        bail!("`stratum retention` kept failing: {failure}")
+        bail!("`stratum {name}` kept failing: {failure}")
     }
 
     /// The servers are confined to a few cores meanwhile, so that five times their capacity can be
@@ -524,6 +528,17 @@ impl Strike<'_> {
         self.probe(name).await;
         bucket.flip(path, &spots).await?;
         Ok(Some(format!("{path} flipped at {spots:?} of {size}")))
+    }
+
+    /// For good: only the store can bring them back. Queries meet some, and `verify` finds the rest.
+    async fn lose_derived(&mut self) -> anyhow::Result<String> {
+        let (bucket, share) = (&self.rig.bucket, self.rng.random_range(0.1..0.6));
+        let mut objects = bucket.list(&["index", "rollup", "summary"]).await?;
+        objects.retain(|_| self.rng.random_bool(share));
+        try_join_all(objects.iter().map(|it| bucket.lose(&it.location))).await?;
+        self.probe(None).await;
+        self.insist_on("verify", "--repair").await?;
+        Ok(format!("{} objects", objects.len()))
     }
 
     /// Reads everything, so that the damage is met. With no other fault about, a failure must name
