@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use stratum_format::{Grain, IndexFooter, Key, RollupFooter, derived::verified};
-use stratum_model::{MINUTE, Rederiving, SECOND, TraceId};
+use stratum_model::{MINUTE, Rederiving, SECOND, TraceId, Value};
 
 use super::*;
 use crate::policy::Observer;
@@ -249,4 +249,56 @@ async fn a_row_a_second_into_each_past_day_adds_few_puts() {
     let (usual, late) = (puts(0).await, puts(25).await);
     println!("{late} PUTs, against {usual}");
     assert!(late * 2 <= usual * 3);
+}
+
+/// A summary folds rare keys together, so their counts could not be subtracted from it.
+#[tokio::test(start_paused = true)]
+async fn rows_leave_no_trace_in_a_summary_whose_slice_is_derived_again() {
+    /// An access log, in which every line has words of its own. One in a hundred has a secret.
+    fn lines(noon: Nanos, with_secrets: bool) -> impl Iterator<Item = Log<'static>> {
+        let random = &mut SmallRng::seed_from_u64(1);
+        let mut word = || String::from_iter((0..6).map(|_| random.random_range('g'..='z')));
+        let line = |number: Nanos| Log {
+            time: noon + number * SECOND / 1_000,
+            body: match number % 100 {
+                0 => Value::Text(format!("login with password {}", word()).into()),
+                _ => Value::Text(format!("GET /shop/{}/{} ok", word(), word()).into()),
+            },
+            ..Log::default()
+        };
+        let lines = Vec::from_iter((0..110_000).map(line)).into_iter().zip(0..);
+        lines.filter_map(move |(line, number)| (with_secrets || number % 100 > 0).then_some(line))
+    }
+    let settled = async |with_secrets| {
+        let cluster = Cluster::start().await;
+        cluster.flush_logs(lines(cluster.noon, with_secrets)).await;
+        cluster.settle(1 << 30).await;
+        cluster
+    };
+    let only = async |cluster: &Cluster, kind| {
+        let all = Vec::from_iter(entries(&cluster.snapshot().await, kind));
+        let [entry] = all.try_into().unwrap();
+        let bytes = cluster.store.get(&entry.object, entry.bytes).await;
+        (entry, bytes.unwrap())
+    };
+    let (purged, clean) = (settled(true).await, settled(false).await);
+    let (summary, before) = only(&purged, Kind::Summary).await;
+    let (_, expected) = only(&clean, Kind::Summary).await;
+    assert!(before != expected);
+
+    // The file is replaced by one without the rows, which takes its place among the sources.
+    purged.catalog.rederive(&summary).await.unwrap();
+    let (source, _) = only(&purged, Kind::Data).await;
+    let (file, bytes) = only(&clean, Kind::Data).await;
+    let object = purged.catalog.new_object(&Tenant::default(), Kind::Data);
+    let rewritten = Entry {
+        object: object.unwrap(),
+        rederiving: source.rederiving,
+        ..Entry::clone(&file)
+    };
+    purged.store.put(&rewritten.object, bytes).await.unwrap();
+    let swap = purged.catalog.swap(vec![source], vec![rewritten]).await;
+    swap.unwrap();
+    purged.settle(1 << 30).await;
+    assert!(only(&purged, Kind::Summary).await.1 == expected);
 }
