@@ -94,6 +94,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
         merges: u8::MAX,
         covered: true,
         summarized: false,
+        retention_days: None,
         rederiving: None,
         footer: Default::default(),
     })

@@ -19,7 +19,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config,
+    Config, RetentionRule,
     backlog::Backlog,
     error::JobError,
     policy::{self, Job, Limits},
@@ -66,6 +66,7 @@ impl Compactor {
             store,
             limits: Limits::within(config.memory_bytes),
             cores,
+            rules: Arc::default(),
         };
         let backlog = Arc::new(Backlog::new(config));
         Self {
@@ -76,6 +77,12 @@ impl Compactor {
             tasks: JoinSet::new(),
             running: HashMap::new(),
         }
+    }
+
+    /// Has first merges sort rows into retention classes. Rows that are merged already keep theirs.
+    pub fn with_retention_rules(mut self, rules: Vec<RetentionRule>) -> Self {
+        self.worker.rules = rules.into();
+        self
     }
 
     /// Merges until cancelled. Merges that are under way then are abandoned, which loses only their

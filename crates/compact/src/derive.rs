@@ -44,7 +44,7 @@ pub(crate) fn derive(
     // An index may hold a posting twice, so a new one need not wait for the old one to go.
     let output = |file: EncodedFile| {
         let is_incoming = job.step == Step::Rederive && file.kind != Kind::Index;
-        Output::derived(file, 1, is_incoming.then_some(Rederiving::Incoming))
+        Output::derived(file, job, is_incoming.then_some(Rederiving::Incoming))
     };
     Ok(files.into_iter().map(output).collect())
 }

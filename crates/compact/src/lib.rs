@@ -11,6 +11,7 @@
 //! it is.
 
 mod backlog;
+mod classes;
 mod compactor;
 mod config;
 mod derive;
@@ -22,6 +23,7 @@ mod watchlist;
 mod worker;
 
 pub use backlog::ClusterBacklog;
+pub use classes::RetentionRule;
 pub use compactor::Compactor;
 pub use config::Config;
 

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stratum_format::{
-    EncodedFile, FormatError, MergeOptions, merge_files, merge_indexes, merge_rollups,
+    EncodedFile, FormatError, MergeOptions, Severity, merge_files, merge_indexes, merge_rollups,
     rows_by_service, sample_times,
 };
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Rederiving};
 use stratum_summary::merge_summaries;
 
 use crate::{
+    classes::{RetentionRule, class_of, classes},
     error::JobError,
     policy::{Cuts, Job, Limits, Step, should_cut},
 };
@@ -23,16 +24,18 @@ pub(crate) struct Output {
     pub merges: u8,
     pub covered: bool,
     pub summarized: bool,
+    pub retention_days: Option<u32>,
     pub rederiving: Option<Rederiving>,
 }
 
 impl Output {
-    pub fn derived(file: EncodedFile, merges: u8, rederiving: Option<Rederiving>) -> Self {
+    pub fn derived(file: EncodedFile, job: &Job, rederiving: Option<Rederiving>) -> Self {
         Self {
             file,
-            merges,
+            merges: job.merges(),
             covered: false,
             summarized: false,
+            retention_days: job.inputs[0].retention_days,
             rederiving,
         }
     }
@@ -42,6 +45,7 @@ impl Output {
             merges: self.merges,
             covered: self.covered,
             summarized: self.summarized,
+            retention_days: self.retention_days,
             rederiving: self.rederiving,
             ..self.file.entry(object)
         }
@@ -52,15 +56,16 @@ pub(crate) fn merge(
     job: &Job,
     inputs: &[(Arc<Entry>, Bytes)],
     keep_since: Nanos,
+    rules: &[RetentionRule],
     limits: Limits,
 ) -> Result<Vec<Output>, FormatError> {
     let files = match job.inputs[0].object.kind {
         Kind::Index => merge_indexes(inputs, should_cut(job, limits))?,
         Kind::Rollup => merge_rollups(inputs, should_cut(job, limits))?,
         Kind::Summary => merge_summaries(inputs, should_cut(job, limits))?,
-        Kind::Data => return merge_data(job, inputs, keep_since, limits),
+        Kind::Data => return merge_data(job, inputs, keep_since, rules, limits),
     };
-    let output = |file| Output::derived(file, job.merges(), job.inputs[0].rederiving);
+    let output = |file| Output::derived(file, job, job.inputs[0].rederiving);
     Ok(files.into_iter().map(output).collect())
 }
 
@@ -68,6 +73,7 @@ fn merge_data(
     job: &Job,
     inputs: &[(Arc<Entry>, Bytes)],
     keep_since: Nanos,
+    rules: &[RetentionRule],
     limits: Limits,
 ) -> Result<Vec<Output>, FormatError> {
     let times = match job.step {
@@ -80,23 +86,35 @@ fn merge_data(
         &Vec::from_iter(rows_by_service(inputs)?),
         limits,
     );
-    let options = MergeOptions {
-        keep_since,
-        window_of: &|time| cuts.window_of(time),
-        range_of: &|window, service| cuts.range_of(window, service),
-        ..MergeOptions::BY_DAY
+    let sorts = job.step == Step::First && !rules.is_empty();
+    let classes = match sorts {
+        true => classes(rules).collect(),
+        false => vec![job.inputs[0].retention_days],
     };
-    let output = |file: EncodedFile| Output {
-        merges: job.merges(),
-        covered: file.kind == Kind::Data && cuts.covers(file.times.hull().min),
-        summarized: file.kind == Kind::Data && job.inputs[0].summarized,
-        rederiving: None,
-        file,
-    };
-    Ok(merge_files(inputs, &options)?
-        .into_iter()
-        .map(output)
-        .collect())
+    let mut outputs = Vec::new();
+    for class in classes {
+        let takes = |service: &str, severity: Severity| class_of(rules, service, severity) == class;
+        let options = MergeOptions {
+            keep_since,
+            window_of: &|time| cuts.window_of(time),
+            range_of: &|window, service| cuts.range_of(window, service),
+            takes: sorts.then_some(&takes),
+            ..MergeOptions::BY_DAY
+        };
+        for file in merge_files(inputs, &options)? {
+            let is_data = file.kind == Kind::Data;
+            let is_held_back = is_data && !cuts.covers(file.times.hull().min);
+            outputs.push(Output {
+                file,
+                merges: job.merges(),
+                covered: is_data && !is_held_back,
+                summarized: is_data && job.inputs[0].summarized,
+                retention_days: class.filter(|_| !is_held_back),
+                rederiving: None,
+            });
+        }
+    }
+    Ok(outputs)
 }
 
 /// The last defence against a merge that loses or repeats rows.

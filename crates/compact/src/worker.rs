@@ -17,6 +17,7 @@ use stratum_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 
 use crate::{
+    RetentionRule,
     derive::{derive, described_anew},
     error::JobError,
     merge::{Output, check_rows, merge},
@@ -34,6 +35,7 @@ pub(crate) struct Worker {
     pub store: Store,
     pub limits: Limits,
     pub cores: Arc<Semaphore>,
+    pub rules: Arc<[RetentionRule]>,
 }
 
 impl Worker {
@@ -107,13 +109,13 @@ impl Worker {
             Step::Summarize | Step::Rederive => Some(self.rows_per_second(job).await?),
             _ => None,
         };
-        let (limits, job) = (self.limits, job.clone());
+        let (limits, rules, job) = (self.limits, self.rules.clone(), job.clone());
         wants_core.store(true, Relaxed);
         let _core = self.cores.acquire().await;
         let outputs = in_background(job.step, move || -> Result<_, FormatError> {
             match rate {
                 Some(rows_per_second) => derive(&job, inputs, keep_since, rows_per_second),
-                None => merge(&job, &inputs, keep_since, limits),
+                None => merge(&job, &inputs, keep_since, &rules, limits),
             }
         });
         let outputs = outputs.await??;

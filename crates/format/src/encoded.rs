@@ -32,6 +32,7 @@ impl EncodedFile {
             merges: 0,
             covered: false,
             summarized: false,
+            retention_days: None,
             rederiving: None,
             footer: self.footer,
         }

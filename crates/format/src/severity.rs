@@ -82,7 +82,7 @@ impl Severities {
             .fold(Self::default(), Self::with)
     }
 
-    pub(crate) fn with(self, severity: Severity) -> Self {
+    pub fn with(self, severity: Severity) -> Self {
         Self(self.0 | 1 << severity.0)
     }
 

@@ -399,6 +399,7 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         merges: 0,
         covered: false,
         summarized: false,
+        retention_days: None,
         rederiving: None,
         footer: Default::default(),
     };

@@ -25,6 +25,9 @@ pub struct Entry {
     pub covered: bool,
     /// For covered data: whether its rows are in the summaries too, which hold no other rows.
     pub summarized: bool,
+    /// Its *retention class*: for how many days its rows are kept, if that is less than the store's
+    /// retention. Flushed files have none. No other object has rows of two classes.
+    pub retention_days: Option<u32>,
     /// Its part in replacing derived objects, while that is under way.
     pub rederiving: Option<Rederiving>,
     /// Where the object's table of contents is.
@@ -43,6 +46,7 @@ message!(Entry {
     10 footer,
     11 summarized,
     12 rederiving,
+    13 retention_days,
 });
 
 impl Entry {

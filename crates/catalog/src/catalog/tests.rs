@@ -44,6 +44,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         merges: 0,
         covered: false,
         summarized: false,
+        retention_days: None,
         rederiving: None,
         footer: Default::default(),
     }
@@ -309,6 +310,45 @@ async fn hands_over_in_a_bucket() {
 async fn hands_over_in_a_folder() {
     let folder = tempfile::tempdir().unwrap();
     check_handover(Store::open(folder.path().to_str().unwrap()).unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retention_class_expires_a_whole_day_at_a_time_and_takes_no_other_with_it() {
+    let new_store = Settings {
+        grace: Duration::from_mins(1),
+        ..Settings::default()
+    };
+    let config = Config {
+        new_store,
+        ..Config::default()
+    };
+    let catalog = join(&Store::in_memory(), config).await;
+    let of_class = |kind, age, retention_days| {
+        let mut entry = entry(&catalog, age);
+        (entry.object.kind, entry.covered) = (kind, kind == Kind::Data);
+        Entry {
+            retention_days,
+            ..entry
+        }
+    };
+    let classes = [
+        (5 * DAY, Some(3)),
+        (3 * DAY - HOUR, Some(3)),
+        (5 * DAY, Some(7)),
+        (5 * DAY, None),
+    ];
+    let all = classes.map(|(age, days)| Kind::ALL.map(|kind| of_class(kind, age, days)));
+    catalog.swap(Vec::new(), all.concat()).await.unwrap();
+    let mut counts = [4; 4];
+    while counts == [4; 4] {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let (snapshot, tenant) = (catalog.snapshot(None).await.unwrap(), Tenant::default());
+        let of_kind = |kind| snapshot.entries(&tenant, Signal::Logs, kind, TimeRange::ALL);
+        counts = Kind::ALL.map(|kind| of_kind(kind).count());
+        let is_kept = |kept: &Entry| of_kind(kept.object.kind).any(|it| *it == *kept);
+        assert!(all[1..].iter().flatten().all(is_kept));
+    }
+    assert_eq!(counts, [3; 4]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -49,7 +49,7 @@ pub fn start(snapshot: &Snapshot, object: &Entry) -> Marks {
     let of_day = snapshot.of_day(&object.object.tenant, object.signal, day);
     // An earlier attempt's sources may have merged with other files since, so its work is dropped.
     let (incoming, entries): (Vec<_>, Vec<_>) = of_day
-        .filter(is_concerned)
+        .filter(|entry| entry.retention_days == object.retention_days && is_concerned(entry))
         .partition(|entry| entry.rederiving == Some(Rederiving::Incoming));
     let times = match kind {
         Kind::Index => object.times.ranges().to_vec(),

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use stratum_model::{Entry, Nanos, ObjectName, TimeRange, Version, nanos};
+use stratum_model::{DAY, Entry, Nanos, ObjectName, TimeRange, Version, nanos};
 
 use super::{rederive, rows};
 use crate::{
@@ -176,6 +176,26 @@ impl Transaction {
             timeline.tick(version, uptime, expire_before, &settings);
             timeline.collected = timeline.collected.max(tick.collected);
             self.ticked = true;
+            self.expire_classes(now.saturating_sub(nanos(settings.grace)));
+        }
+    }
+
+    /// Removes each day of a retention class that had expired by `time`. Queries know nothing of
+    /// classes, so its files and all that counts their rows must go in one version.
+    fn expire_classes(&mut self, time: Nanos) {
+        let mut gone = Vec::new();
+        for entry_set in self.state.file_index().all() {
+            let is_over = |(days, day): &&(u32, TimeRange)| {
+                day.max.saturating_add(DAY.saturating_mul((*days).into())) < time
+            };
+            for &(days, day) in entry_set.classes.keys().filter(is_over) {
+                let of_day = entry_set.overlapping_among(false, day);
+                let of_class = of_day.filter(|(_, entry)| entry.retention_days == Some(days));
+                gone.extend(of_class.map(|(added, entry)| (added, entry.clone())));
+            }
+        }
+        for (added, entry) in gone {
+            self.remove(added, entry);
         }
     }
 

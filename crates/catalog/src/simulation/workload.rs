@@ -286,6 +286,7 @@ impl Worker {
             merges,
             covered: merges > 0,
             summarized: false,
+            retention_days: None,
             rederiving: None,
             footer: Default::default(),
         };

@@ -97,6 +97,8 @@ pub struct EntrySet {
     /// A bit for each class of width that has been used.
     width_classes: u64,
     pub days: OrdMap<TimeRange, Fingerprint>,
+    /// How many entries each retention class has of each day.
+    pub classes: OrdMap<(u32, TimeRange), u64>,
     /// The entries of no day, again. Every look-up wants them, and they are few.
     pub uncovered: OrdMap<Position, Arc<Entry>>,
     /// Indexes, again. A look-up wants one part in thousands.
@@ -232,6 +234,9 @@ impl EntrySet {
             Some(day) => self.days.entry(day).or_default().count(added, 1),
             None => drop(self.uncovered.insert(added, entry.clone())),
         }
+        if let Some(class) = entry.retention_days.zip(day_of(entry)) {
+            *self.classes.entry(class).or_default() += 1;
+        }
         if entry.object.kind.is_cut_by_hash() {
             self.parts.insert(added, entry);
         }
@@ -252,6 +257,12 @@ impl EntrySet {
                 }
             }
             None => drop(self.uncovered.remove(&added)),
+        }
+        if let Some(class) = entry.retention_days.zip(day_of(entry)) {
+            self.classes[&class] -= 1;
+            if self.classes[&class] == 0 {
+                self.classes.remove(&class);
+            }
         }
         if entry.object.kind.is_cut_by_hash() {
             self.parts.remove(added, entry);

@@ -35,6 +35,7 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
         merges: 0,
         covered: false,
         summarized: false,
+        retention_days: None,
         rederiving: None,
         footer: Default::default(),
     })

@@ -45,7 +45,7 @@ impl Step {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Job {
     pub step: Step,
-    /// Of one tenant and signal, and of one kind. Data files are alike in whether they are covered
+    /// Of one tenant, signal, kind and retention class. Data files are alike in whether they are covered
     /// and in what is wanted of them. Those of a merge are all summarized, or none is.
     pub inputs: Vec<Arc<Entry>>,
     /// A merge of covered files cuts its output into ranges of services of no more than this.

@@ -64,8 +64,11 @@ pub(crate) fn plan(
 
     let days = rest
         .into_iter()
-        .into_group_map_by(|entry| entry.times.hull().min.div_euclid(DAY));
-    for (day, entries) in days.into_iter().sorted_by_key(|(day, _)| -day) {
+        .into_group_map_by(|it| (it.times.hull().min.div_euclid(DAY), it.retention_days));
+    for ((day, _), entries) in days
+        .into_iter()
+        .sorted_by_key(|&((day, class), _)| (-day, class))
+    {
         jobs.extend(deriving::rederive(&entries, limits, observer));
         let (files, mut derived): (Files, Files) = entries.into_iter().partition(is_data);
         let is_wanted = Kind::ALL.map(|kind| files.iter().any(|it| it.wanted().includes(kind)));
@@ -82,7 +85,7 @@ pub(crate) fn plan(
     jobs
 }
 
-/// What the plan for one day's covered files goes by.
+/// What the plan for the covered files of one day and retention class goes by.
 #[derive(Clone, Copy)]
 struct Day {
     is_over: bool,
@@ -240,6 +243,7 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         merges: 0,
         covered: false,
         summarized: false,
+        retention_days: None,
         rederiving: None,
         footer: Default::default(),
     }

@@ -45,6 +45,7 @@ struct Cluster {
     catalog: Catalog,
     /// Noon, three days ago.
     noon: Nanos,
+    rules: Vec<RetentionRule>,
 }
 
 impl Cluster {
@@ -62,13 +63,17 @@ impl Cluster {
             store,
             catalog,
             noon,
+            rules: Vec::new(),
         }
     }
 
     fn start_compactor(&self) -> DropGuard {
         let cancel = CancellationToken::new();
+        let compactor = Compactor::new(self.catalog.clone(), self.store.clone(), CONFIG);
         tokio::spawn(
-            Compactor::new(self.catalog.clone(), self.store.clone(), CONFIG).run(cancel.clone()),
+            compactor
+                .with_retention_rules(self.rules.clone())
+                .run(cancel.clone()),
         );
         cancel.drop_guard()
     }
@@ -253,6 +258,7 @@ async fn a_merge_that_writes_too_few_rows_is_not_swapped_in() {
         store,
         limits: Limits::within(CONFIG.memory_bytes),
         cores: Semaphore::new(1).into(),
+        rules: Arc::default(),
     };
     let outcome = worker.run(&job, keep_since, &Default::default()).await;
     assert!(

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use stratum_format::{Grain, IndexFooter, Key, RollupFooter, derived::verified};
+use stratum_format::{Grain, IndexFooter, Key, RollupFooter, Severities, derived::verified};
 use stratum_model::{MINUTE, Rederiving, SECOND, TraceId, Value};
 
 use super::*;
@@ -53,6 +53,7 @@ impl Cluster {
             store: self.store.clone(),
             limits: Limits::within(memory_bytes),
             cores: Semaphore::new(1).into(),
+            rules: self.rules.clone().into(),
         };
         let outcome = worker.run(job, Nanos::MIN, &Default::default()).await;
         outcome.unwrap();
@@ -301,4 +302,39 @@ async fn rows_leave_no_trace_in_a_summary_whose_slice_is_derived_again() {
     swap.unwrap();
     purged.settle(1 << 30).await;
     assert!(only(&purged, Kind::Summary).await.1 == expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_object_has_rows_of_two_retention_classes() {
+    let errors = |days| RetentionRule {
+        service: None,
+        severities: Severities::ERRORS,
+        days,
+    };
+    // The rows are three days old.
+    for (days, rows_kept) in [(9, 300_000), (1, 200_000)] {
+        let mut cluster = Cluster::start().await;
+        cluster.rules = vec![errors(days)];
+        for flush in 0..3 {
+            let log = |number: Nanos| Log {
+                time: cluster.noon + flush * MINUTE + number,
+                severity_number: if number % 3 == flush { 17 } else { 9 },
+                trace_id: TraceId::from_bytes(&(number as u128 % 50 + 1).to_be_bytes()),
+                ..Log::default()
+            };
+            cluster.flush_logs((0..100_000).map(log)).await;
+            cluster.settle(1 << 30).await;
+        }
+        tokio::time::sleep(Duration::from_hours(1)).await;
+        let snapshot = cluster.snapshot().await;
+        assert_eq!(covered_rows(&snapshot), rows_kept);
+        assert_eq!(cluster.rolled_up(&snapshot).await, rows_kept);
+        for kind in Kind::ALL {
+            let classes = BTreeSet::from_iter(entries(&snapshot, kind).map(|it| it.retention_days));
+            let expected = [None, Some(days).filter(|&days| days > 3)];
+            assert_eq!(classes, expected.into(), "{kind:?}");
+        }
+        let of_class = entries(&snapshot, Kind::Data).filter(|it| it.retention_days.is_some());
+        assert_eq!(of_class.map(|it| it.rows).sum::<u64>(), rows_kept - 200_000);
+    }
 }

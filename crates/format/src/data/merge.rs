@@ -16,7 +16,7 @@ use super::{
     writer::{FileWriter, Purpose},
 };
 use crate::{
-    AttributeMap, Column, EncodedFile, Fixed, FormatError, Rows, Severities,
+    AttributeMap, Column, EncodedFile, Fixed, FormatError, Rows, Severities, Severity,
     encoded::verified,
     names::first_where,
     rows::{RowRef, SortKey, Source, sorted},
@@ -32,7 +32,11 @@ pub struct MergeOptions<'a> {
     pub file_bytes_max: u64,
     /// The number of the range that a service lies in, within a window. No output has two ranges.
     pub range_of: &'a dyn Fn(TimeRange, &str) -> usize,
+    /// For a first merge: which rows it takes, by service and severity. `None` for all.
+    pub takes: Option<Selection<'a>>,
 }
+
+type Selection<'a> = &'a dyn Fn(&str, Severity) -> bool;
 
 impl MergeOptions<'_> {
     /// Keeps every row, in one file for each day.
@@ -41,6 +45,7 @@ impl MergeOptions<'_> {
         window_of: &|time| TimeRange::window(time, DAY),
         file_bytes_max: u64::MAX,
         range_of: &|_, _| 0,
+        takes: None,
     };
     /// The window of rows that a first merge leaves for a later one. Their file is like a flushed one.
     pub const LEFT_UNCOVERED: TimeRange = TimeRange::ALL;
@@ -251,6 +256,12 @@ struct Outputs<'a> {
 impl Outputs<'_> {
     fn append(&mut self, sources: &[&Source], mut places: Vec<RowRef>) -> Result<(), FormatError> {
         places.retain(|place| place.time >= self.options.keep_since);
+        if let Some(takes) = self.options.takes {
+            places.retain(|place| {
+                let (table, row) = (sources[place.source as usize].table(), place.row as usize);
+                takes(table.service_at(row), table.severity_at(row))
+            });
+        }
         let mut by_window: BTreeMap<TimeRange, Vec<RowRef>> = BTreeMap::new();
         let mut rest = &places[..];
         while let Some(first) = rest.first() {
