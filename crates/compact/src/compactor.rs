@@ -178,7 +178,7 @@ impl Compactor {
         let (Some(Running { job, .. }), Err(error)) = (self.running.remove(&id), outcome) else {
             return PAUSE;
         };
-        metrics::counter!("stratum_compact_merges_total", "step" => job.step.name(), "outcome" => "failed")
+        metrics::counter!("stratum_compact_merges_total", "step" => job.name(), "outcome" => "failed")
             .increment(1);
         if error.is_passing() {
             tracing::warn!(%error, "a merge failed, and will be tried again");

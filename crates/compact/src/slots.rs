@@ -112,7 +112,8 @@ pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> V
 #[cfg(test)]
 mod tests {
     use super::{Step::*, *};
-    use crate::policy::made_up_file;
+    use crate::policy::{Limits, LongAfter, made_up_file, plan};
+    use stratum_model::{Entry, TimeRange};
 
     /// Jobs are a step and the MiB that they read. Each needs twice that of the 1,000 MiB there
     /// are.
@@ -188,6 +189,42 @@ mod tests {
         check(&[], &repairs, &[(Rederive, 50); 2]);
         let live = [(First, 50), (First, 50), (Summarize, 50), (Summarize, 50)];
         check(&[], &[&repairs[..], &live].concat(), &live);
+    }
+
+    #[test]
+    fn live_work_fits_beside_the_largest_merge() {
+        let (memory_bytes, cores) = (1_440 << 20, 4);
+        let file = |unique, covered, summarized| Entry {
+            rows: 150_000,
+            times: TimeRange::at(0).into(),
+            merges: u8::from(covered),
+            covered,
+            summarized,
+            ..made_up_file(unique, 6 << 20)
+        };
+        let files = (0..900).map(|it| file(it, it >= 300, it >= 600).into());
+        let jobs = plan(
+            &Vec::from_iter(files),
+            0,
+            Limits::within(memory_bytes),
+            &mut LongAfter,
+        );
+        let largest = |step| {
+            let of_step = jobs.iter().filter(|job| job.step == step);
+            of_step
+                .max_by_key(|job| job.memory_bytes())
+                .unwrap()
+                .clone()
+        };
+        let merge = Job::new(Settle, &[&made_up_file(0, memory_bytes / 16 * 5).into()]);
+        for live in [First, Summarize] {
+            let config = Config {
+                memory_bytes,
+                cores,
+            };
+            let admitted = admit(vec![largest(live)], vec![Slot::of(&merge)], config);
+            assert_eq!(admitted.len(), 1, "{live:?}");
+        }
     }
 
     #[test]

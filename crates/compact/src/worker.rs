@@ -14,7 +14,7 @@ use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
 use stratum_format::FormatError;
 use stratum_model::{DAY, Entry, Kind, Nanos, SECOND, TimeRange};
 use stratum_store::{Store, StoreError};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     RetentionRule,
@@ -82,7 +82,7 @@ impl Worker {
             SwapOutcome::Swapped => "swapped",
             SwapOutcome::InputsGone | SwapOutcome::BelowFloor => "overtaken",
         };
-        let step = job.step.name();
+        let step = job.name();
         tracing::debug!(
             step,
             outcome,
@@ -112,6 +112,7 @@ impl Worker {
         let (limits, rules, job) = (self.limits, self.rules.clone(), job.clone());
         wants_core.store(true, Relaxed);
         let _core = self.cores.acquire().await;
+        let (step, started) = (job.name(), Instant::now());
         let outputs = in_background(job.step, move || -> Result<_, FormatError> {
             match rate {
                 Some(rows_per_second) => derive(&job, inputs, keep_since, rows_per_second),
@@ -120,6 +121,8 @@ impl Worker {
         });
         let outputs = outputs.await??;
         wants_core.store(false, Relaxed);
+        metrics::histogram!("stratum_compact_job_seconds", "step" => step)
+            .record(started.elapsed());
         Ok(outputs)
     }
 

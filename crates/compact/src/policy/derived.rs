@@ -90,10 +90,28 @@ fn plan_pool(
     pool.retain(|object| {
         object.object.kind.is_cut_by_hash() || object.part == Part::WHOLE || object.rows <= full
     });
+    pool.sort_unstable_by_key(|&object| (object.rows, &object.object));
+    // Two of these would be too much for one merge, so each is cut as soon as it has company.
+    if let [_, .., largest] = pool[..]
+        && largest.rows > full
+        && can_be_cut(largest)
+    {
+        let mut rows = 0;
+        let fits = |object: &&&Arc<Entry>| {
+            rows += object.rows;
+            rows <= rows_max
+        };
+        let count = pool
+            .iter()
+            .rev()
+            .take(Limits::INPUTS_MAX)
+            .take_while(fits)
+            .count();
+        return Some(Job::new(Step::Derived, &pool[pool.len() - count.max(1)..]));
+    }
     if pool.len() < 2 {
         return None;
     }
-    pool.sort_unstable_by_key(|&object| (object.rows, &object.object));
     let is_quiet = quiet_wait
         .is_some_and(|wait| pool.iter().map(|object| observer.age(object)).min() >= Some(wait));
     // The largest must take in this fraction of its size.
@@ -116,13 +134,16 @@ fn plan_pool(
 
 /// Whether the job's output is too large to merge with another like it.
 pub(crate) fn should_cut(job: &Job, limits: Limits) -> bool {
-    let Entry { object, part, .. } = &*job.inputs[0];
-    let can_be_cut = if object.kind.is_cut_by_hash() {
+    let first = &job.inputs[0];
+    can_be_cut(first) && job.rows() > limits.derived_rows(first.object.kind) / 2
+}
+
+fn can_be_cut(Entry { object, part, .. }: &Entry) -> bool {
+    if object.kind.is_cut_by_hash() {
         part.peers() < INDEX_PARTS_MAX
     } else {
         *part == Part::WHOLE
-    };
-    can_be_cut && job.rows() > limits.derived_rows(object.kind) / 2
+    }
 }
 
 #[cfg(test)]
@@ -263,6 +284,22 @@ mod tests {
                     .collect_vec(),
                 [true]
             );
+        }
+    }
+
+    #[test]
+    fn summaries_that_are_built_too_large_to_merge_do_not_pile_up() {
+        let mut day = Day::default();
+        (0..3).for_each(|_| {
+            day.add(
+                Kind::Summary,
+                Part::WHOLE,
+                limits().derived_rows(Kind::Summary) * 3 / 5,
+            )
+        });
+        for _ in 0..2 {
+            let jobs = day.start_merges();
+            assert!(jobs.len() == 1 && should_cut(&jobs[0], limits()));
         }
     }
 

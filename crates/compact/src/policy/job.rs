@@ -28,20 +28,6 @@ pub(crate) enum Step {
     Rederive,
 }
 
-impl Step {
-    pub fn name(self) -> &'static str {
-        match self {
-            Step::First => "first",
-            Step::Summarize => "summarize",
-            Step::Replace => "replace",
-            Step::Derived => "derived",
-            Step::Grow => "grow",
-            Step::Settle => "settle",
-            Step::Rederive => "rederive",
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Job {
     pub step: Step,
@@ -61,6 +47,19 @@ impl Job {
             inputs: inputs.iter().copied().cloned().collect(),
             range_bytes_max: u64::MAX,
             boundaries: Arc::default(),
+        }
+    }
+
+    /// In metrics and logs.
+    pub fn name(&self) -> &'static str {
+        match self.step {
+            Step::First => "first",
+            Step::Summarize => "summarize",
+            Step::Replace => "replace",
+            Step::Derived => self.inputs[0].object.kind.folder(),
+            Step::Grow => "grow",
+            Step::Settle => "settle",
+            Step::Rederive => "rederive",
         }
     }
 

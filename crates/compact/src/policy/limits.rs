@@ -42,6 +42,14 @@ impl Limits {
         }
     }
 
+    /// For first merges and summaries, which must find room beside the largest merge.
+    pub fn live(self) -> Self {
+        Self {
+            job_memory_bytes: self.job_memory_bytes / 5 * 3,
+            ..self
+        }
+    }
+
     /// Queries read the flushed files for as long as their merge takes, so it is kept short.
     pub fn first_merge_bytes(self) -> u64 {
         self.file_bytes / 4
@@ -67,12 +75,17 @@ impl Limits {
         memory_of: fn(&Entry) -> u64,
     ) -> Vec<&'a [&'e Arc<Entry>]> {
         let mut groups = Vec::new();
+        // The row group that is being written.
+        let memory_max = self
+            .job_memory_bytes
+            .saturating_sub(row_group_memory(u64::MAX));
+        let memory_max = memory_max.max(self.job_memory_bytes / 2);
         while !files.is_empty() {
             let (mut bytes, mut memory) = (0, 0);
             let fitting = files.iter().take(Self::INPUTS_MAX).take_while(|file| {
                 bytes += file.bytes;
                 memory += memory_of(file);
-                bytes <= bytes_max && memory <= self.job_memory_bytes
+                bytes <= bytes_max && memory <= memory_max
             });
             groups.extend(files.split_off(..fitting.count().max(1)));
         }

@@ -42,11 +42,11 @@ pub(crate) use job::{Job, Step};
 pub(crate) use limits::Limits;
 use limits::memory_to_merge;
 use stratum_model::{DAY, Entry, Kind, Nanos};
-pub(crate) use waiting::Observer;
 use waiting::{
     FLUSHED_WAIT, LARGE_QUIET_DIVISOR, LOPSIDED_WAIT, QUIET_DIVISOR, QUIET_WAIT, THIN_FILES,
     THIN_FLUSHED_WAIT, THIN_ROWS,
 };
+pub(crate) use waiting::{LongAfter, Observer};
 
 /// The jobs to start now among the objects of one tenant and signal. No file is in two of them.
 pub(crate) fn plan(
@@ -60,7 +60,7 @@ pub(crate) fn plan(
     let (mut flushed, rest): (Files, Files) =
         files.iter().partition(|it| is_data(it) && !it.covered);
     flushed.retain(|file| !observer.is_taken(file));
-    let mut jobs = first_merges(flushed, limits, observer);
+    let mut jobs = first_merges(flushed, limits.live(), observer);
 
     let days = rest
         .into_iter()
@@ -96,7 +96,7 @@ struct Day {
 impl Day {
     fn plan(self, files: Files, observer: &mut impl Observer) -> Vec<Job> {
         let unsummarized = Unsummarized::among(&files, self.limits);
-        let mut jobs = unsummarized.plan(self.is_writing, self.limits, observer);
+        let mut jobs = unsummarized.plan(self.is_writing, self.limits.live(), observer);
         let are_held = unsummarized.are_dense() || !jobs.is_empty();
         for pool in pools::of_day(files, self.limits) {
             let is_free = |file: &Entry, observer: &dyn Observer| {
@@ -160,15 +160,6 @@ impl Day {
 
 /// How many of these files are yet to be merged if nothing more is written.
 pub(crate) fn backlog(files: &[Arc<Entry>], now: Nanos, limits: Limits) -> usize {
-    struct LongAfter;
-    impl Observer for LongAfter {
-        fn is_taken(&self, _: &Entry) -> bool {
-            false
-        }
-        fn age(&mut self, _: &Entry) -> Nanos {
-            Nanos::MAX
-        }
-    }
     plan(files, now, limits, &mut LongAfter)
         .iter()
         .map(|job| job.inputs.len())

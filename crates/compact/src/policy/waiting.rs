@@ -55,3 +55,16 @@ pub(crate) trait Observer {
     /// How long it has been waiting.
     fn age(&mut self, file: &Entry) -> Nanos;
 }
+
+/// Sees every file as free, and as having waited for ever.
+pub(crate) struct LongAfter;
+
+impl Observer for LongAfter {
+    fn is_taken(&self, _: &Entry) -> bool {
+        false
+    }
+
+    fn age(&mut self, _: &Entry) -> Nanos {
+        Nanos::MAX
+    }
+}
