@@ -66,16 +66,7 @@ pub(super) fn settle(
     day_is_over: bool,
     limits: Limits,
 ) -> Vec<Job> {
-    let merges = |files: &Files| -> Vec<Job> {
-        let mut worthy = tiers::to_settle(files, day_is_over);
-        worthy.sort_by_key(|&file| (file.services.bounds(), file.times.hull()));
-        let batches = limits.pack(&worthy, limits.file_bytes, memory_to_merge);
-        let batches = batches
-            .iter()
-            .map(|it| tiers::to_settle(&it.to_vec(), day_is_over));
-        let batches = batches.filter(|batch| !batch.is_empty());
-        batches.map(|it| Job::new(Step::Settle, &it)).collect()
-    };
+    let merges = |files: &Files| merges(files, day_is_over, limits);
     let Division { ranges, straddlers } =
         Division::of(pool, limits.file_bytes, 2 * limits.file_bytes);
     let unsettled = ranges.iter().enumerate();
@@ -133,6 +124,26 @@ pub(super) fn settle(
         );
     }
     jobs
+}
+
+/// The merges that are worth it among files that would best be one.
+fn merges(files: &Files, day_is_over: bool, limits: Limits) -> Vec<Job> {
+    let in_order = |files: &Files| -> Vec<Job> {
+        let batches = limits.pack(files, limits.file_bytes, memory_to_merge);
+        let batches = batches
+            .iter()
+            .map(|it| tiers::to_settle(&it.to_vec(), day_is_over));
+        let batches = batches.filter(|batch| !batch.is_empty());
+        batches.map(|it| Job::new(Step::Settle, &it)).collect()
+    };
+    // If they take several, it is best for each to have few services. But neighbours may be too
+    // unlike in size.
+    let by_size = tiers::to_settle(files, day_is_over);
+    let mut by_service = by_size.clone();
+    by_service.sort_by_key(|&file| (file.services.bounds(), file.times.hull()));
+    Some(in_order(&by_service))
+        .filter(|jobs| !jobs.is_empty())
+        .unwrap_or_else(|| in_order(&by_size))
 }
 
 /// A range that has files to merge.

@@ -44,8 +44,10 @@ impl Limits {
 
     /// For first merges and summaries, which must find room beside the largest merge.
     pub fn live(self) -> Self {
+        // Each of the two also has a row group that it is writing.
+        let rest = self.job_memory_bytes / 5 * 3;
         Self {
-            job_memory_bytes: self.job_memory_bytes / 5 * 3,
+            job_memory_bytes: rest - (2 * row_group_memory(u64::MAX)).min(rest / 4),
             ..self
         }
     }
@@ -75,18 +77,17 @@ impl Limits {
         memory_of: fn(&Entry) -> u64,
     ) -> Vec<&'a [&'e Arc<Entry>]> {
         let mut groups = Vec::new();
-        // The row group that is being written.
-        let memory_max = self
-            .job_memory_bytes
-            .saturating_sub(row_group_memory(u64::MAX));
-        let memory_max = memory_max.max(self.job_memory_bytes / 2);
         while !files.is_empty() {
             let (mut bytes, mut memory) = (0, 0);
-            let fitting = files.iter().take(Self::INPUTS_MAX).take_while(|file| {
-                bytes += file.bytes;
-                memory += memory_of(file);
-                bytes <= bytes_max && memory <= memory_max
-            });
+            let fitting = (0..Self::INPUTS_MAX)
+                .zip(files)
+                .take_while(|(place, file)| {
+                    bytes += file.bytes;
+                    memory += memory_of(file);
+                    // A small compactor must be able to merge two files, if only one job at a time.
+                    let is_pair = *place < 2 && file.summarized && file.rederiving.is_none();
+                    bytes <= bytes_max && (is_pair || memory <= self.job_memory_bytes)
+                });
             groups.extend(files.split_off(..fitting.count().max(1)));
         }
         groups

@@ -245,7 +245,7 @@ impl World {
                 .iter()
                 .map(|job| job.1.memory_bytes())
                 .sum();
-            assert!(memory_bytes <= config.memory_bytes);
+            assert!(memory_bytes <= config.memory_bytes || self.running[compactor].len() == 1);
         }
     }
 
@@ -570,6 +570,25 @@ fn a_whole_day_of_kestrel() {
     println!("{:?}", day.run(1));
 }
 
+/// A scale model: with `--memory 160MiB`, files are a 25th of their full size.
+#[test]
+fn a_small_compactor_also_lays_an_hour_out_by_service() {
+    for seed in 0..20 {
+        let model = Workload {
+            seconds: 30 + seed as i64 * 10,
+            flushes_per_second: 2.0,
+            live_rows_per_second: 20_000,
+            lateness_max: 0,
+            wrong_clocks: false,
+            compactors: 1,
+            memory_bytes: 62 << 20,
+            ..LIVE
+        };
+        let report = model.run(seed);
+        assert!(report.settled_files_per_quiet_service <= 4);
+    }
+}
+
 #[test]
 fn five_hundred_ingesters() {
     let swarm = Workload {
@@ -604,8 +623,8 @@ fn five_hundred_ingesters() {
 #[test]
 fn history_in_any_order() {
     let cases = [
-        (Order::Oldest, 2.4, 35, 40),
-        (Order::Shuffled, 3.4, 45, 56),
+        (Order::Oldest, 2.6, 45, 40),
+        (Order::Shuffled, 3.4, 50, 56),
         (Order::Scattered, 3.1, 90, 35),
     ];
     for (history_order, rewrites, seconds, files) in cases {

@@ -135,10 +135,10 @@ fn covered_rows(snapshot: &Snapshot) -> u64 {
 /// while others are being replaced.
 #[tokio::test(start_paused = true)]
 async fn each_row_is_counted_once_at_every_step_of_deriving_again() {
+    let mut steps = Vec::new();
     for seed in 0..6 {
         let (cluster, random) = (Cluster::start().await, &mut SmallRng::seed_from_u64(seed));
         let (mut clock, mut planned, mut keys) = (Clock::default(), Vec::new(), Vec::new());
-        let mut steps = BTreeSet::new();
         for _ in 0..250 {
             clock.now += 5 * SECOND;
             let (snapshot, tenant) = (cluster.snapshot().await, Tenant::default());
@@ -164,7 +164,7 @@ async fn each_row_is_counted_once_at_every_step_of_deriving_again() {
                 _ => {
                     let job: Job = planned.remove(random.random_range(0..planned.len()));
                     cluster.run(&job, MEMORY_BYTES).await;
-                    steps.insert(job.step);
+                    steps.push(job.step);
                 }
             }
             let snapshot = cluster.snapshot().await;
@@ -173,7 +173,6 @@ async fn each_row_is_counted_once_at_every_step_of_deriving_again() {
             let indexed = cluster.indexed(&snapshot, &keys).await;
             assert_eq!(indexed as u64, covered, "seed {seed}");
         }
-        assert!(steps.contains(&Step::Rederive) && steps.contains(&Step::Replace));
         cluster.settle(MEMORY_BYTES).await;
         let snapshot = cluster.snapshot().await;
         assert_eq!(cluster.rolled_up(&snapshot).await, keys.len() as u64);
@@ -181,6 +180,8 @@ async fn each_row_is_counted_once_at_every_step_of_deriving_again() {
         let mut all = Kind::ALL.into_iter().flat_map(|it| entries(&snapshot, it));
         assert!(all.all(|entry| entry.rederiving.is_none()));
     }
+    let count = |step| steps.iter().filter(|it| **it == step).count();
+    assert!(count(Step::Rederive) >= 10 && count(Step::Replace) >= 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -325,7 +326,7 @@ async fn no_object_has_rows_of_two_retention_classes() {
             cluster.flush_logs((0..100_000).map(log)).await;
             cluster.settle(1 << 30).await;
         }
-        tokio::time::sleep(Duration::from_hours(1)).await;
+        tokio::time::sleep(Duration::from_mins(2)).await;
         let snapshot = cluster.snapshot().await;
         assert_eq!(covered_rows(&snapshot), rows_kept);
         assert_eq!(cluster.rolled_up(&snapshot).await, rows_kept);

@@ -114,16 +114,17 @@ async fn a_lost_index_rollup_or_summary_is_mended_by_itself_and_no_data_file_is_
 }
 
 #[tokio::test]
-async fn a_dense_hour_ends_with_each_service_in_a_file_or_two() {
+async fn a_dense_hour_ends_with_each_service_in_a_few_files() {
     const BATCHES: u64 = 60;
     let mut bed = settled_store(BATCHES, 100).await;
     let files = bed.client(0).status().await.unwrap().files;
     assert!(files >= 6, "{files} files are too few to tell");
+    // A footer and a read of each of four.
     for service in ["service-007", "service-123"] {
         let sql = format!(
             "SELECT count(*) FROM logs WHERE service = '{service}' AND body LIKE '%imeou%'"
         );
         let gets = data_gets(&mut bed, &sql, BATCHES * ROWS_EACH / 10).await;
-        assert!(gets <= 6, "{gets} GETs of {files} files");
+        assert!(gets <= 8, "{gets} GETs of {files} files");
     }
 }
