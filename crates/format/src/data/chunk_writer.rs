@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use parquet::{
     basic::{BoundaryOrder, Compression, Encoding, Type},
     bloom_filter::Sbbf,
@@ -13,7 +14,8 @@ use parquet::{
     errors::Result,
     file::{
         metadata::{
-            ColumnChunkMetaData, ColumnChunkMetaDataBuilder, ColumnIndexBuilder, OffsetIndexBuilder,
+            ColumnChunkMetaData, ColumnChunkMetaDataBuilder, ColumnIndexBuilder,
+            OffsetIndexBuilder, ParquetMetaData,
         },
         page_index::{column_index::ColumnIndexMetaData, offset_index::OffsetIndexMetaData},
         statistics::{Statistics, ValueStatistics},
@@ -21,9 +23,13 @@ use parquet::{
     },
     schema::types::ColumnDescPtr,
 };
+use xxhash_rust::xxh3::Xxh3;
 
 use super::{Group, encoding};
-use crate::compression::{self, Effort};
+use crate::{
+    Fixed,
+    compression::{self, Effort},
+};
 
 /// More than a row group ever holds.
 pub(super) const PAGE_BYTES_MAX: usize = 64 << 20;
@@ -45,8 +51,6 @@ pub(super) struct EncodedChunk {
     pub bytes: Vec<u8>,
     /// Whether our footer lists it. It does not if the chunk tells nothing, as when all is NULL.
     pub is_read: bool,
-    /// Whether it has a few bytes a row at most, and queries filter or group by it.
-    pub is_narrow: bool,
     pub column_index: ColumnIndexMetaData,
     pub bloom_filter: Option<Sbbf>,
     column: ColumnDescPtr,
@@ -113,7 +117,6 @@ impl<'a> ChunkWriter<'a> {
         mut encode: impl FnMut(Range<usize>, &mut Vec<u8>),
     ) -> Result<()> {
         self.chunk.encoding = encoding;
-        self.chunk.is_narrow = encoding != Encoding::PLAIN;
         let (mut values, mut plain) = (0..0, Vec::new());
         for presence in self.presence.chunks(self.paging.rows_max) {
             let count: u32 = presence.iter().copied().map(u32::from).sum();
@@ -146,7 +149,6 @@ impl EncodedChunk {
         Self {
             bytes: Vec::new(),
             is_read: true,
-            is_narrow: false,
             column_index: ColumnIndexMetaData::NONE,
             bloom_filter: None,
             column,
@@ -192,6 +194,70 @@ impl EncodedChunk {
         let written = SerializedPageWriter::new(&mut out).write_page(page)?;
         self.plain_bytes += written.uncompressed_size;
         out.into_inner().map(drop)
+    }
+
+    /// The inverse of [`Self::describe`], for a leaf of a row group of a `whole` file. Nothing is
+    /// verified.
+    pub fn read(
+        parquet: &ParquetMetaData,
+        whole: &Bytes,
+        group: usize,
+        leaf: usize,
+        is_read: bool,
+    ) -> Option<Self> {
+        let column = parquet.row_groups().get(group)?.columns().get(leaf)?;
+        let (start, length) = column.byte_range();
+        let locations = parquet
+            .offset_index()?
+            .get(group)?
+            .get(leaf)?
+            .page_locations();
+        let ends = locations.iter().skip(1).map(|next| next.first_row_index);
+        let pages = locations.iter().zip(ends.chain([column.num_values()]));
+        let pages = pages.map(|(page, end)| {
+            let first = page.offset.wrapping_sub(start as i64) as usize;
+            let bytes = first..first.wrapping_add(page.compressed_page_size as usize);
+            (bytes, page.first_row_index as usize..end as usize)
+        });
+        let is_ours = |it: &Encoding| !matches!(it, Encoding::PLAIN | Encoding::RLE);
+        let encoding = column.encodings().find(is_ours).unwrap_or(Encoding::PLAIN);
+        Some(Self {
+            bytes: whole.get(start as usize..)?.get(..length as usize)?.into(),
+            is_read,
+            column_index: parquet.column_index()?.get(group)?.get(leaf)?.clone(),
+            bloom_filter: Sbbf::read_from_column_chunk(column, whole).ok()?,
+            column: column.column_descr_ptr(),
+            compression: column.compression(),
+            encoding,
+            plain_bytes: column.uncompressed_size() as usize,
+            pages: pages.collect(),
+            statistics: column.statistics().cloned(),
+        })
+    }
+
+    /// For a file that has the same leaf in another place.
+    pub fn moved_to(self, column: ColumnDescPtr) -> Self {
+        Self { column, ..self }
+    }
+
+    /// Adds all that a file has of it, but for its place.
+    pub fn hash(&self, hasher: &mut Xxh3) {
+        let bounds = self.statistics.as_ref();
+        let bounds = bounds.map(|it| (it.min_bytes_opt(), it.max_bytes_opt(), it.null_count_opt()));
+        let described = (self.compression, self.encoding, self.plain_bytes);
+        let described = (described, &self.pages, &self.column_index, bounds);
+        let mut rest = format!("{described:?}").into_bytes();
+        if let Some(filter) = &self.bloom_filter {
+            (filter.write_bitset(&mut rest)).expect("writing to memory cannot fail");
+        }
+        hasher.update(&self.bytes);
+        hasher.update(&rest);
+    }
+
+    /// Whether it has a few bytes a row at most, and queries filter or group by it.
+    pub fn is_narrow(&self) -> bool {
+        self.encoding != Encoding::PLAIN
+            && !self.column.name().starts_with(Fixed::ObservedTime.name())
     }
 
     pub fn rows(&self) -> usize {

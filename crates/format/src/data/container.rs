@@ -63,7 +63,7 @@ impl<'a> Container<'a> {
         // Spark gives a row group to the task that has its middle, reckoned from its first leaf.
         // That is `time`, which comes first here too, so the middle is always within the file.
         order.sort_by_key(|&(group, leaf)| {
-            if groups[group][leaf].is_narrow {
+            if groups[group][leaf].is_narrow() {
                 leaf
             } else {
                 leaves

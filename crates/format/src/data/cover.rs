@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stratum_model::{DAY, Derivatives, Entry, Nanos, Part, Signal, TimeRanges};
 
-use super::merge::WholeFile;
+use super::whole_file::WholeFile;
 use crate::{
     EncodedFile, FormatError,
     index::IndexBuilder,
@@ -29,7 +29,7 @@ pub fn index_and_roll_up(
     for (entry, bytes) in inputs {
         let file = WholeFile::open(entry, bytes)?;
         for group in 0..file.footer.groups().len() {
-            let source = Source::new(file.rows(group)?, |_, _| None);
+            let source = Source::new(file.whole_rows(group)?, |_, _| None);
             let table = source.table();
             cover.add(&[&source], &sorted(&[(table, 0..table.len())]));
         }

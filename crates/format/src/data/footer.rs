@@ -74,7 +74,7 @@ pub(super) enum Filters {
 }
 enumeration!(Filters { 0 Nothing, 1 Ids, 2 Words });
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Group {
     pub rows: u32,
     pub times: TimeRanges,
@@ -85,6 +85,8 @@ pub struct Group {
     pub(super) filter: Option<Extent>,
     /// In the order of the leaves. One in which no row has a value has none, which saves the read.
     pub(super) chunks: Vec<Chunk>,
+    /// Of all its chunks, if a merge may [copy](super::copy) it. Otherwise 0.
+    pub(super) fingerprint: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -254,6 +256,11 @@ impl Footer {
                 .filter(move |&position| group.segments[position].severities.meets(severities));
             wanted.map(move |position| (number, self.segment(group, hull, position)))
         })
+    }
+
+    pub(super) fn first_segment(&self, group: usize) -> Segment<'_> {
+        let group = &self.groups()[group];
+        self.segment(group, group.times.hull(), 0)
     }
 
     fn segment(&self, group: &Group, hull: TimeRange, position: usize) -> Segment<'_> {

@@ -27,6 +27,7 @@ struct StoredGroup {
     lengths: Vec<u32>,
     checksums: Vec<u32>,
     have_dictionaries: Vec<bool>,
+    fingerprint: u64,
 }
 message!(StoredGroup {
     1 rows,
@@ -42,6 +43,7 @@ message!(StoredGroup {
     11 lengths,
     12 checksums,
     13 have_dictionaries,
+    14 fingerprint,
 });
 convert!(Group as StoredGroup, StoredGroup::of, StoredGroup::restore);
 
@@ -53,6 +55,7 @@ impl StoredGroup {
             times: group.times.clone(),
             durations: group.durations.clone().map(|range| range.into_inner()),
             filter: group.filter,
+            fingerprint: group.fingerprint,
             service_steps: steps(segments().map(|it| it.service)),
             segment_rows: steps(segments().map(|it| it.end)),
             severities: segments().map(|it| it.severities).collect(),
@@ -106,6 +109,7 @@ impl StoredGroup {
             durations: self.durations.map(|(min, max)| min..=max),
             segments: (0..segments).map(segment).collect(),
             filter: self.filter,
+            fingerprint: self.fingerprint,
             chunks: (0..chunks).map(chunk).collect(),
             times: self.times,
         })

@@ -253,11 +253,10 @@ impl FixedBuilder {
             FixedValues::Integers(times) if column.storage() == Storage::Time => {
                 let split = |time: &i64| (time.div_euclid(1000), time.rem_euclid(1000));
                 let (micros, nanos): (Vec<_>, Vec<_>) = times.iter().map(split).unzip();
-                write_deltas(&micros, leaf, presence, chunks)?.is_narrow = column == Fixed::Time;
+                write_deltas(&micros, leaf, presence, chunks)?;
                 let write = |chunk: &mut ChunkWriter| chunk.write_deltas(&nanos);
                 let chunk = chunks.write(layout.nanos(column), presence, write)?;
                 chunk.is_read = nanos.iter().any(|&nanos| nanos != 0);
-                chunk.is_narrow = column == Fixed::Time;
             }
             // Byte planes would be smaller, but Trino and DuckDB read none of integers.
             FixedValues::Integers(durations) if column == Fixed::Duration => {
@@ -286,17 +285,17 @@ impl FixedBuilder {
 }
 
 /// With bounds, unless some rows are NULL.
-fn write_deltas<'a>(
+fn write_deltas(
     integers: &[i64],
     leaf: Option<Leaf>,
     presence: &mut Presence,
-    chunks: &'a mut GroupChunks,
-) -> Result<&'a mut EncodedChunk> {
+    chunks: &mut GroupChunks,
+) -> Result<()> {
     let chunk = chunks.write(leaf, presence, |chunk| chunk.write_deltas(integers))?;
     if integers.len() == chunk.rows() {
         chunk.add_bounds(|rows| bounds(&integers[rows]))?;
     }
-    Ok(chunk)
+    Ok(())
 }
 
 /// The least and the greatest.

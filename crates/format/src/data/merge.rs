@@ -7,19 +7,18 @@ use bytes::Bytes;
 use stratum_model::{DAY, Entry, Lineage, Nanos, TimeRange};
 
 use super::{
-    Footer, GroupReader,
+    copy::CopiedGroup,
     cover::Cover,
     key_counts::KeyCounts,
-    layout::Layout,
     lineage,
+    merge_order::{self, Next},
     schema::Schema,
+    whole_file::WholeFile,
     writer::{FileWriter, Purpose},
 };
 use crate::{
     AttributeMap, Column, EncodedFile, Fixed, FormatError, Rows, Severities, Severity,
-    encoded::verified,
-    names::first_where,
-    rows::{RowRef, SortKey, Source, sorted},
+    rows::{RowRef, Source},
 };
 
 pub struct MergeOptions<'a> {
@@ -51,7 +50,8 @@ impl MergeOptions<'_> {
     pub const LEFT_UNCOVERED: TimeRange = TimeRange::ALL;
 }
 
-/// Merges whole files of one signal, holding one row group of each in memory at a time.
+/// Merges whole files of one signal, holding about one row group of each in memory at a time. Full
+/// row groups are copied as they are, where that keeps the file nearly in order.
 ///
 /// Either all the inputs are covered, or none is. If none is, the outputs include the indexes and
 /// rollups that cover them.
@@ -75,7 +75,6 @@ pub fn merge_files(
         }
     }
     let schema = Schema::new(first.signal, Fixed::of(first.signal), &counts)?;
-    let layout = &schema.layout;
     let lineage = Lineage::of_merge(inputs.iter().map(|(entry, _)| entry));
 
     let cover = (!first.covered).then(Cover::whole);
@@ -87,40 +86,32 @@ pub fn merge_files(
         open: BTreeMap::new(),
         finished: Vec::new(),
     };
-    let mut cursors = Vec::new();
-    for file in &files {
-        cursors.extend(Cursor::at(file, 0, layout)?);
-    }
-    // Whatever is still unread sorts after the end of some cursor's row group, so all up to the
-    // earliest end is final.
-    while let Some(bound) = cursors.iter().map(Cursor::last_key).min() {
-        let ready: Vec<_> = cursors
-            .iter()
-            .map(|cursor| (cursor.source.table(), cursor.row..cursor.end(bound)))
-            .collect();
-        let ends: Vec<_> = ready.iter().map(|(_, rows)| rows.end).collect();
-        outputs.append(
-            &cursors
-                .iter()
-                .map(|cursor| &cursor.source)
-                .collect::<Vec<_>>(),
-            sorted(&ready),
-        )?;
-        for (cursor, end) in std::mem::take(&mut cursors).into_iter().zip(ends) {
-            cursors.extend(cursor.advance(end, layout)?);
-        }
-    }
+    // Rows that are to be indexed have to be decoded.
+    let may_copy = |times: TimeRange| {
+        first.covered
+            && times.min >= options.keep_since
+            && (options.window_of)(times.min).covers(times)
+    };
+    merge_order::for_each(&files, &schema, may_copy, |next| match next {
+        Next::Rows(sources, places) => outputs.append(sources, places),
+        Next::Group(copied) => outputs.append_copy(copied),
+    })?;
     outputs.finish()
 }
 
-/// Shows each row group of a whole file to `visit`.
+/// Shows each row group of a whole file to `visit`. Of the fixed columns it has only `columns`, which
+/// must include the time and the service.
 pub fn visit_file(
     entry: &Entry,
     bytes: &Bytes,
+    columns: &[Fixed],
     mut visit: impl FnMut(&Rows),
 ) -> Result<(), FormatError> {
     let file = WholeFile::open(entry, bytes)?;
-    (0..file.footer.groups().len()).try_for_each(|group| file.rows(group).map(|rows| visit(&rows)))
+    for group in 0..file.footer.groups().len() {
+        visit(&file.rows(group, columns)?);
+    }
+    Ok(())
 }
 
 /// The times of about `count` rows, spread evenly over whole files.
@@ -163,83 +154,6 @@ pub fn rows_by_service(
         }
     }
     Ok(rows)
-}
-
-/// A data file that is wholly in memory.
-pub(super) struct WholeFile<'a> {
-    pub footer: Arc<Footer>,
-    bytes: &'a Bytes,
-}
-
-impl<'a> WholeFile<'a> {
-    pub fn open(entry: &Entry, bytes: &'a Bytes) -> Result<Self, FormatError> {
-        let footer = verified(&entry.object, bytes, entry.footer)?;
-        Ok(Self {
-            footer: Footer::decode_for_merging(entry, &footer)?.into(),
-            bytes,
-        })
-    }
-
-    pub fn rows(&self, group: usize) -> Result<Rows, FormatError> {
-        self.reader(group, &Footer::all_columns(self.footer.signal()))?
-            .read_rows()
-    }
-
-    fn reader(&self, group: usize, columns: &[Column]) -> Result<GroupReader, FormatError> {
-        let fetch = |extent| Ok((extent, verified(self.footer.object(), self.bytes, extent)?));
-        let fetched: Result<Vec<_>, FormatError> = self
-            .footer
-            .extents(group, columns)
-            .into_iter()
-            .map(fetch)
-            .collect();
-        let mut reader = GroupReader::new(self.footer.clone(), group);
-        reader.supply(fetched?);
-        Ok(reader)
-    }
-}
-
-/// The next unmerged row of an input.
-struct Cursor<'a> {
-    file: &'a WholeFile<'a>,
-    group: usize,
-    source: Source,
-    row: usize,
-}
-
-impl<'a> Cursor<'a> {
-    fn at(file: &'a WholeFile, group: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
-        if group == file.footer.groups().len() {
-            return Ok(None);
-        }
-        let rows = file.rows(group)?;
-        Ok(Some(Self {
-            file,
-            group,
-            source: Source::new(rows, |attribute_map, key| layout.slot(attribute_map, key)),
-            row: 0,
-        }))
-    }
-
-    fn last_key(&self) -> SortKey<'_> {
-        SortKey::of(self.source.table(), self.source.table().len() - 1)
-    }
-
-    /// The first row that sorts after `bound`.
-    fn end(&self, bound: SortKey) -> usize {
-        let table = self.source.table();
-        if self.last_key() <= bound {
-            return table.len();
-        }
-        first_where(self.row..table.len(), |row| SortKey::of(table, row) > bound)
-    }
-
-    fn advance(self, row: usize, layout: &Layout) -> Result<Option<Self>, FormatError> {
-        if row < self.source.table().len() {
-            return Ok(Some(Self { row, ..self }));
-        }
-        Self::at(self.file, self.group + 1, layout)
-    }
 }
 
 /// The files being written, one for each window that has rows so far.
@@ -296,25 +210,52 @@ impl Outputs<'_> {
             }
             None => Purpose::Merge,
         };
+        let options = self.options;
         let range_of = |place: &RowRef| {
             let table = sources[place.source as usize].table();
-            (self.options.range_of)(window, table.service_at(place.row as usize))
+            (options.range_of)(window, table.service_at(place.row as usize))
         };
         while let Some(range) = places.first().map(range_of) {
-            let (open_range, writer) = self
-                .open
-                .entry(window)
-                .or_insert_with(|| (range, FileWriter::new(self.schema.clone(), purpose)));
-            if *open_range == range {
-                let in_range = places.partition_point(|place| range_of(place) == range);
-                let left = writer.append(sources, &places[..in_range])?.len();
-                places = &places[in_range - left..];
-            }
-            if *open_range != range || writer.bytes_written() >= self.options.file_bytes_max {
-                let (_, writer) = self.open.remove(&window).expect("it is open");
-                self.finished.push(writer.finish(&self.lineage)?);
-            }
+            let in_range = places.partition_point(|place| range_of(place) == range);
+            let append = |writer: &mut FileWriter| writer.append(sources, &places[..in_range]);
+            let left = self.write(window, range, purpose, append)?.len();
+            places = &places[in_range - left..];
         }
+        Ok(())
+    }
+
+    fn append_copy(&mut self, copied: CopiedGroup) -> Result<(), FormatError> {
+        let only = copied.footer.first_segment(copied.number);
+        let window = (self.options.window_of)(only.times.min);
+        let range = (self.options.range_of)(window, only.service);
+        self.write(window, range, Purpose::Merge, |writer| {
+            writer.append_copy(copied)
+        })
+    }
+
+    /// Into the window's file for a range of services. Ranges come in order.
+    fn write<T>(
+        &mut self,
+        window: TimeRange,
+        range: usize,
+        purpose: Purpose,
+        append: impl FnOnce(&mut FileWriter) -> Result<T, FormatError>,
+    ) -> Result<T, FormatError> {
+        if self.open.get(&window).is_some_and(|open| open.0 != range) {
+            self.end_file(window)?;
+        }
+        let new = || (range, FileWriter::new(self.schema.clone(), purpose));
+        let (_, writer) = self.open.entry(window).or_insert_with(new);
+        let appended = append(writer)?;
+        if writer.bytes_written() >= self.options.file_bytes_max {
+            self.end_file(window)?;
+        }
+        Ok(appended)
+    }
+
+    fn end_file(&mut self, window: TimeRange) -> Result<(), FormatError> {
+        let (_, writer) = self.open.remove(&window).expect("it is open");
+        self.finished.push(writer.finish(&self.lineage)?);
         Ok(())
     }
 

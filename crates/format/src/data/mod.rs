@@ -1,5 +1,6 @@
 //! Data files: plain Parquet, sorted by service and time with errors apart, in row groups small
-//! enough to be fetched whole.
+//! enough to be fetched whole. The row groups of one service may overlap in time, because merges copy
+//! full ones as they are (`copy`).
 //!
 //! Between the last row group and Parquet's footer lies our own [`Footer`]. Other readers never see
 //! it, and we never read theirs: ours is a tenth of the size, and carries a checksum for every
@@ -8,6 +9,9 @@
 mod chunk;
 mod chunk_writer;
 mod container;
+mod copy;
+#[cfg(test)]
+mod copy_tests;
 mod cover;
 mod encoding;
 #[cfg(test)]
@@ -24,6 +28,7 @@ mod key_counts;
 mod layout;
 mod lineage;
 mod merge;
+mod merge_order;
 mod page;
 mod reader;
 mod schema;
@@ -37,6 +42,7 @@ mod times;
 mod variant;
 mod variant_reader;
 mod variant_writer;
+mod whole_file;
 mod writer;
 
 pub use cover::index_and_roll_up;

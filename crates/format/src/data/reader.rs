@@ -12,7 +12,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
-use stratum_model::{Extent, StoredSpan};
+use stratum_model::{Extent, Signal, StoredSpan};
 
 use super::{
     chunk::{Content, Decoder},
@@ -119,12 +119,12 @@ impl GroupReader {
 
     /// Needs [`Footer::all_columns`].
     pub fn spans(&self) -> Result<Vec<StoredSpan>, FormatError> {
-        let spans = self.read_rows()?.table().spans();
+        let spans = self.read_rows(Fixed::of(Signal::Spans))?.table().spans();
         spans.ok_or_else(|| Damage::new("a span's columns disagree").of(self.footer.object()))
     }
 
-    pub(crate) fn read_rows(&self) -> Result<Rows, FormatError> {
-        let table = self.table(Fixed::of(self.footer.signal()), &AttributeMap::ALL);
+    pub(crate) fn read_rows(&self, columns: &[Fixed]) -> Result<Rows, FormatError> {
+        let table = self.table(columns, &AttributeMap::ALL);
         table
             .map(Rows::from)
             .map_err(|damage| damage.of(self.footer.object()))

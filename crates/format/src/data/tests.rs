@@ -19,7 +19,7 @@ fn text(text: String) -> Value<'static> {
     Value::Text(text.into())
 }
 
-fn random_span(random: &mut SmallRng, number: u64) -> StoredSpan {
+pub(super) fn random_span(random: &mut SmallRng, number: u64) -> StoredSpan {
     let mut resource = vec![(
         "service.name".into(),
         text(format!("service-{}", random.random_range(0..9))),
@@ -144,16 +144,18 @@ pub(super) fn each_group((entry, bytes): &Stored, mut visit: impl FnMut(GroupRea
 
 pub(super) fn read_spans(file: &Stored) -> Vec<StoredSpan> {
     let mut spans = Vec::new();
-    each_group(file, |reader| spans.extend(reader.spans().unwrap()));
-    assert!(spans.is_sorted_by_key(|(origin, span)| {
-        (
-            attribute(&origin.resource, "service.name")
-                .unwrap()
-                .to_text(),
-            span.status == SpanStatus::Error,
-            span.start,
-        )
-    }));
+    let place = |(origin, span): &StoredSpan| {
+        let service = attribute(&origin.resource, "service.name")
+            .unwrap()
+            .to_text();
+        (service, span.status == SpanStatus::Error, span.start)
+    };
+    each_group(file, |reader| {
+        let own = reader.spans().unwrap();
+        assert!(own.is_sorted_by_key(place));
+        spans.extend(own);
+    });
+    assert!(spans.is_sorted_by_key(|span| place(span).0));
     assert!(
         spans
             .iter()

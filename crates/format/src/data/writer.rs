@@ -7,10 +7,11 @@ use stratum_model::{Kind, Signal, TimeRanges, checksum};
 use super::{
     chunk_writer::{EncodedChunk, Paging},
     container::Container,
+    copy::{self, CopiedGroup},
     filter,
     footer::{Contents, Filters, Group, Keys, StoredSegment, slice_length},
     gather::{GroupBuilder, bounds},
-    key_counts::KeyCounts,
+    key_counts::{KeyCount, KeyCounts},
     schema::Schema,
 };
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
 /// Ends a row group of large records early, which bounds what a reader must decode at once.
 const GROUP_WEIGHT_MAX: usize = 16 << 20;
 /// From here on a row group ends with its service, so that a small service's queries read little of
-/// its neighbours.
+/// its neighbours. A service with so many rows has its row groups to itself.
 const GROUP_ROWS_MIN: usize = 4096;
 /// Spans are mostly fetched a few at a time with all their columns.
 const SPAN_GROUP_ROWS_MAX: usize = 8192;
@@ -66,9 +67,13 @@ pub(super) struct FileWriter {
     /// By group. They are written together at the end, to be read together.
     blooms: Vec<Option<Vec<u8>>>,
     services: Names,
+    /// Of the last of those, so far.
+    service_rows: usize,
     key_counts: KeyCounts,
     /// By attribute map: checksums of keys, up to one more than can be listed.
     residual_keys: [BTreeSet<u32>; 2],
+    /// By attribute map: whether a copied row group has keys that its file did not list.
+    has_unlisted_keys: [bool; 2],
 }
 
 impl FileWriter {
@@ -99,6 +104,8 @@ impl FileWriter {
             chunks: Vec::new(),
             chunk_bytes: 0,
             residual_keys: Default::default(),
+            has_unlisted_keys: [false; 2],
+            service_rows: 0,
             schema,
         }
     }
@@ -147,20 +154,16 @@ impl FileWriter {
         let (service, is_error) = kind(first);
         let last = self.open_segments.last().copied();
         let rows = last.map_or(0, |last| last.end as usize);
-        if rows >= GROUP_ROWS_MIN
-            && last.is_some_and(|last| self.services.get(last.service) != service)
-        {
+        let stretch = places.partition_point(|place| kind(place) == (service, is_error));
+        let ends_group = |last: StoredSegment| match self.services.get(last.service) == service {
+            true => last.severities.meets(Severities::ERRORS) != is_error && self.can_be_copied(),
+            false => rows.max(self.service_rows).max(stretch) >= GROUP_ROWS_MIN,
+        };
+        if last.is_some_and(ends_group) {
             return 0;
         }
 
-        let rows_max = if self.schema.layout.signal == Signal::Spans {
-            SPAN_GROUP_ROWS_MAX
-        } else {
-            Group::ROWS_MAX
-        };
-        let length = places
-            .partition_point(|place| kind(place) == (service, is_error))
-            .min(rows_max - rows);
+        let length = stretch.min(self.group_rows_max() - rows);
         let (mut count, mut severities) = (0, Severities::default());
         while count < length && self.open_weight < GROUP_WEIGHT_MAX {
             let place = &places[count];
@@ -168,7 +171,7 @@ impl FileWriter {
             (count, severities) = (count + 1, severities.with(severity(place)));
         }
         if count > 0 {
-            let (service, end) = (self.services.push(service), (rows + count) as u32);
+            let (service, end) = (self.count_rows(service, count), (rows + count) as u32);
             let goes_on = |last: &mut StoredSegment| {
                 last.service == service && last.severities.meets(Severities::ERRORS) == is_error
             };
@@ -186,22 +189,90 @@ impl FileWriter {
         count
     }
 
-    fn close_group(&mut self) -> Result<(), FormatError> {
-        let chunks = self.open_group.encode(&self.schema, self.paging)?;
+    /// Returns the service's number.
+    fn count_rows(&mut self, service: &str, rows: usize) -> u32 {
+        let (known, number) = (self.services.len(), self.services.push(service));
+        let earlier = if known == self.services.len() {
+            self.service_rows
+        } else {
+            0
+        };
+        self.service_rows = earlier + rows;
+        number
+    }
+
+    fn group_rows_max(&self) -> usize {
+        match self.schema.layout.signal {
+            Signal::Logs => Group::ROWS_MAX,
+            Signal::Spans => SPAN_GROUP_ROWS_MAX,
+        }
+    }
+
+    /// Whether the open group is as good as a later merge could make it.
+    fn can_be_copied(&self) -> bool {
+        let [only] = self.open_segments[..] else {
+            return false;
+        };
+        self.filters == Filters::Words
+            && (2 * only.end as usize >= self.group_rows_max()
+                || 2 * self.open_weight >= GROUP_WEIGHT_MAX)
+    }
+
+    /// No row so far may be of a later service. An open group of the same service stays open.
+    pub fn append_copy(&mut self, copied: CopiedGroup) -> Result<(), FormatError> {
+        let (from, service) = (
+            copied.footer,
+            copied.footer.first_segment(copied.number).service,
+        );
+        let first = self.open_segments.first();
+        if first.is_some_and(|first| self.services.get(first.service) != service) {
+            self.close_group()?;
+        }
+        let mut group = from.groups()[copied.number].clone();
+        group.segments[0].service = self.count_rows(service, group.rows as usize);
+        group.fingerprint = copy::fingerprint(&copied.chunks);
+        // Only its file's keys are known, so it gets its share of their counts.
+        let rows: u64 = from.groups().iter().map(|it| u64::from(it.rows)).sum();
+        let share = |count: u64| count.saturating_mul(group.rows.into()).div_ceil(rows);
+        for map in AttributeMap::ALL {
+            let keys = from.contents.keys(map);
+            for (key, count) in &keys.counts {
+                let (rows, values) = (share(count.rows), share(count.values));
+                self.key_counts.add(map, key, KeyCount { rows, values });
+            }
+            self.has_unlisted_keys[map as usize] |= !keys.are_all_listed;
+            list(
+                keys.in_residuals.iter().copied(),
+                &mut self.residual_keys[map as usize],
+            );
+        }
+        self.push_group(group, copied.chunks, copied.filter);
+        Ok(())
+    }
+
+    fn push_group(&mut self, group: Group, chunks: Vec<EncodedChunk>, bloom: Option<Vec<u8>>) {
         self.chunk_bytes += chunks.iter().map(|it| it.bytes.len() as u64).sum::<u64>();
         self.chunks.push(chunks);
-        let segments = std::mem::take(&mut self.open_segments);
-        self.groups.push(describe(&self.open_group, segments));
+        self.groups.push(group);
+        self.blooms.push(bloom);
+    }
+
+    fn close_group(&mut self) -> Result<(), FormatError> {
+        let chunks = self.open_group.encode(&self.schema, self.paging)?;
+        let fingerprint = self.can_be_copied().then(|| copy::fingerprint(&chunks));
+        let group = Group {
+            fingerprint: fingerprint.unwrap_or(0),
+            ..describe(&self.open_group, std::mem::take(&mut self.open_segments))
+        };
         for (map, listed) in self.open_group.maps.iter().zip(&mut self.residual_keys) {
             map.count_keys(&mut self.key_counts);
-            for key in map.residual_keys() {
-                if listed.len() <= LISTED_KEYS_MAX {
-                    listed.insert(checksum(key.as_bytes()));
-                }
-            }
+            list(
+                map.residual_keys().map(|key| checksum(key.as_bytes())),
+                listed,
+            );
         }
-        self.blooms
-            .push(filter::of_group(&self.open_group, self.filters));
+        let bloom = filter::of_group(&self.open_group, self.filters);
+        self.push_group(group, chunks, bloom);
         self.open_group.clear();
         self.open_weight = 0;
         Ok(())
@@ -244,11 +315,20 @@ impl FileWriter {
 
     fn keys(&self, map: AttributeMap) -> Keys {
         let listed = &self.residual_keys[map as usize];
-        let are_all_listed = listed.len() <= LISTED_KEYS_MAX;
+        let are_all_listed =
+            listed.len() <= LISTED_KEYS_MAX && !self.has_unlisted_keys[map as usize];
         Keys {
             counts: self.key_counts.leading(map),
             in_residuals: listed.iter().copied().filter(|_| are_all_listed).collect(),
             are_all_listed,
+        }
+    }
+}
+
+fn list(keys: impl Iterator<Item = u32>, listed: &mut BTreeSet<u32>) {
+    for key in keys {
+        if listed.len() <= LISTED_KEYS_MAX {
+            listed.insert(key);
         }
     }
 }
@@ -284,5 +364,6 @@ fn describe(group: &GroupBuilder, mut segments: Vec<StoredSegment>) -> Group {
         segments,
         filter: None,
         chunks: Vec::new(),
+        fingerprint: 0,
     }
 }

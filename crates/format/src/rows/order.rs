@@ -10,9 +10,9 @@ use crate::Fixed;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SortKey<'a> {
-    service: &'a str,
-    is_error: bool,
-    time: Nanos,
+    pub service: &'a str,
+    pub is_error: bool,
+    pub time: Nanos,
 }
 
 impl<'a> SortKey<'a> {

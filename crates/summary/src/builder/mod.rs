@@ -18,7 +18,7 @@ mod worth;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use stratum_format::{EncodedFile, FormatError, Rows, visit_file};
+use stratum_format::{EncodedFile, Fixed, FormatError, Rows, visit_file};
 use stratum_model::{DAY, Entry, Nanos, Part, Signal, TimeRanges};
 
 use self::{
@@ -50,7 +50,12 @@ impl Summarizer {
 
     /// Counts the rows of a whole data file.
     pub fn add_file(&mut self, entry: &Entry, bytes: &Bytes) -> Result<(), FormatError> {
-        visit_file(entry, bytes, |rows| self.add(rows))
+        use Fixed::*;
+        let columns: &[Fixed] = match self.signal {
+            Signal::Logs => &[Time, Service, Host, Level, Body],
+            Signal::Spans => &[Time, Service, Host, Status, Name, Kind, Duration, Events],
+        };
+        visit_file(entry, bytes, columns, |rows| self.add(rows))
     }
 
     /// About the most that it takes, if it is finished now.
