@@ -79,6 +79,13 @@ impl Field {
         &self.name
     }
 
+    /// How many of these bytes [`Self::write`] wrote.
+    pub(crate) fn written_length(bytes: &[u8]) -> Option<usize> {
+        let name = 1 + usize::from(*bytes.first()?);
+        let value = Some(*bytes.get(name)?).filter(|&length| length != HIDDEN);
+        Some(name + 1 + usize::from(value.unwrap_or(0)) + 1)
+    }
+
     /// Appends the field and a value, or `None` for a hidden one: as a label's pair, or a term's name.
     ///
     /// The source comes last, so that a search of both maps for one value finds them side by side.

@@ -44,6 +44,18 @@ impl<T: Copy> Arena<T> {
         self.len() - 1
     }
 
+    /// Pushes up to `shared` items from the start of the last sequence, followed by `rest`.
+    #[inline]
+    pub fn push_after_last(&mut self, shared: usize, rest: &[T]) {
+        let (start, end) = (
+            self.starts[self.starts.len().saturating_sub(2)],
+            self.items.len(),
+        );
+        self.items
+            .extend_from_within(start..start + shared.min(end - start));
+        self.push(rest);
+    }
+
     pub fn len(&self) -> u32 {
         self.starts.len() as u32 - 1
     }

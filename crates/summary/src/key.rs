@@ -4,28 +4,32 @@
 //!
 //! | part | bytes | |
 //! |---|--:|---|
-//! | position | 2 | 12 bits of hash, by which a large summary is cut into parts |
-//! | list, level | 2 | |
-//! | name | 2 + n | a word, a phrase's first two tokens, or a field's value |
-//! | window | 2 | its number in the day |
+//! | position, list | 2 | 12 bits of hash, by which a large summary is cut into parts, and the list |
+//! | name | n | a word, a phrase's first two tokens, or a field's value. None is the start of another |
+//! | level, window | 2 | the [`Level`], and the window's number in the day |
 //! | tail | the rest | the rest of a phrase, or nothing |
 //!
-//! The counts under one head are a *record*. A query wants the records of one name in consecutive
-//! windows, and so one range of keys.
+//! A query wants the keys of one name and level in consecutive windows, and so one range of keys.
+//! All the levels of a name lie together, and those of most names in one block.
 
 use std::ops::RangeInclusive;
 
 use stratum_model::{DAY, TimeRange};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Resolution, resolution::Level};
+use crate::{Resolution, resolution::Level, text::END};
 
 const POSITION_BITS: u32 = 12;
+/// Terms have the lower half of the positions, and segments the upper.
+pub(crate) const POSITIONS: usize = 1 << (POSITION_BITS - 1);
+const WINDOW_BITS: u32 = 13;
+/// Of the level and the window.
+pub(crate) const WINDOW_BYTES: usize = 2;
 
 /// One way of counting a summary's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum List {
-    /// All rows, by service and severity.
+    /// All rows, by service and severity. It has one name, which is empty.
     Totals,
     /// The rows that have a token, likewise.
     Words,
@@ -36,66 +40,62 @@ pub(crate) enum List {
 }
 
 impl List {
-    /// As it is stored. Lists are in the order of these.
-    fn number(self) -> u8 {
-        match self {
-            Self::Totals => 0,
-            Self::Words => 1,
-            Self::Phrases => 2,
-            Self::Values => 3,
-        }
-    }
-
-    /// The list that has its sparse counts.
-    pub(crate) fn sparse(self) -> Option<Self> {
-        Some(self).filter(|&it| it != Self::Totals)
-    }
-
     /// Names that one query wants together have one position: a field's values, and the phrases
-    /// that start with one word. All are in the lower half, before the segments.
-    pub(crate) fn position(self, level: Level, name: &[u8]) -> u16 {
+    /// that start with one word.
+    pub(crate) fn position(self, name: &[u8]) -> usize {
         let group = match self {
-            Self::Phrases => name.split(|&byte| byte == 0).next().unwrap_or(name),
+            Self::Phrases => name.split(|&byte| byte == END).next().unwrap_or(name),
             Self::Values => &name[..=usize::from(name[0])],
             _ => name,
         };
-        let seed = u64::from(self.number()) << 8 | u64::from(level.number());
-        (xxh3_64_with_seed(group, seed) >> (65 - POSITION_BITS)) as u16
+        xxh3_64_with_seed(group, self as u64) as usize % POSITIONS
+    }
+
+    /// The first two bytes of its keys at a position.
+    pub(crate) fn prefix(self, position: usize) -> [u8; 2] {
+        ((position as u16) << (16 - POSITION_BITS) | self as u16).to_be_bytes()
+    }
+
+    /// The length of the name that `bytes` start with.
+    pub(crate) fn name_length(self, bytes: &[u8]) -> Option<usize> {
+        let after_token =
+            |from: usize| Some(from + bytes[from..].iter().position(|&it| it == END)? + 1);
+        match self {
+            Self::Totals => Some(0),
+            Self::Words => after_token(0),
+            Self::Phrases => after_token(after_token(0)?),
+            Self::Values => crate::Field::written_length(bytes),
+        }
     }
 }
 
-/// Replaces `key` by a head.
-pub(crate) fn write_head(
-    key: &mut Vec<u8>,
-    position: u16,
-    list: List,
-    level: Level,
-    name: &[u8],
-    window: u16,
-) {
-    key.clear();
-    key.extend((position << (16 - POSITION_BITS)).to_be_bytes());
-    key.extend([list.number(), level.number()]);
-    key.extend((name.len() as u16).to_be_bytes());
-    key.extend(name);
-    key.extend(window.to_be_bytes());
+/// What follows the name in a key.
+pub(crate) fn window_bytes(level: Level, period: u16) -> [u8; WINDOW_BYTES] {
+    (u16::from(level.number()) << WINDOW_BITS | level.window_of(period)).to_be_bytes()
 }
 
-/// The head and the tail. `None` if it is too short to be a key.
-#[inline]
-pub(crate) fn split(key: &[u8]) -> Option<(&[u8], &[u8])> {
-    let name_length = u16::from_be_bytes(*key.get(4..)?.first_chunk()?);
-    key.split_at_checked(8 + usize::from(name_length))
+/// Whether what follows a name is of the sparse level.
+pub(crate) fn is_sparse(after_name: &[u8]) -> bool {
+    after_name[0] >> (WINDOW_BITS - 8) == Level::Sparse.number()
+}
+
+/// The length of a key up to the end of its name. `None` if it is no key.
+pub(crate) fn name_end(key: &[u8]) -> Option<usize> {
+    let ([_, list], rest) = key.split_first_chunk()?;
+    let lists = [List::Totals, List::Words, List::Phrases, List::Values];
+    let end = 2 + lists.get(usize::from(list & 0xf))?.name_length(rest)?;
+    (end + WINDOW_BYTES <= key.len()).then_some(end)
 }
 
 /// As a catalog entry's part counts positions.
 pub(crate) fn position_of(head: &[u8]) -> u32 {
-    u32::from_be_bytes([head[0], head[1], 0, 0])
+    u32::from_be_bytes([head[0], head[1] & 0xf0, 0, 0])
 }
 
 /// The counts under one name and at one level, for some whole periods of one day.
 #[derive(Clone, Debug)]
 pub struct Lookup {
+    /// Both ends have the same length.
     pub(crate) heads: RangeInclusive<Vec<u8>>,
     /// As they are stored, and how many of them make one of the query's.
     periods: RangeInclusive<u16>,
@@ -109,35 +109,19 @@ impl Lookup {
         name: &[u8],
         resolution: Resolution,
         times: TimeRange,
-    ) -> impl Iterator<Item = Self> + use<> {
+    ) -> [Self; 2] {
         let day = TimeRange::window(times.min, DAY);
         assert!(day.covers(times), "a summary is of one day");
-        let lookup = |list: List, level: Level| {
-            let periods =
-                level.resolution().period_of(times.min)..=level.resolution().period_of(times.max);
-            let head = |period: &u16| {
-                let mut head = Vec::new();
-                write_head(
-                    &mut head,
-                    list.position(level, name),
-                    list,
-                    level,
-                    name,
-                    level.window_of(*period),
-                );
-                head
-            };
-            let heads = head(periods.start())..=head(periods.end());
+        let prefix = list.prefix(list.position(name));
+        [Level::Sparse, Level::At(resolution)].map(|level| {
+            let [first, last] = [times.min, times.max].map(|it| level.resolution().period_of(it));
+            let head = |period| [&prefix, name, &window_bytes(level, period)].concat();
             Self {
-                heads,
-                periods,
+                heads: head(first)..=head(last),
+                periods: first..=last,
                 periods_in_one: resolution.ticks() / level.resolution().ticks(),
             }
-        };
-        let sparse = list.sparse().map(|list| lookup(list, Level::Sparse));
-        [lookup(list, Level::At(resolution))]
-            .into_iter()
-            .chain(sparse)
+        })
     }
 
     /// The query's period for a stored one, if it is wanted.
@@ -150,7 +134,7 @@ impl Lookup {
 
     pub(crate) fn name(&self) -> &[u8] {
         let head = self.heads.start();
-        &head[6..head.len() - 2]
+        &head[2..head.len() - WINDOW_BYTES]
     }
 
     /// Only an object whose part contains this can have the counts.

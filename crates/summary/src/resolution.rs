@@ -47,8 +47,9 @@ impl Resolution {
 
 /// Where in a list a count is stored.
 ///
-/// Adding up over longer periods gains nothing for a key that is rare, and most keys are. So such a
-/// count is stored once, by ten seconds, and a query adds those to the counts of its resolution.
+/// Adding up over longer periods gains nothing for a key that is rare, and most keys are. So a count
+/// is at first stored once, by ten seconds, and a query adds those to the counts of its resolution.
+/// Only a key with many is *promoted* to every resolution (`table::promotion`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Level {
     At(Resolution),
@@ -56,10 +57,11 @@ pub(crate) enum Level {
 }
 
 impl Level {
+    /// Coarsest first, so that a query of a long time finds both its levels side by side.
     pub fn number(self) -> u8 {
         match self {
-            Self::At(resolution) => resolution as u8,
-            Self::Sparse => 4,
+            Self::Sparse => 0,
+            Self::At(resolution) => 4 - resolution as u8,
         }
     }
 
@@ -71,8 +73,8 @@ impl Level {
     }
 
     /// A key's counts are stored a window at a time, so that a query reads little more than the
-    /// periods that it wants: a minute, ten, an hour and a day, and an hour of the sparse counts.
+    /// periods that it wants: a day, an hour, ten minutes and one, and 43 minutes of sparse counts.
     pub fn window_of(self, period: u16) -> u16 {
-        period / [6, 10, 12, 24, 360][usize::from(self.number())]
+        period / [256, 24, 12, 10, 6][usize::from(self.number())]
     }
 }

@@ -314,10 +314,12 @@ fn an_access_log_loses_only_its_rare_phrases_and_its_templates() {
         "timed out",
         &words[0],
         &format!("GET /{}", words[0]),
+        &format!("{} failed", words[0]),
+        &format!("{}/{}", words[0], words[1]),
     ] {
         check(needle, true);
     }
-    check(&format!("{}/{}", words[0], words[1]), false);
+    check(&bodies[1][6..][..31], false);
 
     assert_eq!(segment_truths(&summary[0], "cart"), [Truth::ANY.to_byte()]);
 }

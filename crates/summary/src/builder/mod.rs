@@ -4,15 +4,16 @@
 //!    its period (`service`).
 //! 2. At the end, it is known which resolutions are worth keeping, and which of a service's fields
 //!    have few values (`fields`).
-//! 3. Each service's rows become its segments (`shapes`). Its terms are worked
-//!    out once for each template, and take the template's counts (`terms`).
-//! 4. Each list of terms is written at the resolutions at which it is worth its size (`worth`, `draft`).
+//! 3. Each service's rows become its segments (`shapes`). Its terms are worked out once for each
+//!    template (`text_terms`), and take the template's counts (`terms`).
+//! 4. The terms of all services are sorted together, and written (`draft`).
 
 mod draft;
 mod fields;
 mod service;
 mod shapes;
 mod terms;
+mod text_terms;
 mod worth;
 
 use std::collections::BTreeMap;
@@ -24,9 +25,8 @@ use stratum_model::{DAY, Entry, Nanos, Part, Signal, TimeRanges};
 use self::{
     draft::Draft,
     service::{Scratch, ServiceRows},
-    terms::Terms,
 };
-use crate::{Gap, Resolution, table::Writer};
+use crate::{Gap, Resolution, interner::Arena, shapes::position_of, table::Writer};
 
 /// Makes one summary for each UTC day that its rows fall in.
 pub struct Summarizer {
@@ -131,21 +131,21 @@ fn summarize(
         };
     leave_gaps(&left_out, None, &all_times);
 
-    let (mut draft, mut terms) = (Draft::default(), Terms::default());
+    let (mut draft, mut labels) = (Draft::default(), Arena::default());
     let mut segments = Vec::new();
     if let Some(finest) = finest {
         for ((name, mut service), times) in services.into_iter().zip(&times) {
             service.coarsen(finest);
             let values = fields::choose(&service);
             segments.extend(shapes::segments(&name, &service, &values));
-            if !terms.add(&name, &service, &values, &mut draft) {
+            if !terms::add(&name, &service, &values, &mut labels, &mut draft) {
                 leave_gaps(&kept, Some(&name), times);
             }
         }
     }
-    terms.finish(&kept, &mut draft);
-    draft.write(
-        Writer::new(signal, all_times, gaps, vec![Part::WHOLE]),
-        segments,
-    )
+    let mut writer = Writer::new(signal, all_times, labels, gaps, vec![Part::WHOLE]);
+    draft.write(&mut writer);
+    segments.sort_by_cached_key(|it| (position_of(&it.entry.service), it.entry.service.clone()));
+    segments.into_iter().for_each(|it| writer.push_segment(it));
+    writer.finish()
 }

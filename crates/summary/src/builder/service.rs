@@ -203,13 +203,13 @@ impl ServiceRows {
     }
 
     /// Each with a severity, a tick, and how many such rows have it.
-    pub fn short_tokens(&self) -> impl Iterator<Item = (ShortToken, u8, u16, i64)> {
+    pub fn short_tokens(&self) -> impl Iterator<Item = (ShortToken, u8, u16, i32)> {
         self.short_tokens.iter().map(|(&key, &(rows, _))| {
             (
                 ShortToken((key >> 32) as u32),
                 key as u8,
                 (key >> 8) as u16,
-                rows.into(),
+                rows as i32,
             )
         })
     }

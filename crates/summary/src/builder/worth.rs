@@ -8,18 +8,12 @@ use std::collections::BTreeMap;
 
 use stratum_model::Nanos;
 
-use super::draft::Count;
 use crate::Resolution;
 
 /// Real logs have about `n^0.65` templates in `n` rows of a service, times a constant.
 const GROWTH: f64 = 0.65;
 /// The most of those for each row of one period. It is met by 2,000 rows of each service.
 const VARIETY_IN_PERIOD_MAX: f64 = 0.07;
-
-/// A phrase with no more cells than this in one merge is rare.
-pub(super) const RARE_MAX: usize = 3;
-/// A term is sparse if it has no more cells than this in each ten seconds. A day of it is then 50 kB.
-const CELLS_IN_SPARSE_TICK_MAX: usize = 4;
 
 /// `rows` give each service's share of the rate. `None` if even an hour has too few rows.
 pub(super) fn finest_resolution(rows: &[usize], rows_per_second: f64) -> Option<Resolution> {
@@ -44,16 +38,6 @@ pub(super) fn rows_per_second(seconds: impl Iterator<Item = (Nanos, u32)>) -> f6
     let squares: f64 = rows.values().map(|rows| rows * rows).sum();
     // A row always finds itself.
     (squares / rows.values().sum::<f64>() - 1.0).max(0.001)
-}
-
-/// Whether all the counts of a word, a value or the start of a phrase are few enough to be sparse.
-pub(super) fn is_name_sparse(counts: &[Count]) -> bool {
-    counts.len() <= CELLS_IN_SPARSE_TICK_MAX || {
-        let mut ticks = Vec::from_iter(counts.iter().map(|(_, cell)| cell.period));
-        ticks.sort_unstable();
-        let is_few = |same: &[u16]| same.len() <= CELLS_IN_SPARSE_TICK_MAX;
-        ticks.chunk_by(PartialEq::eq).all(is_few)
-    }
 }
 
 #[cfg(test)]

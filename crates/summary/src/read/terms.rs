@@ -28,7 +28,7 @@ impl Term {
     pub fn totals() -> Self {
         Self {
             list: List::Totals,
-            ..Self::word(&[], true)
+            ..Self::named(&[], true)
         }
     }
 
@@ -43,14 +43,18 @@ impl Term {
         Some(Self {
             list: List::Values,
             unrecorded: Some(hidden),
-            ..Self::word(&name, true)
+            ..Self::named(&name, true)
         })
     }
 
     pub(crate) fn word(word: &[u8], is_exact: bool) -> Self {
+        Self::named(&[word, &[END]].concat(), is_exact)
+    }
+
+    fn named(name: &[u8], is_exact: bool) -> Self {
         Self {
             list: List::Words,
-            name: word.to_vec(),
+            name: name.to_vec(),
             tail: Vec::new(),
             unrecorded: None,
             is_exact,
@@ -59,16 +63,10 @@ impl Term {
 
     pub(crate) fn phrase(key: &[u8], is_exact: bool) -> Self {
         let (name, tail) = split_phrase(key);
-        let first = key
-            .split_inclusive(|&byte| byte == END)
-            .next()
-            .unwrap_or(key);
-        let unrecorded = Some([first, &[CUT]].concat());
         Self {
             list: List::Phrases,
             tail: tail.to_vec(),
-            unrecorded,
-            ..Self::word(name, is_exact)
+            ..Self::named(name, is_exact)
         }
     }
 
@@ -148,17 +146,17 @@ impl TermCounts {
     /// Adds what a block has for one of the look-ups of the term with this number.
     pub fn add(&mut self, term: usize, lookup: &Lookup, block: &Block) -> Result<(), Damage> {
         let mut numbers = vec![None; block.labels.len() as usize];
-        for (tail, row) in block.find(lookup) {
+        for (tail, cells) in block.find(lookup) {
             let Some(is_sure) = self.terms[term].is_sure(lookup, tail) else {
                 continue;
             };
-            for cell in row.cells {
+            for cell in cells {
                 let Some(period) = lookup.period(cell.period) else {
                     continue;
                 };
-                let label = match &mut numbers[cell.labels[0] as usize] {
+                let label = match &mut numbers[cell.label as usize] {
                     Some(number) => *number,
-                    unknown => *unknown.insert(self.number(block.labels.get(cell.labels[0]))?),
+                    unknown => *unknown.insert(self.number(block.labels.get(cell.label))?),
                 };
                 let period = label * self.periods + usize::from(period - self.first_period);
                 let sum = &mut self.cells[period * self.terms.len() + term];

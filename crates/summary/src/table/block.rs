@@ -1,13 +1,16 @@
 //! A run of keys with their cells, stored column by column.
 //!
-//! Each key is stored as the length that it shares with the one before, and the rest. Cells are in
-//! order, so each of their fields is stored as its difference from the last, which is mostly 0 or 1.
+//! Each key is stored as the length that it shares with the one before, and the rest. A key's cells
+//! are cut into *series*, one for each label. Labels rise within a key and periods within a series,
+//! so all but the first of each are stored as steps, which are mostly 1.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use stratum_format::derived::{Damage, Packed, compress, decode, decompress};
 
 use super::{Cell, Row};
-use crate::{DurationBucket, Lookup, interner::Arena, key};
+use crate::{Lookup, interner::Arena};
 
 /// Far above what is written, so that damaged bytes cannot ask for all the memory.
 const TEXT_BYTES_MAX: usize = 64 << 20;
@@ -15,44 +18,42 @@ const TEXT_BYTES_MAX: usize = 64 << 20;
 /// One decoded block of a summary.
 #[derive(Default)]
 pub struct Block {
-    pub(crate) labels: Arena<u8>,
+    /// Those of the whole summary.
+    pub(crate) labels: Arc<Arena<u8>>,
     pub(super) rows: Rows,
 }
 
-/// Keys in order, with what is under each. A key with very many cells comes several times.
+/// Keys in order, with the cells of each. A key with very many cells comes several times.
 #[derive(Default)]
 pub(super) struct Rows {
     keys: Arena<u8>,
-    stamps: Arena<u32>,
     cells: Arena<Cell>,
 }
 
 struct Stored {
-    labels: Bytes,
-    label_lengths: Packed,
-    shared_lengths: Packed,
     suffixes: Bytes,
+    /// These three have a number for each key.
+    shared_lengths: Packed,
     suffix_lengths: Packed,
-    stamps: Packed,
-    stamp_counts: Packed,
-    cell_counts: Packed,
+    series_counts: Packed,
+    /// For each key's first series, and for each other.
     first_labels: Packed,
-    second_labels: Packed,
-    buckets: Packed,
-    periods: Packed,
+    label_steps: Packed,
+    series_lengths: Packed,
+    /// For each series' first cell, and for each other.
+    first_periods: Packed,
+    period_steps: Packed,
     counts: Packed,
 }
 
 stratum_wire::message!(Stored {
-    1 labels, 2 label_lengths, 3 shared_lengths, 4 suffixes, 5 suffix_lengths, 6 stamps,
-    7 stamp_counts, 8 cell_counts, 9 first_labels, 10 second_labels, 11 buckets, 12 periods,
-    13 counts
+    1 suffixes, 2 shared_lengths, 3 suffix_lengths, 4 series_counts, 5 first_labels, 6 label_steps,
+    7 series_lengths, 8 first_periods, 9 period_steps, 10 counts
 });
 
 impl Rows {
     pub fn push(&mut self, row: Row) {
         self.keys.push(row.key);
-        self.stamps.push(row.stamps);
         self.cells.push(row.cells);
     }
 
@@ -60,10 +61,10 @@ impl Rows {
         self.keys.len()
     }
 
+    #[inline]
     pub fn get(&self, number: u32) -> Row<'_> {
         Row {
             key: self.keys.get(number),
-            stamps: self.stamps.get(number),
             cells: self.cells.get(number),
         }
     }
@@ -74,155 +75,125 @@ impl Rows {
 
     pub fn clear(&mut self) {
         self.keys.clear();
-        self.stamps.clear();
         self.cells.clear();
     }
 
-    /// The block has only the labels that `used` lists, in order. `place` is where one is in that.
-    pub fn encode(&self, labels: &Arena<u8>, used: &[u32], place: impl Fn(u32) -> u32) -> Vec<u8> {
-        let (mut shared, mut suffixes, mut last) = (Vec::new(), Vec::new(), &[][..]);
-        for key in self.keys.iter() {
-            shared.push(shared_length(key, last));
-            suffixes.extend(&key[shared[shared.len() - 1]..]);
+    pub fn encode(&self) -> Vec<u8> {
+        let (mut suffixes, mut last) = (Vec::new(), &[][..]);
+        let [mut shared, mut own, mut series_counts, mut first_labels] = [const { Vec::new() }; 4];
+        let [mut label_steps, mut lengths, mut firsts, mut steps] = [const { Vec::new() }; 4];
+        for Row { key, cells } in self.iter() {
+            let (same, series_before) = (shared_length(key, last), lengths.len());
+            suffixes.extend_from_slice(&key[same..]);
+            shared.push(same as u32);
+            own.push((key.len() - same) as u32);
             last = key;
+            first_labels.push(cells[0].label);
+            let mut before = None;
+            for series in cells.chunk_by(|a, b| a.label == b.label) {
+                let Cell { label, period, .. } = series[0];
+                label_steps.extend(before.replace(label).map(|it| label.wrapping_sub(it)));
+                lengths.push(series.len() as u32);
+                firsts.push(period.into());
+                let step = |pair: &[Cell]| u32::from(pair[1].period.wrapping_sub(pair[0].period));
+                steps.extend(series.windows(2).map(step));
+            }
+            series_counts.push((lengths.len() - series_before) as u32);
         }
-        let lengths =
-            |lengths: &mut dyn Iterator<Item = usize>| Packed::new(lengths.map(|it| it as u64));
-        let labels = Vec::from_iter(used.iter().map(|&label| labels.get(label)));
-        let cells = || self.cells.items().iter();
+        let pack = |numbers: Vec<u32>| Packed::new(numbers.into_iter().map(u64::from));
         stratum_wire::encode(&Stored {
-            labels: compress(&labels.concat()).into(),
-            label_lengths: lengths(&mut labels.iter().map(|label| label.len())),
             suffixes: compress(&suffixes).into(),
-            suffix_lengths: lengths(
-                &mut self
-                    .keys
-                    .iter()
-                    .zip(&shared)
-                    .map(|(key, shared)| key.len() - shared),
-            ),
-            shared_lengths: lengths(&mut shared.iter().copied()),
-            stamps: Packed::new(self.stamps.items().iter().map(|&stamp| stamp.into())),
-            stamp_counts: lengths(&mut self.stamps.iter().map(<[_]>::len)),
-            cell_counts: lengths(&mut self.cells.iter().map(<[_]>::len)),
-            first_labels: pack_differences(cells().map(|cell| place(cell.labels[0]).into())),
-            second_labels: pack_differences(
-                cells().map(|cell| second_label(cell.labels.map(&place))),
-            ),
-            buckets: pack_differences(cells().map(|cell| cell.bucket.0.into())),
-            periods: pack_differences(cells().map(|cell| cell.period.into())),
-            counts: Packed::new(cells().map(|cell| zigzag(cell.count))),
+            shared_lengths: pack(shared),
+            suffix_lengths: pack(own),
+            series_counts: pack(series_counts),
+            first_labels: pack(first_labels),
+            label_steps: pack(label_steps),
+            series_lengths: pack(lengths),
+            first_periods: pack(firsts),
+            period_steps: pack(steps),
+            counts: Packed::new(self.cells.items().iter().map(|cell| zigzag(cell.count))),
         })
     }
 }
 
 impl Block {
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self, Damage> {
+    pub(super) fn decode(bytes: &[u8], labels: Arc<Arena<u8>>) -> Result<Self, Damage> {
         let stored: Stored = decode(bytes)?;
-        let labels = decompress(&stored.labels, TEXT_BYTES_MAX as u64)?;
-        let labels = cut(labels, &stored.label_lengths)?;
-        let stamps = stored
-            .stamps
-            .unpack()?
-            .into_iter()
-            .map(|stamp| stamp as u32);
         let rows = Rows {
             keys: decode_keys(&stored)?,
-            stamps: cut(stamps.collect(), &stored.stamp_counts)?,
-            cells: cut(decode_cells(&stored, labels.len())?, &stored.cell_counts)?,
+            cells: decode_cells(&stored, labels.len())?,
         };
-        let is_whole = rows.stamps.len() == rows.len() && rows.cells.len() == rows.len();
+        let is_whole = rows.cells.len() == rows.len();
         Damage::check(is_whole, "a block's columns differ in length")?;
         Ok(Self { labels, rows })
     }
 
-    /// The tail, the stamps and the cells of each key that a look-up wants. The cells are those of
-    /// whole windows.
+    /// The tail and the cells of each key that a look-up wants. The cells are those of whole windows.
     pub(crate) fn find<'a>(
         &'a self,
         lookup: &'a Lookup,
-    ) -> impl Iterator<Item = (&'a [u8], Row<'a>)> {
-        let split = |row: Row<'a>| key::split(row.key).map(|(head, tail)| (head, tail, row));
-        (self.rows.iter().filter_map(split))
-            .skip_while(|(head, ..)| **head < **lookup.heads.start())
-            .take_while(|(head, ..)| **head <= **lookup.heads.end())
-            .map(|(_, tail, row)| (tail, row))
+    ) -> impl Iterator<Item = (&'a [u8], &'a [Cell])> {
+        let (first, last) = (&lookup.heads.start()[..], &lookup.heads.end()[..]);
+        let split = |row: Row<'a>| (row.key.split_at(last.len().min(row.key.len())), row.cells);
+        (self
+            .rows
+            .iter()
+            .skip_while(move |row| row.key < first)
+            .map(split))
+        .take_while(move |((head, _), _)| *head <= last)
+        .map(|((_, tail), cells)| (tail, cells))
     }
 }
 
 fn decode_keys(stored: &Stored) -> Result<Arena<u8>, Damage> {
     let suffixes = decompress(&stored.suffixes, TEXT_BYTES_MAX as u64)?;
-    let suffixes = cut(suffixes, &stored.suffix_lengths)?;
-    let (mut keys, mut key) = (Arena::default(), Vec::new());
-    for (suffix, shared) in suffixes.iter().zip(stored.shared_lengths.unpack()?) {
-        key.truncate(shared as usize);
-        key.extend(suffix);
-        keys.push(&key);
-        let is_sound = key::split(&key).is_some() && keys.items().len() <= TEXT_BYTES_MAX;
-        Damage::check(is_sound, "a key makes no sense")?;
+    let (mut keys, mut rest) = (Arena::default(), &suffixes[..]);
+    let lengths =
+        (stored.shared_lengths.unpack()?.into_iter()).zip(stored.suffix_lengths.unpack()?);
+    for (shared, own) in lengths {
+        let suffix = rest.split_off(..own as usize);
+        let suffix = suffix.filter(|_| keys.items().len() <= TEXT_BYTES_MAX);
+        keys.push_after_last(shared as usize, suffix.ok_or_else(senseless_key)?);
     }
     Ok(keys)
 }
 
-fn decode_cells(stored: &Stored, label_count: u32) -> Result<Vec<Cell>, Damage> {
+pub(super) fn senseless_key() -> Damage {
+    Damage::new("a key makes no sense")
+}
+
+fn decode_cells(stored: &Stored, label_count: u32) -> Result<Arena<Cell>, Damage> {
+    let short = || Damage::new("a block's columns differ in length");
     let cell = |count| Cell {
         count: unzigzag(count),
         ..Cell::default()
     };
-    let mut cells: Vec<_> = stored.counts.unpack()?.into_iter().map(cell).collect();
-    fill(&mut cells, &stored.first_labels, |cell, it| {
-        cell.labels = [it as u32; 2]
-    })?;
-    fill(&mut cells, &stored.second_labels, |cell, it| {
-        cell.labels[1] = (it as u32).checked_sub(1).unwrap_or(cell.labels[0]);
-    })?;
-    fill(&mut cells, &stored.buckets, |cell, it| {
-        cell.bucket = DurationBucket(it as u16)
-    })?;
-    fill(&mut cells, &stored.periods, |cell, it| {
-        cell.period = it as u16
-    })?;
-    let are_known = cells
-        .iter()
-        .all(|cell| cell.labels[0].max(cell.labels[1]) < label_count);
-    Damage::check(are_known, "a cell has a label that its block lacks")?;
-    Ok(cells)
-}
-
-/// 0 if it is the same as the first, as a term's always is.
-fn second_label([first, second]: [u32; 2]) -> i64 {
-    if second == first {
-        0
-    } else {
-        i64::from(second) + 1
+    let mut cells = Vec::from_iter(stored.counts.unpack()?.into_iter().map(cell));
+    let (mut rest, mut cell_counts) = (&mut cells[..], Vec::new());
+    let mut all_series =
+        (stored.series_lengths.unpack()?.into_iter()).zip(stored.first_periods.unpack()?);
+    let mut label_steps = stored.label_steps.unpack()?.into_iter();
+    let mut period_steps = stored.period_steps.unpack()?.into_iter();
+    let keys = (stored.series_counts.unpack()?.into_iter()).zip(stored.first_labels.unpack()?);
+    for (series_count, mut label) in keys {
+        let left = rest.len();
+        for number in 0..series_count {
+            if number > 0 {
+                label = label.wrapping_add(label_steps.next().ok_or_else(short)?);
+            }
+            Damage::check(label < label_count.into(), "a cell has an unknown label")?;
+            let (length, mut period) = all_series.next().ok_or_else(short)?;
+            let series = rest.split_off_mut(..length as usize).ok_or_else(short)?;
+            for (number, cell) in series.iter_mut().enumerate() {
+                if number > 0 {
+                    period = period.wrapping_add(period_steps.next().ok_or_else(short)?);
+                }
+                (cell.label, cell.period) = (label as u32, period as u16);
+            }
+        }
+        cell_counts.push((left - rest.len()) as u64);
     }
-}
-
-fn fill(
-    cells: &mut [Cell],
-    differences: &Packed,
-    set: impl Fn(&mut Cell, i64),
-) -> Result<(), Damage> {
-    let (differences, mut value) = (differences.unpack()?, 0i64);
-    Damage::check(
-        differences.len() == cells.len(),
-        "a block's columns differ in length",
-    )?;
-    for (cell, difference) in cells.iter_mut().zip(differences) {
-        value = value.wrapping_add(unzigzag(difference));
-        set(cell, value);
-    }
-    Ok(())
-}
-
-fn cut<T: Copy>(items: Vec<T>, lengths: &Packed) -> Result<Arena<T>, Damage> {
-    Arena::cut(items, &lengths.unpack()?)
-        .ok_or_else(|| Damage::new("a block's lengths do not add up"))
-}
-
-fn pack_differences(values: impl Iterator<Item = i64>) -> Packed {
-    let mut last = 0;
-    Packed::new(values.map(|value| zigzag(value - std::mem::replace(&mut last, value))))
+    Arena::cut(cells, &cell_counts).ok_or_else(short)
 }
 
 fn shared_length(one: &[u8], other: &[u8]) -> usize {

@@ -1,6 +1,6 @@
 //! A summary's table of contents, and what it says is missing.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stratum_format::{
@@ -10,7 +10,7 @@ use stratum_format::{
 use stratum_model::{Entry, Extent, MINUTE, Nanos, ObjectName, TimeRange};
 
 use super::Block;
-use crate::{Lookup, Resolution, SegmentEntry, shapes::position_of};
+use crate::{Lookup, Resolution, SegmentEntry, interner::Arena, shapes::position_of};
 
 /// Gaps that are this near become one, so that a day has few.
 const GAPS_JOINED_WITHIN: Nanos = 10 * MINUTE;
@@ -20,10 +20,13 @@ const GAPS_JOINED_WITHIN: Nanos = 10 * MINUTE;
 pub struct SummaryFooter {
     object: ObjectName,
     contents: Contents,
+    pub(super) labels: Arc<Arena<u8>>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Contents {
+    /// A severity and a service each. Only [`SummaryFooter`] keeps them.
+    pub labels: Vec<Bytes>,
     pub blocks: Vec<BlockEntry>,
     pub gaps: Vec<Gap>,
     /// By their positions, and then their services.
@@ -50,7 +53,7 @@ pub struct Gap {
     pub times: TimeRange,
 }
 
-stratum_wire::message!(Contents { 1 blocks, 2 gaps, 3 segments });
+stratum_wire::message!(Contents { 1 blocks, 2 gaps, 3 segments, 4 labels });
 stratum_wire::message!(BlockEntry { 1 first_head, 2 last_head, 3 extent });
 stratum_wire::message!(Gap { 1 resolution, 2 service, 3 times });
 
@@ -82,7 +85,12 @@ impl SummaryFooter {
             && segments().all(SegmentEntry::is_sound);
         Damage::check(is_sound, "a block lies beyond its end")
             .map_err(|it| it.of(&entry.object))?;
+        let mut labels = Arena::default();
+        for label in std::mem::take(&mut contents.labels) {
+            labels.push(&label);
+        }
         Ok(Self {
+            labels: labels.into(),
             object: entry.object.clone(),
             contents,
         })
@@ -125,7 +133,7 @@ impl SummaryFooter {
 
     /// `bytes` are those at one of its extents.
     pub fn block(&self, bytes: &[u8]) -> Result<Block, FormatError> {
-        Block::decode(bytes).map_err(|damage| self.damaged(damage))
+        Block::decode(bytes, self.labels.clone()).map_err(|damage| self.damaged(damage))
     }
 
     /// The error for something in it that makes no sense.
@@ -136,6 +144,8 @@ impl SummaryFooter {
     /// About what it takes in a cache.
     pub fn memory_bytes(&self) -> usize {
         256 + self.contents.blocks.len() * 192
+            + self.labels.items().len()
+            + 8 * self.labels.len() as usize
             + (self.contents.gaps.len() + self.contents.segments.len()) * 128
     }
 }

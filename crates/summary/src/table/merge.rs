@@ -6,8 +6,8 @@ use bytes::Bytes;
 use stratum_format::{EncodedFile, FormatError, derived::verified};
 use stratum_model::{Entry, TimeRanges};
 
-use super::{Block, Cell, Row, SummaryFooter, Writer};
-use crate::{interner::Interner, shapes::merge_segments};
+use super::{Block, Cell, Row, SummaryFooter, Writer, block::senseless_key, label_order};
+use crate::{interner::Arena, shapes::merge_segments};
 
 /// How many parts a summary is cut into, once it is too large.
 const PARTS: u32 = 16;
@@ -20,7 +20,7 @@ pub fn merge_summaries(
     let Some((first, _)) = inputs.first() else {
         return Ok(Vec::new());
     };
-    let (mut labels, mut cursors, mut gaps) = (Interner::default(), Vec::new(), Vec::new());
+    let (mut cursors, mut gaps) = (Vec::new(), Vec::new());
     let open = |(entry, bytes): &(Arc<Entry>, Bytes)| {
         SummaryFooter::decode(entry, &verified(&entry.object, bytes, entry.footer)?)
     };
@@ -28,6 +28,10 @@ pub fn merge_summaries(
         inputs.iter().map(open).collect::<Result<Vec<_>, _>>()?,
         Vec::new(),
     );
+    let mut labels = Vec::from_iter(footers.iter().flat_map(|footer| footer.labels.iter()));
+    labels.sort_by_key(|label| label_order(label));
+    labels.dedup();
+    let number = |label| labels.partition_point(|it| label_order(it) < label_order(label)) as u32;
     for ((entry, bytes), footer) in inputs.iter().zip(&footers) {
         segments.extend(
             footer
@@ -43,9 +47,9 @@ pub fn merge_summaries(
             next_block: 0,
             block: Block::default(),
             row: 0,
-            labels: Vec::new(),
+            labels: footer.labels.iter().map(number).collect(),
         };
-        if cursor.load(&mut labels)? {
+        if cursor.load()? {
             cursors.push(cursor);
         }
     }
@@ -57,47 +61,42 @@ pub fn merge_summaries(
         .part
         .divide(if should_cut { PARTS } else { 1 })
         .collect();
-    let mut writer = Writer::new(first.signal, TimeRanges::covering(times), gaps, parts);
+    let (times, mut all_labels) = (TimeRanges::covering(times), Arena::default());
+    labels.iter().for_each(|label| _ = all_labels.push(label));
+    let mut writer = Writer::new(first.signal, times, all_labels, gaps, parts);
 
     // The cursor with the least key is last.
     cursors.sort_unstable_by(|one, other| other.row().key.cmp(one.row().key));
     let mut cursors = Vec::from_iter(cursors.into_iter().map(Box::new));
-    let (mut key, mut stamps, mut cells) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut key, mut cells) = (Vec::new(), Vec::new());
     while let Some(least) = cursors.last() {
+        let footer = least.footer;
         least.row().key.clone_into(&mut key);
-        stamps.clear();
         cells.clear();
-        while let Some(mut cursor) = cursors.pop_if(|cursor| cursor.row().key == key) {
-            let row = cursor.row();
-            stamps.resize(stamps.len().max(row.stamps.len()), 0);
-            stamps
-                .iter_mut()
-                .zip(row.stamps)
-                .for_each(|(all, more)| *all |= more);
-            let relabel = |cell: &Cell| Cell {
-                labels: cell.labels.map(|it| cursor.labels[it as usize]),
-                ..*cell
-            };
-            cells.extend(row.cells.iter().map(relabel));
-            cursor.row += 1;
-            if cursor.load(&mut labels)? {
+        let mut runs = 0;
+        while let Some(mut cursor) = cursors.pop_if(|it| runs == 0 || it.row().key == key) {
+            cells.extend(cursor.row().cells.iter().map(|&cell| Cell {
+                label: cursor.labels[cell.label as usize],
+                ..cell
+            }));
+            (runs, cursor.row) = (runs + 1, cursor.row + 1);
+            if cursor.load()? {
                 let place = cursors.partition_point(|other| other.row().key > cursor.row().key);
                 cursors.insert(place, cursor);
             }
         }
-        Cell::add_up(&mut cells);
-        writer.push(
-            Row {
-                key: &key,
-                stamps: &stamps,
-                cells: &cells,
-            },
-            &labels,
-        );
+        if runs > 1 {
+            Cell::add_up(&mut cells);
+        }
+        let written = writer.push(Row {
+            key: &key,
+            cells: &cells,
+        });
+        written.ok_or_else(|| footer.damaged(senseless_key()))?;
     }
     let input_bytes = inputs.iter().map(|it| it.1.len()).sum();
-    merge_segments(segments, input_bytes, |it| writer.push_segment(it, &labels))?;
-    Ok(writer.finish(&labels))
+    merge_segments(segments, input_bytes, |it| writer.push_segment(it))?;
+    Ok(writer.finish())
 }
 
 /// The next unmerged key of an input.
@@ -108,7 +107,7 @@ struct Cursor<'a> {
     next_block: usize,
     block: Block,
     row: u32,
-    /// For each of the block's labels, its number in the merge.
+    /// For each of the input's labels, its number in the merge.
     labels: Vec<u32>,
 }
 
@@ -118,7 +117,7 @@ impl Cursor<'_> {
     }
 
     /// Goes on to the next block if this one is used up. False at the end of the input.
-    fn load(&mut self, labels: &mut Interner<u8>) -> Result<bool, FormatError> {
+    fn load(&mut self) -> Result<bool, FormatError> {
         while self.row == self.block.rows.len() {
             if self.next_block == self.footer.extents().len() {
                 return Ok(false);
@@ -129,12 +128,6 @@ impl Cursor<'_> {
                 self.footer.extent(self.next_block),
             )?;
             (self.block, self.row) = (self.footer.block(&bytes)?, 0);
-            self.labels = self
-                .block
-                .labels
-                .iter()
-                .map(|label| labels.intern(label))
-                .collect();
             self.next_block += 1;
         }
         Ok(true)

@@ -1,11 +1,12 @@
 //! A summary as an object: its keys in order, cut into blocks, and a footer that lists those.
 //!
 //! Under each key are [`Cell`]s, which are counts. `writer` takes keys in order, whether from rows
-//! or from `merge`.
+//! or from `merge`, and `promotion` decides on the way which are kept at several resolutions.
 
 mod block;
 mod footer;
 mod merge;
+mod promotion;
 mod writer;
 
 pub use block::Block;
@@ -13,44 +14,41 @@ pub use footer::{Gap, SummaryFooter};
 pub use merge::merge_summaries;
 pub(crate) use writer::Writer;
 
-use crate::DurationBucket;
-
-/// How many rows of one period have a key and two labels.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// How many rows of one label and period have a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cell {
-    /// For a shape, its attributes and its stream. For a term, its service and severity, twice.
-    pub labels: [u32; 2],
-    pub bucket: DurationBucket,
+    /// Its number among the summary's labels, each of which is a severity and a service.
+    pub label: u32,
     /// Its number in the day.
     pub period: u16,
     pub count: i64,
 }
 
 impl Cell {
-    /// Adds `other` to it if they differ only in their counts, and says whether it did.
-    #[inline]
-    pub fn absorb(&mut self, other: &Self) -> bool {
-        let is_same =
-            (self.labels, self.bucket, self.period) == (other.labels, other.bucket, other.period);
-        if is_same {
-            self.count = self.count.wrapping_add(other.count);
-        }
-        is_same
-    }
-
     /// Sorts the cells, adds up those that are alike, and drops those that come to nothing.
     pub fn add_up(cells: &mut Vec<Self>) {
-        cells.sort_unstable();
-        cells.dedup_by(|next, last| last.absorb(next));
+        let place = |cell: &Self| u64::from(cell.label) << 16 | u64::from(cell.period);
+        // Stable, which is quick on the sorted runs that a merge brings.
+        cells.sort_by_key(place);
+        cells.dedup_by(|next, last| {
+            let is_same = place(next) == place(last);
+            if is_same {
+                last.count = last.count.wrapping_add(next.count);
+            }
+            is_same
+        });
         cells.retain(|cell| cell.count != 0);
     }
 }
 
-/// A key, with what is stored under it.
+/// Labels are numbered in the order of this, in every summary, so merging keeps cells in order.
+pub(crate) fn label_order(label: &[u8]) -> (&[u8], Option<&u8>) {
+    (label.get(1..).unwrap_or_default(), label.first())
+}
+
+/// A key, with its cells in order.
 #[derive(Clone, Copy)]
 pub(crate) struct Row<'a> {
     pub key: &'a [u8],
-    /// For a template. Merging joins their bits.
-    pub stamps: &'a [u32],
     pub cells: &'a [Cell],
 }

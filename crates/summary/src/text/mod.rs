@@ -9,4 +9,4 @@ mod terms;
 
 pub use phrase::Phrase;
 pub(crate) use template::{Masker, ShortToken};
-pub(crate) use terms::{CUT, END, TermFinder, split_phrase};
+pub(crate) use terms::{CUT, END, TermFinder, for_each_shared_start, split_phrase};

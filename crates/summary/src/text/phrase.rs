@@ -116,15 +116,15 @@ fn best_term(needle: &[u8], template: &[u8]) -> Option<Term> {
     let is_counted =
         |word: &&[u8]| stamp_of(word) == 0 || ShortToken::of(word, stamp_of(word)).is_some();
     let word = finder
-        .words()
+        .tokens()
         .filter(is_counted)
         .max_by_key(|word| word.len());
     let word = word.map(|word| Term::word(word, word == needle));
     finder.read(template);
     let run = finder
         .runs()
-        .max_by_key(ExactSizeIterator::len)
-        .map(|run| finder.key(run));
+        .map(|run| finder.key(run))
+        .max_by_key(|key| key.len());
     let is_whole = |key: &[u8]| key.iter().filter(|&&byte| byte != END).eq(needle);
     run.map(|key| Term::phrase(key, is_whole(key))).or(word)
 }

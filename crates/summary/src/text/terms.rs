@@ -16,11 +16,13 @@
 use std::ops::Range;
 
 use stratum_format::{
-    template::{NOT_A_SLOT, SLOT, stamp_of},
-    tokens::for_each_token,
+    template::{NOT_A_SLOT, SLOT, maskable},
+    tokens::for_each_window,
 };
 
-/// Follows each token of a phrase's key, so that `time` is no prefix of `timed`.
+use crate::key::List;
+
+/// Follows each token of a key, so that `time` is no prefix of `timed`.
 pub(crate) const END: u8 = 0;
 /// Ends a key that stands for many rare phrases with that start. It is in no UTF-8.
 pub(crate) const CUT: u8 = 0xff;
@@ -31,107 +33,106 @@ const PHRASE_TOKENS_MAX: usize = 4;
 /// Between two tokens of a phrase. A long dash between spaces is eight.
 const SEPARATOR_BYTES_MAX: usize = 8;
 
-/// Finds the terms of one template after another, in the same memory.
+/// Finds the terms of one text after another, in the same memory.
 #[derive(Default)]
 pub(crate) struct TermFinder {
-    /// The tokens, each with its `END`, and what separates those that a phrase may span.
+    /// The tokens in lower case, each with its `END`, and what separates those that a phrase may span.
     text: Vec<u8>,
     tokens: Vec<Token>,
-    runs: Vec<Range<usize>>,
 }
 
 struct Token {
     /// In `text`, with its `END`.
     range: Range<usize>,
     continues_phrase: bool,
+    is_maskable: bool,
 }
 
 impl TermFinder {
     pub fn read(&mut self, template: &[u8]) {
-        let Self { text, tokens, .. } = self;
+        let Self { text, tokens } = self;
         text.clear();
         tokens.clear();
         let mut last_end = None;
-        for_each_token(
-            template,
-            |window| window.at_least(1),
-            |token| {
-                if token.range.len() > TOKEN_BYTES_MAX {
+        for_each_window(template, |window| {
+            let maskable = maskable(window);
+            window.for_each(window.at_least(1), |bit, token| {
+                if token.len() > TOKEN_BYTES_MAX {
                     last_end = None;
                     return;
                 }
-                let separator = last_end
-                    .replace(token.range.end)
-                    .map(|end| &template[end..token.range.start]);
-                let separator = separator.filter(|bytes| {
-                    bytes.len() <= SEPARATOR_BYTES_MAX
-                        && !bytes
+                let from = last_end.replace(token.end).filter(|&end| {
+                    let separator = &template[end..token.start];
+                    separator.len() <= SEPARATOR_BYTES_MAX
+                        && !separator
                             .iter()
                             .any(|it| matches!(*it, END | SLOT | NOT_A_SLOT))
                 });
-                text.extend(separator.unwrap_or_default());
-                let start = text.len();
-                text.extend(&template[token.range]);
+                text.extend_from_slice(&template[from.unwrap_or(token.start)..token.end]);
                 text.push(END);
                 tokens.push(Token {
-                    range: start..text.len(),
-                    continues_phrase: separator.is_some(),
+                    range: text.len() - 1 - token.len()..text.len(),
+                    continues_phrase: from.is_some(),
+                    is_maskable: maskable & bit != 0,
                 });
-            },
-        );
+            });
+        });
         text.make_ascii_lowercase();
     }
 
-    /// With repeats.
+    /// Every token, without its `END`.
+    pub fn tokens(&self) -> impl Iterator<Item = &[u8]> {
+        let tokens = self.tokens.iter();
+        tokens.map(|it| &self.text[it.range.start..it.range.end - 1])
+    }
+
+    /// The keys of the tokens that are never masked. The others are counted row by row.
     pub fn words(&self) -> impl Iterator<Item = &[u8]> {
-        self.tokens.iter().map(|token| self.word(token))
+        let words = self.tokens.iter().filter(|it| !it.is_maskable);
+        words.map(|it| &self.text[it.range.clone()])
     }
 
-    fn word(&self, token: &Token) -> &[u8] {
-        &self.text[token.range.start..token.range.end - 1]
+    pub fn is_maskable(&self, token: usize) -> bool {
+        self.tokens[token].is_maskable
     }
 
-    /// The longest phrase from each word that starts one, in their order. A token that is masked in
+    /// The tokens of the longest phrase from each word that starts one. A token that is masked in
     /// some places starts none, since it would be counted in only some rows.
-    pub(super) fn runs(&self) -> impl Iterator<Item = Range<usize>> {
+    pub fn runs(&self) -> impl Iterator<Item = Range<usize>> {
         self.tokens.iter().enumerate().filter_map(|(at, first)| {
             let following = self.tokens[at + 1..].iter().take(PHRASE_TOKENS_MAX - 1);
-            let last = following
-                .take_while(|token| token.continues_phrase)
-                .last()?;
-            (stamp_of(self.word(first)) == 0).then_some(first.range.start..last.range.end)
+            let more = following.take_while(|token| token.continues_phrase).count();
+            (more > 0 && !first.is_maskable).then_some(at..at + 1 + more)
         })
     }
 
-    pub(super) fn key(&self, run: Range<usize>) -> &[u8] {
-        &self.text[run]
+    pub fn key(&self, run: Range<usize>) -> &[u8] {
+        &self.text[self.tokens[run.start].range.start..self.tokens[run.end - 1].range.end]
     }
 
-    /// Each key, with 1 or −1. Those that start with any one phrase of the template add up to 1.
-    pub fn for_each_phrase(&mut self, mut visit: impl FnMut(&[u8], i64)) {
-        let mut runs = std::mem::take(&mut self.runs);
-        runs.clear();
-        runs.extend(self.runs());
-        runs.sort_unstable_by_key(|run| self.key(run.clone()));
-        let mut last: &[u8] = &[];
-        for key in runs.iter().map(|run| self.key(run.clone())) {
-            if key != last {
-                visit(key, 1);
-                let same = key.iter().zip(last).take_while(|(a, b)| a == b).count();
-                let ends = (0..same).filter(|&at| key[at] == END);
-                ends.skip(1)
-                    .last()
-                    .into_iter()
-                    .for_each(|end| visit(&key[..=end], -1));
-            }
-            last = key;
+    /// Replaces `key` by that of a run of which only these tokens are kept, and the separator after.
+    pub fn write_cut_key(&self, kept: Range<usize>, key: &mut Vec<u8>) {
+        self.text[self.tokens[kept.start].range.start..self.tokens[kept.end].range.start]
+            .clone_into(key);
+        key.push(CUT);
+    }
+}
+
+/// Visits the keys that count −1, given those of a template's runs. With those, the distinct keys that
+/// start with any one phrase add up to 1.
+pub(crate) fn for_each_shared_start(mut keys: Vec<&[u8]>, mut visit: impl FnMut(&[u8])) {
+    keys.sort_unstable();
+    keys.dedup();
+    for pair in keys.windows(2) {
+        let same = pair[0].iter().zip(pair[1]).take_while(|(a, b)| a == b);
+        let ends = same.enumerate().filter(|(_, (byte, _))| **byte == END);
+        if let Some((end, _)) = ends.skip(1).last() {
+            visit(&pair[0][..=end]);
         }
-        self.runs = runs;
     }
 }
 
 /// A phrase's key as its name, which is its first two tokens, and its tail.
 pub(crate) fn split_phrase(key: &[u8]) -> (&[u8], &[u8]) {
-    let second_end = (0..key.len()).filter(|&at| key[at] == END).nth(1);
-    key.split_at(second_end.map_or(key.len(), |end| end + 1))
+    key.split_at(List::Phrases.name_length(key).unwrap_or(key.len()))
 }
