@@ -224,6 +224,43 @@ fn terms_count_each_row_once_however_summaries_are_merged_and_cut() {
 }
 
 #[test]
+fn a_dense_term_is_promoted_and_then_read_from_few_cells() {
+    // Every ten seconds of two hours have each line.
+    let lines =
+        ["red", "green", "blue", "cyan", "pink", "gold"].map(|it| format!("timed out on {it}"));
+    let bodies = Vec::from_iter(lines.iter().cycle().take(6 * 1_440).cloned());
+    let (mut all, mut summaries) = (Vec::new(), Vec::new());
+    let halves = [0, 1].map(|hour| TimeRange::window(START + hour * HOUR, HOUR));
+    for times in [
+        HOURS,
+        halves[1],
+        halves[0],
+        TimeRange::window(START, MINUTE),
+    ] {
+        summaries.push(summarize(&bodies, times));
+        summaries = vec![stored(
+            merge_summaries(&summaries, false).unwrap().remove(0),
+        )];
+        all.extend_from_slice(&bodies);
+        for needle in ["timed", "timed out", "timed out on gold", "on gold"] {
+            let term = Phrase::new(needle).unwrap().term().unwrap().clone();
+            for resolution in Resolution::ALL {
+                let expected = (matches(&all, needle), false);
+                assert_eq!(count(&summaries, &term, resolution), expected, "{needle}");
+            }
+        }
+    }
+    let term = Phrase::new("timed out").unwrap().term().unwrap().clone();
+    let cells = term.lookups(Resolution::Hour, HOURS).map(|lookup| {
+        let blocks = blocks(&summaries, &lookup);
+        let found = blocks.iter().flat_map(|block| block.find(&lookup));
+        found.map(|(_, cells)| cells.len()).sum::<usize>()
+    });
+    let cells: usize = cells.sum();
+    assert!(cells < 6 * 720 * 2 / 3, "{cells}");
+}
+
+#[test]
 fn what_people_type_is_one_term() {
     let is_term = |needle| {
         Phrase::new(needle)

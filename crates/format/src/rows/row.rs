@@ -54,6 +54,18 @@ impl<'a> Row<'a> {
         pairs.filter_map(move |pair| Some((pair.key as usize, self.table.get(pair.value)?)))
     }
 
+    /// Among the same [`Rows`], those for which this is equal have the same host and resource. It
+    /// reads no text.
+    #[inline]
+    pub fn resource_identity(self) -> u128 {
+        let pairs = &self.table.attribute_map(AttributeMap::Resource).rows[self.number];
+        let host = self.table.cell(Fixed::Host, self.number);
+        let parts = [pairs.start, pairs.end, host.start, host.length];
+        parts
+            .into_iter()
+            .fold(0, |all, it| all << 32 | u128::from(it))
+    }
+
     /// The key that has this number, in all of the same [`Rows`].
     pub fn key(self, map: AttributeMap, number: usize) -> &'a str {
         self.table.str(self.table.attribute_map(map).keys[number])

@@ -28,6 +28,20 @@ const CODE_NAMES: [&str; 8] = [
     "partition",
     "tenant",
 ];
+/// A resource's field under such a name says where a service runs, and is counted whatever its values
+/// look like. Other ids there, such as a task's, may change every few seconds.
+const PLACE_NAMES: [&str; 10] = [
+    "host",
+    "node",
+    "pod",
+    "container",
+    "instance",
+    "process",
+    "version",
+    "image",
+    "deployment",
+    "replica",
+];
 /// A token of this length with a digit is taken for an id.
 const ID_BYTES_MIN: usize = 6;
 
@@ -100,13 +114,15 @@ impl FieldValues {
     /// A quiet service has few values of anything, so their look counts as well as their number.
     fn is_counted(&self) -> bool {
         let name = String::from_utf8_lossy(self.field.name()).to_ascii_lowercase();
-        let are_few = self.values.len() <= NUMBERS_MAX.min(self.rows.div_ceil(2));
+        // A resource is read once for all its rows.
+        let repeat = self.field.is_of_stream() || self.values.len() <= self.rows.div_ceil(2);
+        let are_few = self.values.len() <= NUMBERS_MAX && repeat;
         let are_numbers =
             || self.values.iter().all(is_number) && !CODE_NAMES.iter().any(|it| name.contains(it));
         let are_ids =
             || self.values.iter().filter(|it| has_id(it)).count() * 2 > self.values.len() as usize;
         !self.has_too_many
-            && (self.field.is_of_stream()
+            && (self.field.is_of_stream() && PLACE_NAMES.iter().any(|it| name.contains(it))
                 || self.field.is_column()
                 || are_few
                 || !are_numbers() && !are_ids())

@@ -54,10 +54,8 @@ pub(super) struct Scratch {
     masker: Masker,
     tail: Vec<u8>,
     pairs: Vec<Pair>,
-    /// These two hold for one call of `add`. Rows of one resource share its text, so its addresses
-    /// tell its stream without a look at the text.
-    addresses: Vec<usize>,
-    resources: Interner<usize>,
+    /// By the identity of a resource, for one call of `add`.
+    streams: HashMap<u128, u32, RandomState>,
 }
 
 /// The number of each field that one batch of rows has, by the batch's own number for its key.
@@ -86,30 +84,18 @@ impl ServiceRows {
             [column(&Fixed::Host)],
             Vec::from_iter(own_columns.iter().map(column)),
         );
-        let (mut own_keys, mut resource_keys, mut streams) = (Vec::new(), Vec::new(), Vec::new());
-        scratch.resources.clear();
+        let (mut own_keys, mut resource_keys, mut seconds) = (Vec::new(), Vec::new(), Vec::new());
+        scratch.streams.clear();
         self.ticks.resize(TICKS_PER_DAY.div_ceil(64), 0);
         for row in rows {
-            let address = |text: &str| [text.as_ptr().addr(), text.len()];
-            scratch.addresses.clear();
-            scratch
-                .addresses
-                .extend(row.text(Fixed::Host).map_or([0; 2], address));
-            for (key, value) in row.attributes(AttributeMap::Resource) {
-                scratch.addresses.push(key);
-                scratch.addresses.extend(address(value));
-            }
-            let resource = scratch.resources.intern(&scratch.addresses) as usize;
-            if resource == streams.len() {
-                self.read_pairs(
-                    row,
-                    AttributeMap::Resource,
-                    &host,
-                    &mut resource_keys,
-                    &mut scratch.pairs,
-                );
-                streams.push(self.streams.intern(&scratch.pairs));
-            }
+            let stream = *scratch
+                .streams
+                .entry(row.resource_identity())
+                .or_insert_with(|| {
+                    let (map, pairs) = (AttributeMap::Resource, &mut scratch.pairs);
+                    self.read_pairs(row, map, &host, &mut resource_keys, pairs);
+                    self.streams.intern(pairs)
+                });
             self.read_pairs(
                 row,
                 AttributeMap::Attributes,
@@ -120,7 +106,7 @@ impl ServiceRows {
             let mut code = RowCode {
                 template: 0,
                 attributes: self.attributes.intern(&scratch.pairs),
-                stream: streams[resource],
+                stream,
                 bucket: DurationBucket::default(),
                 tick: Resolution::TenSeconds.period_of(row.time()),
                 severity: row.severity().number(),
@@ -132,8 +118,14 @@ impl ServiceRows {
                 }
             }
             self.ticks[usize::from(code.tick / 64)] |= 1 << (code.tick % 64);
-            *self.seconds.entry(row.time() / SECOND).or_default() += 1;
+            match seconds.last_mut() {
+                Some((second, rows)) if *second == row.time() / SECOND => *rows += 1,
+                _ => seconds.push((row.time() / SECOND, 1)),
+            }
             self.rows.push(code);
+        }
+        for (second, rows) in seconds {
+            *self.seconds.entry(second).or_default() += rows;
         }
     }
 
