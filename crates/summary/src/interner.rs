@@ -113,11 +113,6 @@ impl<T: Copy + Ord + Hash> Interner<T> {
         }
     }
 
-    pub fn clear(&mut self) {
-        self.arena.clear();
-        self.numbers.clear();
-    }
-
     /// The numbers, in the order of their sequences.
     pub fn sorted(&self) -> Vec<u32> {
         let mut numbers = Vec::from_iter(0..self.len());

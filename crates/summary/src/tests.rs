@@ -91,6 +91,10 @@ fn stored(file: EncodedFile) -> Stored {
 
 /// The bodies are of one service, and spread evenly over `times`.
 fn summarize(bodies: &[String], times: TimeRange) -> Stored {
+    summarize_at(1e6, bodies, times)
+}
+
+fn summarize_at(rows_per_second: f64, bodies: &[String], times: TimeRange) -> Stored {
     let mut rows = RowsBuilder::new(Signal::Logs);
     rows.set_origin(&Origin {
         resource: vec![("service.name".into(), "shop".into())],
@@ -107,7 +111,7 @@ fn summarize(bodies: &[String], times: TimeRange) -> Stored {
     let (entry, bytes) = stored(encode_file(&[rows.finish()]).unwrap());
     let mut summarizer = Summarizer::new(Signal::Logs, 0);
     summarizer.add_file(&entry, &bytes).unwrap();
-    stored(summarizer.finish(1e6).remove(0))
+    stored(summarizer.finish(rows_per_second).remove(0))
 }
 
 fn footer((entry, bytes): &Stored) -> SummaryFooter {
@@ -258,6 +262,15 @@ fn a_dense_term_is_promoted_and_then_read_from_few_cells() {
     });
     let cells: usize = cells.sum();
     assert!(cells < 6 * 720 * 2 / 3, "{cells}");
+}
+
+#[test]
+fn a_thin_store_counts_numbers_by_its_long_periods_too() {
+    let bodies = Vec::from_iter((0..7_000).map(|row| format!("took {}", row % 50)));
+    let summary = [summarize_at(1.0, &bodies, HOURS)];
+    assert_eq!(footer(&summary[0]).gaps().len(), 3);
+    let term = Phrase::new("42").unwrap().term().unwrap().clone();
+    assert_eq!(count(&summary, &term, Resolution::Hour), (140, false));
 }
 
 #[test]

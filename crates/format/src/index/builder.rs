@@ -1,6 +1,6 @@
 //! Builds the index of rows as they go into a file.
 
-use std::collections::hash_map::Entry;
+use std::{collections::hash_map::Entry, ops::Range};
 
 use ahash::AHashMap;
 use stratum_model::{Part, Signal, TimeRanges, TraceId};
@@ -53,6 +53,8 @@ struct Sight {
 enum Role {
     Name(AttributeMap),
     Value(AttributeMap),
+    /// The cell is a range of pairs.
+    WholeResource,
 }
 
 impl Seen {
@@ -126,6 +128,14 @@ impl IndexBuilder {
         }
         for attribute_map in AttributeMap::ALL {
             let pairs = table.attribute_map(attribute_map);
+            let Range { start, end } = pairs.rows[row];
+            let whole = Cell {
+                start,
+                length: end - start,
+            };
+            if attribute_map == AttributeMap::Resource && !is_new(whole, Role::WholeResource) {
+                continue;
+            }
             for &Pair { key, value } in pairs.of_row(row) {
                 if is_new(pairs.keys[key as usize], Role::Name(attribute_map)) {
                     add(Key::of_name(

@@ -31,6 +31,8 @@ pub(super) struct ServiceRows {
     pub stamps: Arena<u32>,
     /// By short token, tick and severity, in one number: how many rows have it, and the last.
     short_tokens: HashMap<u64, (u32, usize), RandomState>,
+    /// What rows have been moved to the starts of, if anything.
+    coarsened_to: Option<Resolution>,
     /// A bit for each tick that has a row.
     ticks: Vec<u64>,
     /// How many rows each second has.
@@ -194,15 +196,12 @@ impl ServiceRows {
         }
     }
 
-    /// Each with a severity, a tick, and how many such rows have it.
+    /// Each with a severity, a tick, and how many such rows have it. Those may come several times.
     pub fn short_tokens(&self) -> impl Iterator<Item = (ShortToken, u8, u16, i32)> {
-        self.short_tokens.iter().map(|(&key, &(rows, _))| {
-            (
-                ShortToken((key >> 32) as u32),
-                key as u8,
-                (key >> 8) as u16,
-                rows as i32,
-            )
+        let ticks = self.coarsened_to.map_or(1, Resolution::ticks);
+        self.short_tokens.iter().map(move |(&key, &(rows, _))| {
+            let (token, tick) = (ShortToken((key >> 32) as u32), (key >> 8) as u16);
+            (token, key as u8, tick - tick % ticks, rows as i32)
         })
     }
 
@@ -234,6 +233,7 @@ impl ServiceRows {
 
     /// Moves each row to the start of its period, so that fewer cells are made and then added up.
     pub fn coarsen(&mut self, resolution: Resolution) {
+        self.coarsened_to = Some(resolution);
         if resolution != Resolution::TenSeconds {
             self.rows
                 .iter_mut()

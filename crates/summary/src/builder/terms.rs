@@ -125,6 +125,7 @@ fn count_text(service: &ServiceRows, mut text: TextTerms, groups: &[Group], draf
         }
         counts.end_group();
     }
+    assert!(short_tokens.next().is_none(), "every row is in a group");
     let terms = std::mem::take(&mut text.terms);
     drop(text);
     counts.for_each(groups, |term, cells| {
