@@ -89,6 +89,7 @@ pub fn merge_files(
     // Rows that are to be indexed have to be decoded.
     let may_copy = |times: TimeRange| {
         first.covered
+            && options.takes.is_none()
             && times.min >= options.keep_since
             && (options.window_of)(times.min).covers(times)
     };
