@@ -25,6 +25,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: A node is cut off from the catalog. }
 
+      - alert: StratumNodeSick
+        expr: stratum_node_sick == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "A node is much worse off than its peers, and has left its work to them." }
+
       - alert: StratumAcksSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(stratum_request_seconds_bucket{route=~"/v1/.*|.*/Export", status="200"}[5m]))) > 5
         for: 10m

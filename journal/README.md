@@ -5,6 +5,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | | |
 |---|---|
 | [catalog.md](catalog.md) | a leased leader on SlateDB, and what it was chosen over |
+| [sick-nodes.md](sick-nodes.md) | takeovers in two seconds, health judged against peers, and a full bucket |
 | [accidents.md](accidents.md) | why a wrong clock, an older catalog or a mistyped retention destroys nothing |
 | [file-layout.md](file-layout.md) | what is in a data file |
 | [stripes.md](stripes.md) | narrow columns side by side, and what that costs a look-up |

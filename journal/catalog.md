@@ -49,7 +49,7 @@ Each query makes its own call to the leader. Sharing calls would cost up to two 
 A query waits 0.8 s for a silent leader, once; until it is heard again, 0.1 s.
 
 The lease is renewed every 0.6 s (4.3M PUTs, $22 a month at S3's list price; computed), valid for 2.3 s and taken over after 2.5 s.
-Nodes read it only while they are out of touch. A folder uses a file lock, which needs no wait and no renewal; a *paused* leader
+That was up to commit ba9c81d; [sick-nodes.md](sick-nodes.md) has the lease of today. Nodes read it only while they are out of touch. A folder uses a file lock, which needs no wait and no renewal; a *paused* leader
 keeps it.
 
 ## One order in place of a change log

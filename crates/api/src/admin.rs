@@ -15,7 +15,8 @@ use crate::{
 };
 
 pub async fn ready(State(node): State<Node>) -> Result<&'static str, Failure> {
-    node.check_ready().map(|()| "ready\n")
+    node.check_ready()?;
+    node.check_healthy().map(|()| "ready\n")
 }
 
 pub async fn metrics(State(node): State<Node>) -> impl IntoResponse {

@@ -9,6 +9,7 @@ mod body;
 mod distinct;
 mod failure;
 mod flight;
+mod forwarding;
 mod jaeger;
 mod lazy;
 mod node;
@@ -22,6 +23,7 @@ mod sql;
 mod trace_sample;
 
 pub use access::{Gate, InvalidKeys, Key, Keys, Scope};
+pub use forwarding::peer_routes;
 pub use node::{Node, Parts, Queries};
 pub use otlp::protobuf::{Decoded, decode as decode_otlp};
 pub use routes::{grpc_routes, http_routes};

@@ -101,6 +101,16 @@ impl Node {
         }
     }
 
+    pub(crate) fn check_healthy(&self) -> Result<(), Failure> {
+        self.catalog()?
+            .ailment()
+            .map_or(Ok(()), |ailment| Err(Failure::unavailable(ailment)))
+    }
+
+    pub(crate) fn has_queries(&self) -> bool {
+        self.parts().is_ok_and(|parts| parts.queries.is_some())
+    }
+
     pub(crate) fn gate(&self) -> Gate {
         self.0.gate.clone()
     }

@@ -21,7 +21,7 @@ use crate::{
     access::guard::{self, Guard},
     admin,
     failure::Failure,
-    flight, jaeger,
+    flight, forwarding, jaeger,
     openapi::DescribedRouter,
     otlp, progressive, search, sql,
 };
@@ -94,6 +94,10 @@ pub fn http_routes(node: Node) -> Router {
         .get("/metrics", admin::metrics, admin::about_metrics)
         .finish()
         .route_layer(middleware::from_fn(progressive::answer_in_lines))
+        .route_layer(middleware::from_fn_with_state(
+            node.clone(),
+            forwarding::pass_on_if_outdone,
+        ))
         .route_layer(middleware::from_fn_with_state(guard, guard::check))
         .route_layer(middleware::from_fn(measure))
         .fallback(async || Failure::new(StatusCode::NOT_FOUND, "no such path"))

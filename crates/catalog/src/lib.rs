@@ -29,7 +29,7 @@
 //! | `rebuild` | checkpoints, and which files are live if the ledger is lost |
 //! | `leader` | decides, writes, feeds and collects |
 //! | `election` | who may lead |
-//! | `node` | finds the leader, follows it, and stands in when it is gone |
+//! | `node` | finds the leader, follows it, stands in when it is gone, and judges its own health |
 //! | `system` | the real world: SlateDB, the store, HTTP |
 //! | `catalog` | the public handle |
 //! | `simulation` | a world of faults drawn from a seed, which checks the invariants |

@@ -10,7 +10,7 @@ use crate::state::{Cursor, Page, Totals};
 
 /// The longest that the leader holds a [`Request::Follow`], and so how often an idle node is heard
 /// from.
-pub const FOLLOW_HOLD: Duration = Duration::from_secs(1);
+pub const FOLLOW_HOLD: Duration = Duration::from_millis(500);
 /// How long a claim outlives its last renewal.
 pub const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
 
@@ -43,6 +43,14 @@ pub enum Request {
         holder: u64,
         ids: Arc<Ids>,
     },
+    /// Some of the cluster's nodes, for a node to compare itself with.
+    Peers,
+    /// Asks any node whether the leader answers it.
+    PingLeader,
+    /// Asks any node how well it reaches the bucket.
+    TimeBucket {
+        is_large: bool,
+    },
 }
 oneof!(Request {
     1 Apply(operation),
@@ -54,6 +62,9 @@ oneof!(Request {
     7 Claimed,
     8 Totals(tenant),
     9 Hold { 1 holder, 2 ids },
+    10 Peers,
+    11 PingLeader,
+    12 TimeBucket { 1 is_large },
 });
 
 #[derive(Clone, Debug)]
@@ -76,6 +87,12 @@ pub enum Reply {
     NotLeader,
     Totals(Totals),
     Known(Box<Known>),
+    Peers(Vec<Node>),
+    Timed {
+        /// `None` if the bucket did not answer.
+        read_time: Option<Duration>,
+        is_in_touch: bool,
+    },
 }
 oneof!(Reply {
     1 Outcome(outcome),
@@ -87,16 +104,22 @@ oneof!(Reply {
     7 NotLeader,
     8 Totals(totals),
     9 Known(known),
+    10 Peers(nodes),
+    11 Timed { 1 read_time, 2 is_in_touch },
 });
 
 /// A member of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Node {
     pub address: String,
     pub roles: Vec<String>,
     pub merge_memory_bytes: Option<u64>,
+    pub may_lead: bool,
+    pub holds_files: bool,
+    /// Whether it has found itself worse off than its peers.
+    pub is_sick: bool,
 }
-message!(Node { 1 address, 2 roles, 3 merge_memory_bytes });
+message!(Node { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_sick });
 
 pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
     nodes
@@ -122,6 +145,12 @@ pub struct Heartbeat {
     pub allows_record_ids: bool,
     /// Of flushed files, from all ingesters, over about the last ten seconds.
     pub commits_per_second: f64,
+    /// As the lease names the leader.
+    pub holder: u64,
+    /// Whether the bucket is refusing the leader's writes.
+    pub is_read_only: bool,
+    /// Changes with the answer to [`Request::Peers`].
+    pub peers_digest: u64,
 }
 message!(Heartbeat {
     1 version,
@@ -136,6 +165,9 @@ message!(Heartbeat {
     10 clock_went_back,
     11 commits_per_second,
     12 corroborated,
+    20 holder,
+    21 is_read_only,
+    22 peers_digest,
 });
 
 #[derive(Clone, Debug)]

@@ -95,11 +95,9 @@ impl Ingester {
     fn find_room(&self) -> Result<Reservation, WriteError> {
         self.check_room()?;
         self.batcher.flusher.check_room()?;
-        self.batcher
-            .flusher
-            .catalog
-            .clock()
-            .map_err(WriteError::unavailable)?;
+        let catalog = &self.batcher.flusher.catalog;
+        catalog.clock().map_err(WriteError::unavailable)?;
+        catalog.check_writable().map_err(WriteError::unavailable)?;
         self.batcher.budget.admit()
     }
 
@@ -128,7 +126,12 @@ impl Ingester {
             }
             .in_current_span(),
         );
-        write.await.map_err(WriteError::unavailable)?
+        // A client that is told to retry keeps its data. One that times out first may not.
+        tokio::select! {
+            biased;
+            answer = write => answer.map_err(WriteError::unavailable)?,
+            error = self.batcher.flusher.catalog.until_unwritable() => Err(WriteError::unavailable(error)),
+        }
     }
 
     /// Refuses new writes, flushes at once, and ends when every write under way has its answer.

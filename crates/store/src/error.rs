@@ -2,6 +2,8 @@
 
 use stratum_model::ObjectName;
 
+pub(crate) const NO_CONDITIONS: &str = "does not honour conditional PUTs";
+
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +26,11 @@ pub enum StoreError {
 impl StoreError {
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Unavailable(_) | Self::SlowDown(_))
+    }
+
+    /// Whether the store must not be used even to read.
+    pub fn is_unsafe(&self) -> bool {
+        matches!(self, Self::Config(text) if text.contains(NO_CONDITIONS))
     }
 
     /// For a request that named one object, which may turn out not to exist.

@@ -7,7 +7,7 @@ use stratum_model::Nanos;
 
 use crate::{
     backend::Backend,
-    error::{Result, StoreError},
+    error::{NO_CONDITIONS, Result, StoreError},
     retry::{retry, within},
 };
 
@@ -87,7 +87,7 @@ async fn race(backend: &Backend, path: &Path, mode: PutMode) -> Result<PutResult
 
 fn no_conditions(backend: &Backend) -> StoreError {
     StoreError::Config(format!(
-        "{} does not honour conditional PUTs (If-None-Match and If-Match), so two nodes could overwrite each other's \
+        "{} {NO_CONDITIONS} (If-None-Match and If-Match), so two nodes could overwrite each other's \
          commits: upgrade it, or use a store that does",
         backend.name
     ))

@@ -159,7 +159,7 @@ impl Server {
         let shares = Shares::of(self.memory_bytes, &flags.roles);
         let store = Store::open(&flags.store)?;
         tracing::info!(store = flags.store, "joining");
-        outlast_outage(|| store.check(), StoreError::is_retryable).await?;
+        outlast_outage(|| check_store(&store, flags), StoreError::is_retryable).await?;
 
         let advertise = flags
             .advertise
@@ -189,6 +189,8 @@ impl Server {
                 .as_ref()
                 .unwrap_or(&self.background.queries);
             peer_routes = peer_routes.merge(engine.peer_routes(for_remote_tasks.clone()));
+            let for_clients = stratum_api::http_routes(node.clone());
+            peer_routes = peer_routes.merge(stratum_api::peer_routes(for_clients));
             tokio::spawn(follow_query_nodes(
                 catalog.clone(),
                 advertise,
@@ -327,6 +329,19 @@ impl Server {
     }
 }
 
+/// A query node needs no write, so it joins a store that only refuses those, as at its quota.
+async fn check_store(store: &Store, flags: &Flags) -> Result<(), StoreError> {
+    match store.check().await {
+        Err(error)
+            if flags.has(Role::Query) && !error.is_unsafe() && Catalog::exists(store).await =>
+        {
+            tracing::warn!(%error, "the store takes no writes; joining it to answer queries");
+            Ok(())
+        }
+        checked => checked,
+    }
+}
+
 /// Whoever raises the flag on an existing store may count on records that are about to expire.
 fn warn_of_shorter_retention(flags: &Flags, store: Settings) {
     if store.retention < flags.retention {
@@ -343,9 +358,9 @@ async fn follow_query_nodes(catalog: Catalog, own: String, engine: Engine) {
     catalog.ready().await;
     loop {
         if let Ok(nodes) = catalog.nodes().await {
-            let others = nodes
-                .into_iter()
-                .filter(|node| node.address != own && node.roles.contains(&Role::Query.name()));
+            let others = nodes.into_iter().filter(|node| {
+                node.address != own && !node.is_sick && node.roles.contains(&Role::Query.name())
+            });
             engine.set_peers(&own, &others.map(|node| node.address).collect::<Vec<_>>());
         }
         sleep(Duration::from_millis(500)).await;

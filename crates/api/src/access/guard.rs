@@ -19,7 +19,7 @@ use super::{
     person::{PERSON, person_of},
     policy::{self, Need},
 };
-use crate::failure::Failure;
+use crate::{failure::Failure, forwarding::Forwarded};
 
 #[derive(Clone)]
 pub struct Guard {
@@ -60,7 +60,10 @@ fn admit(gate: &Gate, route: &str, request: &mut Request) -> Result<Option<Runni
     if need == Need::Nothing {
         return Ok(None);
     }
-    let grant = gate.admit(request.headers(), need.scopes())?;
+    let grant = match request.extensions().get() {
+        Some(Forwarded(grant)) if need == Need::Query => grant.clone(),
+        _ => gate.admit(request.headers(), need.scopes())?,
+    };
     let query = (need == Need::Query)
         .then(|| grant.allowance.admit_query())
         .transpose()?;

@@ -17,6 +17,7 @@ use crate::{
     settings::Settings,
     state::Snapshot,
     system::{self, ClusterManifest, Process, StoreBucket},
+    world::{Bucket, within},
 };
 
 /// One node's catalog. It hides whether the leader is this process or a peer.
@@ -60,6 +61,20 @@ impl Catalog {
         Ok(catalog)
     }
 
+    /// Whether the store has a catalog, and can be read just now.
+    pub async fn exists(store: &Store) -> bool {
+        let bucket = StoreBucket {
+            store: store.clone(),
+        };
+        within(
+            Duration::from_secs(3),
+            "looking for a catalog",
+            bucket.has_ledger(),
+        )
+        .await
+            == Ok(true)
+    }
+
     /// A lone leader with the default settings, ready for use. It runs until its runtime ends.
     pub async fn for_tests(store: Store) -> Self {
         let catalog = Self::start(store, Config::default(), CancellationToken::new()).await;
@@ -78,9 +93,8 @@ impl Catalog {
         };
         let Self { link, stop, .. } = catalog.clone();
         host.spawn(Box::pin(async move {
-            stop.run_until_cancelled(node::follow(&link))
-                .await
-                .unwrap_or_default()
+            let both = futures::future::join(node::follow(&link), node::watch_health(&link));
+            stop.run_until_cancelled(both).await;
         }));
         let Self {
             link,

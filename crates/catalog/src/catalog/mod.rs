@@ -3,6 +3,7 @@
 mod claiming;
 mod clock;
 mod handle;
+mod health;
 mod holding;
 mod status;
 #[cfg(test)]

@@ -1,5 +1,5 @@
 //! Deposes a leader that reaches the bucket, and so keeps its lease, but that no other node
-//! reaches.
+//! has ever reached, as with a wrong `--advertise`. One that had followers is replaced sooner.
 //!
 //! Nodes that would lead keep rewriting one object while they are out of touch. A leader that hears
 //! from nobody, and sees that object change, resigns. A leader with any company stays, so one node
@@ -15,6 +15,8 @@ use crate::{
 };
 
 const PATH: &str = "cluster/complaint";
+/// Some stores refuse to write one name more than once a second.
+pub const PERIOD: Duration = Duration::from_millis(1500);
 const CHECK_PERIOD: Duration = Duration::from_secs(4);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -6,8 +6,10 @@ use crate::{error::Result, leader::Leadership};
 
 #[async_trait]
 pub trait Elector: Send {
-    /// Sees who has the lead, and takes it if it is free and `wanted`.
-    async fn look(&mut self, wanted: bool) -> Result<Found>;
+    /// Sees who has the lead, and takes it if the `claim` allows.
+    async fn look(&mut self, claim: Claim) -> Result<Found>;
+    /// Does ahead of time what taking the lead would otherwise wait for.
+    async fn prepare(&mut self) {}
     /// Keeps the leadership valid as far as it can. Returns once another node has the lead, and
     /// fails if the bucket can no longer be trusted with it.
     async fn keep(&mut self, leadership: &Leadership) -> Result<()>;
@@ -15,9 +17,23 @@ pub trait Elector: Send {
     async fn leave(&mut self) -> Result<()>;
 }
 
+/// Which lead a node would take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Claim {
+    Nothing,
+    /// One that its holder has left, or has stopped renewing.
+    Free,
+    /// That too, or at once that of this holder, which its followers have lost.
+    HeldBy(u64),
+}
+
 pub enum Found {
     Nobody,
-    /// The address of a node that may well be dead.
-    Holder(String),
+    /// A node that may well be dead, unless its lease has changed since the last look.
+    Holder {
+        address: String,
+        holder: u64,
+        has_changed: bool,
+    },
     Won(Leadership),
 }

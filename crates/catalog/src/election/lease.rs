@@ -1,12 +1,18 @@
 //! A lease: one object, replaced by conditional PUTs, that names the leader.
 //!
-//! It holds no times. The holder counts on it for `VALIDITY` from *before* each renewal was sent; a
-//! rival takes it only on seeing it unchanged for `TAKEOVER_WAIT` from *after* it first saw it so.
+//! It holds no times. The holder keeps asking the bucket whether it still has it (`renewal`), and
+//! counts on each yes for `validity` from *before* it asked. So a rival may take it at any moment,
+//! in two steps. It writes itself in as the successor, which ends the holder's yeses, and opens the
+//! ledger. A little more than that *after* its write, it writes itself in as the leader, and only then answers.
 //! Hence leaderships never overlap while monotonic clocks run within 8% of each other. If they do
 //! overlap, a read may be stale, but the ledger's fencing still keeps every commit.
 //!
-//! All of that needs the bucket to honour conditions. So a write that begins a leadership, or revives
-//! one that has lapsed, counts only if a probe passes both before and after it.
+//! When to replace it is only a matter of not disturbing a working leader: at once if its
+//! followers agree that they have lost it, and otherwise when it has not changed for
+//! `TAKEOVER_WAIT`.
+//!
+//! All of that needs the bucket to honour conditions. So a write that begins a leadership, or lands
+//! while one has lapsed, counts only if a probe passes after it; and one is sent before, too.
 //!
 //! A lease that is absent may have been deleted under its holder. Absence has no tag, so nobody can
 //! tell for how long it has lasted. A rival therefore writes a placeholder, and waits for that to
@@ -18,49 +24,94 @@ use std::time::Duration;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use stratum_model::Version;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{
     conditions,
-    elector::{Elector, Found},
+    elector::{Claim, Elector, Found},
+    renewal,
 };
 use crate::{
     error::{CatalogError, Result},
-    leader::{Leadership, Surroundings},
+    leader::{Confirmation, Leadership, Surroundings},
     world::{Condition, Tag, within},
 };
 
 const PATH: &str = "cluster/lease.json";
-const RENEWAL_PERIOD: Duration = Duration::from_millis(600);
-const VALIDITY: Duration = Duration::from_millis(2300);
+/// Two renewals.
 const TAKEOVER_WAIT: Duration = Duration::from_millis(2500);
+/// The node that created the store is ahead of any rival's wait for this long.
+const HEAD_START: Duration = Duration::from_millis(2300);
+/// A node that takes longer to read the lease would lead no better than its holder.
+const QUICK_READ: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long a probe's result stands. A rival probes this long before its wait is over, which keeps
 /// the probe from lengthening a takeover.
 const PROBE_VALIDITY: Duration = Duration::from_secs(1);
 const PROBE_LEAD: Duration = Duration::from_millis(600);
 
+/// It is also how long a takeover lasts, so it is short unless the holder says that the bucket is
+/// too slow for that.
+pub fn validity(is_slow: bool) -> Duration {
+    Duration::from_millis(if is_slow { 3000 } else { 1200 })
+}
+
 #[derive(Serialize, Deserialize)]
-struct Content {
-    /// `None` once the holder has left.
+pub(super) struct Content {
+    /// The only node that may be answering. `None` once it has left.
     address: Option<String>,
-    /// Drawn once for each process, and again when it disowns what it wrote.
-    holder: u64,
+    /// The node that is waiting that one out, if it is not the holder any more.
+    #[serde(default)]
+    pub successor: Option<String>,
+    /// Whoever wrote this. Drawn once for each process, and again when it disowns what it wrote.
+    pub holder: u64,
     /// Makes every content, and so every tag, different.
-    serial: u64,
+    pub serial: u64,
     /// The catalog has durably reached it.
     version: u64,
     /// Whether it replaced no other, and so says nothing of who led before.
     #[serde(default)]
-    was_absent: bool,
+    pub was_absent: bool,
+    /// See [`validity`].
+    #[serde(default)]
+    pub is_slow: bool,
+}
+
+impl Content {
+    pub async fn read(around: Surroundings) -> Result<Option<(Self, Tag)>> {
+        let read = around.bucket.read(PATH);
+        let Some((bytes, tag)) = within(validity(true), "reading the lease", read).await? else {
+            return Ok(None);
+        };
+        let damaged =
+            |error| CatalogError::Unusable(format!("{PATH} is damaged ({error}): delete it"));
+        Ok(Some((
+            serde_json::from_slice(&bytes).map_err(damaged)?,
+            tag,
+        )))
+    }
+
+    /// `None` if the condition did not hold.
+    pub async fn write(
+        self,
+        around: Surroundings,
+        condition: Condition,
+    ) -> Result<Option<(Self, Tag)>> {
+        let bytes = serde_json::to_vec(&self).expect("plain data always encodes");
+        let write = around.bucket.write(PATH, bytes.into(), condition);
+        let tag = within(REQUEST_TIMEOUT, "writing the lease", write).await?;
+        Ok(tag.map(|tag| (self, tag)))
+    }
 }
 
 pub struct Lease {
-    around: Surroundings,
-    holder: u64,
-    serial: u64,
+    pub(super) around: Surroundings,
+    pub(super) holder: u64,
+    pub(super) serial: u64,
     /// The latest tag that this node knows, and since when.
-    seen: Option<(Tag, Instant)>,
+    pub(super) seen: Option<(Tag, Instant)>,
+    /// Until this node has written itself in as the leader: when it may.
+    pub(super) begins: Option<Instant>,
     /// When this node created the store, if it did.
     created_store: Option<Instant>,
     version: Version,
@@ -75,30 +126,26 @@ impl Lease {
             around,
             serial: 0,
             seen: None,
+            begins: None,
             version: Version::default(),
             probed: None,
         }
     }
 
     async fn read(&mut self) -> Result<Option<Content>> {
-        let read = self.around.bucket.read(PATH);
-        let Some((bytes, tag)) = within(REQUEST_TIMEOUT, "reading the lease", read).await? else {
+        let Some((content, tag)) = Content::read(self.around.clone()).await? else {
             self.seen = None;
             return Ok(None);
         };
         if self.seen.as_ref().is_none_or(|(seen, _)| *seen != tag) {
             self.seen = Some((tag, self.around.host.now()));
         }
-        let damaged =
-            |error| CatalogError::Unusable(format!("{PATH} is damaged ({error}): delete it"));
-        let content: Content = serde_json::from_slice(&bytes).map_err(damaged)?;
-
         self.version = self.version.max(Version(content.version));
         Ok(Some(content))
     }
 
-    /// Replaces what this node last saw. Returns whether that was still there.
-    async fn write(&mut self, is_held: bool) -> Result<bool> {
+    /// The content with which to replace what this node last saw.
+    pub(super) fn next(&mut self, is_held: bool) -> (Content, Condition) {
         self.serial += 1;
         self.version = self
             .version
@@ -109,12 +156,21 @@ impl Lease {
             serial: self.serial,
             version: self.version.0,
             was_absent: self.seen.is_none(),
+            successor: None,
+            is_slow: false,
         };
-        let bytes = serde_json::to_vec(&content).expect("plain data always encodes");
         let tag = self.seen.as_ref().map(|(tag, _)| tag.clone());
-        let condition = tag.map_or(Condition::Absent, Condition::Unchanged);
-        let write = self.around.bucket.write(PATH, bytes.into(), condition);
-        let Some(tag) = within(REQUEST_TIMEOUT, "writing the lease", write).await? else {
+        (content, tag.map_or(Condition::Absent, Condition::Unchanged))
+    }
+
+    /// Replaces what this node last saw. Returns whether that was still there.
+    async fn write(&mut self, is_held: bool) -> Result<bool> {
+        let next = self.next(is_held);
+        self.replace(next).await
+    }
+
+    async fn replace(&mut self, (content, condition): (Content, Condition)) -> Result<bool> {
+        let Some((_, tag)) = content.write(self.around.clone(), condition).await? else {
             return Ok(false);
         };
         self.seen = Some((tag, self.around.host.now()));
@@ -126,43 +182,50 @@ impl Lease {
         let probed = self.probe().await?;
         self.check_recent(probed)?;
         let (host, created) = (self.around.host.clone(), self.created_store);
-        let is_first = || created.is_some_and(|created| host.since(created) < VALIDITY);
+        let is_first = || created.is_some_and(|created| host.since(created) < HEAD_START);
         let (sent, was_first) = (host.now(), is_first());
         let is_won = self.write(was_first).await? && is_first();
         Ok(if is_won {
-            self.won(sent).await?
+            self.won(sent, None).await?
         } else {
             Found::Nobody
         })
     }
 
-    async fn won(&mut self, sent: Instant) -> Result<Found> {
-        self.confirm().await?;
+    /// After a write that was `sent` then. A `predecessor` may go on answering for that long.
+    async fn won(&mut self, sent: Instant, predecessor: Option<Duration>) -> Result<Found> {
         let host = self.around.host.clone();
-        Ok(Found::Won(Leadership::new(
-            host,
-            Some(sent + VALIDITY),
-            self.version,
-        )))
+        self.begins = predecessor.map(|validity| host.now() + validity * 13 / 12);
+        let confirmation = Confirmation {
+            asked: sent,
+            round_trip: host.since(sent),
+            validity: validity(false),
+            has_begun: predecessor.is_none(),
+            is_read_only: false,
+        };
+        let mut leadership = Leadership::new(host, self.holder, self.version);
+        leadership.opens += predecessor.unwrap_or_default() / 2;
+        self.confirm().await?;
+        leadership
+            .confirmation
+            .update(|it| *it = Some(confirmation));
+        Ok(Found::Won(leadership))
     }
 
     /// After a write that a rival may have raced. If the conditions stopped just before it, the
     /// rival's succeeded too, and the rival may be leading. This node then disowns the lease, and
     /// will wait for it as for any other's.
-    async fn confirm(&mut self) -> Result<()> {
+    pub(super) async fn confirm(&mut self) -> Result<()> {
         self.probed = None;
         let probed = self.probe().await;
         if probed.as_ref().is_err_and(|error| !error.is_retryable()) {
-            self.holder = self.around.host.random();
+            self.disown();
         }
         probed.map(drop)
     }
 
-    /// After a write that seemed to fail, since it may have been applied. Also learns the tag for
-    /// the next one. `None` if the lease has been absent since its last renewal.
-    async fn is_ours(&mut self) -> Result<Option<bool>> {
-        let content = self.read().await?.filter(|content| !content.was_absent);
-        Ok(content.map(|content| content.holder == self.holder))
+    pub(super) fn disown(&mut self) {
+        self.holder = self.around.host.random();
     }
 
     /// Returns when the probe was sent.
@@ -190,77 +253,68 @@ impl Lease {
         }
         Ok(())
     }
-
-    /// `None` if the lease is lost, and otherwise whether it was renewed.
-    async fn renew(&mut self, leadership: &Leadership) -> Result<Option<bool>> {
-        let mut sent = self.around.host.now();
-        if !leadership.is_valid() {
-            // A rival may have it by now, and only the condition would keep this write out.
-            let bucket = self.around.bucket.clone();
-            let both = futures::future::try_join(conditions::probe(&*bucket), self.is_ours());
-            if both.await?.1 != Some(true) {
-                return Ok(None);
-            }
-            self.check_recent(sent)?;
-            sent = self.around.host.now();
-        }
-        if let Ok(true) = self.write(true).await {
-            if !leadership.is_valid() {
-                self.confirm().await?;
-            }
-            leadership.extend(sent + VALIDITY);
-            return Ok(Some(true));
-        }
-        Ok((self.is_ours().await? != Some(false)).then_some(false))
-    }
 }
 
 #[async_trait]
 impl Elector for Lease {
-    async fn look(&mut self, wanted: bool) -> Result<Found> {
-        let host = self.around.host.clone();
+    async fn look(&mut self, claim: Claim) -> Result<Found> {
+        let (host, is_wanted) = (self.around.host.clone(), claim != Claim::Nothing);
+        let (asked, before) = (host.now(), self.seen.clone());
         let Some(content) = self.read().await? else {
-            return if wanted {
+            return if is_wanted {
                 self.create().await
             } else {
                 Ok(Found::Nobody)
             };
         };
-        let rival = content.address.filter(|_| content.holder != self.holder);
+        let is_lost = claim == Claim::HeldBy(content.holder) && host.since(asked) < QUICK_READ;
+        let is_left =
+            content.address.is_none() && content.successor.is_none() && !content.was_absent;
+        // A successor writes nothing while it waits.
+        let patience = match content.successor {
+            Some(_) => TAKEOVER_WAIT + validity(content.is_slow) - validity(false),
+            None => TAKEOVER_WAIT,
+        };
+        let rival = content
+            .successor
+            .or(content.address.clone())
+            .filter(|_| content.holder != self.holder);
         let wait = match &self.seen {
-            Some((_, since)) if rival.is_some() || content.was_absent => {
-                TAKEOVER_WAIT.saturating_sub(host.since(*since))
+            Some((_, since)) if content.was_absent || rival.is_some() && !is_lost => {
+                patience.saturating_sub(host.since(*since))
             }
             _ => Duration::ZERO,
         };
-        if wanted && wait <= PROBE_LEAD {
+        if is_wanted && wait <= PROBE_LEAD {
             let probed = self.probe().await?;
             self.check_recent(probed)?;
             let sent = host.now();
-            if wait.is_zero() && self.write(true).await? {
-                return self.won(sent).await;
+            if wait.is_zero() {
+                let (mut own, condition) = self.next(true);
+                if !is_left {
+                    own.successor = std::mem::replace(&mut own.address, content.address);
+                    own.is_slow = content.is_slow;
+                }
+                if self.replace((own, condition)).await? {
+                    return self
+                        .won(sent, (!is_left).then(|| validity(content.is_slow)))
+                        .await;
+                }
             }
         }
-        Ok(rival.map_or(Found::Nobody, Found::Holder))
+        Ok(rival.map_or(Found::Nobody, |address| Found::Holder {
+            address,
+            holder: content.holder,
+            has_changed: before.is_some() && before != self.seen,
+        }))
+    }
+
+    async fn prepare(&mut self) {
+        self.probe().await.ok();
     }
 
     async fn keep(&mut self, leadership: &Leadership) -> Result<()> {
-        let mut pause = RENEWAL_PERIOD;
-        loop {
-            sleep(pause).await;
-            let began = self.around.host.now();
-            let period = match self.renew(leadership).await {
-                Ok(None) => return Ok(()),
-                Ok(Some(true)) => RENEWAL_PERIOD,
-                Ok(Some(false)) => RENEWAL_PERIOD / 3,
-                Err(error) if error.is_retryable() => {
-                    tracing::debug!(%error, "could not renew the lease");
-                    RENEWAL_PERIOD / 3
-                }
-                Err(error) => return Err(error),
-            };
-            pause = period.saturating_sub(self.around.host.since(began));
-        }
+        renewal::keep(self, leadership).await
     }
 
     async fn leave(&mut self) -> Result<()> {
@@ -269,7 +323,7 @@ impl Elector for Lease {
             let is_ours = self
                 .read()
                 .await?
-                .is_some_and(|it| it.holder == self.holder);
+                .is_some_and(|it| it.holder == self.holder && it.successor.is_none());
             if !is_ours || self.write(false).await? {
                 break;
             }

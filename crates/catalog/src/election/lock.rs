@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use stratum_model::Version;
 use tokio::time::sleep;
 
-use super::elector::{Elector, Found};
+use super::elector::{Claim, Elector, Found};
 use crate::{
     error::{CatalogError, Result},
     leader::{Leadership, Surroundings},
@@ -87,7 +87,7 @@ impl Lock {
             Err(TryLockError::WouldBlock) => return Ok(None),
             Err(TryLockError::Error(error)) => return Err(error),
         }
-        let leadership = Leadership::new(self.around.host.clone(), None, self.update()?);
+        let leadership = Leadership::new(self.around.host.clone(), 0, self.update()?);
         self.held = Some(files);
         Ok(Some(leadership))
     }
@@ -99,13 +99,17 @@ impl Lock {
 
 #[async_trait]
 impl Elector for Lock {
-    async fn look(&mut self, wanted: bool) -> Result<Found> {
-        if wanted && let Some(leadership) = self.try_take().map_err(|error| self.failed(error))? {
+    async fn look(&mut self, claim: Claim) -> Result<Found> {
+        if claim != Claim::Nothing
+            && let Some(leadership) = self.try_take().map_err(|error| self.failed(error))?
+        {
             return Ok(Found::Won(leadership));
         }
-        Ok(self
-            .read()
-            .map_or(Found::Nobody, |content| Found::Holder(content.address)))
+        Ok(self.read().map_or(Found::Nobody, |content| Found::Holder {
+            address: content.address,
+            holder: 0,
+            has_changed: false,
+        }))
     }
 
     async fn keep(&mut self, _: &Leadership) -> Result<()> {

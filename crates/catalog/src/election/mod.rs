@@ -8,10 +8,11 @@ mod conditions;
 mod elector;
 mod lease;
 mod lock;
+mod renewal;
 
-pub use complaint::{complain, hear_complaint};
+pub use complaint::{PERIOD as COMPLAINT_PERIOD, complain, hear_complaint};
 pub use conditions::until_ignored as until_conditions_are_ignored;
-pub use elector::{Elector, Found};
+pub use elector::{Claim, Elector, Found};
 
 use crate::leader::Surroundings;
 

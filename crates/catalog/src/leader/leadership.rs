@@ -3,61 +3,101 @@
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use parking_lot::Mutex;
 use stratum_model::Version;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     error::{CatalogError, Result},
+    watched::Watched,
     world::{Host, Permit},
 };
 
-const LAPSE_PAUSE: Duration = Duration::from_millis(50);
+/// The bucket's latest word that this node has the lease.
+#[derive(Clone, Copy)]
+pub struct Confirmation {
+    pub asked: Instant,
+    /// How long the leader may count on it, from then.
+    pub validity: Duration,
+    pub round_trip: Duration,
+    /// Whether every earlier leader has been waited out.
+    pub has_begun: bool,
+    /// Whether the lease's latest renewals failed.
+    pub is_read_only: bool,
+}
 
 pub struct Leadership {
     host: Arc<dyn Host>,
+    /// As the lease names this node.
+    pub holder: u64,
+    /// When to open the ledger. By then a predecessor that is alive has learnt of this node and
+    /// stopped writing, which matters only if the bucket begins to ignore conditions just now.
+    pub opens: Instant,
     /// `None` under a lock, which cannot lapse.
-    valid_until: Mutex<Option<Instant>>,
+    pub confirmation: Watched<Option<Confirmation>>,
+    pub ledger_failed: CancellationToken,
     pub ended: CancellationToken,
     /// The catalog had durably reached this version when the leadership began.
     pub version_min: Version,
 }
 
 impl Leadership {
-    pub fn new(host: Arc<dyn Host>, valid_until: Option<Instant>, version_min: Version) -> Self {
+    /// It cannot lapse until it is given a confirmation.
+    pub fn new(host: Arc<dyn Host>, holder: u64, version_min: Version) -> Self {
+        let ended = CancellationToken::new();
         Self {
+            opens: host.now(),
             host,
+            holder,
             version_min,
-            valid_until: Mutex::new(valid_until),
-            ended: CancellationToken::new(),
+            confirmation: Watched::default(),
+            ledger_failed: ended.child_token(),
+            ended,
         }
+    }
+
+    /// True means that no successor is answering yet, though a predecessor may still be.
+    pub fn is_confirmed(&self) -> bool {
+        self.holds(self.confirmation.read(|it| *it), false)
     }
 
     /// True means that nobody else has led since the leadership began. One that has lapsed may yet
-    /// be extended.
+    /// be confirmed again.
     pub fn is_valid(&self) -> bool {
-        !self.ended.is_cancelled()
-            && self
-                .valid_until
-                .lock()
-                .is_none_or(|until| self.host.now() < until)
+        self.holds(self.confirmation.read(|it| *it), true)
     }
 
-    pub fn extend(&self, until: Instant) {
-        *self.valid_until.lock() = Some(until);
+    /// Fails once the leadership has ended.
+    pub async fn until_valid(&self) -> Result<()> {
+        self.until_it_holds(true).await
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.ledger_failed.is_cancelled()
+            || (self.confirmation).read(|it| it.is_some_and(|it| it.is_read_only))
+    }
+
+    fn holds(&self, confirmation: Option<Confirmation>, must_have_begun: bool) -> bool {
+        !self.ended.is_cancelled()
+            && confirmation.is_none_or(|it| {
+                self.host.since(it.asked) < it.validity && (it.has_begun || !must_have_begun)
+            })
+    }
+
+    async fn until_it_holds(&self, must_have_begun: bool) -> Result<()> {
+        let holds = (self.confirmation).wait_until(|it| self.holds(*it, must_have_begun));
+        tokio::select! {
+            biased;
+            () = holds => Ok(()),
+            () = self.ended.cancelled() => Err(CatalogError::unavailable("this node no longer leads")),
+        }
     }
 }
 
+/// The ledger is opened while a predecessor is still being waited out.
 #[async_trait]
 impl Permit for Leadership {
     async fn wait(&self) -> Result<()> {
-        while !self.is_valid() {
-            if self.ended.is_cancelled() {
-                return Err(CatalogError::unavailable("this node no longer leads"));
-            }
-            sleep(LAPSE_PAUSE).await;
-        }
-        Ok(())
+        self.until_it_holds(false).await
     }
 }

@@ -1,13 +1,20 @@
 //! The nodes that the leader has heard from lately.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    time::Duration,
+};
 
 use tokio::time::Instant;
 
 use crate::protocol::Node;
 
-/// Three missed heartbeats.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
+const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+/// Every node is told of this many that hold the list of files, and of a few of the others, which
+/// may be hundreds.
+const PEERS_MAX: [(bool, usize); 2] = [(true, 16), (false, 3)];
 
 pub struct Membership {
     own_address: String,
@@ -15,6 +22,9 @@ pub struct Membership {
     /// When another node last showed that it gets the leader's answers, or else when the leader
     /// began.
     pub last_company: Instant,
+    swept: Instant,
+    pub peers: Vec<Node>,
+    pub peers_digest: u64,
 }
 
 impl Membership {
@@ -23,6 +33,9 @@ impl Membership {
             own_address,
             heard: BTreeMap::new(),
             last_company: now,
+            swept: now,
+            peers: Vec::new(),
+            peers_digest: 0,
         }
     }
 
@@ -30,11 +43,8 @@ impl Membership {
         if in_touch && node.address != self.own_address {
             self.last_company = now;
         }
-        if self
-            .heard
-            .insert(node.address.clone(), (node, now))
-            .is_none()
-        {
+        let before = self.heard.insert(node.address.clone(), (node, now));
+        if before.is_none() || now >= self.swept + SWEEP_PERIOD {
             self.drop_silent(now);
         }
     }
@@ -47,5 +57,14 @@ impl Membership {
     fn drop_silent(&mut self, now: Instant) {
         self.heard
             .retain(|_, (_, heard)| now < *heard + SILENCE_MAX);
+        let some = |(holds_files, count)| {
+            let nodes = self.heard.values().map(|(node, _)| node);
+            nodes
+                .filter(move |node| node.holds_files == holds_files)
+                .take(count)
+        };
+        self.peers = PEERS_MAX.into_iter().flat_map(some).cloned().collect();
+        self.peers_digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.peers);
+        self.swept = now;
     }
 }

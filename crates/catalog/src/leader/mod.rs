@@ -20,7 +20,7 @@ mod term;
 mod transaction;
 mod watermark;
 
-pub use leadership::Leadership;
+pub use leadership::{Confirmation, Leadership};
 pub use service::Leader;
 pub use surroundings::Surroundings;
 pub use term::lead;

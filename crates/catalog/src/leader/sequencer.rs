@@ -24,7 +24,7 @@ use crate::{
     protocol::Outcome,
     settings::Settings,
     state::{Head, Replica, State},
-    world::{Ledger, Permit, within},
+    world::{Ledger, within},
 };
 
 const GROUP_OPERATIONS_MAX: usize = 1024;
@@ -80,7 +80,7 @@ impl Sequencer {
     pub async fn step(&mut self, group: Vec<Prepared>) -> Result<()> {
         // A node that was paused on its way to leading may have opened the ledger after its
         // successor did. Fencing does not stop that node's writes; this does.
-        self.leadership.wait().await?;
+        self.leadership.until_valid().await?;
         let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
         let (mut outcomes, mut pack) = (Vec::new(), NextPack::default());
         for it in &group {
@@ -114,7 +114,7 @@ impl Sequencer {
             .await?;
             log_retention(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
-            self.leadership.wait().await?;
+            self.leadership.until_valid().await?;
             self.garbage.add_refused(refused);
             self.state = state;
             if !group.is_empty() {

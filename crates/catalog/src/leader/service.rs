@@ -23,9 +23,12 @@ use crate::{
 /// catalogs too.
 const PAGE_RECORDS_MAX: usize = if cfg!(test) { 16 } else { 20_000 };
 
+/// A leadership that lapsed because this node stalled is confirmed again within a round trip.
+const LAPSE_HOLD: Duration = Duration::from_millis(150);
+
 pub struct Leader {
     around: Surroundings,
-    leadership: Arc<Leadership>,
+    pub leadership: Arc<Leadership>,
     clocks: Arc<Clocks>,
     ids: Arc<StoredIds>,
     intake: Intake,
@@ -59,17 +62,23 @@ impl Leader {
     }
 
     pub async fn answer(&self, request: Request) -> Reply {
-        if !self.leadership.is_valid() {
-            return Reply::NotLeader;
+        let leadership = &self.leadership;
+        let is_valid = async || {
+            matches!(
+                timeout(LAPSE_HOLD, leadership.until_valid()).await,
+                Ok(Ok(()))
+            )
+        };
+        if is_valid().await
+            && let Some(reply) = leadership
+                .ended
+                .run_until_cancelled(self.make_reply(request))
+                .await
+            && is_valid().await
+        {
+            return reply;
         }
-        let reply = self
-            .leadership
-            .ended
-            .run_until_cancelled(self.make_reply(request))
-            .await;
-        reply
-            .filter(|_| self.leadership.is_valid())
-            .unwrap_or(Reply::NotLeader)
+        Reply::NotLeader
     }
 
     /// How long since any other node was in touch.
@@ -80,13 +89,14 @@ impl Leader {
     async fn make_reply(&self, request: Request) -> Reply {
         let now = self.around.host.now();
         match request {
+            Request::Apply(_) if self.leadership.ledger_failed.is_cancelled() => Reply::Overloaded,
             Request::Apply(operation) => {
                 if let Change::Commit { .. } = operation.change {
                     self.commits.lock().count(self.clocks.uptime());
                 }
                 self.intake.apply(operation).await.unwrap_or_else(|error| {
-                    tracing::warn!(%error, "could not read the catalog; giving up the lead");
-                    self.leadership.ended.cancel();
+                    tracing::warn!(%error, "could not read the catalog");
+                    self.leadership.ledger_failed.cancel();
                     Reply::NotLeader
                 })
             }
@@ -136,6 +146,8 @@ impl Leader {
             }
             Request::Release { id } => Reply::Done(self.claims.lock().release(id)),
             Request::Claimed => Reply::Claimed(self.claims.lock().claimed(now)),
+            Request::Peers => Reply::Peers(self.membership.lock().peers.clone()),
+            Request::PingLeader | Request::TimeBucket { .. } => Reply::NotLeader,
             Request::Totals(tenant) => Reply::Totals(self.state().snapshot().totals(&tenant)),
         }
     }
@@ -168,6 +180,9 @@ impl Leader {
             expired_before: state.head().expired_before(),
             totals: state.file_index().totals,
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
+            holder: self.leadership.holder,
+            is_read_only: self.leadership.is_read_only(),
+            peers_digest: self.membership.lock().peers_digest,
             is_backlogged: transaction::is_backlogged(state),
             allows_record_ids: self.ids.allows_record_ids(self.clocks.uptime()),
         }

@@ -1,5 +1,9 @@
 //! A leader's life: it opens the ledger, recovers, and then writes, collects and keeps time until
 //! its leadership ends.
+//!
+//! A ledger that has failed must be opened again, which takes a write. So while the bucket refuses
+//! those, as at its quota, the leader stays on and only reads. It has every version that was
+//! acknowledged, and its lease shows that nobody has added one.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,12 +25,17 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     state::DISAGREEMENT_MIN,
-    world::within,
+    world::{Condition, within},
 };
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Enough to read ten million entries from scratch.
 const RECOVERY_TIMEOUT: Duration = Duration::from_mins(3);
+
+/// A new object, as large as a write of the ledger under load, by which a leader finds out whether
+/// the bucket has room.
+const ROOM_PROBE: (&str, usize) = ("probe/room", 64 << 10);
+const ROOM_PROBE_PERIOD: Duration = Duration::from_millis(1500);
 
 /// Leads until the leadership ends or the ledger fails, which ends it. Calls `announce` once it can
 /// answer. `was_following` tells whether a leader confirmed this node's replica a moment ago.
@@ -60,6 +69,12 @@ pub async fn lead(
             time: around.bucket.now().await?,
             arrived: around.host.now(),
         };
+        sleep(
+            leadership
+                .opens
+                .saturating_duration_since(around.host.now()),
+        )
+        .await;
         let ledger = around.bucket.open_ledger(reading.time, leadership.clone());
         Ok((ledger.await?, reading))
     });
@@ -78,6 +93,7 @@ pub async fn lead(
         let recovery = futures::future::try_join(recovery, ids.recover(&*ledger));
         let ((state, epochs), ()) =
             within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
+        leadership.until_valid().await?;
         let watermark = Arc::new(Watermark::new(around.clone(), epochs));
         last_watermark = Some(watermark.clone());
 
@@ -112,15 +128,21 @@ pub async fn lead(
             ids.clone(),
             intake,
         )));
-        let (ended, chores) = (
-            leadership.ended.clone(),
-            do_chores(around.clone(), ids, clocks, garbage, watermark),
-        );
+        let chores = do_chores(around.clone(), ids, clocks, garbage, watermark);
+        let failed = leadership.ledger_failed.clone();
+        let ended = leadership.ended.clone();
         around.host.spawn(Box::pin(async move {
-            ended.run_until_cancelled(chores).await;
-            ended.cancel();
+            if failed.run_until_cancelled(chores).await.is_some() {
+                ended.cancel();
+            }
         }));
-        sequencer.run(queue).await
+        let stopped = leadership
+            .ledger_failed
+            .run_until_cancelled(sequencer.run(queue));
+        let result = stopped.await.unwrap_or(Ok(()));
+        leadership.ledger_failed.cancel();
+        until_writable(&around).await;
+        result
     };
     let result = leadership
         .ended
@@ -129,7 +151,7 @@ pub async fn lead(
         .unwrap_or(Ok(()));
     // What a successor has written since makes this node's ledger look old.
     let result = result.map_err(|error| {
-        if leadership.is_valid() {
+        if leadership.is_confirmed() {
             error
         } else {
             CatalogError::unavailable(error)
@@ -143,6 +165,23 @@ pub async fn lead(
     };
     futures::join!(ledger.close(), mark);
     result
+}
+
+async fn until_writable(around: &Surroundings) {
+    let ((path, bytes), bucket) = (ROOM_PROBE, &around.bucket);
+    let probe = async || {
+        bucket
+            .write(path, vec![0; bytes].into(), Condition::Always)
+            .await?;
+        bucket.remove(path).await
+    };
+    let mut has_warned = false;
+    while let Err(error) = within(ROOM_PROBE_PERIOD, "a write", probe()).await {
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::error!(%error, "the bucket takes no writes: serving only queries until it does");
+        }
+        sleep(ROOM_PROBE_PERIOD).await;
+    }
 }
 
 /// Reads the bucket's clock. After a jump it does so more often, to notice soon if that is undone.

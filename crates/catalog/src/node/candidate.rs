@@ -2,20 +2,29 @@
 //!
 //! A node that is in touch asks the bucket nothing, so the size of the cluster does not show in the
 //! bill.
+//!
+//! A node that has lost its leader pings it again, itself and through a few peers, as in SWIM. If
+//! none of them gets an answer it takes the lease at once. If one does, or no peer can be asked,
+//! the fault may be its own, and it waits for the lease to stop changing.
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use tokio::{
     sync::oneshot,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
-use super::link::{Link, Target};
+use super::{
+    health::Health,
+    link::{Link, PING_TIMEOUT, Target},
+};
 use crate::{
-    election::{self, Elector, Found},
+    election::{self, Claim, Elector, Found},
     error::Result,
     leader::{self, Leadership},
+    protocol::{Reply, Request},
 };
 
 const CANDIDATE_LOOK_PERIOD: Duration = Duration::from_millis(150);
@@ -26,6 +35,12 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a node that failed as leader leaves the lead to others.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(700);
 const REST_AFTER_COMPLAINT: Duration = Duration::from_secs(3);
+/// A node gives the lead to a better one at most this often, so that load cannot send it round in
+/// circles.
+const RESIGNATION_PERIOD: Duration = Duration::from_mins(5);
+const WITNESSES_MAX: usize = 3;
+const WITNESS_TIMEOUT: Duration = PING_TIMEOUT.saturating_add(Duration::from_millis(150));
+const GAUGE_PERIOD: Duration = Duration::from_millis(500);
 /// Opening a catalog writes to it, which would get in the way of whoever is restoring it.
 const REST_AFTER_UNUSABLE_CATALOG: Duration = Duration::from_mins(1);
 /// Longer than any takeover, and too short for anyone to restore a store in.
@@ -37,30 +52,59 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1200);
 pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
     let around = &link.around;
     let mut elector = election::elector(around);
-    let mut rest = Duration::ZERO;
+    let (mut rest, mut resigned) = (Duration::ZERO, None);
     while let Some(leadership) = cancel
         .run_until_cancelled(win(&link, &mut *elector, rest))
         .await
     {
-        rest = hold(&link, &mut *elector, Arc::new(leadership), &cancel).await;
+        rest = hold(
+            &link,
+            &mut *elector,
+            Arc::new(leadership),
+            &mut resigned,
+            &cancel,
+        )
+        .await;
     }
 }
 
 async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadership {
     let (host, may_lead) = (&*link.around.host, link.around.config.may_lead);
     let rested = host.now() + rest;
-    let mut search_began = host.now();
+    let (mut search_began, mut complained) = (host.now(), host.now());
+    let mut found = None;
     loop {
-        if !link.is_out_of_touch() {
-            link.until_out_of_touch().await;
-            search_began = host.now();
+        if !link.needs_leader() {
+            link.until_it_needs_leader().await;
+            (search_began, found) = (host.now(), None);
         }
         let has_lasted = host.since(search_began) > SEARCH_TIMEOUT;
-        match elector.look(may_lead && host.now() >= rested).await {
+        let defers = !has_lasted && link.health.read(Health::knows_better_leader);
+        let last = link
+            .contact
+            .read(|it| it.latest.map(|heard| heard.heartbeat.holder));
+        let claim = match last.filter(|last| found.is_none_or(|found| found == *last)) {
+            _ if !may_lead || defers || host.now() < rested => Claim::Nothing,
+            Some(holder) if join(is_leader_lost(link), elector.prepare()).await.0 => {
+                Claim::HeldBy(holder)
+            }
+            _ => Claim::Free,
+        };
+        match elector.look(claim).await {
             Ok(Found::Won(leadership)) => return leadership,
-            Ok(Found::Holder(address)) => {
+            Ok(Found::Holder {
+                address,
+                holder,
+                has_changed,
+            }) => {
+                found = Some(holder);
                 link.point_at(Target::Peer(address));
-                if may_lead && has_lasted && link.around.bucket.folder().is_none() {
+                if has_changed {
+                    link.lease_changed.update(|it| *it = Some(host.now()));
+                }
+                let is_due = host.since(complained) > election::COMPLAINT_PERIOD;
+                if may_lead && has_lasted && is_due && link.around.bucket.folder().is_none() {
+                    complained = host.now();
                     election::complain(host, &*link.around.bucket).await;
                 }
             }
@@ -79,13 +123,41 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
     }
 }
 
+/// Whether the leader that this node last heard answers neither it nor its peers.
+async fn is_leader_lost(link: &Link) -> bool {
+    let Some(leader) = link
+        .leader_address()
+        .filter(|_| link.around.bucket.folder().is_none())
+    else {
+        return false;
+    };
+    let witnesses = link.some_peers(WITNESSES_MAX, |peer| peer.address != leader);
+    let ask = |peer| link.ask(peer, Request::PingLeader, WITNESS_TIMEOUT);
+    let agree = async {
+        let mut replies: FuturesUnordered<_> = witnesses.iter().map(ask).collect();
+        let mut agree = witnesses.is_empty();
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Some(Reply::Done(true)) => return false,
+                Some(Reply::Done(false)) => agree = true,
+                _ => {}
+            }
+        }
+        agree
+    };
+    let (own, agree) = futures::join!(link.heartbeat(PING_TIMEOUT), agree);
+    own.is_err() && agree
+}
+
 /// Leads for as long as it can. Returns how long to rest before standing again.
 async fn hold(
     link: &Arc<Link>,
     elector: &mut dyn Elector,
     leadership: Arc<Leadership>,
+    resigned: &mut Option<Instant>,
     cancel: &CancellationToken,
 ) -> Duration {
+    let host = &link.around.host;
     link.point_at(Target::Opening);
     // In a task of its own, so that a long recovery cannot delay the renewals.
     let (closing, closed) = oneshot::channel();
@@ -101,6 +173,20 @@ async fn hold(
         {
             Some(leader) => election::hear_complaint(&*link.around.bucket, &leader).await,
             None => std::future::pending().await,
+        }
+    };
+    let outdone = async {
+        let since = resigned.map_or(RESIGNATION_PERIOD, |resigned| host.since(resigned));
+        sleep(RESIGNATION_PERIOD.saturating_sub(since)).await;
+        link.health.wait_until(Health::should_hand_over).await;
+        *resigned = Some(host.now());
+    };
+    // One that has lost the bucket cannot find out that it is deposed.
+    let report = async {
+        loop {
+            let leads = link.leader().is_some() && leadership.is_valid();
+            metrics::gauge!("stratum_catalog_leader").set(u8::from(leads));
+            sleep(GAUGE_PERIOD).await;
         }
     };
     let mut obstacle = None;
@@ -120,6 +206,8 @@ async fn hold(
             ("this node no longer has the lease", Duration::ZERO)
         }
         () = unreachable => ("other nodes cannot reach this one: check --advertise", REST_AFTER_COMPLAINT),
+        () = outdone => ("another node reaches the bucket much sooner", REST_AFTER_COMPLAINT),
+        never = report => never,
     };
     leadership.ended.cancel();
     tracing::info!(reason, "no longer leading the catalog");
@@ -129,12 +217,9 @@ async fn hold(
             (obstacle, rest) = (Some(error), REST_AFTER_UNUSABLE_CATALOG);
         }
     };
-    timeout(
-        HANDOVER_TIMEOUT,
-        futures::future::join(elector.leave(), close),
-    )
-    .await
-    .ok();
+    timeout(HANDOVER_TIMEOUT, join(elector.leave(), close))
+        .await
+        .ok();
     link.point_at(Target::Unknown);
     obstacle.into_iter().for_each(|error| link.obstruct(error));
     rest

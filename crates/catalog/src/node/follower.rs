@@ -15,7 +15,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 pub async fn follow(link: &Link) {
     let replica = &link.around.replica;
     let mut under_way = None;
-    let mut in_touch = false;
+    let (mut in_touch, mut peers_digest) = (false, None);
     loop {
         // A leader fills its replica itself.
         let wants_feed = link.holds_files() && !link.leads();
@@ -45,5 +45,11 @@ pub async fn follow(link: &Link) {
             None => under_way = catch_up,
         }
         link.hear(heartbeat, asked);
+        if peers_digest != Some(heartbeat.peers_digest)
+            && let Ok(Reply::Peers(peers)) = link.call(&Request::Peers, TIMEOUT).await
+        {
+            peers_digest = Some(heartbeat.peers_digest);
+            link.peers.update(|known| *known = peers);
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep, timeout};
 
+use super::health::{Health, Timer};
 use crate::{
     error::{CatalogError, Result},
     leader::{Leader, Surroundings},
@@ -17,6 +18,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How long a node that is about to lead keeps a peer's request waiting. That is quicker and
 /// cheaper than its retries.
 const OPENING_HOLD: Duration = Duration::from_secs(2);
+/// With the silence before it, how long a leader must have stalled to be replaced.
+pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Default)]
 pub enum Target {
@@ -51,6 +54,12 @@ pub struct Link {
     pub contact: Watched<Contact>,
     /// Why this node found that it must not lead, until it next hears from a leader.
     pub obstacle: Watched<Option<CatalogError>>,
+    /// Some of the other nodes, as the leader last told of them.
+    pub(super) peers: Watched<Vec<Node>>,
+    /// When the lease was last seen to have been renewed by another node.
+    pub(super) lease_changed: Watched<Option<Instant>>,
+    pub health: Watched<Health>,
+    pub timer: Timer,
 }
 
 impl Link {
@@ -60,6 +69,10 @@ impl Link {
             target: Watched::default(),
             contact: Watched::default(),
             obstacle: Watched::default(),
+            peers: Watched::default(),
+            lease_changed: Watched::default(),
+            health: Watched::default(),
+            timer: Timer::default(),
         }
     }
 
@@ -69,6 +82,9 @@ impl Link {
             address: config.advertise.clone(),
             roles: config.roles.clone(),
             merge_memory_bytes: config.merge_memory_bytes,
+            may_lead: config.may_lead,
+            holds_files: self.holds_files(),
+            is_sick: self.health.read(Health::is_sick),
         }
     }
 
@@ -79,6 +95,44 @@ impl Link {
     pub fn leads(&self) -> bool {
         self.target
             .read(|(target, _)| matches!(target, Target::Opening | Target::Local(_)))
+    }
+
+    pub(super) fn leader(&self) -> Option<Arc<Leader>> {
+        self.target.read(|(target, _)| match target {
+            Target::Local(leader) => Some(leader.clone()),
+            _ => None,
+        })
+    }
+
+    pub(super) fn leader_address(&self) -> Option<String> {
+        self.target.read(|(target, _)| match target {
+            Target::Peer(address) => Some(address.clone()),
+            _ => None,
+        })
+    }
+
+    /// Up to `count` of those that `fit`, from a random one on.
+    pub(super) fn some_peers(&self, count: usize, fit: impl Fn(&Node) -> bool) -> Vec<Node> {
+        let mut peers = self.peers.read(Clone::clone);
+        peers.retain(|peer| peer.address != self.around.config.advertise && fit(peer));
+        if peers.len() > count {
+            let first = self.around.host.random() as usize % peers.len();
+            peers.rotate_left(first);
+            peers.truncate(count);
+        }
+        peers
+    }
+
+    pub(super) async fn ask(
+        &self,
+        peer: &Node,
+        request: Request,
+        limit: Duration,
+    ) -> Option<Reply> {
+        timeout(limit, self.around.host.call(&peer.address, &request))
+            .await
+            .ok()?
+            .ok()
     }
 
     pub(super) fn point_at(&self, new: Target) {
@@ -116,9 +170,16 @@ impl Link {
 
     /// Answers a request from a peer.
     pub async fn answer(&self, request: Request) -> Reply {
-        match timeout(OPENING_HOLD, self.local_leader()).await {
-            Ok(Some(leader)) => leader.answer(request).await,
-            Ok(None) | Err(_) => Reply::NotLeader,
+        match request {
+            Request::PingLeader => Reply::Done(self.heartbeat(PING_TIMEOUT).await.is_ok()),
+            Request::TimeBucket { is_large } => Reply::Timed {
+                read_time: self.timer.recent_read_time(&self.around, is_large).await,
+                is_in_touch: !self.is_out_of_touch(),
+            },
+            request => match timeout(OPENING_HOLD, self.local_leader()).await {
+                Ok(Some(leader)) => leader.answer(request).await,
+                Ok(None) | Err(_) => Reply::NotLeader,
+            },
         }
     }
 
@@ -214,8 +275,19 @@ impl Link {
             || latest.is_none_or(|latest| self.around.host.since(latest.answered) >= SILENCE_MAX)
     }
 
-    pub(super) async fn until_out_of_touch(&self) {
-        while !self.is_out_of_touch() {
+    /// Whether the leader answers, but cannot write.
+    pub fn is_read_only(&self) -> bool {
+        let latest = self.contact.read(|contact| contact.latest);
+        latest.is_some_and(|heard| heard.heartbeat.is_read_only) && !self.is_out_of_touch()
+    }
+
+    /// A node that may lead also tries to do better than a leader that cannot write.
+    pub(super) fn needs_leader(&self) -> bool {
+        self.is_out_of_touch() || self.around.config.may_lead && self.is_read_only()
+    }
+
+    pub(super) async fn until_it_needs_leader(&self) {
+        while !self.needs_leader() {
             let silence = self
                 .contact
                 .read(|contact| contact.latest.map(|it| self.around.host.since(it.answered)));

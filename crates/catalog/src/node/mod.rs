@@ -3,10 +3,12 @@
 
 mod candidate;
 mod follower;
+mod health;
 mod link;
 mod reading;
 
 pub use candidate::stand_by;
 pub use follower::follow;
+pub use health::{Health, watch_health};
 pub use link::{Contact, Heard, Link};
 pub use reading::{Wanted, snapshot};

@@ -40,7 +40,7 @@ impl SimulatedBucket {
     }
 
     pub async fn upload(&self, upload: Upload, rows: Vec<Row>) -> Result<()> {
-        self.request(move |universe| {
+        self.put(None, move |universe| {
             let (mut oracle, object) = (universe.oracle.lock(), upload.entry.object.clone());
             oracle.uploaded(object.clone(), rows);
             oracle.evidence.uploads.insert(object, upload);
@@ -53,6 +53,20 @@ impl SimulatedBucket {
     pub async fn download(&self, object: ObjectName) -> Result<Option<Vec<Row>>> {
         self.request(move |universe| universe.oracle.lock().objects.get(&object).cloned())
             .await
+    }
+
+    /// Of a control object at `path`, or of any other, which is always new.
+    async fn put<T: Send + 'static>(
+        &self,
+        path: Option<String>,
+        serve: impl FnOnce(&Universe) -> T + Send + 'static,
+    ) -> Result<T> {
+        self.request(move |universe| {
+            let exists =
+                path.is_some_and(|path| universe.stored.lock().control.contains_key(&path));
+            universe.check_room(!exists).map(|()| serve(universe))
+        })
+        .await?
     }
 
     async fn request<T: Send + 'static>(
@@ -94,7 +108,7 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {
-        let path = path.to_owned();
+        let (name, path) = (Some(path.to_owned()), path.to_owned());
         let put = move |universe: &Universe| {
             let stored = &mut *universe.stored.lock();
             let (control, ignored_since) = (&mut stored.control, stored.ignores_conditions_since);
@@ -109,12 +123,15 @@ impl Bucket for SimulatedBucket {
             }
             let written = (holds || ignored_since.is_some()).then(|| tag(&bytes))?;
             rebuilding::saw_control_object(universe, &path, Some(&bytes));
+            if path == accidents::LEASE {
+                stored.lease_writes.push(tokio::time::Instant::now());
+            }
             control.insert(path, bytes);
             // The client's hidden retry after a lost reply is refused because of the first attempt.
             let flakiness = universe.network.lock().flakiness;
             (!universe.chance(flakiness)).then_some(written)
         };
-        self.request(put).await
+        self.put(name, put).await
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
@@ -204,7 +221,7 @@ impl SegmentStore for SimulatedBucket {
             let earlier = universe.stored.lock().id_segments.insert(name, bytes);
             assert!(earlier.is_none(), "{name} was used twice");
         };
-        self.request(put).await.map_err(unavailable)
+        self.put(None, put).await.map_err(unavailable)
     }
 
     async fn get(

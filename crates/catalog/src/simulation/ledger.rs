@@ -35,6 +35,7 @@ impl SimulatedLedger {
     pub async fn open(universe: Arc<Universe>, route: (Place, Place)) -> Result<Self> {
         let opened = universe.clone();
         let fence = async move {
+            opened.check_room(true)?;
             let stored = &mut *opened.stored.lock();
             stored.ledger_epoch += 1;
             stored.log.push((stored.ledger.clone(), Batch::new()));
@@ -47,7 +48,10 @@ impl SimulatedLedger {
                 view,
             })
         };
-        universe.exchange(route, 200..700, fence).await
+        let millis = universe.network.lock().ledger_opening_millis.clone();
+        universe
+            .exchange(route, millis.unwrap_or(200..700), fence)
+            .await
     }
 
     async fn fetch(&self) -> Result<()> {
@@ -81,6 +85,7 @@ impl Ledger for SimulatedLedger {
     async fn write(&self, batch: Batch) -> Result<()> {
         let (universe, next, written) = (self.universe.clone(), self.next.clone(), batch.clone());
         let apply = async move {
+            universe.check_room(true)?;
             let stored = &mut *universe.stored.lock();
             let position = *next.lock();
             if position < stored.log.len() {

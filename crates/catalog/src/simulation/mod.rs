@@ -24,6 +24,7 @@ mod rebuilding;
 mod scenarios;
 mod seeds;
 mod senders;
+mod sickness;
 mod two_leaders;
 mod universe;
 mod workload;

@@ -1,7 +1,7 @@
 //! How soon service returns after one fault. The times are simulated ones, so they repeat exactly
 //! on any machine.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use rayon::prelude::*;
@@ -246,30 +246,41 @@ fn nor_does_a_node_that_was_paused_on_its_way_to_leading() {
 /// Two standbys race for the lease, and the old leader may wake to renew it, just as the conditions
 /// stop. The simulated ledger fails the run if two of them write, and the oracle if any acknowledged
 /// record is then not served once.
+async fn stop_conditions_during_a_takeover(cluster: Cluster, wake: Range<u64>, stop: Range<u64>) {
+    let (universe, quiet) = (&cluster.universe, CancellationToken::new());
+    cluster.start(INGEST + 1, Role::All);
+    for node in cluster.nodes() {
+        put_to_work(cluster.member(node), &quiet);
+    }
+    sleep(universe.millis(1000..2000)).await;
+    cluster.member(LEADER).process.pause();
+    let wake = async {
+        sleep(universe.millis(wake)).await;
+        cluster.member(LEADER).process.resume(false);
+    };
+    let ignore = async {
+        sleep(universe.millis(stop)).await;
+        universe.stored.lock().ignores_conditions_since = Some(Instant::now());
+        sleep(universe.millis(1000..10_000)).await;
+        universe.stored.lock().ignores_conditions_since = None;
+    };
+    futures::join!(wake, ignore);
+    for node in cluster.nodes() {
+        cluster.expect_service(node, seconds(12)).await;
+    }
+}
+
+#[test]
+fn conditions_that_stop_as_a_takeover_ends_make_no_second_leader() {
+    check(500, |cluster| {
+        stop_conditions_during_a_takeover(cluster, 2500..5000, 2800..4000)
+    });
+}
+
 #[test]
 fn conditions_that_stop_during_a_takeover_make_no_second_leader() {
-    let runs = check_with(Settings::default(), 500, |cluster| async move {
-        let (universe, quiet) = (&cluster.universe, CancellationToken::new());
-        cluster.start(INGEST + 1, Role::All);
-        for node in cluster.nodes() {
-            put_to_work(cluster.member(node), &quiet);
-        }
-        sleep(universe.millis(1000..2000)).await;
-        cluster.member(LEADER).process.pause();
-        let wake = async {
-            sleep(universe.millis(2500..5000)).await;
-            cluster.member(LEADER).process.resume(false);
-        };
-        let ignore = async {
-            sleep(universe.millis(2800..4000)).await;
-            universe.stored.lock().ignores_conditions_since = Some(Instant::now());
-            sleep(universe.millis(1000..10_000)).await;
-            universe.stored.lock().ignores_conditions_since = None;
-        };
-        futures::join!(wake, ignore);
-        for node in cluster.nodes() {
-            cluster.expect_service(node, seconds(12)).await;
-        }
+    let runs = check_with(Settings::default(), 500, |cluster| {
+        stop_conditions_during_a_takeover(cluster, 700..3200, 1000..2200)
     });
     let hits = runs
         .iter()

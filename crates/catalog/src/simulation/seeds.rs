@@ -8,7 +8,7 @@ use std::{
 
 use rayon::prelude::*;
 
-use super::{accidents, cluster::simulate, faults::story, universe::Universe};
+use super::{accidents, cluster::simulate, faults::story, sickness, universe::Universe};
 
 /// Each must happen in some run, or the runs prove less than they seem to.
 const EVENTS: [&str; 24] = [
@@ -69,6 +69,12 @@ fn the_invariants_hold_whatever_the_accidents() {
         accidents::story,
         EVENTS.into_iter().chain(ACCIDENTS).collect(),
     );
+}
+
+#[test]
+fn the_invariants_hold_while_links_are_slow_and_the_bucket_is_full() {
+    let events = EVENTS.into_iter().chain(["full bucket", "sick node"]);
+    check(sickness::story, events.collect());
 }
 
 fn check<F: Future<Output = ()> + Send + 'static>(

@@ -44,6 +44,8 @@ pub struct Network {
     pub flakiness: f64,
     /// What is added to the time of each message in one direction.
     pub delays: BTreeMap<(Place, Place), Duration>,
+    /// Each way, in place of the usual, which is far slower than SlateDB.
+    pub ledger_opening_millis: Option<Range<u64>>,
     pub bucket_requests: u64,
 }
 
@@ -58,6 +60,10 @@ pub struct Stored {
     /// Otherwise a write that only an ignored condition lets through fails the run.
     pub allows_two_writers: bool,
     pub id_segments: BTreeMap<SegmentName, Bytes>,
+    /// As at a quota, it refuses new objects. If `Some(true)`, it refuses to replace any too.
+    pub is_full: Option<bool>,
+    /// When each write of the lease arrived.
+    pub lease_writes: Vec<Instant>,
     /// How far the bucket's clock is ahead of the true time.
     pub clock_shift: Nanos,
     pub ignores_conditions_since: Option<Instant>,
@@ -129,6 +135,15 @@ impl Universe {
         if self.is_judged() {
             let seen = self.oracle.lock().check_rebuild();
             self.seen.lock().extend(seen);
+        }
+    }
+
+    pub fn check_room(&self, is_new_object: bool) -> Result<()> {
+        match self.stored.lock().is_full {
+            Some(refuses_all) if refuses_all || is_new_object => {
+                Err(CatalogError::unavailable("quota exceeded"))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -3,22 +3,30 @@
 //! SlateDB fences a deposed writer by conditional PUTs alone. If the bucket has begun to ignore the
 //! conditions, a leader that wakes from a pause would go on with a flush, a compaction or an
 //! opening, and overwrite its successor's objects. Its other objects have names of their own.
+//!
+//! SlateDB also logs the errors that it is given, so they lose any quotation of the request here.
 
-use std::{fmt, sync::Arc};
+use std::{
+    fmt,
+    sync::{Arc, Weak},
+};
 
 use async_trait::async_trait;
-use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
     path::Path,
 };
 
+use super::prefetch::Prefetch;
 use crate::world::Permit;
 
 pub struct GatedStore {
     pub objects: Arc<dyn ObjectStore>,
     pub permit: Arc<dyn Permit>,
+    /// Gone soon after the database is open.
+    pub prefetch: Weak<Prefetch>,
 }
 
 #[async_trait]
@@ -29,6 +37,7 @@ impl ObjectStore for GatedStore {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
+        self.prefetch.upgrade().inspect(|it| it.note_write());
         if options.mode != PutMode::Overwrite {
             // A kind of error that SlateDB does not retry.
             let refusal = |error: crate::CatalogError| Error::NotSupported {
@@ -36,7 +45,10 @@ impl ObjectStore for GatedStore {
             };
             self.permit.wait().await.map_err(refusal)?;
         }
-        self.objects.put_opts(path, payload, options).await
+        self.objects
+            .put_opts(path, payload, options)
+            .await
+            .map_err(redact)
     }
 
     async fn put_multipart_opts(
@@ -44,22 +56,30 @@ impl ObjectStore for GatedStore {
         path: &Path,
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.objects.put_multipart_opts(path, options).await
+        self.objects
+            .put_multipart_opts(path, options)
+            .await
+            .map_err(redact)
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.objects.get_opts(path, options).await
+        if let Some(prefetch) = self.prefetch.upgrade()
+            && let Some(reply) = prefetch.get(path, &options).await
+        {
+            return reply;
+        }
+        self.objects.get_opts(path, options).await.map_err(redact)
     }
 
     fn delete_stream(
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.objects.delete_stream(paths)
+        self.objects.delete_stream(paths).map_err(redact).boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.objects.list(prefix)
+        self.objects.list(prefix).map_err(redact).boxed()
     }
 
     fn list_with_offset(
@@ -67,16 +87,32 @@ impl ObjectStore for GatedStore {
         prefix: Option<&Path>,
         offset: &Path,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.objects.list_with_offset(prefix, offset)
+        self.objects
+            .list_with_offset(prefix, offset)
+            .map_err(redact)
+            .boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.objects.list_with_delimiter(prefix).await
+        self.objects
+            .list_with_delimiter(prefix)
+            .await
+            .map_err(redact)
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
         self.objects.copy_opts(from, to, options).await
     }
+}
+
+fn redact(mut error: Error) -> Error {
+    if let Error::Generic { source, .. }
+    | Error::PermissionDenied { source, .. }
+    | Error::Unauthenticated { source, .. } = &mut error
+    {
+        *source = stratum_store::without_echo(&source.to_string()).into();
+    }
+    error
 }
 
 impl fmt::Debug for GatedStore {

@@ -10,6 +10,7 @@ mod host;
 mod id_segments;
 mod manifest;
 mod peers;
+mod prefetch;
 mod slate;
 mod table_cache;
 mod table_scan;

@@ -18,6 +18,7 @@ use slatedb::{
     CompactionFilter, CompactionFilterDecision, CompactionFilterError, CompactionFilterSupplier,
     CompactionJobContext, CompactorBuilder, Db, PrefixExtractor, PrefixTarget, RowEntry,
     ValueDeletable, WriteBatch,
+    compactor::Compactor,
     config::{
         CloseOptions, CompactionWorkerOptions, CompactorOptions, DurabilityLevel, FlushOptions,
         FlushType, GarbageCollectorOptions, ReadOptions, Settings,
@@ -27,9 +28,9 @@ use slatedb_common::clock::{SystemClock, SystemClockTicker};
 use stratum_model::{Nanos, nanos};
 use stratum_store::Store;
 use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use super::{gated_store::GatedStore, table_cache, table_scan};
+use super::{gated_store::GatedStore, prefetch::Prefetch, table_cache, table_scan};
 use crate::{
     error::{CatalogError, Result},
     leader::rows,
@@ -41,12 +42,17 @@ const PATH: &str = "catalog";
 const STORE_RETRIES_MAX: Option<u32> = Some(6);
 /// The next leader replays every write since the last flush of the memtable, one object each.
 const FLUSH_AFTER: (u32, Duration) = (32, Duration::from_secs(3));
+/// Before the compactor starts, by when the first commits are through.
+const COMPACTOR_PAUSE: Duration = Duration::from_secs(1);
+/// Through the opening, the recovery and the first commits.
+const PREFETCH_LIFETIME: Duration = Duration::from_secs(5);
 
 pub struct Slate {
     db: Db,
     obsolete: ObsoleteRows,
     unflushed: Mutex<Unflushed>,
     runtime: Handle,
+    closing: CancellationToken,
     _evicting: AbortOnDropHandle<()>,
 }
 
@@ -67,26 +73,45 @@ impl Slate {
     }
 
     pub async fn open(store: Store, permit: Arc<dyn Permit>, now: Nanos) -> Result<Self> {
+        let prefetch = Arc::new(Prefetch::new(store.raw(), PATH.into()));
         let objects: Arc<dyn ObjectStore> = Arc::new(GatedStore {
             objects: store.raw(),
             permit,
+            prefetch: Arc::downgrade(&prefetch),
         });
+        if store.folder().is_none() {
+            tokio::spawn(tokio::time::timeout(PREFETCH_LIFETIME, async move {
+                prefetch.fetch_tables().await;
+                std::future::pending::<()>().await;
+                drop(prefetch);
+            }));
+        } else {
+            drop(prefetch);
+        }
         let clock = Arc::new(BucketClock {
             at_start: now.into(),
             start: Instant::now(),
         });
         let obsolete = ObsoleteRows::default();
-        let compactor = CompactorBuilder::new(PATH, objects.clone())
-            .with_options(compactor_options())
-            .with_compaction_filter_supplier(Arc::new(obsolete.clone()));
+        let compactor = {
+            let (objects, clock, obsolete) = (objects.clone(), clock.clone(), obsolete.clone());
+            move || {
+                CompactorBuilder::new(PATH, objects.clone())
+                    .with_options(compactor_options())
+                    .with_system_clock(clock.clone())
+                    .with_compaction_filter_supplier(Arc::new(obsolete.clone()))
+                    .build()
+            }
+        };
         let db = Db::builder(PATH, objects)
             .with_settings(settings(store.folder().is_some()))
             .with_system_clock(clock.clone())
             .with_segment_extractor(Arc::new(FirstByte))
-            .with_compactor_builder(compactor)
             .with_block_cache_policy(table_cache::policy())
             .with_db_cache(table_cache::new(), 0);
         let db = db.build().await.map_err(CatalogError::unavailable)?;
+        let closing = CancellationToken::new();
+        tokio::spawn(keep_compacting(compactor, closing.clone()));
         // The first write flushes. What was replayed must not pile up over many short terms, and
         // once the fence is never read again, no late write of a predecessor's can matter.
         let unflushed = Mutex::new(Unflushed {
@@ -100,6 +125,7 @@ impl Slate {
             obsolete,
             unflushed,
             runtime: Handle::current(),
+            closing,
             _evicting,
         };
 
@@ -188,13 +214,28 @@ impl Ledger for Slate {
     }
 
     async fn close(&self) {
+        self.closing.cancel();
         close(self.db.clone()).await;
     }
 }
 
 impl Drop for Slate {
     fn drop(&mut self) {
+        self.closing.cancel();
         self.runtime.spawn(close(self.db.clone()));
+    }
+}
+
+/// Beside the database and not within it, whose opening would wait for the compactor's: six more
+/// round trips in a row.
+async fn keep_compacting(compactor: impl Fn() -> Compactor, closing: CancellationToken) {
+    let pause = || closing.run_until_cancelled(tokio::time::sleep(COMPACTOR_PAUSE));
+    while pause().await.is_some() {
+        let compactor = compactor();
+        if let Some(Err(error)) = closing.run_until_cancelled(compactor.run()).await {
+            tracing::warn!(%error, "the catalog's compactor has stopped; starting it again");
+        }
+        compactor.stop().await.ok();
     }
 }
 
@@ -209,6 +250,7 @@ fn settings(is_folder: bool) -> Settings {
     Settings {
         // The sequencer makes the groups and flushes each, so no timer is needed.
         flush_interval: None,
+        compactor_options: None,
         manifest_poll_interval: Duration::from_secs(5),
         l0_max_ssts: 64,
         l0_max_ssts_per_key: 64,

@@ -79,7 +79,7 @@ pub struct Args {
     pub(super) snapshot_lifetime: humantime::Duration,
     #[arg(long, default_value = "5s", help_heading = SERVER_FLAGS)]
     pub(super) query_timeout_max: humantime::Duration,
-    /// [default: 4s, or 15s for the failover scenario, so that queries are answered through a
+    /// [default: 4s, or 15s for the failover and sickness scenarios, so that queries are answered through a
     /// takeover]
     #[arg(long, help_heading = SERVER_FLAGS)]
     stale_limit: Option<humantime::Duration>,
@@ -116,11 +116,13 @@ impl Args {
 
     pub(super) fn stale_limit(&self) -> humantime::Duration {
         self.stale_limit.unwrap_or(
-            Duration::from_secs(if self.scenario == Scenario::Failover {
-                15
-            } else {
-                4
-            })
+            Duration::from_secs(
+                if matches!(self.scenario, Scenario::Failover | Scenario::Sickness) {
+                    15
+                } else {
+                    4
+                },
+            )
             .into(),
         )
     }
@@ -149,6 +151,7 @@ impl Args {
                 FaultKind::TerminateLeader,
                 FaultKind::RollingRestart,
             ],
+            Scenario::Sickness => FaultKind::SICKNESSES,
             Scenario::Overload => &[FaultKind::Overload],
             Scenario::Outage => &[FaultKind::StoreOutage],
             Scenario::Soak => &[],

@@ -51,6 +51,7 @@ pub enum Event {
         exit_code: Option<i32>,
         output: String,
     },
+    Watched(Watch),
     /// What `EXPLAIN ANALYZE` said of a count that had just been answered.
     Explained {
         sql: String,
@@ -208,6 +209,18 @@ pub struct Fault {
     pub alone: bool,
     pub during: Range<Moment>,
     pub detail: String,
+}
+
+/// What the nodes said of themselves during a sickness. Times are seconds from its start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watch {
+    pub kind: FaultKind,
+    /// The one that was struck, or for a full bucket, restarted.
+    pub node: usize,
+    pub during: Range<Moment>,
+    /// When each node was first not ready.
+    pub unready_after: Vec<Option<f64>>,
+    pub new_leader_after: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -45,6 +45,14 @@ pub enum FaultKind {
     KillWorkers,
     PauseWorkers,
     LostDerived,
+    FollowerLosesBucket,
+    SlowFollower,
+    IsolatedFollower,
+    SlowLeader,
+    LeaderLosesBucket,
+    LeaderLosesPeers,
+    SilentBucket,
+    FullBucket,
 }
 
 impl FaultKind {
@@ -93,11 +101,24 @@ impl FaultKind {
         Self::BigSwap,
     ];
 
+    /// A machine or a bucket that is half dead.
+    pub const SICKNESSES: &[Self] = &[
+        Self::FollowerLosesBucket,
+        Self::SlowFollower,
+        Self::IsolatedFollower,
+        Self::SlowLeader,
+        Self::LeaderLosesBucket,
+        Self::LeaderLosesPeers,
+        Self::SilentBucket,
+        Self::FullBucket,
+    ];
+
     /// What is promised of these depends on when the leader changes and how soon they are undone,
     /// so they kill and pause nodes themselves.
     fn strikes_alone(self) -> bool {
         use FaultKind::*;
         matches!(self, IgnoredConditions | OlderCatalog | MistakenRetention)
+            || Self::SICKNESSES.contains(&self)
     }
 
     /// Faults of one family would undo each other, so they never overlap.
@@ -129,6 +150,8 @@ pub enum Scenario {
     /// Kills and terminations of the leader and rolling restarts, one at a time, held to their time
     /// limits.
     Failover,
+    /// Slow links, lost routes and a full bucket, one at a time, held to their time limits.
+    Sickness,
     /// Fivefold overload for `--duration`, held to its rate.
     Overload,
     /// One store outage of `--duration`.

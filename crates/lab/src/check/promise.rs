@@ -57,5 +57,10 @@ promises! {
     Settles: "Once the load stops, the compaction backlog falls to 0.",
     Failover: "When the leader dies, acks resume within 6 s and queries are answered meanwhile.",
     Handover: "After SIGTERM a node drains, and a leader hands over within 3 s.",
+    StepsAside: "A node that loses the bucket or its peers is not ready within 5 s, and a fault that all share leaves all ready.",
+    PassesOn: "No query fails on a node whose link to the bucket is lost or slow.",
+    LeadMoves: "A leader that loses the bucket or its peers stops acks for at most 4 s, and a slow one hands over within 15 s.",
+    QuickRefusal: "While the bucket is silent no write waits over 4 s, and once that is known, none over 1 s.",
+    ReadsWhenFull: "While the bucket refuses writes, queries are fresh and nodes start.",
     OverloadRate: "Under fivefold overload the acked rate stays above 80% of its peak.",
 }

@@ -111,6 +111,8 @@ pub enum Outage {
     Denied,
     /// 404, as for a bucket that does not exist.
     NoBucket,
+    /// 403 for every PUT, as from Ceph at a bucket's quota. Reads and deletes are served.
+    Quota,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,7 +136,8 @@ impl Faults {
         if !path.contains(&self.path_contains) {
             return None;
         }
-        if let Some(outage) = self.outage {
+        let is_met = |outage: &Outage| *outage != Outage::Quota || operation == Operation::Put;
+        if let Some(outage) = self.outage.filter(is_met) {
             return Some(Fault::Outage(outage));
         }
         let reset = if operation == Operation::Get && rng.random() {

@@ -160,6 +160,7 @@ impl Gate {
                 "ServiceUnavailable",
             )),
             Fault::Outage(Outage::Denied) => Ok(denial(headers)),
+            Fault::Outage(Outage::Quota) => Ok(error_reply(StatusCode::FORBIDDEN, "QuotaExceeded")),
             Fault::Outage(Outage::NoBucket) => {
                 Ok(error_reply(StatusCode::NOT_FOUND, "NoSuchBucket"))
             }

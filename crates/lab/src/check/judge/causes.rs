@@ -65,6 +65,9 @@ fn fails_reads(kind: FaultKind) -> bool {
     ) || matches!(
         kind,
         StoreErrors | StoreLostReplies | StoreHangs | StoreOutage | StoreThrottles
+    ) || matches!(
+        kind,
+        FollowerLosesBucket | IsolatedFollower | LeaderLosesBucket | SilentBucket
     )
 }
 
@@ -86,7 +89,13 @@ fn was_refused_for_its_clock(facts: &Facts, partial: &Reading) -> bool {
 fn stops_a_node_or_a_spill(kind: FaultKind) -> bool {
     matches!(
         kind,
-        KillNode | KillLeader | KillAll | TerminateLeader | RollingRestart | KillWorkers
+        KillNode
+            | KillLeader
+            | KillAll
+            | TerminateLeader
+            | RollingRestart
+            | KillWorkers
+            | FullBucket
     ) || matches!(
         kind,
         EmptyCache | OldCache | FullCache | ClockHours | ClockWeeks

@@ -10,6 +10,7 @@ mod facts;
 mod findings;
 mod operations;
 mod protocol;
+mod sickness;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -43,7 +44,8 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         one.and_so(Promise::Isolated)
     }));
     accidents::check(events, &facts, &mut findings);
-    let measures = operations::check(events, &facts, &mut findings);
+    let mut measures = operations::check(events, &facts, &mut findings);
+    measures.sicknesses = sickness::check(events, &facts, &mut findings);
 
     let mut faults = BTreeMap::new();
     facts

@@ -1,6 +1,7 @@
 //! The promises made to operators, and the measurements that go with them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use regex::Regex;
 use serde::Serialize;
@@ -9,8 +10,9 @@ use super::access;
 use super::evidence::faults_at;
 use super::facts::{Facts, field};
 use super::findings::Findings;
+use super::sickness::Sickness;
 use crate::check::batch::{BatchId, SECOND_NS};
-use crate::check::history::{Event, Fault, Moment, Outcome, Overload, Sample, Verification};
+use crate::check::history::{Event, Moment, Outcome, Overload, Sample, Verification};
 use crate::check::plan::{FaultKind, Scenario};
 use crate::check::promise::Promise;
 use crate::check::question::Question;
@@ -41,6 +43,7 @@ pub struct Measures {
     /// At least, for each node: those that were answered, and those that failed.
     pub shuffles: BTreeMap<usize, [u64; 2]>,
     pub interruptions: Vec<Interruption>,
+    pub sicknesses: Vec<Sickness>,
     pub overloads: Vec<Overload>,
     pub resident_bytes_max: u64,
     pub disk_bytes_max: Option<u64>,
@@ -265,7 +268,9 @@ fn check_interruptions(facts: &Facts, findings: &mut Findings) -> Vec<Interrupti
         .faults
         .iter()
         .filter(|f| f.alone && matches!(f.kind, KillLeader | TerminateLeader | RollingRestart));
-    let interruptions: Vec<_> = timed.map(|fault| interruption(facts, fault)).collect();
+    let interruptions: Vec<_> = timed
+        .map(|fault| interruption(facts, fault.kind, &fault.during))
+        .collect();
     for pause in interruptions
         .iter()
         .filter(|_| facts.settings.scenario == Scenario::Failover)
@@ -284,8 +289,8 @@ fn check_interruptions(facts: &Facts, findings: &mut Findings) -> Vec<Interrupti
     interruptions
 }
 
-fn interruption(facts: &Facts, fault: &Fault) -> Interruption {
-    let began = fault.during.start;
+pub(super) fn interruption(facts: &Facts, kind: FaultKind, during: &Range<Moment>) -> Interruption {
+    let began = during.start;
     // The ack of a resend, or one that was already on its way, does not show that commits work.
     let firsts = facts.batches.values().filter_map(|life| {
         life.attempts
@@ -302,7 +307,7 @@ fn interruption(facts: &Facts, fault: &Fault) -> Interruption {
     let gaps = acks
         .windows(2)
         .map(|pair| pair[0]..pair[1])
-        .take_while(|gap| gap.start <= fault.during.end);
+        .take_while(|gap| gap.start <= during.end);
     let gap = gaps
         .max_by(|a, b| (a.end - a.start).total_cmp(&(b.end - b.start)))
         .unwrap_or(began..began);
@@ -310,7 +315,7 @@ fn interruption(facts: &Facts, fault: &Fault) -> Interruption {
         .answers()
         .filter(|(r, _)| gap.contains(&r.during.start) && gap.contains(&r.during.end));
     Interruption {
-        kind: fault.kind,
+        kind,
         seconds: gap.end - gap.start,
         answers_meanwhile: meanwhile.count(),
     }

@@ -167,6 +167,9 @@ impl Display for Verdict {
                 pause.kind, pause.seconds, pause.answers_meanwhile
             )?;
         }
+        for sickness in &self.measures.sicknesses {
+            writeln!(f, "{sickness:.2?}")?;
+        }
         self.measures
             .overloads
             .iter()

@@ -133,6 +133,10 @@ impl Strike<'_> {
             StoreThrottles => self.throttle_store().await?,
             KillWorkers => self.kill_workers().await,
             PauseWorkers => self.pause_workers().await,
+            FollowerLosesBucket | SlowFollower | IsolatedFollower | SlowLeader
+            | LeaderLosesBucket | LeaderLosesPeers | SilentBucket | FullBucket => {
+                self.sicken(kind).await?
+            }
         };
         Ok(Some(detail))
     }
@@ -556,7 +560,7 @@ impl Strike<'_> {
     }
 }
 
-fn rules(
+pub(super) fn rules(
     party: Party,
     others: &[Party],
     outward: Option<Effect>,

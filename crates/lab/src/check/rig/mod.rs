@@ -8,6 +8,7 @@ mod faults;
 mod member;
 mod network;
 mod shim;
+mod sickness;
 
 use std::collections::HashSet;
 use std::path::Path;

@@ -21,6 +21,7 @@ tests:
       - { series: stratum_store_failures_total, values: 0+1x20 }
       - { series: stratum_store_checksum_mismatches_total, values: 0x20 }
       - { series: stratum_reload_failing, values: 0x20 }
+      - { series: stratum_node_sick, values: 0x20 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 20m, exp_samples: [] }
 
@@ -43,6 +44,7 @@ tests:
       - { series: stratum_store_failures_total, values: 0+100x20 }
       - { series: stratum_store_checksum_mismatches_total, values: 0x10 1x10 }
       - { series: stratum_reload_failing, values: 1x20 }
+      - { series: stratum_node_sick, values: 1x20 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -50,6 +52,7 @@ tests:
           - { labels: '{alertname="StratumNodeDown"}', value: 1 }
           - { labels: '{alertname="StratumLeaderChanging"}', value: 1 }
           - { labels: '{alertname="StratumSnapshotStale"}', value: 1 }
+          - { labels: '{alertname="StratumNodeSick"}', value: 1 }
           - { labels: '{alertname="StratumAcksSlow"}', value: 1 }
           - { labels: '{alertname="StratumWritesRefused"}', value: 1 }
           - { labels: '{alertname="StratumDataDropped"}', value: 1 }

@@ -1,0 +1,72 @@
+//! What a node's other parts learn of its health, and how they give cause to look into it.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use super::handle::Catalog;
+use crate::{
+    error::{CatalogError, Result},
+    node::Health,
+    protocol::Node,
+};
+
+/// A request that takes this long is cause to look.
+const SLOW_REQUEST: Duration = Duration::from_millis(600);
+
+impl Catalog {
+    /// Why load balancers should prefer this node's peers, if they should. A fault that all nodes
+    /// share is no such reason.
+    pub fn ailment(&self) -> Option<String> {
+        self.link
+            .health
+            .read(Health::ailment)
+            .map(|it| it.to_string())
+    }
+
+    /// Fails while a write is known to be hopeless.
+    pub fn check_writable(&self) -> Result<()> {
+        if self.link.is_read_only() {
+            return Err(CatalogError::unavailable(
+                "the bucket refuses the leader's writes, as it would at its quota",
+            ));
+        }
+        let obstacle = self.link.health.read(Health::obstacle_to_writes);
+        obstacle.map_or(Ok(()), |it| Err(CatalogError::Unavailable(it)))
+    }
+
+    /// To be raced against a write. Ends once that is known to be hopeless.
+    pub async fn until_unwritable(&self) -> CatalogError {
+        CatalogError::Unavailable(self.until(false, Health::obstacle_to_writes).await)
+    }
+
+    /// To be raced against a query. Ends once a peer that `fits` is known to be better off than
+    /// this node, which may be at once. Only if the query `is_timed` is its slowness cause to look.
+    pub async fn until_outdone(&self, is_timed: bool, fits: impl Fn(&Node) -> bool) -> Node {
+        let pick = |health: &Health| {
+            let peers: Vec<_> = health
+                .better_peers()
+                .iter()
+                .filter(|peer| fits(peer))
+                .collect();
+            let random = self.link.around.host.random() as usize;
+            Some(peers[random.checked_rem(peers.len())?].clone())
+        };
+        match self.link.health.read(pick) {
+            Some(peer) => peer,
+            None if is_timed => self.until(true, pick).await,
+            None => self.link.health.wait(|health| pick(health)).await,
+        }
+    }
+
+    async fn until<T>(&self, is_large: bool, verdict: impl Fn(&Health) -> Option<T>) -> T {
+        sleep(SLOW_REQUEST).await;
+        loop {
+            self.link.timer.raise_doubt(is_large);
+            let verdict = self.link.health.wait(|health| verdict(health));
+            if let Ok(verdict) = timeout(SLOW_REQUEST, verdict).await {
+                return verdict;
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Keeps a lease: rewrites it, which shows rivals that its holder is alive, and reads it in between.
+//!
+//! Either confirms the leadership. A read costs a twelfth as much, may overlap others when the
+//! bucket is slow, and still works when the bucket is full. Together they cost $12 a month at S3's
+//! list price.
+
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    conditions,
+    lease::{Content, Lease, validity},
+};
+use crate::{
+    error::Result,
+    leader::{Confirmation, Leadership},
+    world::{Condition, Tag},
+};
+
+/// Some stores refuse to write one name more than once a second.
+const WRITE_PERIOD: Duration = Duration::from_millis(1150);
+/// The age of the latest confirmation at which the lease is read.
+const READ_AFTER: Duration = Duration::from_millis(600);
+/// Between reads, while none brings a newer confirmation than that.
+const READ_PERIOD: Duration = Duration::from_millis(200);
+/// Only a condition would keep a write on an older confirmation from a rival's lease.
+const WRITE_WITHIN: Duration = Duration::from_secs(2);
+/// A request that takes this long, or a confirmation that grows this much older than `READ_AFTER`,
+/// makes the lease say for a while that the bucket is slow.
+const SLOW_REQUEST: Duration = Duration::from_millis(500);
+const SLOW_SPELL: Duration = Duration::from_secs(5);
+const FAILED_WRITES_MAX: u32 = 2;
+
+struct Renewal<'a> {
+    lease: &'a mut Lease,
+    leadership: &'a Leadership,
+    /// The last of this node's writes that is known to have overwritten no rival's.
+    sound_serial: u64,
+    /// When the latest confirmation was asked for.
+    confirmed: Instant,
+    failed_writes: u32,
+    next_write: Instant,
+    slow_until: Instant,
+    /// Every write from this serial on has said that the bucket is slow.
+    slow_from: Option<u64>,
+}
+
+/// Returns once another node has the lease, and fails if the bucket ignores conditions.
+pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
+    let around = lease.around.clone();
+    let won = leadership.confirmation.read(|it| it.map(|it| it.asked));
+    let won = won.expect("a lease is won with a confirmation");
+    let mut renewal = Renewal {
+        sound_serial: lease.serial,
+        next_write: lease.begins.unwrap_or(won + WRITE_PERIOD),
+        lease,
+        leadership,
+        confirmed: won,
+        failed_writes: 0,
+        slow_until: won,
+        slow_from: None,
+    };
+    let (mut requests, mut last_sent, mut is_writing) = (FuturesUnordered::new(), won, false);
+    loop {
+        let now = around.host.now();
+        // Only a condition would keep the write of a leader that has lapsed from a rival's lease.
+        let may_write = !is_writing && now < renewal.confirmed + WRITE_WITHIN;
+        let next_read = (renewal.confirmed + READ_AFTER).max(last_sent + READ_PERIOD);
+        let next = if may_write {
+            next_read.min(renewal.next_write)
+        } else {
+            next_read
+        };
+        if now >= next {
+            let is_write = may_write && now >= renewal.next_write;
+            let request = if is_write {
+                (is_writing, renewal.next_write) = (true, now + WRITE_PERIOD);
+                let (content, condition) = renewal.next_content(now);
+                let write = content.write(around.clone(), condition);
+                // The predecessor may have overwritten the lease since this node last read it.
+                let (bucket, is_first) = (around.bucket.clone(), renewal.lease.begins.is_some());
+                let probe = async move {
+                    if is_first {
+                        conditions::probe(&*bucket).await
+                    } else {
+                        Ok(())
+                    }
+                };
+                try_join(write, probe)
+                    .map_ok(|(written, ())| written)
+                    .boxed()
+            } else {
+                Content::read(around.clone()).boxed()
+            };
+            requests.push(request.map(move |reply| (is_write, now, reply)));
+            last_sent = now;
+            continue;
+        }
+        let (is_write, asked, reply) = tokio::select! {
+            biased;
+            Some(done) = requests.next() => done,
+            () = sleep(next - now) => continue,
+        };
+        if is_write {
+            is_writing = false;
+            let has_failed = !matches!(reply, Ok(Some(_)));
+            renewal.failed_writes = if has_failed {
+                renewal.failed_writes + 1
+            } else {
+                0
+            };
+        }
+        let is_kept = match reply {
+            // It may have been refused because of its own first attempt. The next read tells.
+            Ok(None) if is_write => Ok(true),
+            Ok(found) => renewal.judge(found, asked, is_write).await,
+            Err(error) => Err(error),
+        };
+        match is_kept {
+            Ok(true) => {}
+            Ok(false) => return Ok(()),
+            Err(error) if error.is_retryable() => {
+                tracing::debug!(%error, "could not renew the lease")
+            }
+            Err(error) => {
+                renewal.lease.disown();
+                return Err(error);
+            }
+        }
+    }
+}
+
+impl Renewal<'_> {
+    fn next_content(&mut self, now: Instant) -> (Content, Condition) {
+        let (mut content, condition) = self.lease.next(true);
+        if now > self.confirmed + READ_AFTER + SLOW_REQUEST {
+            self.slow_until = now + SLOW_SPELL;
+        }
+        content.is_slow = now < self.slow_until;
+        self.slow_from = self
+            .slow_from
+            .or(Some(content.serial))
+            .filter(|_| content.is_slow);
+        if !content.is_slow {
+            // A rival that replaces this write will wait no longer.
+            let shorten = |it: &mut Confirmation| it.validity = validity(false);
+            self.leadership
+                .confirmation
+                .update(|it| it.as_mut().map(shorten));
+        }
+        (content, condition)
+    }
+
+    /// Takes note of what the lease held at some time after `asked`. Returns whether it may still
+    /// be this node's.
+    async fn judge(
+        &mut self,
+        found: Option<(Content, Tag)>,
+        asked: Instant,
+        is_write: bool,
+    ) -> Result<bool> {
+        let (now, leadership) = (self.lease.around.host.now(), self.leadership);
+        let is_overtaken = asked < self.confirmed;
+        let (content, tag) = match found {
+            Some((content, tag)) if content.holder == self.lease.holder => (content, tag),
+            Some((content, _)) if !content.was_absent => return Ok(false),
+            _ if is_overtaken => return Ok(true),
+            // It was deleted, and nothing says who had it then.
+            placeholder => {
+                self.lease.seen = placeholder.map(|(_, tag)| (tag, now));
+                self.next_write = now;
+                return Ok(leadership.is_valid());
+            }
+        };
+        if content.serial > self.sound_serial {
+            let is_probed = is_write && self.lease.begins.is_some() && leadership.is_confirmed();
+            if !leadership.is_valid() && !is_probed {
+                if content.was_absent {
+                    return Ok(false);
+                }
+                self.lease.confirm().await?;
+            }
+            (self.sound_serial, self.lease.seen) = (content.serial, Some((tag, now)));
+        }
+        if is_overtaken {
+            return Ok(true);
+        }
+        if now > asked + SLOW_REQUEST {
+            self.slow_until = now + SLOW_SPELL;
+        }
+        self.confirmed = asked;
+        self.lease.begins.take_if(|_| content.successor.is_none());
+        let confirmation = Confirmation {
+            asked,
+            validity: validity(self.slow_from.is_some_and(|first| content.serial >= first)),
+            round_trip: now - asked,
+            has_begun: self.lease.begins.is_none(),
+            is_read_only: self.failed_writes >= FAILED_WRITES_MAX,
+        };
+        leadership
+            .confirmation
+            .update(|it| *it = Some(confirmation));
+        Ok(true)
+    }
+}

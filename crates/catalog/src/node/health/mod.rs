@@ -1,0 +1,141 @@
+//! Whether this node is worse off than its peers.
+//!
+//! A slow bucket and a slow link to it look the same from one node, and call for opposite things:
+//! work should leave a sick node, but if every node called itself sick there would be nobody left.
+//! So a node judges itself only by comparison, in rounds of about a second:
+//!
+//! 1. It times a read of the bucket (`timer`).
+//! 2. If that is slow, or the leader is not answering, it asks a few peers to do the same.
+//! 3. `verdict` draws the conclusion from this round and those before it.
+//!
+//! Rounds run only while there is cause: a slow request, a slow lease, a silent leader, or an
+//! earlier bad round. A cluster that is well sends nothing. No promise rests on any of this; a wrong
+//! verdict only moves work.
+
+mod timer;
+mod verdict;
+
+use std::time::Duration;
+
+use futures::{FutureExt, future::join_all};
+use tokio::time::{sleep, timeout};
+
+use self::{
+    timer::READ_TIMEOUT,
+    verdict::{GOOD_READ, Peer, Round},
+};
+pub use self::{timer::Timer, verdict::Health};
+use super::link::Link;
+use crate::protocol::{Reply, Request};
+
+const ROUND_PERIOD: Duration = Duration::from_secs(1);
+const LOOK_PERIOD: Duration = Duration::from_millis(500);
+const PEER_TIMEOUT: Duration = READ_TIMEOUT.saturating_add(Duration::from_millis(250));
+const PEERS_ASKED_MAX: usize = 4;
+/// Three heartbeats.
+const SILENCE_MAX: Duration = Duration::from_millis(1500);
+/// Two renewals.
+const LEASE_AGE_MAX: Duration = Duration::from_millis(2500);
+const SLOW_LEASE: Duration = Duration::from_millis(400);
+/// A round that overruns by this much says more of this node's processor than of its network.
+const OVERRUN_MAX: Duration = Duration::from_millis(500);
+
+pub async fn watch_health(link: &Link) {
+    let host = &link.around.host;
+    metrics::gauge!("stratum_node_sick").set(0);
+    // All nodes of a folder reach it alike.
+    if link.around.bucket.folder().is_some() {
+        return;
+    }
+    let mut is_large = false;
+    loop {
+        let doubt = timeout(LOOK_PERIOD, link.timer.doubt.wait(Option::take))
+            .await
+            .ok();
+        let is_well = link.health.read(Health::is_well);
+        let lease = link
+            .leader()
+            .and_then(|it| it.leadership.confirmation.read(|it| *it));
+        let has_slow_lease = lease.is_some_and(|it| it.round_trip > SLOW_LEASE);
+        if doubt.is_none() && is_well && !has_slow_lease && !has_lost_leader(link) {
+            continue;
+        }
+        // A narrow link shows only in a large read, even once the load has left it.
+        is_large = doubt == Some(true) || is_large && !is_well;
+        let began = host.now();
+        let round = play_round(link, is_large).await;
+        if host.since(began) < GOOD_READ + PEER_TIMEOUT + OVERRUN_MAX {
+            conclude(link, &round);
+        }
+        if !link.health.read(Health::is_well) {
+            link.timer.raise_doubt(false);
+        }
+        sleep(ROUND_PERIOD.saturating_sub(host.since(began))).await;
+    }
+}
+
+fn has_lost_leader(link: &Link) -> bool {
+    let latest = link.contact.read(|contact| contact.latest);
+    latest.is_some_and(|heard| link.around.host.since(heard.answered) > SILENCE_MAX)
+}
+
+async fn play_round(link: &Link, is_large: bool) -> Round {
+    let (around, timer) = (&link.around, &link.timer);
+    let own = timer.read_time(around, is_large).shared();
+    let began = around.host.now();
+    let small = async {
+        if is_large {
+            timer.read_time(around, false).await;
+        }
+    };
+    let ask = async |node| {
+        let reply = link.ask(&node, Request::TimeBucket { is_large }, PEER_TIMEOUT);
+        match reply.await {
+            Some(Reply::Timed {
+                read_time,
+                is_in_touch,
+            }) => Some(Peer {
+                node,
+                read_time,
+                is_in_touch,
+            }),
+            _ => None,
+        }
+    };
+    let peers = async {
+        if !has_lost_leader(link) && matches!(timeout(GOOD_READ, own.clone()).await, Ok(Some(_))) {
+            return Vec::new();
+        }
+        // Those that could take over its work, if there are any.
+        let roles = &around.config.roles;
+        let mut peers = link.some_peers(PEERS_ASKED_MAX - 1, |peer| {
+            !peer.is_sick && peer.roles == *roles
+        });
+        let count = PEERS_ASKED_MAX - peers.len();
+        peers.extend(link.some_peers(count, |peer| !peers.contains(peer)));
+        join_all(peers.into_iter().map(ask)).await
+    };
+    let (read_time, (), peers) = futures::join!(own.clone(), small, peers);
+    let lease_changed = link.lease_changed.read(|it| *it);
+    Round {
+        read_time,
+        reaches_bucket: read_time.is_some() || timer.was_answered_since(began),
+        has_lost_leader: has_lost_leader(link),
+        is_lease_renewed: lease_changed.is_some_and(|at| around.host.since(at) < LEASE_AGE_MAX),
+        peers,
+    }
+}
+
+fn conclude(link: &Link, round: &Round) {
+    let (before, after) = link.health.update(|health| {
+        let before = health.ailment();
+        health.observe(round);
+        (before, health.ailment())
+    });
+    metrics::gauge!("stratum_node_sick").set(u8::from(after.is_some()));
+    match after {
+        _ if after == before => {}
+        Some(ailment) => tracing::warn!(read_time = ?round.read_time, "not ready: {ailment}"),
+        None => tracing::info!("ready again: this node is as well off as its peers"),
+    }
+}

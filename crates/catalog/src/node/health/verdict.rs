@@ -1,0 +1,152 @@
+//! What follows from the rounds so far. No I/O, no clocks.
+
+use std::time::Duration;
+
+use crate::protocol::Node;
+
+/// A node whose read takes no longer has nothing to gain from a peer.
+pub const GOOD_READ: Duration = Duration::from_millis(150);
+/// A peer is better off if this node's read takes twice as long as its own, and this much more.
+const MARGIN: Duration = Duration::from_millis(100);
+/// In a row: the bad rounds that make a node sick, and the good ones that make it well.
+const ROUNDS: u32 = 2;
+/// A node that is only slow is given one more.
+const SLOW_ROUNDS: u32 = 3;
+/// A change of leader stops acks for a second.
+const HANDOVER_ROUNDS: u32 = 5;
+
+/// What a peer said of itself.
+pub struct Peer {
+    pub node: Node,
+    pub read_time: Option<Duration>,
+    pub is_in_touch: bool,
+}
+
+pub struct Round {
+    pub read_time: Option<Duration>,
+    pub reaches_bucket: bool,
+    pub has_lost_leader: bool,
+    /// Whether the lease shows that some other node is leading.
+    pub is_lease_renewed: bool,
+    /// Each that was asked, or `None` if it did not answer.
+    pub peers: Vec<Option<Peer>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Ailment {
+    #[error("this node cannot reach the bucket, though others can")]
+    NoBucket,
+    #[error("this node reaches the bucket much more slowly than others do")]
+    SlowBucket,
+    #[error("this node is cut off from the catalog's leader")]
+    CutOff,
+}
+
+/// The default is a node that is well.
+#[derive(Default)]
+pub struct Health {
+    ailment: Option<Ailment>,
+    /// Since the node was last well.
+    bad_rounds: u32,
+    good_rounds: u32,
+    /// In a row, in which the bucket did not answer, whatever it did for others.
+    silent_rounds: u32,
+    better_peers: Vec<Node>,
+}
+
+impl Round {
+    fn is_better_off(&self, peer: &Peer) -> bool {
+        let is_quicker = |theirs| self.read_time.is_none_or(|own| own > 2 * theirs + MARGIN);
+        let has_leader = self.has_lost_leader && peer.is_in_touch;
+        peer.read_time
+            .is_some_and(|theirs| is_quicker(theirs) || has_leader)
+    }
+
+    fn ailment(&self) -> Option<Ailment> {
+        let mut peers = self.peers.iter().flatten();
+        // Silence from all may also mean that they have died. Then the bucket would answer, and
+        // nobody would renew the lease.
+        let is_alone = !self.peers.is_empty() && peers.clone().next().is_none();
+        let others_go_on =
+            is_alone && self.is_lease_renewed || peers.clone().any(|peer| peer.is_in_touch);
+        if self.has_lost_leader && others_go_on || is_alone && !self.reaches_bucket {
+            Some(Ailment::CutOff)
+        } else if !peers.any(|peer| self.is_better_off(peer)) {
+            None
+        } else if self.reaches_bucket {
+            Some(Ailment::SlowBucket)
+        } else {
+            Some(Ailment::NoBucket)
+        }
+    }
+}
+
+impl Health {
+    pub(super) fn observe(&mut self, round: &Round) {
+        self.silent_rounds = if round.reaches_bucket {
+            0
+        } else {
+            self.silent_rounds + 1
+        };
+        let Some(ailment) = round.ailment() else {
+            self.good_rounds += 1;
+            if self.ailment.is_none() || self.good_rounds >= ROUNDS {
+                *self = Self {
+                    silent_rounds: self.silent_rounds,
+                    ..Self::default()
+                };
+            }
+            return;
+        };
+        (self.bad_rounds, self.good_rounds) = (self.bad_rounds + 1, 0);
+        let needed = if ailment == Ailment::SlowBucket {
+            SLOW_ROUNDS
+        } else {
+            ROUNDS
+        };
+        if self.bad_rounds >= needed {
+            self.ailment = Some(ailment);
+        }
+        let better = round
+            .peers
+            .iter()
+            .flatten()
+            .filter(|peer| round.is_better_off(peer));
+        self.better_peers = better.map(|peer| peer.node.clone()).collect();
+    }
+
+    pub fn ailment(&self) -> Option<Ailment> {
+        self.ailment
+    }
+
+    pub fn is_sick(&self) -> bool {
+        self.ailment.is_some()
+    }
+
+    /// Not even in doubt.
+    pub(super) fn is_well(&self) -> bool {
+        self.bad_rounds == 0 && self.silent_rounds == 0
+    }
+
+    /// Known from the first bad round on, since passing a query on is cheap.
+    pub fn better_peers(&self) -> &[Node] {
+        &self.better_peers
+    }
+
+    /// Why a write would only wait and then fail, if it would.
+    pub fn obstacle_to_writes(&self) -> Option<String> {
+        if self.silent_rounds >= ROUNDS {
+            return Some("the bucket does not answer this node".into());
+        }
+        let is_cut_off = self.ailment == Some(Ailment::CutOff) && self.good_rounds == 0;
+        is_cut_off.then(|| Ailment::CutOff.to_string())
+    }
+
+    pub fn knows_better_leader(&self) -> bool {
+        self.is_sick() && self.better_peers.iter().any(|peer| peer.may_lead)
+    }
+
+    pub fn should_hand_over(&self) -> bool {
+        self.knows_better_leader() && self.bad_rounds >= HANDOVER_ROUNDS && self.good_rounds == 0
+    }
+}

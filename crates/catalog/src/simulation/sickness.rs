@@ -1,0 +1,300 @@
+//! Nodes that are half dead: slow links, lost routes and a full bucket.
+//!
+//! `story` adds them to the random faults, for the oracle to judge. The scenarios say how soon each
+//! is noticed, and that a fault which all nodes share makes none of them sick.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    cluster::{Cluster, Role},
+    faults::{self, put_to_work},
+    scenarios::{INGEST, LEADER, QUERY, STANDBY, check, seconds},
+    universe::{Place, Universe},
+};
+
+pub async fn story(universe: Arc<Universe>) {
+    let (cluster, quiet) = faults::begin(universe.clone(), seconds(2));
+    let slow_link = async || {
+        sleep(universe.millis(0..40_000)).await;
+        let node = universe.pick(&cluster.leaders()).unwrap_or_default();
+        slow_down(&cluster, node, universe.millis(100..1500));
+        for _ in 0..universe.roll(1..16) {
+            sleep(seconds(1)).await;
+            cluster
+                .member(node)
+                .worker
+                .catalog
+                .ailment()
+                .inspect(|_| universe.note("sick node"));
+        }
+        slow_down(&cluster, node, Duration::ZERO);
+    };
+    let quota = async {
+        sleep(universe.millis(0..40_000)).await;
+        universe.note("full bucket");
+        universe.stored.lock().is_full = Some(universe.chance(0.5));
+        sleep(universe.millis(1..16_000)).await;
+        universe.stored.lock().is_full = None;
+    };
+    futures::join!(
+        slow_link(),
+        slow_link(),
+        quota,
+        faults::strike_all(&cluster, &quiet)
+    );
+    faults::end(&cluster, &quiet, Duration::ZERO).await;
+}
+
+fn to_bucket(node: usize) -> Vec<(Place, Place)> {
+    vec![
+        (Place::Node(node), Place::Bucket),
+        (Place::Bucket, Place::Node(node)),
+    ]
+}
+
+fn slow_down(cluster: &Cluster, node: usize, round_trip: Duration) {
+    let delays = to_bucket(node)
+        .into_iter()
+        .map(|route| (route, round_trip / 2));
+    cluster.universe.network.lock().delays.extend(delays);
+}
+
+/// Nothing gets through, and no connection is reset.
+fn silence(cluster: &Cluster, routes: Vec<(Place, Place)>) {
+    let delays = routes
+        .into_iter()
+        .map(|route| (route, Duration::from_hours(1)));
+    cluster.universe.network.lock().delays.extend(delays);
+}
+
+fn sick_nodes(cluster: &Cluster) -> Vec<usize> {
+    let is_sick = |node: &usize| cluster.member(*node).worker.catalog.ailment().is_some();
+    cluster.nodes().into_iter().filter(is_sick).collect()
+}
+
+async fn expect(limit: Duration, what: &str, holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < limit, "not within {limit:?}: {what}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// As if every node had a query that does not end.
+async fn with_slow_queries(cluster: &Cluster, story: impl Future<Output = ()>) {
+    let query = async |node| {
+        cluster
+            .member(node)
+            .worker
+            .catalog
+            .until_outdone(true, |_| false)
+            .await
+    };
+    tokio::select! {
+        biased;
+        () = story => {}
+        _ = join_all(cluster.nodes().into_iter().map(query)) => {}
+    }
+}
+
+fn terms(cluster: &Cluster) -> u64 {
+    cluster.universe.stored.lock().ledger_epoch
+}
+
+/// Of an operation that needs no upload, since an ingester under load always has one waiting.
+async fn expect_commit(cluster: &Cluster, limit: Duration, fault: impl FnOnce()) {
+    let (worker, began) = (cluster.member(INGEST).worker, Instant::now());
+    cluster.universe.network.lock().ledger_opening_millis = Some(200..300);
+    fault();
+    expect(limit, "a new leader", || {
+        cluster.leaders().contains(&STANDBY)
+    })
+    .await;
+    let retention = worker.catalog.settings().retention;
+    worker.catalog.set_retention(retention).await.unwrap();
+    assert!(began.elapsed() < limit, "took {:?}", began.elapsed());
+}
+
+#[test]
+fn a_dead_leader_is_replaced_in_about_two_seconds() {
+    check(50, |cluster| async move {
+        // Every simulated request may take twice the usual time.
+        let limit = Duration::from_millis(2200);
+        expect_commit(&cluster, limit, || cluster.member(LEADER).process.kill()).await;
+    });
+}
+
+#[test]
+fn a_leader_that_loses_its_peers_or_the_bucket_is_replaced_in_four() {
+    check(100, |cluster| async move {
+        let routes = if cluster.universe.chance(0.5) {
+            cluster.routes_to_nodes(Place::Node(LEADER))
+        } else {
+            to_bucket(LEADER)
+        };
+        expect_commit(&cluster, seconds(4), || silence(&cluster, routes)).await;
+    });
+}
+
+#[test]
+fn a_standby_that_is_cut_off_deposes_nobody() {
+    check(50, |cluster| async move {
+        let mut routes = cluster.routes_to_nodes(Place::Node(STANDBY));
+        if cluster.universe.chance(0.5) {
+            routes.truncate(2);
+        }
+        let sick = expect(seconds(5), "it is sick", || {
+            sick_nodes(&cluster) == [STANDBY]
+        });
+        futures::join!(cluster.cut_for(routes, seconds(30)), sick);
+        assert_eq!((cluster.leaders(), terms(&cluster)), (vec![LEADER], 1));
+    });
+}
+
+#[test]
+fn a_slow_leader_hands_over_once() {
+    check(50, |cluster| async move {
+        slow_down(&cluster, LEADER, cluster.universe.millis(450..900));
+        expect(seconds(15), "it hands over", || {
+            cluster.leaders() == [STANDBY]
+        })
+        .await;
+        sleep(seconds(120)).await;
+        assert_eq!((cluster.leaders(), terms(&cluster)), (vec![STANDBY], 2));
+    });
+}
+
+#[test]
+fn a_bucket_that_is_slow_for_all_makes_nobody_sick_and_moves_no_lead() {
+    check(20, |cluster| async move {
+        let round_trip = cluster.universe.millis(200..800);
+        for node in cluster.nodes() {
+            slow_down(&cluster, node, round_trip);
+        }
+        with_slow_queries(&cluster, async {
+            for _ in 0..120 {
+                sleep(seconds(1)).await;
+                assert_eq!((sick_nodes(&cluster), terms(&cluster)), (vec![], 1));
+            }
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
+    check(20, |cluster| async move {
+        let round_trip = cluster.universe.millis(900..1300);
+        for node in cluster.nodes() {
+            slow_down(&cluster, node, round_trip);
+        }
+        with_slow_queries(&cluster, async {
+            sleep(seconds(30)).await;
+            for _ in 0..10 {
+                cluster.expect_service(INGEST, seconds(12)).await;
+                assert_eq!(
+                    cluster.member(INGEST).worker.catalog.check_writable(),
+                    Ok(())
+                );
+            }
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_query_node_that_loses_the_bucket_names_a_better_one_and_recovers() {
+    check(50, |cluster| async move {
+        if cluster.universe.chance(0.5) {
+            silence(&cluster, to_bucket(QUERY));
+        } else {
+            slow_down(&cluster, QUERY, Duration::from_millis(400));
+        }
+        let catalog = cluster.member(QUERY).worker.catalog;
+        let better = timeout(
+            seconds(2),
+            catalog.until_outdone(true, |peer| peer.holds_files),
+        );
+        assert!(better.await.unwrap().may_lead);
+        expect(seconds(3), "it is sick", || sick_nodes(&cluster) == [QUERY]).await;
+
+        cluster.universe.network.lock().delays.clear();
+        expect(seconds(5), "it is well", || sick_nodes(&cluster).is_empty()).await;
+    });
+}
+
+#[test]
+fn an_ingester_that_is_cut_off_is_not_ready() {
+    check(50, |cluster| async move {
+        silence(&cluster, cluster.routes_to_nodes(Place::Node(INGEST)));
+        if cluster.universe.chance(0.5) {
+            silence(&cluster, to_bucket(INGEST));
+        }
+        expect(seconds(5), "it is sick", || {
+            sick_nodes(&cluster) == [INGEST]
+        })
+        .await;
+        assert!(
+            cluster
+                .member(INGEST)
+                .worker
+                .catalog
+                .check_writable()
+                .is_err()
+        );
+    });
+}
+
+#[test]
+fn a_silent_bucket_is_soon_refused_for_and_makes_nobody_sick() {
+    check(20, |cluster| async move {
+        silence(&cluster, cluster.routes_to_nodes(Place::Bucket));
+        let catalog = cluster.member(INGEST).worker.catalog;
+        timeout(seconds(4), catalog.until_unwritable())
+            .await
+            .unwrap();
+        for _ in 0..60 {
+            assert!(catalog.check_writable().is_err() && sick_nodes(&cluster).is_empty());
+            sleep(seconds(1)).await;
+        }
+        cluster.universe.network.lock().delays.clear();
+        expect(seconds(5), "it may write", || {
+            catalog.check_writable().is_ok()
+        })
+        .await;
+    });
+}
+
+#[test]
+fn queries_stay_fresh_and_nodes_start_while_the_bucket_is_full() {
+    check(10, |cluster| async move {
+        let (universe, quiet) = (&cluster.universe, CancellationToken::new());
+        for node in cluster.nodes() {
+            put_to_work(cluster.member(node), &quiet);
+        }
+        sleep(universe.millis(1000..3000)).await;
+        universe.stored.lock().is_full = Some(universe.chance(0.5));
+        sleep(seconds(90)).await;
+        let newcomer = cluster.start(INGEST + 1, Role::Query).worker;
+        for _ in 0..30 {
+            assert_eq!(newcomer.query().await, Ok(false));
+            assert!(newcomer.catalog.check_writable().is_err() && sick_nodes(&cluster).is_empty());
+            sleep(seconds(1)).await;
+        }
+        universe.stored.lock().is_full = None;
+        cluster.expect_service(INGEST, seconds(8)).await;
+    });
+}
+
+#[test]
+fn a_leader_writes_its_lease_less_than_once_a_second() {
+    check(5, |cluster| async move {
+        sleep(seconds(60)).await;
+        let writes = &cluster.universe.stored.lock().lease_writes;
+        assert!(writes.windows(2).all(|pair| pair[1] - pair[0] > seconds(1)));
+    });
+}

@@ -1,0 +1,108 @@
+//! Nodes and buckets that are half dead. How soon each is noticed is the simulation's and the
+//! checker's business.
+
+use stratum_lab::s3::{Family, Faults, Outage};
+
+use crate::balancer::Balancer;
+use crate::bed::{Bed, eventually, forgetful_node, metric, node, status_of};
+use crate::records::{CENSUS, census_of, now, numbered};
+
+async fn set_outage(bed: &Bed, outage: Option<Outage>) {
+    let faults = Faults {
+        outage,
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&faults).await.unwrap();
+}
+
+async fn until_refused(bed: &Bed, words: &str) {
+    let write = async || bed.client(0).send(&numbered(now(), 0..0)).await;
+    let says = |answer: &Result<_, stratum_lab::client::Failure>| {
+        answer
+            .as_ref()
+            .is_err_and(|it| it.status() == Some(503) && it.to_string().contains(words))
+    };
+    eventually(words, write, says).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_node_that_loses_the_bucket_passes_its_queries_on_and_is_not_ready() {
+    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+    let bucket = bed
+        .endpoint()
+        .trim_start_matches("http://")
+        .parse()
+        .unwrap();
+    let link = Balancer::start(vec![bucket]).await;
+    let behind_link = node("query").env("AWS_ENDPOINT_URL", format!("http://{}", link.address));
+    bed.cluster.add(behind_link).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&numbered(now(), 0..10)).await;
+
+    link.lose_replies();
+    let answer = bed.client(1).sql(CENSUS).await.unwrap();
+    assert_eq!(serde_json::Value::from(answer.rows), census_of(10));
+    assert!(metric(&bed, "stratum_queries_forwarded_total").await > 0);
+    let is_ready = async || bed.client(1).is_ready().await;
+    eventually("it is not ready", is_ready, |is_ready| !is_ready).await;
+    assert!(bed.client(0).is_ready().await);
+    assert_eq!(status_of(bed.client(1).sql("SELECT nonsense").await), 400);
+
+    link.heal();
+    eventually("it is ready again", is_ready, |is_ready| *is_ready).await;
+}
+
+#[tokio::test]
+async fn a_silent_bucket_is_named_in_refusals_and_leaves_the_nodes_ready() {
+    let bed = Bed::start([node("all"), node("all")]).await;
+    set_outage(&bed, Some(Outage::Silence)).await;
+    until_refused(&bed, "the bucket does not answer").await;
+    assert!(bed.client(0).is_ready().await && bed.client(1).is_ready().await);
+    let leaders = async || metric(&bed, "stratum_catalog_leader ").await;
+    eventually("none says that it leads", leaders, |count| *count == 0).await;
+
+    set_outage(&bed, None).await;
+    bed.store(&numbered(now(), 0..10)).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(10));
+}
+
+/// It follows the runbook, and deletes the derived objects to make room.
+#[tokio::test]
+async fn a_bucket_at_its_quota_is_still_queried_by_old_and_new_nodes() {
+    let mut bed = Bed::start([forgetful_node("all")]).await;
+    bed.store(&numbered(now(), 0..10)).await;
+    let derived = async |bed: &Bed| bed.objects(&[Family::Index, Family::Summary]).await;
+    eventually(
+        "it is indexed",
+        async || derived(&bed).await.len(),
+        |count| *count > 0,
+    )
+    .await;
+    set_outage(&bed, Some(Outage::Quota)).await;
+    until_refused(&bed, "quota").await;
+    let log = async || bed.log(0);
+    eventually("the catalog has failed", log, |log| {
+        log.contains("serving only queries")
+    })
+    .await;
+
+    bed.cluster.add(forgetful_node("query")).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    for object in derived(&bed).await {
+        bed.bucket.lose(&object.path).await.unwrap();
+    }
+    for node in 0..2 {
+        let ask = async || bed.client(node).sql(CENSUS).await;
+        let answer = eventually("it answers afresh", ask, |it| {
+            it.as_ref().is_ok_and(|it| !it.stale)
+        });
+        assert_eq!(
+            serde_json::Value::from(answer.await.unwrap().rows),
+            census_of(10)
+        );
+    }
+
+    set_outage(&bed, None).await;
+    bed.store(&numbered(now(), 10..20)).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
+}

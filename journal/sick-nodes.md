@@ -1,0 +1,55 @@
+# Sick nodes
+
+Commit 52141bb handled clean deaths, in about 5 s, and nothing in between. A query node without the bucket stayed ready and failed 22% of all queries. A leader 800 ms
+from the bucket kept the lead. A bucket at its quota stopped the lease, and so every query. And the lease was written every 0.6 s, which GCS and R2 refuse.
+
+## A takeover in two seconds
+
+It took 2.5 s of waiting for the lease to stay unchanged, and then 1.3 to 2.8 s to open SlateDB. The wait protects only freshness: fencing keeps the commits.
+
+| option | why not |
+|---|---|
+| renew four times a second, over four names | $52 a month, idle |
+| take a refused connection as proof of death | a firewall or a proxy says the same of a live leader, which would go on confirming old snapshots |
+| a promise from the standby over the network, as in Raft's leader leases | the leader then stalls whenever its standby does |
+| **the leader reads its lease; a rival writes it at any time, and then waits** | chosen |
+
+A read that finds the lease still its own is as good as a renewal, once rivals wait *after* their write in place of before it. So the wait (1.3 s) and the opening overlap. Writes
+remain only as a sign of life, every 1.15 s. That costs $12 a month in place of $22. A takeover writes the lease less than a second after the last renewal; a store that refuses that delays it by as much.
+
+Since a takeover is now safe at any moment, *when* is only a question of not disturbing a working leader. A standby that has lost its leader pings it again, itself and through three peers, as SWIM does.
+
+Opening SlateDB was some thirty round trips in a row. Its compactor now starts afterwards, the log is listed in place of a binary search, and the log and the small tables are fetched while it fences.
+
+| `check --scenario failover --faults 15 --seed 11050`, seconds without an ack | before | without the tables | now |
+|---|---|---|---|
+| `kill -9` of the leader | 4.4 to 5.6 | 1.7 to 2.0 | 1.5 to 1.8 |
+| SIGTERM, and rolling restarts | 2.2 to **3.4** | 1.1 to 2.5 | 0.9 to 1.7 |
+
+One run each, at the stand-in's usual latency. The last two shared their machine with other runs.
+
+Wrong guesses:
+
+- I had the rival write itself in as the holder at once. The simulation holds that only the node which the lease names ever answers, and failed. A rival now writes itself in as the *successor* first.
+- I opened the ledger right after that write. With conditions ignored at that moment, a live predecessor overwrote the fence in 4 runs of 500. The opening now waits until it must have read the lease again.
+- A confirmation lasted 1.2 s, always. A bucket whose reads took 1.5 s then had no leader at all, and was taken for a silent one. The lease now says when its holder counts on 3 s, and a late reply counts as a sign of life.
+- Then two rivals took the lease from each other for ever, since each waited 3.25 s and had patience for 2.5. That failed 2% of the seeds.
+
+The scenario that stops the conditions during a takeover missed its mark once takeovers came 1.7 s sooner. It still runs with its old times, and again with times that hit: 168 runs of 500.
+
+## Health
+
+| option | why not |
+|---|---|
+| thresholds on a node's own latency | a slow bucket makes every node unready |
+| every node probes all the time, and reports to the leader | $1 a month a node, so $500 for an idle fleet of ingesters; and no verdict without a leader |
+| compare the latency of real requests | nodes ask for different things, and one that has shed its load has nothing to show that it is well again |
+| **probe only on suspicion, and ask peers to do the same** | chosen: nothing while all is well |
+
+A link of 100 Mbit/s has an ordinary round trip once its load has left, so a slow query is cause to read 4 MiB, and a slow write only to read nothing. Queries are passed on after one bad round,
+since that is cheap. Readiness waits for two or three, and the lead for five.
+
+## A full bucket
+
+Reading the lease is what keeps a leader valid without a write. When its ledger fails it stays on, and serves the last version that it published, until a new object can be written again.
+If it dies meanwhile there is no leader: nobody can prove that a replica is current without fencing. Opening SlateDB read-only was not built.
