@@ -18,9 +18,9 @@ how `stratum-past` makes them, and [docs/benchmarks.md](../docs/benchmarks.md) h
 The others were only reasoned about.
 
 **One object under many names.** A true day's index is cut into 4,096 parts by the hashes of its keys, and a look-up reads the one part
-that can hold its key. The sample's day is cut into 16. Each of those is served under the names of the 256 true parts that it contains,
-so a look-up finds what it should, and no cache shares bytes between two names. With bursts of 14 s, which are one part in 256 of the
-hour, each object is as large as a true part. With shorter ones it is smaller in proportion.
+that can hold its key. A second of each hour is one part in 3,600, so the sample's whole index is about as large as one true part. It is
+served under the names of all 4,096. A look-up then finds what it should, through a footer of the true size, and no cache shares bytes between
+two names. The sample's summary is cut into 16, and each of those stands for the 256 true parts that it contains.
 
 The server needed no code for this. Rollups and summaries held a few absolute times in their footers, which are now read relative to
 their entry's day, as all their other times were.
@@ -36,7 +36,7 @@ the wrong day is wrong.
 | | as on day 30 | too cheap |
 |---|---|---|
 | the catalog | its entries, a cold node's start, and pruning by entries | no late files; one object for each key in a finished day, where the merge policy may leave four |
-| a trace by id | the look-ups in every day's index | its spans lie in one file of a few seconds, not in one of an hour for each service |
+| a trace by id | the look-ups in every day's index | its spans lie in one file of a second, not in one of an hour for each service |
 | one term over days | the objects, the round trips, and a count for each hour of a common term | rare terms have only the bursts' counts, and a minute or ten without a burst has none |
 | a filter in one service | the objects and the round trips | **by far.** A service has the templates and the 10 s periods of the bursts alone. Judge this class on `dense` |
 | errors by service | the hours | the seconds and minutes at the window's start are mostly empty |

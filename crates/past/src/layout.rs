@@ -14,12 +14,10 @@ use stratum_lab::bench::{Past, Repeated};
 use stratum_lab::kestrel::Service;
 use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, ServiceRange, Signal, TimeRange, TimeRanges};
 
-use crate::sample::{HOUR_TWICE_ON_ODD_DAYS, PLANTED_DAYS_EARLIER, Sample, Stored};
+use crate::sample::{HOUR_TWICE_ON_ODD_DAYS, PART_ROWS, PLANTED_DAYS_EARLIER, Sample, Stored};
 
-/// The merge policy's: what a full data file holds, what a full part of an index or a summary does,
-/// and how finely those are cut.
-const FILE_BYTES: u64 = 256 << 20;
-const PART_ROWS: u64 = 48_000_000;
+/// The merge policy's: what a full data file holds, and how finely an index or a summary is cut.
+const FILE_BYTES: f64 = (256 << 20) as f64;
 const PARTS: [u64; 4] = [1, 16, 256, 4_096];
 /// As a file that is never rewritten has.
 const MERGES: u8 = 4;
@@ -154,29 +152,31 @@ impl Layout {
 fn files_of_an_hour(burst: &[&Entry], scale: f64) -> Vec<Entry> {
     let of_hour = |of: fn(&Entry) -> u64| burst.iter().map(|it| of(it)).sum::<u64>() as f64 * scale;
     let (rows, bytes) = (of_hour(|it| it.rows), of_hour(|it| it.bytes));
-    let (mut files, mut range) = (Vec::new(), None);
-    let services = Service::all().sorted_by_key(|it| it.name()).collect_vec();
-    for service in &services {
-        let (first, share) = range.get_or_insert((service.name(), 0.0));
-        *share += service.traffic_share();
-        let count = (*share * bytes) as u64 / FILE_BYTES;
-        if count == 0 && Some(service) != services.last() {
-            continue;
+    let mut ranges: Vec<([&str; 2], f64)> = Vec::new();
+    for service in Service::all().sorted_by_key(|it| it.name()) {
+        let (name, own) = (service.name(), service.traffic_share());
+        match ranges.last_mut() {
+            Some(([_, last], share)) if (*share + own) * bytes <= FILE_BYTES => {
+                (*last, *share) = (name, *share + own);
+            }
+            _ => ranges.push(([name; 2], own)),
         }
-        let (count, length) = (count.max(1), HOUR / count.max(1) as i64);
-        files.extend((0..count as i64).map(|number| Entry {
-            rows: (*share * rows) as u64 / count,
-            bytes: (*share * bytes) as u64 / count,
+    }
+    let files = |([first, last], share): ([&str; 2], f64)| {
+        let count = (share * bytes / FILE_BYTES).ceil();
+        let (length, services) = (HOUR / count as i64, ServiceRange::new(first, last));
+        (0..count as i64).map(move |number| Entry {
+            rows: (share * rows / count) as u64,
+            bytes: (share * bytes / count) as u64,
             times: TimeRange::window(number * length, length).into(),
-            services: ServiceRange::new(first, service.name()),
+            services: services.clone(),
             merges: MERGES,
             covered: true,
             summarized: true,
             ..burst[0].clone()
-        }));
-        range = None;
-    }
-    files
+        })
+    };
+    ranges.into_iter().flat_map(files).collect()
 }
 
 fn shifted(entry: &Entry, shift: Nanos) -> Entry {

@@ -2,7 +2,7 @@
 //!
 //! A month is 250 TB, but a query's cost follows the objects that it touches, so few need exist:
 //!
-//! 1. `sample` generates a *burst* of a few seconds at the true rate for each hour of one day. The
+//! 1. `sample` generates a *burst* of a second at the true rate for each hour of one day. The
 //!    server's own code indexes, rolls up and summarizes the bursts, and merges the results into a
 //!    day's objects. Their rows are thrown away, but for a few *planted* bursts on other days.
 //! 2. `layout` lists what the catalog of a full month holds. Each day has as many parts of indexes
@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long)]
     past: PathBuf,
     /// How much of each hour is generated, for a new --past.
-    #[arg(long, default_value = "4s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     burst: Duration,
     /// Records a second, for a new --past.
     #[arg(long, default_value = "1.9M", value_parser = load::parse_count)]

@@ -21,11 +21,13 @@ use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, TimeRange};
 
 use crate::writers::{self, Object};
 
+/// About the most postings or cells that the merge policy lets one object have.
+pub const PART_ROWS: u64 = 48_000_000;
 pub const HOUR_TWICE_ON_ODD_DAYS: i64 = 12;
 /// Before the sample's day, which is yesterday.
 pub const PLANTED_DAYS_EARLIER: [i64; 4] = [1, 4, 8, 12];
 const SEED: u64 = 1;
-/// A burst of four seconds takes about 3 GB while it is written.
+/// Each second of a burst takes about 2 GB while it is written.
 const BURSTS_AT_ONCE_MAX: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -135,10 +137,10 @@ impl Sample {
     fn cut(&self, hour: i64) -> Result<Vec<Object>> {
         let mut parts = Vec::new();
         for Stored { entry, path } in self.set(&format!("hour-{hour}"))? {
-            parts.extend(writers::merge(
-                &[(entry.into(), fs::read(path)?.into())],
-                true,
-            )?);
+            // A day's index is left whole if it is then as large as one true part.
+            let should_cut = entry.object.kind != Kind::Index || entry.rows * 24 > PART_ROWS;
+            let object = (entry.into(), fs::read(path)?.into());
+            parts.extend(writers::merge(&[object], should_cut)?);
         }
         Ok(parts)
     }

@@ -185,7 +185,7 @@ pub struct CrowdArgs {
     /// Engineers leave out the heavy kinds.
     #[arg(long, default_value_ifs = by_preset([("ten-users", "true")]))]
     pub everyday: bool,
-    /// Leave out the counts and percentiles that ClickHouse's rollup tables cannot answer.
+    /// Leave out the searches whose filters and groups none of ClickHouse's rollup tables has.
     #[arg(long)]
     pub foreseen: bool,
     /// Dashboards of nine panels, opened within 5 s. In a lifelike benchmark, 20 different ones are

@@ -18,7 +18,8 @@ pub use export::transcode;
 pub use sql::phrase;
 
 use super::answer::{Answer, QueryReply, Row, Trace};
-use super::question::{Condition, Filter, Order, Question};
+use super::group::Group;
+use super::question::{Condition, Order, Question, Window};
 use super::search::{BUCKETS, Basis, Search};
 use super::table;
 use crate::client::Client;
@@ -28,8 +29,8 @@ use rollups::{GRAINS, Partial};
 const SECOND: i64 = 1_000_000_000;
 /// A histogram's step is the longest of these, in seconds, that gives enough bars.
 const STEPS: [i64; 8] = [10, 20, 60, 120, 300, 600, 1_800, 3_600];
-/// The newest rows are first looked for in this many of the newest seconds.
-const NEWEST_WITHIN: [i64; 2] = [120, 1_800];
+/// The newest rows are first looked for here, which is quicker than asking a rollup where they are.
+const NEWEST_WITHIN_SECONDS: i64 = 60;
 
 /// A row of [`sql::spans_of`].
 type Span = (
@@ -77,7 +78,7 @@ pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Resul
     })
 }
 
-/// False for a count or a percentile that no rollup has the columns for.
+/// False for a count, a percentile or a page of rows whose filter no rollup has the columns for.
 pub fn is_foreseen(question: &Question) -> bool {
     match question {
         Question::Search(search) => is_foreseen(&question_of(search).0),
@@ -86,6 +87,11 @@ pub fn is_foreseen(question: &Question) -> bool {
         }
         Question::Latency { filter, by } => {
             rollups::partials(filter, &[*by], Partial::Digest).is_some()
+        }
+        Question::Lines { filter, .. } => {
+            matches!(filter.conditions[..], [Condition::Id(..)])
+                || sql::is_of_notable_spans(filter)
+                || counts_by_slot(question).is_some()
         }
         _ => true,
     }
@@ -105,13 +111,24 @@ fn question_of(search: &Search) -> (Question, i64) {
 
 async fn answer(node: &Client, question: &Question, timeout: Duration) -> Result<Answer> {
     let started = Instant::now();
-    for (narrower, limit) in likelier_places(question) {
-        let rows = query(node, &phrase(&narrower), timeout).await?;
+    let left = || timeout.saturating_sub(started.elapsed());
+    if let Some((likelier, limit)) = likelier_place(question) {
+        let rows = query(node, &phrase(&likelier), left()).await?;
         if rows.len() == limit {
             return table::read(question, &rows);
         }
     }
-    let timeout = timeout.saturating_sub(started.elapsed());
+    let mut question = question.clone();
+    if let Some(counts) = counts_by_slot(&question)
+        && let Question::Lines { filter, limit, .. } = &mut question
+        && let Some(window) = &mut filter.window
+    {
+        let Some(needed) = slots_needed(query(node, &counts, left()).await?, *limit) else {
+            return Ok(Answer::Lines(Vec::new()));
+        };
+        *window = window.start.max(needed.start)..window.end.min(needed.end);
+    }
+    let (question, timeout) = (&question, left());
     let sql = phrase(question);
     Ok(match question {
         Question::Trace { .. } => read_traces(query(node, &sql, timeout).await?)?,
@@ -127,42 +144,57 @@ async fn answer(node: &Client, question: &Question, timeout: Duration) -> Result
     })
 }
 
-/// Cheaper questions, to be asked in turn. One that fills its page has the answer.
-fn likelier_places(question: &Question) -> Vec<(Question, usize)> {
-    match *question {
-        Question::Slowest { ref filter, limit } => {
-            let (mut filter, nanos) = (filter.clone(), sql::NOTABLE_NANOS);
-            if sql::is_of_notable_spans(&filter) {
-                return Vec::new();
-            }
+/// A cheaper question that has the same answer if it fills its page, and that page's length.
+fn likelier_place(question: &Question) -> Option<(Question, usize)> {
+    let mut likelier = question.clone();
+    let limit = match &mut likelier {
+        Question::Slowest { filter, limit } if !sql::is_of_notable_spans(filter) => {
+            let nanos = sql::NOTABLE_NANOS;
             filter.conditions.push(Condition::LastsAtLeast { nanos });
-            vec![(Question::Slowest { filter, limit }, limit)]
+            *limit
         }
         Question::Lines {
-            ref filter,
-            order: order @ Order::NewestFirst,
+            filter,
+            order: Order::NewestFirst,
             limit,
         } if !matches!(filter.conditions[..], [Condition::Id(..)]) => {
-            let within = |seconds: i64| {
-                let window = filter.window.as_ref()?;
-                let start = window.end.min(kestrel::now()) - seconds * SECOND;
-                let filter = Filter {
-                    window: Some(start..window.end),
-                    ..filter.clone()
-                };
-                (start > window.start).then_some((
-                    Question::Lines {
-                        filter,
-                        order,
-                        limit,
-                    },
-                    limit,
-                ))
-            };
-            NEWEST_WITHIN.into_iter().filter_map(within).collect()
+            let window = filter.window.as_mut()?;
+            let start = window.end.min(kestrel::now()) - NEWEST_WITHIN_SECONDS * SECOND;
+            window.start = window.start.max(start);
+            *limit
         }
-        _ => Vec::new(),
-    }
+        _ => return None,
+    };
+    Some((likelier, limit))
+}
+
+/// For the newest rows, SQL for the start and the count of each slot that has any, newest first, if
+/// a rollup can tell.
+fn counts_by_slot(question: &Question) -> Option<String> {
+    let Question::Lines {
+        filter,
+        order: Order::NewestFirst,
+        ..
+    } = question
+    else {
+        return None;
+    };
+    let by = [Group::Time { seconds: GRAINS[1] }];
+    let parts = rollups::partials(filter, &by, Partial::Count)?;
+    Some(format!(
+        "SELECT toUnixTimestamp(g0), sum(part) AS n FROM {parts} GROUP BY ALL HAVING n > 0 ORDER BY 1 DESC"
+    ))
+}
+
+/// The times of the newest slots that together fill a page.
+fn slots_needed(counts: Vec<(i64, usize)>, limit: usize) -> Option<Window> {
+    let mut newer = 0;
+    let is_needed = |(_, count): &&(i64, usize)| {
+        newer += count;
+        newer - count < limit
+    };
+    let (oldest, _) = counts.iter().take_while(is_needed).last()?;
+    Some(oldest * SECOND..(counts[0].0 + GRAINS[1]) * SECOND)
 }
 
 async fn query<T: DeserializeOwned>(node: &Client, sql: &str, timeout: Duration) -> Result<Vec<T>> {

@@ -12,11 +12,13 @@ use crate::kestrel::{Attribute, Level, Signal};
 
 /// `notable_spans` has those that failed, and those that lasted so long.
 pub const NOTABLE_NANOS: i64 = 250_000_000;
+/// For no more rows, fetching their other columns later saves less than its round trip costs.
+const FEW_ROWS: usize = 100;
 const SPAN_COLUMNS: &str =
     "Timestamp, Duration, SpanId, ParentSpanId, ServiceName, SpanName, upper(StatusCode)";
 /// Reads each of a few granules as a task of its own, so that all are fetched at once.
-const FOR_LOOK_UPS: &str =
-    "merge_tree_min_read_task_size = 1, merge_tree_min_bytes_per_task_for_remote_reading = 1";
+const FOR_LOOK_UPS: &str = "merge_tree_min_read_task_size = 1, merge_tree_min_bytes_per_task_for_remote_reading = 1, \
+     optimize_read_in_order = 0";
 /// The sort key has found the rows already, and anything more is another round trip.
 const FOR_ONE_SERVICE: &str = "use_skip_indexes = 0, optimize_read_in_order = 0";
 
@@ -73,8 +75,10 @@ pub fn phrase(question: &Question) -> String {
                 FOR_ONE_SERVICE
             };
             format!(
-                "SELECT {columns} {} ORDER BY Timestamp {order} LIMIT {limit} SETTINGS {settings}",
-                from(filter)
+                "SELECT {columns} {} ORDER BY Timestamp {order} LIMIT {limit} SETTINGS {settings}, \
+                 query_plan_optimize_lazy_materialization = {}",
+                from(filter),
+                u8::from(*limit > FEW_ROWS)
             )
         }
         Question::Slowest { filter, limit } => format!(
@@ -106,7 +110,11 @@ pub fn phrase(question: &Question) -> String {
                 _ => "n DESC",
             };
             let limit = top.map(|top| format!(" LIMIT {top}")).unwrap_or_default();
-            format!("{totals} GROUP BY ALL HAVING n > 0 ORDER BY {order}{limit}")
+            let is_of_text = filter.conditions.iter().any(Condition::reads_body);
+            format!(
+                "{totals} GROUP BY ALL HAVING n > 0 ORDER BY {order}{limit} SETTINGS optimize_move_to_prewhere = {}",
+                u8::from(is_of_text)
+            )
         }
         Question::Latency { filter, by } => {
             // `quantiles` samples 8,192 values, which can miss the oracle's tolerance.
