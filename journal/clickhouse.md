@@ -23,8 +23,37 @@ What the first set-up got wrong:
 - It had no copy of the spans in order of trace id, and no table of errors.
 - Its query settings suit local disks. Changing only those took a trace search from 6.4 s to 0.3 s.
 
-I had tried one setting at a time, on a machine too busy to show the effect of any, and took "no large gain" for "well tuned". The driver in this
-repository still has the first set-up, so the README and docs/ make no comparison until it is tuned and measured again.
+I had tried one setting at a time, on a machine too busy to show the effect of any, and took "no large gain" for "well tuned".
+
+## The tuned set-up
+
+The driver now has those cures, and runs `dense` too. [docs/benchmarks.md](../docs/benchmarks.md#beside-clickhouse) has the results.
+
+| added | for |
+|---|---|
+| version 26.9, and ZSTD named on each table | as above |
+| `max_threads=32`; no `PREWHERE`, lazy materialization or reading of indexes beside the data; one task for each granule in a look-up | fewer round trips to S3, one after another |
+| a copy of the spans in order of trace id, in compact parts | a trace is one read of each part |
+| a copy of the spans that failed or lasted 250 ms | trace searches, and the slowest spans |
+| seven rollups, each by 20 s and by ten minutes: logs by level, by word, by fields, by host and pod, and by masked body; spans by operation and by host, with t-digests | counts and percentiles. `rollups.rs` picks the smallest that has a query's columns, and adds the rows at the window's ends |
+| the newest rows are looked for in the last minute, and then from the slot that a rollup says the page reaches | a page of a rare word, or of nothing, read the whole day before |
+| a range that ends now is rounded up to a whole slot | one end fewer to read from rows |
+| logs partitioned by six hours | merging a whole day into one part needed more disk than the machine had |
+
+No rollup has a host together with a word or a route, a code such as `status 503`, or a duration. Such a filter scans, as any does that
+nobody planned for. `--foreseen` leaves those out for both systems, which is ClickHouse's best case.
+
+Two of the general settings were wrong for text. Five queries each, on 160M records, with an emptied cache:
+
+| | ms | CPU ms | MB |
+|---|--:|--:|--:|
+| a phrase over six hours, from masked bodies | 1,345 | 6,430 | 259 |
+| **with `PREWHERE`** | 459 | 1,496 | 48 |
+| the newest 300 rows with a word | 192 | 102 | 12 |
+| **with lazy materialization** | 223 | 62 | 7 |
+
+It still has less to do than Stratum: it decodes no OTLP, returns no attributes with a page of rows, and its percentiles are held to looser bounds.
+Its rollups were written by someone who had read the benchmark's questions, but who has not run ClickHouse in production.
 
 ## The first comparison
 

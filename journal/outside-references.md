@@ -27,3 +27,13 @@ rows over the span of their times.
 Its `accidents` scenario counts words, phrases and values: by SQL, as values, and as histograms that are plain, rounded or in lines. It
 looked only at the last line of those. Now each earlier line must say that it is partial, and count no more than the last.
 
+Three bugs were planted in the server, one at a time, to see whether it notices:
+
+| bug | five faults, as in `make test` | fourteen faults |
+|---|---|---|
+| an answer in lines loses one partial result | **caught**: 15 counts wrong | |
+| its earlier lines count each partial result twice | **caught**, by the new check alone | |
+| where two cells of a term fall into one period, the second is lost | not caught: 6 of a sample of 38 counts used a summary | **caught**: 13 counts wrong, and 25 of 63 used one |
+
+Those runs had 12,000 records a second, and `make test` has 4,000. So the checker guards summaries only in long runs, and in `make test` the
+comparison with DuckDB does.
