@@ -4,11 +4,12 @@
 //! 2. Words, phrases and codes are cut from lines: half from any line, and half from one line of
 //!    each template, which favours the rare ones.
 //! 3. A store of the first tenth of each file, and then one of all, is asked to count them, with no
-//!    cache. Each search is asked with bounds that fall anywhere, and again with `round`.
+//!    cache. Each search is asked with bounds that fall anywhere, again with `round`, and once more
+//!    over whole hours.
 //! 4. Every total is checked by searching the lines.
 //!
-//! The rows at unaligned edges are always read. So a search is said to read no body if, rounded, it
-//! opens no data file.
+//! The rows at unaligned edges are always read. So a search is said to read no body if, over whole
+//! hours, it opens no data file.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -38,6 +39,7 @@ use crate::kestrel::{self, Dice, Level, nanos};
 use crate::{s3, templates};
 
 const SORTS: [Sort; 3] = [Sort::Word, Sort::Phrase, Sort::Code];
+const HOUR: i64 = 3_600_000_000_000;
 const REQUEST_LINES: usize = 5_000;
 const REQUESTS_IN_FLIGHT: usize = 16;
 
@@ -210,25 +212,31 @@ async fn measure(args: &Args, logs: &[Log<'_>], searches: &[Search]) -> Result<V
 
     let mut stats = Vec::new();
     for search in searches {
-        let exact = search.ask(&fleet, logs, false).await?;
-        stats.push((search.sort, exact, search.ask(&fleet, logs, true).await?));
+        let Window { start, end } = search.window;
+        let hours = start / HOUR * HOUR..(end / HOUR + 1) * HOUR;
+        let asked = [
+            search.ask(&fleet, logs, start..end, false).await?,
+            search.ask(&fleet, logs, start..end, true).await?,
+            search.ask(&fleet, logs, hours, true).await?,
+        ];
+        stats.push((search.sort, asked));
     }
     let costs = |sort: Option<Sort>| {
         let own = (stats.iter())
             .filter(|it| sort.is_none_or(|sort| sort == it.0))
             .collect_vec();
-        let mean = |of: fn(&Stats, &Stats) -> u64| {
-            own.iter().map(|it| of(&it.1, &it.2)).sum::<u64>() as f64 / own.len() as f64
+        let mean = |of: fn(&[Stats; 3]) -> u64| {
+            own.iter().map(|it| of(&it.1)).sum::<u64>() as f64 / own.len() as f64
         };
         Costs {
             lines: logs.iter().map(|log| log.lines.len()).sum(),
             stored_bytes_per_line: stored.bytes as f64 / stored.rows as f64,
             sort: sort.map_or("all".into(), |sort| format!("{sort:?}").to_lowercase()),
             searches: own.len(),
-            megabytes: mean(|exact, _| exact.bytes_read) / 1e6,
-            requests: mean(|exact, _| exact.requests),
-            rounded_megabytes: mean(|_, rounded| rounded.bytes_read) / 1e6,
-            share_reading_no_body: mean(|_, rounded| (rounded.files_read == 0).into()),
+            megabytes: mean(|[exact, ..]| exact.bytes_read) / 1e6,
+            requests: mean(|[exact, ..]| exact.requests),
+            rounded_megabytes: mean(|[_, rounded, _]| rounded.bytes_read) / 1e6,
+            share_reading_no_body: mean(|[.., hours]| (hours.files_read == 0).into()),
         }
     };
     let sorts = SORTS.map(Some).into_iter().chain([None]);
@@ -296,14 +304,20 @@ impl Log<'_> {
 }
 
 impl Search {
-    async fn ask(&self, fleet: &Fleet, logs: &[Log<'_>], round: bool) -> Result<Stats> {
+    async fn ask(
+        &self,
+        fleet: &Fleet,
+        logs: &[Log<'_>],
+        window: Window,
+        round: bool,
+    ) -> Result<Stats> {
         let service = self.service.iter();
         let service = service.map(|name| format!("service:{} ", quoted(name)));
         let sign = if self.is_negated { "-" } else { "" };
         let mut request = json!({
             "query": format!("{}{sign}{}", service.format(""), quoted(&self.needle)),
-            "from": timestamp(self.window.start),
-            "to": timestamp(self.window.end),
+            "from": timestamp(window.start),
+            "to": timestamp(window.end),
             "round": round,
         });
         let route = if self.is_by_service {
