@@ -34,6 +34,7 @@ counters! {
     rollup_cells_used,
     summary_blocks_read,
     summary_cells_used,
+    summary_tiles_from_cache,
     summary_periods_scanned,
     traces_from_join,
     index_blocks_read,

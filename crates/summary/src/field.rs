@@ -59,6 +59,14 @@ impl Field {
         }
     }
 
+    /// What the streams of a segment of all services have.
+    pub(crate) fn service() -> Self {
+        Self {
+            name: Box::default(),
+            source: Source::Column,
+        }
+    }
+
     fn new(source: Source, name: &str) -> Option<Self> {
         (name.len() <= u8::MAX.into()).then(|| Self {
             name: name.as_bytes().into(),
@@ -130,6 +138,11 @@ impl<'a> Pair<'a> {
         }
         .write(None, &mut text);
         text
+    }
+
+    /// Of [`Field::service`], whose value may be of any length.
+    pub fn of_service(name: &str) -> Vec<u8> {
+        [&[0, 0], name.as_bytes(), &[Source::Column as u8]].concat()
     }
 
     pub fn is_family(&self) -> bool {

@@ -51,7 +51,9 @@ pub use field::{Field, FieldValue};
 pub use key::Lookup;
 pub use read::{Term, TermCell, TermCounts, TermLabel};
 pub use resolution::Resolution;
-pub use shapes::{Classes, DistinctLabels, Label, Reading, Segment, SegmentEntry, UNWANTED};
+pub use shapes::{
+    Classes, DistinctLabels, Label, Reading, Segment, SegmentEntry, SegmentName, UNWANTED,
+};
 pub use table::{Block, Gap, SummaryFooter, merge_summaries};
 pub use text::Phrase;
 pub use truth::Truth;

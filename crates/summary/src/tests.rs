@@ -307,7 +307,10 @@ fn what_people_type_is_one_term() {
 /// For each template of its first segment.
 fn segment_truths(summary: &Stored, needle: &str) -> Vec<u8> {
     let bytes = |extent| derived::verified(&summary.0.object, &summary.1, extent).unwrap();
-    let (entry, mut truths) = (footer(summary).segments("shop")[0].clone(), Vec::new());
+    let (entry, mut truths) = (
+        footer(summary).segments(&SegmentName::of_service("shop"))[0].clone(),
+        Vec::new(),
+    );
     for extent in Segment::decode(&entry, &bytes(entry.header()))
         .unwrap()
         .template_extents()

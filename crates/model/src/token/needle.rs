@@ -55,16 +55,20 @@ impl Needle {
 
     /// For text that is normalized and in lower case already.
     pub fn is_in_lower_case(&self, text: &[u8]) -> bool {
-        let mut from = 0;
+        self.find_in_lower_case(text, 0).is_some()
+    }
+
+    /// Likewise: where it first starts, at `from` or later.
+    pub fn find_in_lower_case(&self, text: &[u8], mut from: usize) -> Option<usize> {
         // Matches may overlap ("a.a" in "ba.a.a"), so each search resumes one byte on.
         while let Some(found) = self.0.find(&text[from..]) {
             let start = from + found;
             if on_token_boundaries(text, start..start + self.as_bytes().len()) {
-                return true;
+                return Some(start);
             }
             from = start + 1;
         }
-        false
+        None
     }
 }
 

@@ -137,6 +137,11 @@ impl SummaryPlan {
             || has_phrase && !self.has_totals
     }
 
+    /// Whether it reads durations, and else only the service, the status and the period.
+    pub fn reads_only_durations(&self) -> bool {
+        self.reads_durations() && self.fields.is_empty()
+    }
+
     /// Whether it must tell spans apart by their durations.
     pub fn reads_durations(&self) -> bool {
         let is_duration = |leaf: &Leaf| matches!(leaf.kind, LeafKind::Duration(..));

@@ -108,6 +108,10 @@ impl Pending {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.by_service.is_empty() && self.everywhere == Periods::default()
+    }
+
     pub fn of(&self, service: &str) -> Periods {
         self.by_service
             .get(service)

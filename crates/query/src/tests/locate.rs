@@ -125,8 +125,10 @@ async fn located_rows_are_those_of_a_full_scan() {
                 .lines(&format!("EXPLAIN ANALYZE {sql}"))
                 .await
                 .concat();
-            located +=
-                usize::from(!expected.is_empty() && !explained.contains("summary_blocks_read=0"));
+            let counters = ["summary_blocks_read=0", "summary_tiles_from_cache=0"];
+            located += usize::from(
+                !expected.is_empty() && !counters.iter().all(|it| explained.contains(it)),
+            );
         }
         assert!(located > 40, "summaries were asked for only {located}");
     }

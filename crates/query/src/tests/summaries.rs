@@ -259,6 +259,11 @@ async fn everyday_counts_open_no_data_file() {
             bars,
             &format!("logs WHERE service = 'api' AND {version} IS NOT TRUE"),
         ),
+        ("service", "spans WHERE duration_ns > 250000000"),
+        (
+            bars,
+            "spans WHERE (duration_ns > 1000000 OR status = 'ERROR')",
+        ),
         (
             "name",
             "spans WHERE service = 'api' AND duration_ns > 250000000",

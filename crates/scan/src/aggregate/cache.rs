@@ -57,6 +57,16 @@ impl AggregateCache {
         key: u128,
         aggregate: impl Future<Output = Result<RecordBatch>>,
     ) -> Result<(RecordBatch, bool)> {
+        self.get_or_compute_if(key, async { Ok((aggregate.await?, true)) })
+            .await
+    }
+
+    /// `aggregate` also says whether its states may be kept.
+    pub async fn get_or_compute_if(
+        &self,
+        key: u128,
+        aggregate: impl Future<Output = Result<(RecordBatch, bool)>>,
+    ) -> Result<(RecordBatch, bool)> {
         let recall = || {
             self.states
                 .get(&key)
@@ -77,7 +87,10 @@ impl AggregateCache {
         if let Some(aggregate_cache) = recall() {
             return Ok(aggregate_cache);
         }
-        let states = self.insert(key, aggregate.await?)?;
+        let states = match aggregate.await? {
+            (states, true) => self.insert(key, states)?,
+            (states, false) => states,
+        };
         drop(working);
         Ok((states, false))
     }

@@ -26,7 +26,7 @@ pub(crate) struct Aggregation {
     measures: Vec<Measure>,
     operators: Operators,
     /// The same for any two requests that make the same states of the same rows.
-    fingerprint: u128,
+    pub(super) fingerprint: u128,
 }
 
 impl Aggregation {
@@ -119,6 +119,10 @@ impl Aggregation {
             self.operators.states.clone(),
             columns,
         )?)
+    }
+
+    pub(super) fn concat(&self, states: &[RecordBatch]) -> Result<RecordBatch> {
+        Ok(concat_batches(&self.operators.states, states)?)
     }
 
     /// Where the states of a morsel are cached, if they can be.

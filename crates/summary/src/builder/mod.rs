@@ -26,7 +26,7 @@ use self::{
     draft::Draft,
     service::{Scratch, ServiceRows},
 };
-use crate::{Gap, Resolution, interner::Arena, shapes::position_of, table::Writer};
+use crate::{Gap, Resolution, interner::Arena, table::Writer};
 
 /// Makes one summary for each UTC day that its rows fall in.
 pub struct Summarizer {
@@ -132,12 +132,15 @@ fn summarize(
     leave_gaps(&left_out, None, &all_times);
 
     let (mut draft, mut labels) = (Draft::default(), Arena::default());
-    let mut segments = Vec::new();
+    let (mut segments, mut all_services) = (Vec::new(), shapes::AllServices::default());
     if let Some(finest) = finest {
         for ((name, mut service), times) in services.into_iter().zip(&times) {
             service.coarsen(finest);
             let values = fields::choose(&service);
             segments.extend(shapes::segments(&name, &service, &values));
+            if signal == Signal::Spans {
+                all_services.add(&name, &service);
+            }
             if !terms::add(&name, &service, &values, &mut labels, &mut draft) {
                 leave_gaps(&kept, Some(&name), times);
             }
@@ -145,7 +148,8 @@ fn summarize(
     }
     let mut writer = Writer::new(signal, all_times, labels, gaps, vec![Part::WHOLE]);
     draft.write(&mut writer);
-    segments.sort_by_cached_key(|it| (position_of(&it.entry.service), it.entry.service.clone()));
+    segments.extend(all_services.segments());
+    segments.sort_by_cached_key(|it| (it.entry.name.position(), it.entry.name.clone()));
     segments.into_iter().for_each(|it| writer.push_segment(it));
     writer.finish()
 }

@@ -1,6 +1,6 @@
-//! Makes one service's segments: a cell for each row, and the labels and templates that they use.
+//! Makes segments: a cell for each row, and the labels and templates that they use.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use ahash::RandomState;
 
@@ -12,18 +12,80 @@ use crate::shapes::{
     CELLS_MAX, Cell, Cube, EncodedSegment, LabelsBuilder, TICKS_PER_HOUR, UNKNOWN_TEMPLATE,
     has_too_many,
 };
+use crate::{Resolution, SegmentName, field};
 
 /// One for each hour, unless an hour has very many rows.
 pub(super) fn segments(name: &str, service: &ServiceRows, kept: &[Kept]) -> Vec<EncodedSegment> {
-    let hour_of = |row: &RowCode| usize::from(row.tick) / TICKS_PER_HOUR;
+    let rows = by_hour(service);
+    let encode =
+        |(hour, rows)| cube(service, kept, rows).encode(SegmentName::of_service(name), hour);
+    hours(&rows).map(encode).collect()
+}
+
+fn hour_of(row: &RowCode) -> usize {
+    usize::from(row.tick) / TICKS_PER_HOUR
+}
+
+fn by_hour(service: &ServiceRows) -> Vec<&RowCode> {
     let mut rows = Vec::from_iter(&service.rows);
     rows.sort_by_key(|row| hour_of(row));
+    rows
+}
+
+/// Each hour with its rows, in pieces of at most half a segment.
+fn hours<'a>(rows: &'a [&'a RowCode]) -> impl Iterator<Item = (usize, &'a [&'a RowCode])> {
     let hours = rows.chunk_by(|a, b| hour_of(a) == hour_of(b));
-    let encode = |rows: &[&RowCode]| cube(service, kept, rows).encode(name, hour_of(rows[0]));
     hours
-        .flat_map(|rows| rows.chunks(CELLS_MAX))
-        .map(encode)
-        .collect()
+        .flat_map(|rows| rows.chunks(CELLS_MAX / 2))
+        .map(|rows| (hour_of(rows[0]), rows))
+}
+
+/// The spans of every service, by status and duration.
+#[derive(Default)]
+pub(super) struct AllServices {
+    /// By resolution and hour. The last of each has room.
+    cubes: BTreeMap<(Resolution, usize), Vec<Cube>>,
+}
+
+impl AllServices {
+    pub fn add(&mut self, name: &str, service: &ServiceRows) {
+        for (hour, rows) in hours(&by_hour(service)) {
+            let cell = |row: &&RowCode| {
+                Cell::new(
+                    [0, row.bucket.0.into(), row.severity.into()],
+                    row.tick % TICKS_PER_HOUR as u16,
+                    1,
+                )
+            };
+            let cells = Cell::add_up(rows.iter().map(cell), rows.len());
+            for resolution in SegmentName::OF_ALL_BY {
+                let cubes = self.cubes.entry((resolution, hour)).or_default();
+                if cubes.last().is_none_or(|it| it.cells.len() > CELLS_MAX / 2) {
+                    cubes.push(Cube::default());
+                }
+                let cube = cubes.last_mut().expect("one was begun");
+                let pair = cube.streams.pair(&field::Pair::of_service(name));
+                let (stream, mut labels) = (cube.streams.label(0, [pair].into_iter()), [None; 256]);
+                cube.cells.extend(cells.iter().map(|cell| {
+                    let severity = cell.attributes() as u8;
+                    let label = labels[usize::from(severity)]
+                        .get_or_insert_with(|| cube.attributes.label(severity, [].into_iter()));
+                    let tick = cell.tick() - cell.tick() % resolution.ticks();
+                    Cell::new([stream, cell.content(), *label], tick, cell.rows())
+                }));
+            }
+        }
+    }
+
+    pub fn segments(self) -> impl Iterator<Item = EncodedSegment> {
+        self.cubes
+            .into_iter()
+            .flat_map(|((resolution, hour), cubes)| {
+                cubes
+                    .into_iter()
+                    .map(move |it| it.encode(SegmentName::of_all(resolution), hour))
+            })
+    }
 }
 
 fn cube(service: &ServiceRows, kept: &[Kept], rows: &[&RowCode]) -> Cube {

@@ -3,7 +3,7 @@
 use stratum_format::derived::Blocks;
 
 use super::{
-    Cell, EncodedSegment, SegmentEntry, TICKS_PER_HOUR,
+    Cell, EncodedSegment, SegmentEntry, SegmentName, TICKS_PER_HOUR,
     dictionary::Dictionary,
     labels::LabelsBuilder,
     projection::{self, Groups, Windows},
@@ -20,13 +20,16 @@ pub(crate) const NO_BODY_TEMPLATE: &[u8] = &[0];
 pub(crate) const TEMPLATE: u8 = 1;
 
 /// Fewer rows are mostly different in any service.
-const ROWS_TO_JUDGE_TEMPLATES: u64 = 1_000;
-const TEMPLATES_PER_ROW_MAX: f64 = 0.35;
+const ROWS_TO_JUDGE_TEMPLATES: u64 = 10_000;
+/// In `n` rows an application has 2 to 4 times `n^0.65` templates, and an access log 13 to 40 times.
+const TEMPLATE_GROWTH: f64 = 0.65;
+const TEMPLATE_FACTOR_MAX: f64 = 12.0;
 
-/// Whether most rows have a template to themselves, as in an access log. Keeping those would be to
+/// Whether many rows have a template to themselves, as in an access log. Keeping those would be to
 /// store the bodies again.
 pub(crate) fn has_too_many(templates: u64, rows: u64) -> bool {
-    rows >= ROWS_TO_JUDGE_TEMPLATES && templates as f64 > rows as f64 * TEMPLATES_PER_ROW_MAX
+    rows >= ROWS_TO_JUDGE_TEMPLATES
+        && templates as f64 > (rows as f64).powf(TEMPLATE_GROWTH) * TEMPLATE_FACTOR_MAX
 }
 
 /// Cells in any order, and what their numbers stand for.
@@ -41,7 +44,7 @@ pub(crate) struct Cube {
 
 impl Cube {
     /// It has a cell, and fewer than 2³² rows. `hour` is of the day.
-    pub fn encode(self, service: &str, hour: usize) -> EncodedSegment {
+    pub fn encode(self, name: SegmentName, hour: usize) -> EncodedSegment {
         let mut cells = self.cells;
         let rows = cells.iter().map(|cell| u64::from(cell.rows())).sum();
         let (templates, template_numbers) = sort_templates(self.templates, &cells, rows);
@@ -84,7 +87,7 @@ impl Cube {
         let of_day = |tick: &u16| (hour * TICKS_PER_HOUR) as u32 + u32::from(*tick);
         EncodedSegment {
             entry: SegmentEntry {
-                service: service.to_owned(),
+                name,
                 first_tick: of_day(ticks.start()),
                 last_tick: of_day(ticks.end()),
                 cells: cells.len() as u64,

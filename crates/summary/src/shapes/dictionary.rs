@@ -86,7 +86,7 @@ impl Dictionary {
     /// Appends the entries of a block.
     pub fn append(&mut self, block: &[u8]) -> Result<(), Damage> {
         let mut fits = true;
-        Self::visit(block, |text, numbers| {
+        Block::decode(block, true)?.visit(|text, _, numbers| {
             fits &= self.texts.items().len() + text.len() <= TEXT_BYTES_MAX;
             if fits {
                 self.push(text, numbers);
@@ -94,22 +94,50 @@ impl Dictionary {
         })?;
         Damage::check(fits, "a dictionary is absurdly large")
     }
+}
 
-    pub fn visit(block: &[u8], mut visit: impl FnMut(&[u8], &[u32])) -> Result<(), Damage> {
-        let stored: Stored = decode(block)?;
-        let suffixes = decompress(&stored.suffixes, SUFFIX_BYTES_MAX)?;
-        let numbers = stored.numbers.unpack_narrow()?;
-        let shared = stored.shared_lengths.unpack_narrow()?;
-        let lengths = stored.suffix_lengths.unpack_narrow()?;
-        let counts = stored.number_counts.unpack_narrow()?;
-        let (mut text, mut suffixes, mut numbers) = (Vec::new(), &suffixes[..], &numbers[..]);
-        for ((shared, length), count) in shared.into_iter().zip(lengths).zip(counts) {
+/// Some entries, decompressed.
+pub(super) struct Block {
+    pub suffixes: Vec<u8>,
+    shared_lengths: Vec<u32>,
+    suffix_lengths: Vec<u32>,
+    number_counts: Vec<u32>,
+    numbers: Vec<u32>,
+}
+
+impl Block {
+    pub fn decode(bytes: &[u8], with_numbers: bool) -> Result<Self, Damage> {
+        let stored: Stored = decode(bytes)?;
+        let shared_lengths = stored.shared_lengths.unpack_narrow()?;
+        let (number_counts, numbers) = match with_numbers {
+            true => (
+                stored.number_counts.unpack_narrow()?,
+                stored.numbers.unpack_narrow()?,
+            ),
+            false => (vec![0; shared_lengths.len()], Vec::new()),
+        };
+        Ok(Self {
+            suffixes: decompress(&stored.suffixes, SUFFIX_BYTES_MAX)?,
+            suffix_lengths: stored.suffix_lengths.unpack_narrow()?,
+            shared_lengths,
+            number_counts,
+            numbers,
+        })
+    }
+
+    /// Each text, the length that it shares with the one before, and its numbers.
+    pub fn visit(&self, mut visit: impl FnMut(&[u8], usize, &[u32])) -> Result<(), Damage> {
+        let (mut text, mut suffixes, mut numbers) =
+            (Vec::new(), &self.suffixes[..], &self.numbers[..]);
+        let lengths = self.shared_lengths.iter().zip(&self.suffix_lengths);
+        for ((&shared, &length), &count) in lengths.zip(&self.number_counts) {
             let (suffix, own) = (suffixes.split_off(..length as usize))
                 .zip(numbers.split_off(..count as usize))
+                .filter(|_| shared as usize <= text.len())
                 .ok_or_else(|| Damage::new("a dictionary's lengths do not add up"))?;
             text.truncate(shared as usize);
             text.extend_from_slice(suffix);
-            visit(&text, own);
+            visit(&text, shared as usize, own);
         }
         Ok(())
     }

@@ -31,8 +31,8 @@ pub(crate) fn merge_segments(
     mut write: impl FnMut(EncodedSegment),
 ) -> Result<(), FormatError> {
     let cells_max = (input_bytes / INPUT_BYTES_PER_CELL).clamp(CELLS_MIN, CELLS_MAX) as u64;
-    inputs.sort_by_cached_key(|it| it.0.place());
-    for alike in inputs.chunk_by(|a, b| (&a.0.service, a.0.hour()) == (&b.0.service, b.0.hour())) {
+    inputs.sort_by_cached_key(|it| (it.0.name.place(), it.0.first_tick));
+    for alike in inputs.chunk_by(|a, b| (&a.0.name, a.0.hour()) == (&b.0.name, b.0.hour())) {
         let sizes = Vec::from_iter(alike.iter().map(|it| (it.0.cells, it.0.rows)));
         for group in choose(&sizes, cells_max) {
             write(match group[..] {
@@ -42,7 +42,7 @@ pub(crate) fn merge_segments(
                     cube.cells
                         .reserve_exact(group.iter().map(|&it| sizes[it].0 as usize).sum());
                     group.iter().try_for_each(|&it| add(alike[it], &mut cube))?;
-                    cube.encode(&alike[0].0.service, alike[0].0.hour())
+                    cube.encode(alike[0].0.name.clone(), alike[0].0.hour())
                 }
             });
         }

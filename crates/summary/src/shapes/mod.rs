@@ -16,6 +16,9 @@
 //! segment keeps those that turn out to be (`projection`). A query judges each template and label
 //! once, and then adds up the smallest projection that tells apart what it must (`reading`).
 //!
+//! Spans are also counted across services, by duration alone, so that the latency of thousands of
+//! services is not thousands of reads ([`SegmentName::of_all`]).
+//!
 //! Numbers are a segment's own, so a merge rewrites the segments of an hour and copies the rest.
 
 mod block;
@@ -38,5 +41,5 @@ pub(crate) use labels::LabelsBuilder;
 pub use labels::{DistinctLabels, Label};
 pub(crate) use merge::merge_segments;
 pub use reading::{Classes, Reading, UNWANTED};
-pub(crate) use segment::{EncodedSegment, position_of};
-pub use segment::{Segment, SegmentEntry};
+pub(crate) use segment::EncodedSegment;
+pub use segment::{Segment, SegmentEntry, SegmentName};

@@ -8,9 +8,6 @@
 //! from a projection without streams, as if they were of the usual class, and then that host's cells
 //! are moved from the usual class to their own.
 
-use std::collections::HashMap;
-
-use ahash::RandomState;
 use stratum_format::derived::Damage;
 use stratum_model::Extent;
 
@@ -25,9 +22,11 @@ pub const UNWANTED: u32 = u32::MAX;
 
 /// A sum's place is the sum of a step for each dimension. One of these puts it beyond the end.
 const NOWHERE: u64 = 1 << 60;
-/// With more places than this, and than cells, sums are kept in a hash table.
+/// With more places than this, and than cells, only those that have rows are kept.
 const DENSE_SUMS_MIN: u64 = 4_096;
 const DENSE_SUMS_MAX: u64 = 1 << 20;
+/// Fewer are not added up until the end.
+const SPARSE_SUMS_MIN: usize = 1 << 17;
 
 /// The class of each of a segment's streams, contents and attribute sets, and of each tick of its
 /// hour. Classes are numbered from 0.
@@ -51,7 +50,9 @@ pub struct Reading<'a> {
     /// How many classes each dimension has.
     counts: [u64; 4],
     dense: Vec<i64>,
-    sparse: HashMap<u64, i64, RandomState>,
+    /// Each place with its rows, and how many of those are in order.
+    sparse: Vec<(u64, i64)>,
+    sorted: usize,
 }
 
 /// How the cells of one projection are added up: the step of each of their numbers.
@@ -113,7 +114,8 @@ impl<'a> Reading<'a> {
             blocks: Vec::new(),
             counts,
             dense: Vec::new(),
-            sparse: HashMap::default(),
+            sparse: Vec::new(),
+            sorted: 0,
         };
         if places > 0 {
             reading.plan(&Coarse::new(segment, classes));
@@ -232,8 +234,7 @@ impl<'a> Reading<'a> {
                 .zip(&rows)
                 .map(|(&place, &rows)| (place, sign * i64::from(rows)));
             if self.dense.is_empty() {
-                let wanted = cells.filter(|it| it.0 < NOWHERE);
-                wanted.for_each(|(place, rows)| *self.sparse.entry(place).or_default() += rows);
+                self.sparse.extend(cells.filter(|it| it.0 < NOWHERE));
             } else {
                 for (place, rows) in cells {
                     if let Some(sum) = self.dense.get_mut(place as usize) {
@@ -252,15 +253,28 @@ impl<'a> Reading<'a> {
             step(&mut places, &streams, &pass.steps[0])?;
         }
         add(&places, 1);
+        if self.sparse.len() > 2 * self.sorted + SPARSE_SUMS_MIN {
+            self.add_up_sparse();
+        }
         Ok(())
+    }
+
+    fn add_up_sparse(&mut self) {
+        // Cells come in long runs that are in order, which the stable sort makes use of.
+        self.sparse.sort_by_key(|it| it.0);
+        self.sparse.dedup_by(|next, last| {
+            last.1 += if next.0 == last.0 { next.1 } else { 0 };
+            next.0 == last.0
+        });
+        self.sorted = self.sparse.len();
     }
 
     /// Each combination of a stream's, a content's, an attribute set's and a tick's class that has
     /// rows, and how many.
-    pub fn sums(&self) -> impl Iterator<Item = ([usize; 4], i64)> {
-        let dense = (0..).zip(&self.dense);
-        let all = dense.chain(self.sparse.iter().map(|(&place, rows)| (place, rows)));
-        all.filter(|it| *it.1 != 0).map(|(mut place, &rows)| {
+    pub fn sums(mut self) -> impl Iterator<Item = ([usize; 4], i64)> {
+        self.add_up_sparse();
+        let all = (0..).zip(self.dense).chain(self.sparse);
+        all.filter(|it| it.1 != 0).map(move |(mut place, rows)| {
             let mut classes = [0; 4];
             for (class, count) in classes.iter_mut().zip(self.counts).rev() {
                 (*class, place) = ((place % count) as usize, place / count);

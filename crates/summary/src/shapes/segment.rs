@@ -11,22 +11,61 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     CELLS_MAX, DistinctLabels, NO_BODY_TEMPLATE, TEMPLATE, TICKS_PER_HOUR,
-    dictionary::Dictionary,
+    dictionary::Block,
     labels::{Labels, StoredLabels},
     projection::{Detail, Groups, Projection},
 };
 use crate::{Field, FieldValue, Phrase, Resolution, Truth};
 
-/// Where a service's segments are, as a catalog entry's part counts positions. They are in the upper
-/// half, after all terms.
-pub(crate) fn position_of(service: &str) -> u32 {
-    1 << 31 | (xxh3_64(service.as_bytes()) >> 33) as u32
+/// Whose rows some segments have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentName {
+    /// A service, or a byte that is in no UTF-8 and then a resolution.
+    bytes: Bytes,
+}
+
+stratum_wire::message!(SegmentName { 1 bytes });
+
+impl SegmentName {
+    /// The resolutions at which spans are also counted across services.
+    pub(crate) const OF_ALL_BY: [Resolution; 2] = [Resolution::TenSeconds, Resolution::FiveMinutes];
+
+    /// Those of one service.
+    pub fn of_service(service: &str) -> Self {
+        Self {
+            bytes: Bytes::copy_from_slice(service.as_bytes()),
+        }
+    }
+
+    /// Those that have the durations of all services' spans, by periods that divide these. They have
+    /// no fields, and their streams are the services.
+    pub fn of_all(resolution: Resolution) -> Self {
+        let stored = Self::OF_ALL_BY.into_iter().rfind(|&it| it <= resolution);
+        Self {
+            bytes: vec![u8::MAX, stored.unwrap_or(Resolution::TenSeconds) as u8].into(),
+        }
+    }
+
+    /// `None` if they are of all services.
+    pub fn service(&self) -> Option<&str> {
+        str::from_utf8(&self.bytes).ok()
+    }
+
+    /// Only an object whose part contains this can have them. It is in the upper half, after all terms.
+    pub fn position(&self) -> u32 {
+        1 << 31 | (xxh3_64(&self.bytes) >> 33) as u32
+    }
+
+    /// Segments are in the order of these.
+    pub(crate) fn place(&self) -> (u32, &[u8]) {
+        (self.position(), &self.bytes)
+    }
 }
 
 /// What a summary's footer says of a segment.
 #[derive(Clone, Debug)]
 pub struct SegmentEntry {
-    pub(crate) service: String,
+    pub(crate) name: SegmentName,
     /// Of the day.
     pub(crate) first_tick: u32,
     pub(crate) last_tick: u32,
@@ -50,7 +89,7 @@ pub(super) struct Header {
 }
 
 stratum_wire::message!(SegmentEntry {
-    1 service, 2 first_tick, 3 last_tick, 4 cells, 5 rows, 6 body, 7 header
+    1 name, 2 first_tick, 3 last_tick, 4 cells, 5 rows, 6 body, 7 header
 });
 stratum_wire::message!(Header {
     1 attributes, 2 streams, 3 stream_groups, 4 contents, 5 templates, 6 projections
@@ -64,11 +103,6 @@ pub(crate) struct EncodedSegment {
 }
 
 impl SegmentEntry {
-    /// Only an object whose part contains this can have the service's segments.
-    pub fn position_of(service: &str) -> u32 {
-        position_of(service)
-    }
-
     /// What [`Segment::decode`] takes.
     pub fn header(&self) -> Extent {
         self.header
@@ -93,11 +127,6 @@ impl SegmentEntry {
         self.first_tick <= self.last_tick
             && self.last_tick as usize / TICKS_PER_HOUR == self.hour()
             && self.hour() < 24
-    }
-
-    /// Entries are in the order of these.
-    pub(crate) fn place(&self) -> (u32, &str, u32) {
-        (position_of(&self.service), &self.service, self.first_tick)
     }
 }
 
@@ -157,6 +186,16 @@ impl Segment {
         self.streams.distinct(fields)
     }
 
+    /// Of a segment of all services: each stream's.
+    pub fn services(&self) -> Vec<String> {
+        let DistinctLabels { distinct, places } = self.streams.distinct(&[Field::service()]);
+        let name = |&place: &u32| match &distinct[place as usize].values[0] {
+            FieldValue::Text(name) => name.clone(),
+            _ => String::new(),
+        };
+        places.iter().map(name).collect()
+    }
+
     /// How many templates or buckets it has.
     pub fn contents(&self) -> usize {
         self.contents as usize
@@ -170,7 +209,7 @@ impl Segment {
     /// Visits the pattern of each template at one of those extents: a text that has the same pattern
     /// as all of its bodies.
     pub fn visit_patterns(bytes: &[u8], mut visit: impl FnMut(FieldValue)) -> Result<(), Damage> {
-        Dictionary::visit(bytes, |text, _| {
+        Block::decode(bytes, false)?.visit(|text, _, _| {
             visit(match text {
                 [TEMPLATE, text @ ..] => {
                     of_template(text, SLOT).map_or(FieldValue::Unknown, FieldValue::Text)
@@ -187,13 +226,24 @@ impl Segment {
         phrases: &[Phrase],
         truths: &mut Vec<u8>,
     ) -> Result<(), Damage> {
-        Dictionary::visit(bytes, |text, stamps| {
-            let truth = |phrase: &Phrase| match text {
-                [TEMPLATE, text @ ..] => phrase.is_in(text, stamps),
-                NO_BODY_TEMPLATE => Truth::NULL,
-                _ => Truth::ANY,
-            };
-            truths.extend(phrases.iter().map(|it| truth(it).to_byte()));
+        let mut block = Block::decode(bytes, phrases.iter().any(Phrase::may_be_masked))?;
+        block.suffixes.make_ascii_lowercase();
+        // Where the last template was seen to hold each. Its neighbour mostly starts the same way.
+        let mut ends = vec![None; phrases.len()];
+        block.visit(|text, shared, stamps| {
+            for (phrase, end) in phrases.iter().zip(&mut ends) {
+                let truth = match text {
+                    [TEMPLATE, text @ ..] => {
+                        if end.is_none_or(|end| end + 1 >= shared) {
+                            *end = phrase.end_in(text, shared.saturating_sub(1));
+                        }
+                        end.map_or_else(|| phrase.is_hidden_in(text, stamps), |_| Truth::TRUE)
+                    }
+                    NO_BODY_TEMPLATE => Truth::NULL,
+                    _ => Truth::ANY,
+                };
+                truths.push(truth.to_byte());
+            }
         })
     }
 

@@ -53,7 +53,7 @@ fn encode(rows: &[Row]) -> EncodedSegment {
                 1,
             )
         }));
-    cube.encode("shop", 3)
+    cube.encode(SegmentName::of_service("shop"), 3)
 }
 
 /// As an object of its own.

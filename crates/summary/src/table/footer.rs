@@ -10,7 +10,7 @@ use stratum_format::{
 use stratum_model::{Entry, Extent, MINUTE, Nanos, ObjectName, TimeRange};
 
 use super::Block;
-use crate::{Lookup, Resolution, SegmentEntry, interner::Arena, shapes::position_of};
+use crate::{Lookup, Resolution, SegmentEntry, SegmentName, interner::Arena};
 
 /// Gaps that are this near become one, so that a day has few.
 const GAPS_JOINED_WITHIN: Nanos = 10 * MINUTE;
@@ -29,7 +29,7 @@ pub(super) struct Contents {
     pub labels: Vec<Bytes>,
     pub blocks: Vec<BlockEntry>,
     pub gaps: Vec<Gap>,
-    /// By their positions, and then their services.
+    /// In the order of their names' places.
     pub segments: Vec<SegmentEntry>,
 }
 
@@ -108,12 +108,11 @@ impl SummaryFooter {
             ..blocks.partition_point(|block| *block.first_head <= **lookup.heads.end())
     }
 
-    /// Those of one service.
-    pub fn segments(&self, service: &str) -> &[SegmentEntry] {
-        let (all, place) = (&self.contents.segments, (position_of(service), service));
-        let rest =
-            &all[all.partition_point(|it| (position_of(&it.service), &*it.service) < place)..];
-        &rest[..rest.iter().take_while(|it| it.service == service).count()]
+    /// Those of one name.
+    pub fn segments(&self, name: &SegmentName) -> &[SegmentEntry] {
+        let (all, place) = (&self.contents.segments, name.place());
+        let rest = &all[all.partition_point(|it| it.name.place() < place)..];
+        &rest[..rest.iter().take_while(|it| it.name == *name).count()]
     }
 
     /// Of every service.

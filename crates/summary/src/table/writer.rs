@@ -16,7 +16,7 @@ use super::{
 use crate::{
     interner::Arena,
     key,
-    shapes::{EncodedSegment, SegmentEntry, position_of},
+    shapes::{EncodedSegment, SegmentEntry},
 };
 
 /// A block's weight is its cells, and one for every so many bytes of its keys.
@@ -86,7 +86,7 @@ impl Writer {
     /// They come after all keys, in the order of their places.
     pub fn push_segment(&mut self, segment: EncodedSegment) {
         let objects = self.end_keys();
-        objects.go_to(position_of(&segment.entry.service));
+        objects.go_to(segment.entry.name.position());
         objects.object_weight += segment.entry.cells as usize;
         let entry = SegmentEntry {
             body: objects.bytes.push(&segment.body),

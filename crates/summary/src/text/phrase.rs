@@ -51,9 +51,28 @@ impl Phrase {
     /// Whether the rows of a template hold it. A slot without a stamp may hide anything.
     pub(crate) fn is_in(&self, template: &[u8], stamps: &[u32]) -> Truth {
         let template = &template.to_ascii_lowercase()[..];
-        if self.needle.is_in_lower_case(template) {
-            return Truth::TRUE;
+        match self.needle.is_in_lower_case(template) {
+            true => Truth::TRUE,
+            false => self.is_hidden_in(template, stamps),
         }
+    }
+
+    /// Where it first ends in a template in lower case, given that it ends nowhere before `known`.
+    pub(crate) fn end_in(&self, template: &[u8], known: usize) -> Option<usize> {
+        let length = self.text().len();
+        Some(
+            self.needle
+                .find_in_lower_case(template, known.saturating_sub(length))?
+                + length,
+        )
+    }
+
+    pub(crate) fn may_be_masked(&self) -> bool {
+        self.may_be_masked
+    }
+
+    /// For a template in lower case that does not show it.
+    pub(crate) fn is_hidden_in(&self, template: &[u8], stamps: &[u32]) -> Truth {
         let (needle, mut slots) = (self.needle.as_bytes(), 0);
         let may_start_at = |at: usize| {
             let stamps = stamps.get(slots..).unwrap_or_default();

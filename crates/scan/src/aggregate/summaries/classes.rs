@@ -5,7 +5,9 @@
 
 use stratum_format::{Column, Fixed};
 use stratum_plan::summaries::{Leaf, LeafKind};
-use stratum_summary::{DistinctLabels, DurationBucket, FieldValue, Label, Truth, UNWANTED};
+use stratum_summary::{
+    DistinctLabels, DurationBucket, FieldValue, Label, Segment, SegmentName, Truth, UNWANTED,
+};
 
 use super::{
     SummaryScan,
@@ -19,6 +21,9 @@ pub(super) struct Classified<T> {
     pub classes: Vec<u32>,
     pub examples: Vec<T>,
 }
+
+/// A service, and the values of the query's fields in one of its streams.
+pub(super) type Stream = (String, Vec<FieldValue>);
 
 /// Where the fields are that a test reads, of those that a segment has at all.
 #[derive(Clone, Copy, PartialEq)]
@@ -67,8 +72,42 @@ impl<T: Clone + Eq + std::hash::Hash> Classified<T> {
 }
 
 impl SummaryScan {
-    /// The attribute sets, and the streams.
-    pub(super) fn classify_labels(
+    /// The attribute sets, and the streams with their services.
+    pub(super) fn classify_segment(
+        &self,
+        name: &SegmentName,
+        segment: &Segment,
+    ) -> Result<(Classified<Label>, Classified<Stream>)> {
+        let attributes = segment.attributes(&self.plan.fields);
+        let Some(service) = name.service() else {
+            // They have no fields. Tests of the service and the status are left until they are together.
+            let by_severity =
+                self.shows_severity() || self.plan.leaves.iter().any(Leaf::is_of_label);
+            let own = attributes
+                .places
+                .iter()
+                .map(|&it| attributes.distinct[it as usize].clone());
+            let own = own.map(|it| (it.clone(), Some(by_severity.then_some(it.severity))));
+            let examples =
+                Vec::from_iter(segment.services().into_iter().map(|it| (it, Vec::new())));
+            let classes = (0..examples.len() as u32).collect();
+            return Ok((Classified::new(own), Classified { classes, examples }));
+        };
+        let [attributes, Classified { classes, examples }] =
+            self.classify_labels(service, [attributes, segment.streams(&self.plan.fields)])?;
+        let examples = examples
+            .into_iter()
+            .map(|it| (service.to_owned(), it.values))
+            .collect();
+        Ok((attributes, Classified { classes, examples }))
+    }
+
+    fn shows_severity(&self) -> bool {
+        let severity = Column::Fixed(Fixed::severity(self.scan.filter.signal));
+        self.aggregation.input.columns.contains(&severity)
+    }
+
+    fn classify_labels(
         &self,
         service: &str,
         labels: [DistinctLabels; 2],
@@ -103,8 +142,7 @@ impl SummaryScan {
                 by_value.extend(fields);
             }
         }
-        let by_severity =
-            self.aggregation.input.columns.contains(&severity) || sides.contains(&Some(Side::Both));
+        let by_severity = self.shows_severity() || sides.contains(&Some(Side::Both));
 
         let classify = |DistinctLabels { distinct, places }, side: Side| -> Result<_> {
             let is_own = |leaf: &usize| sides[*leaf] == Some(side);
@@ -152,7 +190,7 @@ impl SummaryScan {
         };
         let shapes = Vec::from_iter((0..).zip(labels).map(shape));
         let values = Vec::from_iter(labels.iter().map(|label| label.values.clone()));
-        let columns = self.columns_of(service, &shapes, &values)?;
+        let columns = self.columns_of(&[service], &shapes, &values)?;
         self.judge_fields(
             &mut Weighted::new(columns, shapes.iter().map(|_| 1)),
             &shapes,

@@ -2,10 +2,11 @@
 //!
 //! Tiles are answered side by side, and each goes through up to three steps: its terms, its
 //! services' shapes, and a scan. A step takes the services and periods that are pending,
-//! reads all that it needs, and only then sends the states of those that it has settled.
+//! reads all that it needs, and only then gives the states of those that it has settled. A tile that needs no
+//! scan is cached under its summaries, so a dashboard that many have open is counted once.
 //!
 //! Invariant: one service's period is settled by one step, whole. So a step that meets damage has
-//! sent nothing, and leaves all that it took to the scan.
+//! given nothing, and leaves all that it took to the scan.
 
 mod blocks;
 mod classes;
@@ -19,7 +20,6 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::RecordBatch;
 use futures::{TryStreamExt, stream::BoxStream};
 use parking_lot::Mutex;
-use stratum_format::{Column, Fixed};
 use stratum_model::Kind;
 use stratum_plan::{
     Counter, Predicate, ScanRequest, Share,
@@ -28,11 +28,13 @@ use stratum_plan::{
 use stratum_summary::DurationBucket;
 use tokio::{sync::mpsc, task::JoinSet};
 
-use super::{Aggregation, weighted::Weighted};
+use super::Aggregation;
 use crate::{Compiler, Result, Scan, evaluate::Formula, producer::produce};
 
 /// A month of whole days, with the finer tiles at its ends.
 const TILES_AT_ONCE_MAX: usize = 40;
+/// Listing more would cost as much as a look-up in them.
+const OBJECTS_IN_KEY_MAX: usize = 4_096;
 
 pub(crate) struct SummaryScan {
     scan: Scan,
@@ -43,6 +45,8 @@ pub(crate) struct SummaryScan {
     /// The class of each duration's bucket, and an example of each class.
     buckets: OnceLock<(Vec<u32>, Arc<[DurationBucket]>)>,
     services: Option<Vec<String>>,
+    /// Held by the one fetch that may go ahead without memory from the pool.
+    unreserved: tokio::sync::Mutex<()>,
     results: mpsc::Sender<RecordBatch>,
     unsettled: Option<Unsettled>,
 }
@@ -101,6 +105,7 @@ impl SummaryScan {
                 formulas,
                 buckets: OnceLock::new(),
                 services,
+                unreserved: Default::default(),
                 results,
                 unsettled,
             });
@@ -143,44 +148,95 @@ impl SummaryScan {
     }
 
     async fn answer(self: &Arc<Self>, tile: Tile) -> Result<()> {
-        let all = tile.periods_in(tile.times);
-        let mut open = Open::default();
+        let mut missing = Pending::default();
+        let count = async {
+            let states;
+            (states, missing) = self.count(tile).await?;
+            Ok((states, missing.is_empty()))
+        };
+        let states = match self
+            .scan
+            .query
+            .resources
+            .aggregate_cache
+            .as_ref()
+            .zip(self.objects_in(tile))
+        {
+            None => count.await?.0,
+            Some((cache, objects)) => {
+                let key = cache.key(
+                    self.aggregation.fingerprint,
+                    (tile.resolution, tile.times, objects),
+                );
+                let (states, was_cached) = cache.get_or_compute_if(key, count).await?;
+                self.scan
+                    .counters
+                    .summary_tiles_from_cache
+                    .add(was_cached.into());
+                states
+            }
+        };
+        self.scan.counters.summary_cells_used.add(states.num_rows());
+        if states.num_rows() > 0 && self.results.send(states).await.is_err() {
+            return Ok(());
+        }
+        match &self.unsettled {
+            Some(places) => places.lock().extend(missing.places(tile)),
+            None => self.scan_rows(tile, &missing).await?,
+        }
+        Ok(())
+    }
+
+    /// All the summaries that have rows of a tile, unless they are very many.
+    fn objects_in(&self, tile: Tile) -> Option<Vec<u64>> {
+        let (query, signal) = (&self.scan.query, self.scan.filter.signal);
+        let entries = query
+            .snapshot
+            .entries(&query.tenant, signal, Kind::Summary, tile.times);
+        let objects = Vec::from_iter(entries.take(OBJECTS_IN_KEY_MAX).map(|it| it.object.unique));
+        (objects.len() < OBJECTS_IN_KEY_MAX).then_some(objects)
+    }
+
+    /// The states of what summaries settle, and what is left.
+    async fn count(self: &Arc<Self>, tile: Tile) -> Result<(RecordBatch, Pending)> {
+        let (all, mut open, mut settled) =
+            (tile.periods_in(tile.times), Open::default(), Vec::new());
+        let of_all = self.services.is_none() && self.plan.reads_only_durations();
         match &self.services {
+            _ if of_all => {}
             Some(names) if !self.plan.starts_with_terms(true) => {
                 names.iter().for_each(|name| open.undecided.add(name, all))
             }
             _ => match self.ask_terms(tile).await {
-                Ok(left) => open = left,
+                Ok((rows, left)) => (settled, open) = (vec![rows], left),
                 Err(error) => open.missing.everywhere = error.excuse_damage().map(|()| all)?,
             },
         }
-        // Periods that the output does not show matter only to narrow what is left to scan.
-        let shows_time = self
-            .aggregation
-            .input
-            .columns
-            .contains(&Column::Fixed(Fixed::Time));
-        for by_period in [false, true].into_iter().skip(shows_time.into()) {
-            if !open.undecided.by_service.is_empty()
-                && let Err(error) = self.ask_shapes(tile, by_period, &mut open).await
-            {
-                error.excuse_damage()?;
-                break;
+        if of_all || !open.undecided.is_empty() {
+            match self.ask_shapes(tile, of_all, &mut open).await {
+                Ok(rows) => settled.push(rows),
+                Err(error) if of_all => {
+                    open.missing.everywhere = error.excuse_damage().map(|()| all)?
+                }
+                Err(error) => error.excuse_damage()?,
             }
         }
         let Open {
             undecided,
             mut missing,
         } = open;
-        undecided
-            .by_service
-            .iter()
-            .for_each(|(name, periods)| missing.add(name, *periods));
-        match &self.unsettled {
-            Some(places) => places.lock().extend(missing.places(tile)),
-            None => self.scan_rows(tile, &missing).await?,
-        }
-        Ok(())
+        (undecided.by_service.iter()).for_each(|(name, periods)| missing.add(name, *periods));
+
+        let _permit = self.scan.query.cpu_permit().await;
+        settled.retain(|rows| !rows.weights.is_empty());
+        let states = settled
+            .iter_mut()
+            .map(|it| self.aggregation.states(it, &self.scan.query.interrupt));
+        Ok((
+            self.aggregation
+                .concat(&states.collect::<Result<Vec<_>>>()?)?,
+            missing,
+        ))
     }
 
     async fn scan_rows(&self, tile: Tile, pending: &Pending) -> Result<()> {
@@ -208,23 +264,6 @@ impl SummaryScan {
         while let Some(states) = states.try_next().await?
             && self.results.send(states).await.is_ok()
         {}
-        Ok(())
-    }
-
-    async fn send(&self, mut rows: Weighted) -> Result<()> {
-        if !rows.weights.is_empty()
-            && let Ok(slot) = self.results.reserve().await
-        {
-            let _permit = self.scan.query.cpu_permit().await;
-            self.scan
-                .counters
-                .summary_cells_used
-                .add(rows.weights.len());
-            slot.send(
-                self.aggregation
-                    .states(&mut rows, &self.scan.query.interrupt)?,
-            );
-        }
         Ok(())
     }
 }

@@ -15,12 +15,16 @@ use stratum_format::derived::Damage;
 use stratum_model::{DAY, Entry, Extent, Nanos, Signal, TimeRange};
 use stratum_plan::summaries::{Periods, Tile};
 use stratum_summary::{
-    Classes, DurationBucket, Gap, Label, Reading, Resolution, Segment, SegmentEntry, SummaryFooter,
-    UNWANTED,
+    Classes, DurationBucket, Label, Reading, Resolution, Segment, SegmentEntry, SegmentName,
+    SummaryFooter, UNWANTED,
 };
 use tokio::task::JoinSet;
 
-use super::{SummaryScan, classes::Classified, patterns::Content};
+use super::{
+    SummaryScan,
+    classes::{Classified, Stream},
+    patterns::Content,
+};
 use crate::{QueryError, Result};
 
 const TASK_BYTES_MAX: usize = 2 << 20;
@@ -32,12 +36,13 @@ const BLOCKS_PER_PERMIT: usize = 8;
 pub(super) struct Asked {
     pub tile: Tile,
     pub by_period: bool,
-    pub services: Vec<(String, Periods)>,
+    /// In the order of their positions.
+    pub names: Vec<(SegmentName, Periods)>,
 }
 
 /// A segment's rows by class, and an example of each class.
 pub(super) struct Sums {
-    pub streams: Vec<Label>,
+    pub streams: Vec<Stream>,
     /// A content is what is known of a log's body, or a span's bucket.
     pub bodies: Vec<Content>,
     pub buckets: Arc<[DurationBucket]>,
@@ -50,7 +55,7 @@ pub(super) type Object = (Arc<Entry>, Arc<SummaryFooter>);
 
 struct Task {
     object: Object,
-    /// Each with the number of its service.
+    /// Each with the number of its name.
     segments: Vec<(usize, SegmentEntry)>,
 }
 
@@ -59,20 +64,16 @@ impl Asked {
         TimeRange::window(self.tile.times.min, DAY).min
     }
 
-    fn tasks(&self, objects: Vec<Object>) -> Vec<Task> {
-        let positions = self
-            .services
-            .iter()
-            .map(|it| SegmentEntry::position_of(&it.0));
-        let mut order = Vec::from_iter(positions.zip(0usize..));
-        order.sort_unstable();
+    fn tasks(&self, objects: &[Object]) -> Vec<Task> {
+        let positions = self.names.iter().map(|it| it.0.position());
+        let order = Vec::from_iter(positions.zip(0usize..));
         let mut tasks = Vec::<Task>::new();
         for object in objects {
             let (part, mut bytes) = (object.0.part, TASK_BYTES_MAX);
             let within = &order[order.partition_point(|it| it.0 < part.min)..];
-            for &(_, service) in within.iter().take_while(|it| it.0 <= part.max) {
-                let (name, periods) = &self.services[service];
-                for segment in object.1.segments(name) {
+            for &(_, name) in within.iter().take_while(|it| it.0 <= part.max) {
+                let (own, periods) = &self.names[name];
+                for segment in object.1.segments(own) {
                     if periods.without(self.tile.periods_in(segment.times(self.day()))) == *periods
                     {
                         continue;
@@ -86,7 +87,7 @@ impl Asked {
                     }
                     bytes += segment.bytes();
                     let task = tasks.last_mut().expect("one was begun");
-                    task.segments.push((service, segment.clone()));
+                    task.segments.push((name, segment.clone()));
                 }
             }
         }
@@ -94,13 +95,13 @@ impl Asked {
     }
 
     /// Each class is a period, or all of them.
-    fn classify_ticks(&self, service: usize, segment: &SegmentEntry) -> Classified<Nanos> {
+    fn classify_ticks(&self, name: usize, segment: &SegmentEntry) -> Classified<Nanos> {
         let (mut all, times) = (Classified::default(), segment.times(self.day()));
         let hour = TimeRange::window(times.min, Resolution::Hour.length());
         let wanted = times.intersection(self.tile.times);
         for time in (hour.min..=hour.max).step_by(Resolution::TenSeconds.length() as usize) {
             let period = wanted.contains(time).then(|| self.tile.period_of(time));
-            let Some(period) = period.filter(|&it| self.services[service].1.contains(it)) else {
+            let Some(period) = period.filter(|&it| self.names[name].1.contains(it)) else {
                 all.classes.push(UNWANTED);
                 continue;
             };
@@ -115,23 +116,12 @@ impl Asked {
 }
 
 impl SummaryScan {
-    /// The objects that may have the services' segments, and their gaps in the tile's resolution.
-    pub(super) async fn open_segments(
-        &self,
-        tile: Tile,
-        services: &[String],
-    ) -> Result<(Vec<Object>, Vec<Gap>)> {
-        let mut positions = Vec::from_iter(services.iter().map(|it| SegmentEntry::position_of(it)));
-        positions.sort_unstable();
-        self.open_objects(tile, &positions).await
-    }
-
-    /// Gives `add` the sums of each segment, with the number of its service, under a CPU permit.
+    /// Gives `add` the sums of each segment, under a CPU permit.
     pub(super) async fn read_segments(
         self: &Arc<Self>,
         asked: &Arc<Asked>,
-        objects: Vec<Object>,
-        mut add: impl FnMut(usize, Sums) -> Result<()>,
+        objects: &[Object],
+        mut add: impl FnMut(Sums) -> Result<()>,
     ) -> Result<()> {
         let (mut tasks, mut running) = (asked.tasks(objects).into_iter(), JoinSet::new());
         loop {
@@ -147,12 +137,11 @@ impl SummaryScan {
                 return Ok(());
             };
             let (sums, _permit) = (ended??, self.scan.query.cpu_permit().await);
-            sums.into_iter()
-                .try_for_each(|(service, sums)| add(service, sums))?;
+            sums.into_iter().try_for_each(&mut add)?;
         }
     }
 
-    async fn read_task(&self, asked: &Asked, task: &Task) -> Result<Vec<(usize, Sums)>> {
+    async fn read_task(&self, asked: &Asked, task: &Task) -> Result<Vec<Sums>> {
         let (query, (entry, footer)) = (&self.scan.query, &task.object);
         let damaged = |damage: Damage| QueryError::from(footer.damaged(damage));
         let entries = Vec::from_iter(task.segments.iter().map(|it| &it.1));
@@ -163,35 +152,26 @@ impl SummaryScan {
             .await?;
 
         let (mut wanted, permit) = (Vec::new(), query.cpu_permit().await);
-        for ((service, entry), segment) in task.segments.iter().zip(&segments) {
-            let labels = [
-                segment.attributes(&self.plan.fields),
-                segment.streams(&self.plan.fields),
-            ];
-            let labels = self.classify_labels(&asked.services[*service].0, labels)?;
-            if labels.iter().all(|it| !it.examples.is_empty()) {
-                wanted.push((
-                    *service,
-                    &**segment,
-                    labels,
-                    asked.classify_ticks(*service, entry),
-                ));
+        for ((name, entry), segment) in task.segments.iter().zip(&segments) {
+            let labels = self.classify_segment(&asked.names[*name].0, segment)?;
+            if !labels.0.examples.is_empty() && !labels.1.examples.is_empty() {
+                wanted.push((&**segment, labels, asked.classify_ticks(*name, entry)));
             }
         }
         drop(permit);
         let truths = self
-            .judge_templates(task, &Vec::from_iter(wanted.iter().map(|it| it.1)))
+            .judge_templates(task, &Vec::from_iter(wanted.iter().map(|it| it.0)))
             .await?;
 
         let mut patterns = None;
         if self.plan.reads_patterns() {
-            let extents = Vec::from_iter(wanted.iter().flat_map(|it| it.1.template_extents()));
+            let extents = Vec::from_iter(wanted.iter().flat_map(|it| it.0.template_extents()));
             patterns = Some(self.read_patterns(&task.object, &extents).await?);
         }
 
         let (mut truths, mut readings) = (&truths[..], Vec::new());
         let permit = query.cpu_permit().await;
-        for (service, segment, [attributes, streams], ticks) in wanted {
+        for (segment, (attributes, streams), ticks) in wanted {
             let own = truths.split_off(..segment.contents() * self.plan.phrases.len());
             let contents = own.and_then(|own| self.classify_contents(segment, own));
             let lacking = || damaged(Damage::new("a segment lacks some of its contents"));
@@ -223,18 +203,19 @@ impl SummaryScan {
                 times,
                 rows: Vec::new(),
             };
-            readings.push((service, reading, sums));
+            readings.push((reading, sums));
         }
         drop(permit);
 
-        let extents = Vec::from_iter(readings.iter().flat_map(|it| it.1.extents()));
+        let extents = Vec::from_iter(readings.iter().flat_map(|it| it.0.extents()));
+        let _room = self.make_room(&extents).await;
         let mut blocks = self
             .fetch_extents(entry, &extents)
             .await?
             .into_iter()
             .enumerate();
         let (mut all, mut permit) = (Vec::new(), None);
-        for (service, mut reading, sums) in readings {
+        for (mut reading, sums) in readings {
             let count = reading.extents().len();
             for (number, (done, bytes)) in blocks.by_ref().take(count).enumerate() {
                 if done % BLOCKS_PER_PERMIT == 0 {
@@ -243,13 +224,10 @@ impl SummaryScan {
                 }
                 reading.add(number, &bytes).map_err(damaged)?;
             }
-            all.push((
-                service,
-                Sums {
-                    rows: reading.sums().collect(),
-                    ..sums
-                },
-            ));
+            all.push(Sums {
+                rows: reading.sums().collect(),
+                ..sums
+            });
         }
         Ok(all)
     }
@@ -285,7 +263,7 @@ impl SummaryScan {
             return Ok(Vec::new());
         }
         let judge = async {
-            let mut truths = Vec::new();
+            let (mut truths, _room) = (Vec::new(), self.make_room(&extents).await);
             for block in self.fetch_extents(&task.object.0, &extents).await? {
                 let _permit = query.cpu_permit().await;
                 let judged = Segment::judge_templates(&block, phrases, &mut truths);
@@ -307,6 +285,15 @@ impl SummaryScan {
             .as_primitive::<UInt8Type>()
             .values()
             .to_vec())
+    }
+
+    /// Sets memory aside for a fetch. If there is none, the scan's fetches go one at a time.
+    async fn make_room(&self, extents: &[Extent]) -> impl Send {
+        let memory = self.scan.query.reserve("segments");
+        match memory.try_grow(extents.iter().map(|it| it.length as usize).sum()) {
+            Ok(()) => (memory, None),
+            Err(_) => (memory, Some(self.unreserved.lock().await)),
+        }
     }
 
     pub(super) async fn fetch_extents(

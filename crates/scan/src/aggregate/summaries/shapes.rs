@@ -10,7 +10,7 @@ use arrow::{
 use stratum_format::{Column, Fixed, Severity};
 use stratum_model::Nanos;
 use stratum_plan::summaries::{LeafKind, Pending, Periods, Tile};
-use stratum_summary::{DurationBucket, FieldValue, Truth};
+use stratum_summary::{DurationBucket, FieldValue, SegmentName, Truth};
 
 use super::{
     Open, SummaryScan,
@@ -20,9 +20,14 @@ use super::{
 };
 use crate::{Result, aggregate::weighted::Weighted, evaluate::Columns};
 
+/// In a table, and then in columns.
+const BYTES_PER_SHAPE: usize = 192;
+
 /// Rows that the query cannot tell apart. One of them stands for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Shape {
+    /// Its place in [`Shapes::services`].
+    pub service: u32,
     /// The start of their period.
     pub time: Nanos,
     pub severity: Severity,
@@ -33,10 +38,13 @@ pub(super) struct Shape {
     pub values: [u32; 2],
 }
 
-/// One service's rows, from all its segments.
+/// The rows of all the segments so far.
 #[derive(Default)]
 struct Shapes {
-    rows: HashMap<Shape, i64, RandomState>,
+    services: Numbered<String>,
+    /// By service, so that each table stays in the processor's cache.
+    rows: Vec<HashMap<Shape, i64, RandomState>>,
+    count: usize,
     bodies: Numbered<Content>,
     /// Each has a value for each of the query's fields.
     values: Numbered<Vec<FieldValue>>,
@@ -68,100 +76,112 @@ impl<T: Clone + Eq + std::hash::Hash> Numbered<T> {
 
 impl Shapes {
     fn add(&mut self, sums: Sums) {
-        let streams = Vec::from_iter(
-            sums.streams
-                .into_iter()
-                .map(|it| self.values.number(it.values)),
-        );
+        let stream =
+            |(service, values)| (self.services.number(service), self.values.number(values));
+        let streams = Vec::from_iter(sums.streams.into_iter().map(stream));
+        self.rows
+            .resize_with(self.services.values.len(), HashMap::default);
         let attributes = sums.attributes.into_iter();
         let attributes =
             Vec::from_iter(attributes.map(|it| (it.severity, self.values.number(it.values))));
         let bodies = Vec::from_iter(sums.bodies.into_iter().map(|it| self.bodies.number(it)));
         for ([stream, content, own, period], rows) in sums.rows {
             let shape = Shape {
+                service: streams[stream].0,
                 time: sums.times[period],
                 severity: attributes[own].0,
                 bucket: sums.buckets.get(content).copied().unwrap_or_default(),
                 body: bodies.get(content).copied().unwrap_or_default(),
-                values: [attributes[own].1, streams[stream]],
+                values: [attributes[own].1, streams[stream].1],
             };
-            *self.rows.entry(shape).or_default() += rows;
+            let sum = self.rows[shape.service as usize].entry(shape).or_default();
+            self.count += usize::from(*sum == 0);
+            *sum += rows;
         }
     }
 
     fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<(Shape, i64)>()
+        self.count * BYTES_PER_SHAPE
             + (self.values.values.len() + 2 * self.bodies.values.len()) * 256
     }
 }
 
 impl SummaryScan {
-    /// Leaves `open` undecided as it was if it cannot read.
-    ///
-    /// Unless `by_period`, each service is added up over the whole tile, which is far fewer rows, and
-    /// is settled whole or not at all.
+    /// Asks the segments of the undecided services or, if `of_all`, those of all services. Leaves
+    /// `open` undecided as it was if it cannot read.
     pub(super) async fn ask_shapes(
         self: &Arc<Self>,
         tile: Tile,
-        by_period: bool,
+        of_all: bool,
         open: &mut Open,
-    ) -> Result<()> {
-        let names = Vec::from_iter(open.undecided.by_service.keys().cloned());
-        let (objects, gaps) = self.open_segments(tile, &names).await?;
+    ) -> Result<Weighted> {
+        let own = |(name, periods): (&String, &Periods)| {
+            (
+                SegmentName::of_service(name),
+                periods.without(open.missing.of(name)),
+            )
+        };
+        let mut names = match of_all {
+            true => vec![(
+                SegmentName::of_all(tile.resolution),
+                tile.periods_in(tile.times),
+            )],
+            false => open.undecided.by_service.iter().map(own).collect(),
+        };
+        names.sort_by_cached_key(|it| it.0.position());
+        let positions = Vec::from_iter(names.iter().map(|it| it.0.position()));
+        let (objects, gaps) = self.open_objects(tile, &positions).await?;
         // Every part has all the gaps, so earlier steps saw these and have settled nothing there.
         for gap in gaps.into_iter().filter(|gap| gap.service.is_none()) {
             open.missing.everywhere = open.missing.everywhere.with(tile.periods_in(gap.times));
         }
-        let wanted = |name: String| {
-            let periods = open.undecided.of(&name).without(open.missing.of(&name));
-            (name, periods)
-        };
-        let services = names.into_iter().map(wanted).collect();
-        let asked = Arc::new(Asked {
-            tile,
-            by_period,
-            services,
-        });
+        names
+            .iter_mut()
+            .for_each(|it| it.1 = it.1.without(open.missing.everywhere));
 
-        let memory = self.scan.query.reserve("shapes");
-        let mut all = Vec::from_iter(asked.services.iter().map(|_| Shapes::default()));
-        self.read_segments(&asked, objects, |service, sums| {
-            let before = all[service].memory_bytes();
-            all[service].add(sums);
-            Ok(memory.try_grow(all[service].memory_bytes().saturating_sub(before))?)
-        })
-        .await?;
-
-        open.undecided = Pending::default();
-        for ((name, periods), shapes) in asked.services.iter().zip(all) {
-            if shapes.rows.is_empty() {
-                continue;
+        // Periods that the output does not show make many more rows. They matter only if some rows
+        // turn out to be undecided, to narrow what is left to scan.
+        let mut by_period = self
+            .aggregation
+            .input
+            .columns
+            .contains(&Column::Fixed(Fixed::Time));
+        loop {
+            let asked = Arc::new(Asked {
+                tile,
+                by_period,
+                names: names.clone(),
+            });
+            let (mut shapes, memory) = (Shapes::default(), self.scan.query.reserve("shapes"));
+            let add = |sums| {
+                shapes.add(sums);
+                Ok(memory.try_resize(shapes.memory_bytes())?)
+            };
+            self.read_segments(&asked, &objects, add).await?;
+            let _permit = self.scan.query.cpu_permit().await;
+            let (passing, undecided) = self.judge_shapes(tile, &shapes)?;
+            if by_period || undecided.by_service.is_empty() {
+                open.undecided = undecided;
+                return Ok(passing);
             }
-            let permit = self.scan.query.cpu_permit().await;
-            let (passing, undecided) = self.judge_shapes(tile, name, &shapes)?;
-            drop(permit);
-            match by_period || undecided == Periods::default() {
-                true => open.undecided.add(name, undecided),
-                false => open.undecided.add(name, *periods),
-            }
-            self.send(passing).await?;
+            by_period = true;
         }
-        Ok(())
     }
 
     /// The shapes that pass, in the periods that are decided, and the periods that are not.
-    fn judge_shapes(&self, tile: Tile, service: &str, all: &Shapes) -> Result<(Weighted, Periods)> {
-        let (shapes, values) = (Vec::from_iter(all.rows.keys().copied()), &all.values.values);
-        let mut columns = self.columns_of(service, &shapes, values)?;
+    fn judge_shapes(&self, tile: Tile, all: &Shapes) -> Result<(Weighted, Pending)> {
+        let (shapes, weights): (Vec<Shape>, Vec<i64>) = all.rows.iter().flatten().unzip();
+        let (services, values) = (&all.services.values, &all.values.values);
+        let mut columns = self.columns_of(services, &shapes, values)?;
         if self.plan.outputs_patterns {
             columns.push(body_column(
                 &all.bodies.values,
                 shapes.iter().map(|it| it.body),
             ));
         }
-        let mut rows = Weighted::new(columns, all.rows.values().copied());
+        let mut rows = Weighted::new(columns, weights);
         let of_fields = self.judge_fields(&mut rows, &shapes, values)?;
-        let (mut passing, mut undecided) = (Vec::new(), Periods::default());
+        let (mut passing, mut undecided) = (Vec::new(), vec![Periods::default(); services.len()]);
         for (row, shape) in shapes.iter().enumerate() {
             let body = &all.bodies.values[shape.body as usize];
             let truth = self
@@ -188,15 +208,18 @@ impl SummaryScan {
                 tile.period_of(shape.time),
                 truth == Truth::TRUE && has_output,
             );
-            passing.push(passes.then_some(period));
+            passing.push(passes.then_some((shape.service as usize, period)));
             if truth.may_pass() && !passes {
-                undecided.insert(period);
+                undecided[shape.service as usize].insert(period);
             }
         }
-        let is_settled =
-            |period: &Option<usize>| Some(period.is_some_and(|it| !undecided.contains(it)));
+        let is_settled = |place: &Option<(usize, usize)>| {
+            Some(place.is_some_and(|(service, period)| !undecided[service].contains(period)))
+        };
         rows.keep(&passing.iter().map(is_settled).collect())?;
-        Ok((rows, undecided))
+        let mut pending = Pending::default();
+        (services.iter().zip(undecided)).for_each(|(name, periods)| pending.add(name, periods));
+        Ok((rows, pending))
     }
 
     /// For each leaf that tests fields, its truth for each shape. `rows` are the shapes' columns.
@@ -248,12 +271,16 @@ impl SummaryScan {
     /// A value that was not kept is an empty text here, and a duration is the middle of its bucket.
     pub(super) fn columns_of(
         &self,
-        service: &str,
+        services: &[impl AsRef<str>],
         shapes: &[Shape],
         values: &[Vec<FieldValue>],
     ) -> Result<Vec<(Column, ArrayRef)>> {
-        let services = StringViewArray::from_iter_values([service]);
-        let services = take(&services, &UInt32Array::from_value(0, shapes.len()), None)?;
+        let services = StringViewArray::from_iter_values(services);
+        let services = take(
+            &services,
+            &UInt32Array::from_iter_values(shapes.iter().map(|it| it.service)),
+            None,
+        )?;
         let mut columns: Vec<(Column, ArrayRef)> = vec![
             (Column::Fixed(Fixed::Service), services),
             self.severity_column(shapes.iter().map(|shape| shape.severity)),

@@ -12,7 +12,7 @@ use super::{Open, SummaryScan};
 use crate::{Result, aggregate::weighted::Weighted};
 
 impl SummaryScan {
-    pub(super) async fn ask_terms(&self, tile: Tile) -> Result<Open> {
+    pub(super) async fn ask_terms(&self, tile: Tile) -> Result<(Weighted, Open)> {
         let (mut lookups, mut terms) = (Vec::new(), Vec::new());
         for (number, term) in self.plan.terms.iter().enumerate() {
             lookups.extend(term.lookups(tile.resolution, tile.times));
@@ -34,11 +34,8 @@ impl SummaryScan {
                 None => open.missing.everywhere = open.missing.everywhere.with(periods),
             }
         }
-        let permit = self.scan.query.cpu_permit().await;
-        let passing = self.judge_terms(tile, &counts, &mut open)?;
-        drop(permit);
-        self.send(passing).await?;
-        Ok(open)
+        let _permit = self.scan.query.cpu_permit().await;
+        Ok((self.judge_terms(tile, &counts, &mut open)?, open))
     }
 
     fn judge_terms(&self, tile: Tile, counts: &TermCounts, open: &mut Open) -> Result<Weighted> {
