@@ -15,13 +15,22 @@ const GROWTH: f64 = 0.65;
 /// The most of those for each row of one period. It is met by 2,000 rows of each service.
 const VARIETY_IN_PERIOD_MAX: f64 = 0.07;
 
+/// A scan of more rows than this cannot be waited for, so their summary is kept whatever its size.
+const ROWS_TO_SCAN_MAX: f64 = 20e6;
+/// The seconds of the longest chart that needs each resolution. Hours go by their size alone.
+const CHART_SECONDS: [f64; 4] = [3_600.0, 4.0 * 3_600.0, 86_400.0, 0.0];
+
 /// `rows` give each service's share of the rate. `None` if even an hour has too few rows.
 pub(super) fn finest_resolution(rows: &[usize], rows_per_second: f64) -> Option<Resolution> {
     let seconds = rows.iter().sum::<usize>() as f64 / rows_per_second;
     let is_small = |it: &Resolution| {
         variety(rows, f64::from(it.ticks()) * 10.0 / seconds) <= VARIETY_IN_PERIOD_MAX
     };
-    Resolution::ALL.into_iter().find(is_small)
+    let is_needed =
+        |it: &Resolution| rows_per_second * CHART_SECONDS[*it as usize] > ROWS_TO_SCAN_MAX;
+    Resolution::ALL
+        .into_iter()
+        .find(|it| is_small(it) || is_needed(it))
 }
 
 /// In proportion to the templates for each row, if each service had `scale` times its rows.
@@ -61,7 +70,8 @@ mod tests {
         check(3_000, 1.5e6, Some(TenSeconds));
         check(4, 9_000.0, Some(TenSeconds));
         check(1, 17.0, Some(FiveMinutes));
-        check(3_000, 700.0, Some(Hour));
+        check(3_000, 20_000.0, Some(TenSeconds));
+        check(3_000, 700.0, Some(FiveMinutes));
         check(3_000, 130.0, None);
     }
 }
