@@ -13,7 +13,7 @@ use http::StatusCode;
 use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
 use stratum_query::{Engine, QueryError, TIMEOUT_DEFAULT};
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -165,20 +165,35 @@ impl Node {
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
+        self.query_cut_off_after(timeout + DEADLINE_GRACE, query)
+            .await
+    }
+
+    /// As [`Self::query_within`], with no grace.
+    pub(crate) async fn query_cut_off_after<T: Send + 'static, F>(
+        &self,
+        time: Duration,
+        query: impl FnOnce(Queries) -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let deadline = Instant::now() + time;
         let queries = self
             .parts()?
             .queries
             .as_ref()
             .ok_or_else(|| lacks_role("query"))?;
-        let for_person = Queries {
+        let mut for_person = Queries {
             engine: queries
                 .engine
                 .for_person(PERSON.try_get().unwrap_or_default()),
             ..queries.clone()
         };
+        for_person.replies.deadline = Some(deadline);
         let task =
             AbortOnDropHandle::new(queries.runtime.spawn(query(for_person).in_current_span()));
-        let outcome = tokio::time::timeout(timeout + DEADLINE_GRACE, task)
+        let outcome = tokio::time::timeout_at(deadline, task)
             .await
             .map_err(|_| QueryError::Deadline)?;
         outcome.map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?

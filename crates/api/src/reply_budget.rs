@@ -6,7 +6,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http::{StatusCode, header::CONTENT_TYPE};
 use serde::Serialize;
-use tokio::sync::Semaphore;
+use stratum_query::QueryError;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::failure::Failure;
 
@@ -20,6 +21,8 @@ const CHARGE_STEP_BYTES: usize = 256 << 10;
 pub struct ReplyBudget {
     free_steps: Arc<Semaphore>,
     reply_bytes_max: usize,
+    /// From then on nobody waits for the reply.
+    pub deadline: Option<Instant>,
 }
 
 impl ReplyBudget {
@@ -28,6 +31,7 @@ impl ReplyBudget {
         Self {
             free_steps,
             reply_bytes_max: bytes.min(REPLY_BYTES_MAX),
+            deadline: None,
         }
     }
 
@@ -63,6 +67,10 @@ struct ChargedBody {
 impl ChargedBody {
     #[cold]
     fn charge(&mut self, steps: usize) -> Result<(), Failure> {
+        // Writing never yields, and the largest reply takes seconds.
+        if self.budget.deadline.is_some_and(|it| Instant::now() >= it) {
+            return Err(QueryError::Deadline.into());
+        }
         if steps * CHARGE_STEP_BYTES >= self.budget.reply_bytes_max {
             let limit = self.budget.reply_bytes_max >> 20;
             let advice = "add a LIMIT, or ask for fewer columns or a shorter time";
@@ -134,5 +142,13 @@ mod tests {
         assert!(respond(1000).is_ok());
         drop(unsent);
         assert!(respond(3 << 20).is_ok());
+    }
+
+    #[test]
+    fn a_large_reply_is_not_written_past_the_deadline() {
+        let mut budget = ReplyBudget::new(4 << 20);
+        budget.deadline = Some(Instant::now());
+        let failure = budget.respond(&vec![0; 1 << 20]).unwrap_err();
+        assert_eq!(failure.status, 504);
     }
 }

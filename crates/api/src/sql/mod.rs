@@ -72,6 +72,9 @@ struct Coverage {
     rows_left: u64,
 }
 
+/// For writing out an answer that was ready just in time.
+const DEADLINE_GRACE: std::time::Duration = std::time::Duration::from_millis(50);
+
 pub fn about(it: &mut Operation) {
     let example = json!({ "sql": "SELECT service, count(*) FROM logs WHERE has_token(body, 'timeout') GROUP BY 1" });
     it.summary("Runs SQL on the tables `logs` and `spans`")
@@ -92,7 +95,7 @@ pub async fn run(
         watch,
         ..QueryOptions::default()
     };
-    node.query_within(options.timeout, async move |queries| {
+    node.query_cut_off_after(options.timeout + DEADLINE_GRACE, async move |queries| {
         let answer = queries
             .engine
             .sql_with(&tenant, &request.sql, options)
