@@ -72,7 +72,7 @@ impl Driver {
         loop {
             let mut others = Participants::default();
             let outcome = self.run(attempt, &mut others).await;
-            let was_shuffled = !others.places().is_empty();
+            let was_shuffled = !others.is_empty();
             if was_shuffled {
                 let outcome = if outcome.is_ok() {
                     "answered"
@@ -160,7 +160,7 @@ impl Driver {
                     let (cluster, statement) = (&pool.cluster, &self.statement);
                     *others =
                         Participants::invite(cluster, statement, dir, attempt.is_frugal).await;
-                    if !others.places().is_empty() {
+                    if !others.is_empty() {
                         // They are of whole tables, and it will ask for slices.
                         self.scans.retain(|_, scan| scan.whole().is_some());
                     }

@@ -27,7 +27,8 @@ use datafusion::{
 };
 use datafusion_distributed::{
     ChannelResolver, DesiredTaskCountEvent, DesiredTaskCountEventResponse, DistributedExt,
-    SessionStateBuilderExt, Worker, WorkerQueryContext, WorkerResolver,
+    RouteTasksEvent, RouteTasksEventResponse, SessionStateBuilderExt, Worker, WorkerQueryContext,
+    WorkerResolver,
 };
 use datafusion_proto::bytes::{
     physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
@@ -141,21 +142,25 @@ impl Plan {
         decoded().is_ok_and(|decoded| text(&decoded) == text(plan))
     }
 
-    /// The same, to run on `nodes`, of which the first is this one.
-    pub async fn shuffled(self, shuffler: &Shuffler, nodes: Vec<Url>) -> Result<Self> {
+    /// The same, to run on `nodes`, among which is `own`. They get their slices in that order, so if
+    /// it stays the same, each finds its slice in its cache.
+    pub async fn shuffled(self, shuffler: &Shuffler, own: Url, nodes: Vec<Url>) -> Result<Self> {
         let count = nodes.len();
         let tasks_of_leaf = move |event: DesiredTaskCountEvent| {
             let is_sliced = event.plan.downcast_ref::<Leaf>()?.is_sliced();
             is_sliced.then(|| Ok(DesiredTaskCountEventResponse::desired(count)))
         };
+        let in_order = nodes.clone();
+        let route = move |event: RouteTasksEvent| {
+            (event.task_count == count).then(|| Ok(RouteTasksEventResponse::new(in_order.clone())))
+        };
         let builder = self
             .builder()
             .with_query_planner(Arc::new(Planned(self.physical.clone())))
-            .with_distributed_local_worker_context(
-                shuffler.tasks.to_local_worker_context(nodes[0].clone()),
-            )
+            .with_distributed_local_worker_context(shuffler.tasks.to_local_worker_context(own))
             .with_distributed_worker_resolver(Nodes(nodes))
             .with_distributed_desired_task_count_handler(tasks_of_leaf)
+            .with_distributed_route_tasks_handler(route)
             .with_distributed_metrics_collection(self.physical.is::<AnalyzeExec>())?
             .with_distributed_worker_connection_buffer_budget_bytes(BUFFERED_BYTES_MAX)?
             .with_distributed_planner();

@@ -49,11 +49,13 @@ pub(super) fn run(
         if plan.can_shuffle()
             && let Ok(shuffler) = links::listen(&planner, host, how)
             && plan.survives_encoding(&shuffler)
-            && let others @ [_, ..] = &node.ask(&Report::Listening)[..]
+            && let places @ [_, _, ..] = &node.ask(&Report::Listening)[..]
         {
             links::exit_on_panic();
-            let nodes = [&[0], others].concat().into_iter().map(links::url_of);
-            plan = plan.shuffled(&shuffler, nodes.collect()).await?;
+            let nodes = places.iter().copied().map(links::url_of);
+            plan = plan
+                .shuffled(&shuffler, links::url_of(0), nodes.collect())
+                .await?;
         }
         let mut answer = plan.start()?;
         node.report(&Report::Heading(Ipc::heading(&answer.schema)?));

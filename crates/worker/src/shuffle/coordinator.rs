@@ -22,7 +22,6 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The nodes that accepted. Dropping it ends their workers.
 #[derive(Default)]
 pub(crate) struct Participants {
-    /// In the invitation's list.
     places: Vec<i64>,
     connections: Vec<WriteHalf<Tunnel>>,
     responses: JoinSet<io::Result<Response>>,
@@ -79,10 +78,18 @@ impl Participants {
             let response = async move { receive(&mut reader).await };
             participants.responses.spawn(response);
         }
+        participants.places.push(0);
+        participants
+            .places
+            .sort_by_key(|place| &invitation.nodes[*place as usize]);
         participants
     }
 
-    /// Their places in the invitation's list.
+    pub fn is_empty(&self) -> bool {
+        self.connections.is_empty()
+    }
+
+    /// Their places in the invitation's list, and the coordinator's, in the order of their addresses.
     pub fn places(&self) -> &[i64] {
         &self.places
     }
