@@ -112,6 +112,8 @@ impl Planner {
     pub fn frugal(mut self) -> Self {
         let options = self.state.config_mut().options_mut();
         options.optimizer.prefer_hash_join = false;
+        // It would join batches and cut them up again, and count the whole for each piece.
+        options.execution.sort_in_place_threshold_bytes = 0;
         // It allocates room for as many groups as the limit says.
         options.optimizer.enable_topk_aggregation = false;
         options

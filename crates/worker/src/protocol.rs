@@ -163,6 +163,10 @@ impl From<QueryError> for Report {
     fn from(error: QueryError) -> Self {
         Self::Failed(match error {
             QueryError::Overloaded(_) => return Self::OutOfMemory,
+            // The panic of one of DataFusion's tasks.
+            QueryError::Internal(text) if is_of_a_huge_array(text.trim_end_matches('"')) => {
+                return Self::OutOfMemory;
+            }
             QueryError::Unavailable(text) => Failure::Unavailable(text),
             QueryError::Internal(text) => Failure::Internal(text),
             QueryError::TooLarge(text) => Failure::TooLarge(text),
@@ -170,6 +174,11 @@ impl From<QueryError> for Report {
             other => Failure::Invalid(other.to_string().chars().take(4096).collect()),
         })
     }
+}
+
+/// Arrow panics when an array would pass 2 GiB, as `Vec` does at its own limit.
+pub(crate) fn is_of_a_huge_array(panic: &str) -> bool {
+    panic.ends_with(" overflow")
 }
 
 impl From<Failure> for QueryError {

@@ -1,9 +1,11 @@
 //! Tells a dedicated worker's operators when to spill.
 //!
-//! An operator that is refused memory spills what it holds, and asks again. If it holds nothing, or
-//! cannot spill, the statement fails. DataFusion's fair pool gives each operator an equal part, and a
-//! join has dozens, so a sort was refused its first batch while most of the memory was free. Here
-//! the pool only advises. The real limit is the kernel's, at about twice the pool.
+//! An operator that is refused memory spills what it holds. If it holds little, or cannot spill just
+//! then, the statement fails. And what operators ask for can be many times what they use, since each
+//! batch of texts counts all of the buffers that it shares with others.
+//!
+//! So the pool refuses only those that have something to gain by it. The real limit is the kernel's,
+//! at about twice the pool.
 
 use std::{
     fmt,
@@ -36,11 +38,12 @@ impl SpillPool {
     }
 
     fn grants(&self, held: usize, more: usize, can_spill: bool) -> bool {
-        let total = self.reserved.load(Relaxed).saturating_add(more);
-        let has_no_other_way = if can_spill { held == 0 } else { self.is_frugal };
-        total <= self.bytes_max
-            || held.saturating_add(more) <= self.bytes_max / PARTS
-            || has_no_other_way && total <= 2 * self.bytes_max
+        let fits = self.reserved.load(Relaxed).saturating_add(more) <= self.bytes_max;
+        fits || match (can_spill, self.is_frugal) {
+            (true, _) => held <= self.bytes_max / PARTS,
+            (false, true) => held.saturating_add(more) <= self.bytes_max,
+            (false, false) => held.saturating_add(more) <= self.bytes_max / PARTS,
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use stratum_plan::ScanRequest;
 use tracing::Span;
 
-use crate::protocol::{Failure, Order, Report, Text, frame};
+use crate::protocol::{Failure, Order, Report, Text, frame, is_of_a_huge_array};
 
 /// Planning recurses once for each level of a statement's nesting.
 const STACK_BYTES: usize = 16 << 20;
@@ -63,8 +63,7 @@ pub fn serve(lower_priority: fn()) -> io::Result<()> {
             }));
             node.report(&match outcome {
                 Ok(report) => report.unwrap_or_else(Report::from),
-                // Arrow panics when an array would pass 2 GiB, as `Vec` does at its own limit.
-                Err(panic) if message_of(&*panic).is_some_and(|it| it.ends_with(" overflow")) => {
+                Err(panic) if message_of(&*panic).is_some_and(is_of_a_huge_array) => {
                     Report::OutOfMemory
                 }
                 Err(_) => Report::Failed(Failure::Internal("see this node's log".to_owned())),

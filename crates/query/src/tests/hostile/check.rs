@@ -79,9 +79,9 @@ fn the_workers_are_seen() {
     Target::with(|target| {
         let (workers, sql) = (
             Workers::of_this_thread(),
-            "SELECT count(DISTINCT v) FROM range(3000000) g(v)",
+            "SELECT count(DISTINCT md5(v::text)) FROM range(1000000) g(v)",
         );
         let (answer, bytes) = workers.peak_bytes(|| target.ask(sql, AMPLE));
-        assert!(answer.is_ok() && bytes > 24_000_000, "{bytes} bytes");
+        assert!(answer.is_ok() && bytes > 32_000_000, "{bytes} bytes");
     });
 }

@@ -201,6 +201,7 @@ fn nested_texts_do_not_multiply_their_buffers() {
 #[test]
 fn large_groups_sorts_and_joins_spill() {
     let rows = "(SELECT v, lpad(v::text, 100, 'x') s FROM range(4000000) g(v))";
+    let ids = "(SELECT v, arrow_cast(md5(v::text), 'Utf8View') s FROM range(4000000) g(v))";
     Target::with(|target| {
         for sql in [
             format!("SELECT count(DISTINCT s) FROM {rows}"),
@@ -208,6 +209,9 @@ fn large_groups_sorts_and_joins_spill() {
                 "SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY s DESC) n FROM {rows})"
             ),
             format!("SELECT count(*) FROM {rows} a JOIN {rows} b ON a.s = b.s"),
+            // Texts as the tables have them, which share their buffers.
+            format!("SELECT count(*) FROM {ids} WHERE s IN (SELECT s FROM {ids})"),
+            format!("SELECT count(b.v) FROM {ids} a LEFT JOIN {ids} b ON a.s = b.s"),
         ] {
             let answer = target.ask(&sql, AMPLE).map(|it| lines(&it));
             assert_eq!(answer, Ok(vec!["4000000".to_owned()]), "{sql}");
