@@ -162,6 +162,7 @@ impl Planner {
             buffers::bound(state.optimize(plan)?)?,
             host,
             self.cores,
+            self.shuffle_above_rows.is_some(),
             state.execution_props(),
         )?;
         let (rows, (least, most)) = (

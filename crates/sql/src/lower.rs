@@ -36,12 +36,15 @@ pub(super) fn lower(
     plan: LogicalPlan,
     host: &Arc<dyn Host>,
     cores: usize,
+    may_shuffle: bool,
     props: &ExecutionProps,
 ) -> Result<(LogicalPlan, Expected)> {
     let mut lowering = Lowering {
         host,
         cores,
         props,
+        // Each is a round trip to the node, and on one core only a join has a choice to make.
+        wants_estimates: cores > 1 || may_shuffle || has_join(&plan)?,
         expected: Expected::default(),
     };
     let lowered = plan.transform_down_with_subqueries(|node| {
@@ -53,10 +56,19 @@ pub(super) fn lower(
     Ok((lowered.data, lowering.expected))
 }
 
+fn has_join(plan: &LogicalPlan) -> Result<bool> {
+    let stop_at_join = |node: &LogicalPlan| match node {
+        LogicalPlan::Join(_) => Ok(TreeNodeRecursion::Stop),
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    Ok(plan.apply_with_subqueries(stop_at_join)? == TreeNodeRecursion::Stop)
+}
+
 struct Lowering<'a> {
     host: &'a Arc<dyn Host>,
     cores: usize,
     props: &'a ExecutionProps,
+    wants_estimates: bool,
     expected: Expected,
 }
 
@@ -202,7 +214,10 @@ impl<'a> Lowering<'a> {
         };
         let filtered = Filtered::new(&pipeline, self.props)?;
         let share = SELECTIVITY_DEFAULT.powi(filtered.filters_left() as i32);
-        let rows = (self.host.rows_expected(&filtered.request) as f64 * share).ceil() as u64;
+        let estimate = self
+            .wants_estimates
+            .then(|| self.host.rows_expected(&filtered.request));
+        let rows = (estimate.unwrap_or(0) as f64 * share).ceil() as u64;
         Ok(Some(Table {
             plan,
             pipeline,
