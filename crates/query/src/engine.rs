@@ -366,8 +366,8 @@ impl Engine {
                 pool.start(Statement {
                     sql: sql.to_owned(),
                     now,
-                    // A progressive answer replays this node's scans.
-                    is_shareable: matches!(session.scans, Scans::Run),
+                    // A preview reads what this node has kept.
+                    is_shareable: !matches!(session.scans, Scans::Replay(_)),
                     person: self.1.clone(),
                     query,
                     host,
