@@ -1,4 +1,4 @@
-//! Reads tasks of other nodes' scans, with the cores and memory that this node's own queries leave.
+//! Reads tasks of other nodes' scans, at the priority that their queries have there.
 
 use std::{
     collections::HashMap,
@@ -7,13 +7,12 @@ use std::{
 };
 
 use axum::{Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, routing::post};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use foyer::{Cache, CacheBuilder};
 use parking_lot::Mutex;
 use stratum_catalog::Snapshot;
 use stratum_plan::ScanRequest;
 use stratum_scan::{
-    Account, Execution, Interrupt, QueryError, Resources, Result, Scan, TraceBloom,
+    Account, Execution, Interrupt, Lease, QueryError, Resources, Result, Scan, TraceBloom,
 };
 use tokio::{
     runtime::Handle,
@@ -101,13 +100,15 @@ impl RemoteTasks {
             traces => traces.flatten(),
         };
         let remote_scan = self.remote_scan(&task);
+        remote_scan.account.expect_in_all(task.query_cpu);
         let Some(_memory) = self.admit(&remote_scan, &task) else {
             return TaskReply::refusing(Refusal::Busy);
         };
         let Task {
             tenant,
             request,
-            scan_weight,
+            query_bytes,
+            query_cpu: _,
             runtime_filter: _,
             time_left: _,
             splits,
@@ -117,9 +118,10 @@ impl RemoteTasks {
         // else.
         let mut query = Execution::new(resources, tenant, Snapshot::empty(), deadline, None);
         (query.account, query.interrupt) = (remote_scan.account.clone(), interrupt);
-        query.reads.expect(scan_weight as u64);
+        query.reads.expect_more(query_bytes);
         let query = Arc::new(query);
-        let read = async {
+        let (account, reads) = (query.account.clone(), query.reads.clone());
+        let read = async move {
             let compile = async || {
                 let request = ScanRequest::decode(&request)
                     .map_err(|error| QueryError::Invalid(error.to_string()))?;
@@ -138,7 +140,7 @@ impl RemoteTasks {
                     .iter()
                     .map(|batches| Yield::of(batches))
                     .collect::<Result<_>>()?,
-                first_times: read.first_times,
+                scores: read.scores,
                 files_read: query.files_read(),
                 counters: scan.counters.counts(),
             })
@@ -148,14 +150,14 @@ impl RemoteTasks {
             QueryError::TooLarge(_) => Refusal::Bulky,
             error => Refusal::Failed(error.to_string()),
         };
-        let outcome = timeout_at(deadline, read)
+        let outcome = timeout_at(deadline, account.run(read))
             .await
             .unwrap_or(Err(QueryError::Deadline))
             .map_err(refusal);
         TaskReply {
             outcome,
-            requests: query.reads.requests(),
-            bytes_read: query.reads.bytes(),
+            requests: reads.requests(),
+            bytes_read: reads.bytes(),
         }
     }
 
@@ -173,12 +175,12 @@ impl RemoteTasks {
         }
     }
 
-    /// Where cores are queued for already, a task would only add the cost of moving it.
-    fn admit(&self, remote_scan: &RemoteScan, task: &Task) -> Option<MemoryReservation> {
-        let memory = MemoryConsumer::new("task").register(&self.resources.read_ahead);
-        let bytes =
-            TASK_OVERHEAD_BYTES + task.splits.iter().map(|split| split.bytes).sum::<usize>();
-        (!remote_scan.account.is_crowded_out() && memory.try_grow(bytes).is_ok()).then_some(memory)
+    /// Where smaller queries queue for the cores already, a task would only add the cost of moving it.
+    fn admit(&self, RemoteScan { account, .. }: &RemoteScan, task: &Task) -> Option<Lease> {
+        let bytes = task.splits.iter().map(|split| split.bytes);
+        let bytes = bytes.fold(TASK_OVERHEAD_BYTES, usize::saturating_add);
+        let lease = self.resources.read_ahead.try_lease(account, bytes);
+        lease.filter(|_| !account.is_crowded_out())
     }
 
     fn remote_scan(&self, task: &Task) -> Arc<RemoteScan> {
@@ -189,7 +191,7 @@ impl RemoteTasks {
             .get(&hasher.digest128())
             .and_then(Weak::upgrade)
             .unwrap_or_else(|| {
-                let account = Arc::new(self.resources.scheduler.open_account().known_to_be_large());
+                let account = self.resources.scheduler.open_account();
                 let remote_scan = Arc::new(RemoteScan {
                     account,
                     compiled: OnceCell::new(),

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use bytes::Bytes;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::MemoryReservation;
 use futures::future::try_join_all;
 use stratum_scan::{Cluster, Morsel, Result, Scan, Scatter};
 use tokio::{
@@ -61,6 +61,8 @@ struct Dispatch {
     schedule: Schedule<Morsel>,
     /// By node: when it was last sent a task, and what its tasks share.
     peer_states: Vec<(Option<Instant>, Arc<PeerState>)>,
+    /// By node. One that is too busy for this scan may have room for a smaller query's.
+    busy_until: Vec<Instant>,
     in_flight: JoinSet<Result<TaskResult>>,
     /// How many tasks are done, and how long they took together.
     done: (u32, Duration),
@@ -117,7 +119,6 @@ impl Scatter for ScatterGather {
         let Some(dispatch) = &mut self.dispatch else {
             return Ok(Some(morsel));
         };
-        scan.query.reads.expect(self.weight as u64);
         dispatch.schedule.push(morsel.block(), morsel, weight);
         while let Some(result) = dispatch.in_flight.try_join_next() {
             dispatch.land(&self.shared, result??);
@@ -158,7 +159,11 @@ impl ScatterGather {
         else {
             return;
         };
-        let is_open = |node: usize| node == HERE || !peers.is_resting(&dispatch.addresses[node]);
+        let (account, now) = (&scan.query.account, Instant::now());
+        let is_open = |node: usize| {
+            node == HERE
+                || dispatch.busy_until[node] <= now && !peers.is_resting(&dispatch.addresses[node])
+        };
         while let Some((node, morsels)) = dispatch.schedule.next(may_grow, is_open) {
             let shared = self.shared.clone();
             let (sent, (last_sent, peer_state)) = (Instant::now(), &mut dispatch.peer_states[node]);
@@ -166,27 +171,17 @@ impl ScatterGather {
                 .nodes_used
                 .add(usize::from(last_sent.replace(sent).is_none()));
             if node != HERE {
-                let (peer, peer_state, weight) = (
-                    dispatch.addresses[node].clone(),
-                    peer_state.clone(),
-                    self.weight,
-                );
+                let (peer, peer_state) = (dispatch.addresses[node].clone(), peer_state.clone());
                 let flight = async move {
-                    let undone = shared
-                        .read_there(&peer, &peer_state, weight, morsels)
-                        .await?;
+                    let undone = shared.read_there(&peer, &peer_state, morsels).await?;
                     Ok(TaskResult { node, sent, undone })
                 };
-                dispatch.in_flight.spawn_on(
-                    tracing::Instrument::in_current_span(flight),
-                    &scan.query.account.runtime(),
-                );
+                account.spawn(&mut dispatch.in_flight, flight);
                 continue;
             }
             // One task goes ahead regardless, so that scans cannot deadlock each other.
-            let memory = MemoryConsumer::new("scan").register(&scan.query.resources.read_ahead);
-            if memory.try_grow(bytes_of(&morsels)).is_err() && dispatch.schedule.in_flight(HERE) > 1
-            {
+            let memory = (scan.query.resources.read_ahead).try_lease(account, bytes_of(&morsels));
+            if memory.is_none() && dispatch.schedule.in_flight(HERE) > 1 {
                 dispatch.schedule.give_back(HERE, morsels);
                 continue;
             }
@@ -204,9 +199,7 @@ impl ScatterGather {
                     undone: None,
                 })
             };
-            dispatch
-                .in_flight
-                .spawn_on(flight, &scan.query.account.runtime());
+            account.spawn(&mut dispatch.in_flight, flight);
         }
     }
 }
@@ -216,6 +209,7 @@ impl Dispatch {
         Self {
             schedule: Schedule::new(&addresses, (TASKS_PER_CORE * cores).min(TASKS_PER_NODE_MAX)),
             peer_states: addresses.iter().map(|_| Default::default()).collect(),
+            busy_until: vec![Instant::now(); addresses.len()],
             in_flight: JoinSet::new(),
             done: Default::default(),
             addresses,
@@ -246,7 +240,9 @@ impl Dispatch {
         match failure {
             // If it has taken others, it only wants fewer at a time.
             TaskFailure::Refused(Refusal::Busy) if self.schedule.in_flight(node) > 0 => {}
-            TaskFailure::Refused(Refusal::Busy) => peers.rest(peer, REST_WHEN_BUSY),
+            TaskFailure::Refused(Refusal::Busy) => {
+                self.busy_until[node] = Instant::now() + REST_WHEN_BUSY
+            }
             TaskFailure::Refused(Refusal::Failed(_)) => self.schedule.dismiss(node),
             TaskFailure::Refused(Refusal::Bulky) | TaskFailure::NoRoom => {
                 (HERE + 1..self.addresses.len()).for_each(|node| self.schedule.dismiss(node));
@@ -280,14 +276,13 @@ impl Shared {
         &self,
         peer: &str,
         peer_state: &PeerState,
-        scan_weight: usize,
         morsels: Morsels,
     ) -> Result<Option<(Morsels, TaskFailure)>> {
         let scan = &self.scan;
         let memory = scan.query.reserve("reply");
         let asked = peer_state
             .recall
-            .run_until_cancelled(self.ask(peer, peer_state, scan_weight, &morsels, &memory))
+            .run_until_cancelled(self.ask(peer, peer_state, &morsels, &memory))
             .await;
         let (mut done, yields) = match asked.unwrap_or(Err(TaskFailure::Overdue)) {
             Ok(answer) => answer,
@@ -300,8 +295,8 @@ impl Shared {
 
         for ((morsel, _), batches) in morsels.into_iter().zip(yields) {
             scan.counters.row_groups_on_peers.add(morsel.group_count());
-            let first_times = std::mem::take(&mut done.first_times);
-            morsel.adopt(batches, &first_times, &self.results).await?;
+            let scores = std::mem::take(&mut done.scores);
+            morsel.adopt(batches, &scores, &self.results).await?;
         }
         Ok(None)
     }
@@ -310,7 +305,6 @@ impl Shared {
         &self,
         peer: &str,
         peer_state: &PeerState,
-        scan_weight: usize,
         morsels: &Morsels,
         memory: &MemoryReservation,
     ) -> Result<(Done, Vec<Vec<RecordBatch>>), TaskFailure> {
@@ -323,7 +317,8 @@ impl Shared {
         let task = |runtime_filter, splits| Task {
             tenant: query.tenant.clone(),
             request: request.clone(),
-            scan_weight,
+            query_bytes: query.reads.appetite(),
+            query_cpu: query.account.size(),
             runtime_filter,
             time_left: query.deadline - Instant::now(),
             splits,

@@ -8,7 +8,7 @@ use arrow::{
     ipc::{reader::StreamDecoder, writer::StreamWriter},
 };
 use bytes::Bytes;
-use stratum_model::{Nanos, ObjectName, Tenant};
+use stratum_model::{ObjectName, Tenant};
 use stratum_scan::{Result, Split};
 use stratum_wire::{message, oneof};
 
@@ -22,13 +22,14 @@ pub struct Task {
     pub tenant: Tenant,
     /// The encoded `ScanRequest`. It is the same bytes in every task of the scan.
     pub request: Bytes,
-    /// Of the whole scan, as far as it is known. The more there is, the lower its priority.
-    pub scan_weight: usize,
+    /// What the whole query is known to need. The more that is, the lower its priority.
+    pub query_bytes: u64,
+    pub query_cpu: Duration,
     pub runtime_filter: Option<RuntimeFilter>,
     pub time_left: Duration,
     pub splits: Vec<Split>,
 }
-message!(Task { 1 tenant, 2 request, 3 scan_weight, 4 runtime_filter, 5 time_left, 6 splits });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu });
 
 /// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a task
 /// with no splits, and from then on by their hash.
@@ -50,12 +51,12 @@ message!(TaskReply { 1 requests, 2 bytes_read, 3 outcome });
 pub struct Done {
     /// One for each split.
     pub yields: Vec<Yield>,
-    /// If only the first rows by time are wanted, the times of the task's own.
-    pub first_times: Vec<Nanos>,
+    /// If only the first rows are wanted, the scores of the task's own.
+    pub scores: Vec<i64>,
     pub files_read: Vec<ObjectName>,
     pub counters: Vec<(String, usize)>,
 }
-message!(Done { 1 yields, 2 first_times, 3 files_read, 4 counters });
+message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters });
 
 /// Why a peer did not read a task.
 #[derive(Debug)]

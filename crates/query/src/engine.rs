@@ -14,7 +14,7 @@ use stratum_model::{SpanKind, Tenant, TraceId, Version};
 use stratum_plan::ScanRequest;
 use stratum_scan::{
     AggregateCache, Batches, CpuScheduler, Execution, FairSemaphore, FooterCache, QueryError,
-    Repairs, Resources, Result, Stats,
+    ReadAhead, Repairs, Resources, Result, Stats,
 };
 use stratum_sql::{Host, Planner};
 use stratum_store::Store;
@@ -185,7 +185,7 @@ impl Engine {
             footers: FooterCache::new(store.clone(), footer_bytes),
             store,
             memory: runtime.memory_pool.clone(),
-            read_ahead: Arc::new(GreedyMemoryPool::new(read_ahead_bytes)),
+            read_ahead: ReadAhead::new(read_ahead_bytes),
             aggregate_cache: AggregateCache::new(config.cache_bytes),
 
             repairs: Repairs::new(catalog.clone()),

@@ -135,6 +135,7 @@ impl Session {
         }
     }
 
+    /// Merging and sorting happen here, so this is charged to the query too.
     pub async fn collect(&self, Batches { schema, mut stream }: Batches) -> Result<Table> {
         let mut table = Table {
             schema,
@@ -142,20 +143,23 @@ impl Session {
         };
         let memory = self.query.reserve("answer");
         let bytes_max = self.answer_bytes_max();
-        while let Some(batch) = stream.try_next().await? {
-            let batch = compacted(&batch)?;
-            let bytes = stratum_worker::bytes_of(&batch);
-            if memory.size() + bytes > bytes_max {
-                let message = format!(
-                    "the result is too large, at over {} MiB: add a LIMIT",
-                    bytes_max >> 20
-                );
-                return Err(QueryError::TooLarge(message));
+        let gather = async move {
+            while let Some(batch) = stream.try_next().await? {
+                let batch = compacted(&batch)?;
+                let bytes = stratum_worker::bytes_of(&batch);
+                if memory.size() + bytes > bytes_max {
+                    let message = format!(
+                        "the result is too large, at over {} MiB: add a LIMIT",
+                        bytes_max >> 20
+                    );
+                    return Err(QueryError::TooLarge(message));
+                }
+                memory.try_grow(bytes)?;
+                table.batches.push(batch);
             }
-            memory.try_grow(bytes)?;
-            table.batches.push(batch);
-        }
-        Ok(table)
+            Ok(table)
+        };
+        self.query.account.run(gather).await
     }
 }
 

@@ -46,6 +46,7 @@ counters! {
     row_groups_skipped_by_bloom,
     row_groups_from_cache,
     row_groups_read,
+    row_groups_read_again,
     data_bytes_fetched,
     rows_selected,
     nodes_used,

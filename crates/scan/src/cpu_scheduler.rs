@@ -1,66 +1,78 @@
-//! Who gets the processor. Decoding a row group takes a CPU permit, and there are as many permits
-//! as cores.
+//! Who gets the processor: the smallest query first.
 //!
-//! Queries that have used little go first, so a look-up never waits behind a scan for more than one
-//! row group. Among those that have used about the same, the oldest goes first: finishing one by
-//! one beats all finishing last.
+//! 1. A query's *size* is the CPU time that it has used, or that the morsels it has planned are
+//!    expected to take, whichever is more. Its *rank* is the number of times that has doubled.
+//! 2. Decoding takes a CPU permit, and there are as many permits as cores. A free one goes to the
+//!    lowest rank, and within it to the oldest query: finishing one by one beats all finishing last.
+//!    The holder offers it back between row groups.
+//! 3. Not all work has a permit, and the node's cores may be shared with other processes. So the
+//!    tasks of a query that turns out large move to *the back*: threads and permits of their own,
+//!    which the kernel interrupts for those in front.
 //!
-//! A permit cannot be taken back, though, and a look-up takes dozens in a row. So a query that has
-//! dropped a rank goes on in the back: on threads and permits of its own, which the kernel
-//! interrupts for those in front.
+//! The same rank decides how much of the memory for reading ahead a query may have (`read_ahead`).
 
 use std::{
     collections::BTreeMap,
+    future::poll_fn,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    task::Poll,
     time::Duration,
 };
 
+use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    task::JoinSet,
     time::Instant,
 };
+use tokio_util::task::AbortOnDropHandle;
 
-/// A query drops a rank when it has used this much, and again at every fourfold of it.
-const FIRST_RANK: Duration = Duration::from_millis(400);
-/// A scan is ranked by the rows that it has asked for, too, or each would first have its 400 ms
-/// ahead of the look-ups.
-const ROWS_PER_MICROSECOND: u64 = 10;
+use crate::Result;
 
+/// Queries below this size have rank 0.
+const FIRST_RANK: Duration = Duration::from_millis(32);
+/// A query of this size or more goes on in the back. A few cores finish a smaller one before anybody
+/// is impatient.
+const LARGE: Duration = Duration::from_secs(1);
+/// A permit is not offered back sooner, since that costs some microseconds.
+const TIME_SLICE: Duration = Duration::from_micros(500);
+
+/// A node's queues for its cores.
 pub struct CpuScheduler {
     cores: usize,
     front: Arc<Mutex<Queue>>,
     back: Option<(Handle, Arc<Mutex<Queue>>)>,
-    accounts_opened: AtomicU64,
+    arrivals: AtomicU64,
 }
 
 struct Queue {
     free: usize,
-    /// By rank, the query's arrival, and its own arrival.
+    /// By rank, the query's arrival, and the permit's own.
     waiting: BTreeMap<(u32, u64, u64), oneshot::Sender<Core>>,
-    arrivals: u64,
 }
 
 /// One query's standing.
 pub struct Account {
     scheduler: Arc<CpuScheduler>,
     arrival: u64,
-    used_micros: Arc<AtomicU64>,
-    rows: AtomicU64,
-    /// A rank is fixed on joining the queue, so a scan may not put all its row groups there while
-    /// its rank is good.
+    used_nanos: AtomicU64,
+    expected_nanos: AtomicU64,
+    /// A rank is fixed on joining the queue, so a scan may not put all its morsels there while its
+    /// rank is good. This also bounds the morsels that are half decoded.
     in_queue: Arc<Semaphore>,
 }
 
 /// Ends when dropped.
 pub struct CpuPermit {
-    started: Instant,
-    used_micros: Arc<AtomicU64>,
-    _core: Core,
+    account: Arc<Account>,
+    arrival: u64,
+    since: Instant,
+    core: Core,
     _place: OwnedSemaphorePermit,
 }
 
@@ -68,20 +80,19 @@ pub struct CpuPermit {
 struct Core(Option<Arc<Mutex<Queue>>>);
 
 impl CpuScheduler {
+    /// Without a runtime for the `back`, all queries share the same threads.
     pub fn new(cores: usize, back: Option<Handle>) -> Arc<Self> {
         let queue = || {
             Arc::new(Mutex::new(Queue {
                 free: cores,
                 waiting: BTreeMap::new(),
-                arrivals: 0,
             }))
         };
-        let back = back.map(|runtime| (runtime, queue()));
         Arc::new(Self {
             cores,
             front: queue(),
-            back,
-            accounts_opened: AtomicU64::new(0),
+            back: back.map(|runtime| (runtime, queue())),
+            arrivals: AtomicU64::new(0),
         })
     }
 
@@ -93,122 +104,160 @@ impl CpuScheduler {
         }
     }
 
-    fn back_if(&self, is_large: bool) -> Option<&Handle> {
-        self.back
-            .as_ref()
-            .filter(|_| is_large)
-            .map(|(runtime, _)| runtime)
-    }
-
-    pub fn open_account(self: &Arc<Self>) -> Account {
-        Account {
+    /// For a query that has used nothing yet.
+    pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        Arc::new(Account {
             scheduler: self.clone(),
-            arrival: self.accounts_opened.fetch_add(1, Relaxed),
-            used_micros: Arc::default(),
-            rows: AtomicU64::new(0),
+            arrival: self.arrivals.fetch_add(1, Relaxed),
+            used_nanos: AtomicU64::new(0),
+            expected_nanos: AtomicU64::new(0),
             in_queue: Arc::new(Semaphore::new(self.cores)),
-        }
-    }
-}
-
-impl Queue {
-    fn arrive(&mut self) -> u64 {
-        self.arrivals += 1;
-        self.arrivals
+        })
     }
 }
 
 impl Account {
-    /// Starts it behind the queries that have used little.
-    pub fn known_to_be_large(self) -> Self {
-        self.used_micros
-            .store(FIRST_RANK.as_micros() as u64, Relaxed);
-        self
+    /// The CPU time of its tasks on this node.
+    pub fn used(&self) -> Duration {
+        Duration::from_nanos(self.used_nanos.load(Relaxed))
     }
 
-    /// Whether more are waiting than any one other query could have waiting.
+    /// The CPU time that it is known to need in all.
+    pub fn size(&self) -> Duration {
+        let expected = Duration::from_nanos(self.expected_nanos.load(Relaxed));
+        self.used().max(expected)
+    }
+
+    /// It has planned this much more work.
+    pub fn expect_more(&self, work: Duration) {
+        self.expected_nanos
+            .fetch_add(work.as_nanos() as u64, Relaxed);
+    }
+
+    /// For a peer's query, which has this [`Self::size`] there.
+    pub fn expect_in_all(&self, size: Duration) {
+        self.expected_nanos
+            .fetch_max(size.as_nanos() as u64, Relaxed);
+    }
+
+    pub(crate) fn rank(&self) -> u32 {
+        (self.size().as_micros() / FIRST_RANK.as_micros())
+            .checked_ilog2()
+            .map_or(0, |doublings| 1 + doublings)
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.size() >= LARGE
+    }
+
+    fn back(&self) -> Option<&(Handle, Arc<Mutex<Queue>>)> {
+        self.scheduler.back.as_ref().filter(|_| self.is_large())
+    }
+
+    /// Whether more would go before it than any one other query could have waiting.
     pub fn is_crowded_out(&self) -> bool {
-        [&self.scheduler.front, self.scheduler.queue()]
-            .into_iter()
-            .any(|queue| {
-                queue
-                    .lock()
-                    .waiting
-                    .keys()
-                    .filter(|(_, query, _)| *query != self.arrival)
-                    .nth(self.scheduler.cores)
-                    .is_some()
-            })
+        let is_crowded = |queue: &Arc<Mutex<Queue>>| {
+            let queue = queue.lock();
+            let ahead = queue.waiting.range(..(self.rank(), self.arrival, 0));
+            let mut of_others = ahead.filter(|((_, query, _), _)| *query != self.arrival);
+            of_others.nth(self.scheduler.cores).is_some()
+        };
+        is_crowded(&self.scheduler.front) || self.back().is_some_and(|(_, it)| is_crowded(it))
     }
 
     /// Where its next task should run.
     pub fn runtime(&self) -> Handle {
-        self.scheduler
-            .back_if(self.rank() > 0)
-            .cloned()
-            .unwrap_or_else(Handle::current)
+        self.back()
+            .map_or_else(Handle::current, |(runtime, _)| runtime.clone())
     }
 
-    /// How long it has held permits.
-    pub fn used(&self) -> Duration {
-        Duration::from_micros(self.used_micros.load(Relaxed))
-    }
-
-    fn rank(&self) -> u32 {
-        rank(Duration::from_micros(
-            self.used_micros
-                .load(Relaxed)
-                .max(self.rows.load(Relaxed) / ROWS_PER_MICROSECOND),
-        ))
-    }
-
-    pub fn expect_rows(&self, rows: u64) {
-        self.rows.fetch_add(rows, Relaxed);
-    }
-
-    pub async fn cpu_permit(&self) -> CpuPermit {
-        let place = self
-            .in_queue
-            .clone()
-            .acquire_owned()
-            .await
-            .expect("it is never closed");
-        let (sender, receiver) = oneshot::channel();
-        {
-            let mut queue = self.scheduler.queue().lock();
-            let key = (self.rank(), self.arrival, queue.arrive());
-            queue.waiting.insert(key, sender);
-            if queue.free > 0 {
-                queue.free -= 1;
-                drop(queue);
-                drop(Core(Some(self.scheduler.queue().clone())));
+    /// Starts a task whose CPU time is charged here, and which moves to the back if the query turns
+    /// out large.
+    pub fn spawn<T: Send + 'static>(
+        self: &Arc<Self>,
+        tasks: &mut JoinSet<Result<T>>,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) {
+        let (account, mut work) = (self.clone(), Box::pin(work));
+        let may_move = self.back().is_none();
+        let task = async move {
+            let here = poll_fn(|context| match account.back().filter(|_| may_move) {
+                Some((back, _)) => Poll::Ready(Err(back.clone())),
+                None => account.charged(|| work.as_mut().poll(context)).map(Ok),
+            });
+            match here.await {
+                Ok(outcome) => outcome,
+                Err(back) => {
+                    let rest = poll_fn(move |it| account.charged(|| work.as_mut().poll(it)));
+                    AbortOnDropHandle::new(back.spawn(rest)).await?
+                }
             }
+        };
+        tasks.spawn_on(task, &self.runtime());
+    }
+
+    /// As [`Self::spawn`], for one task. Dropping the future stops it.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let mut task = JoinSet::new();
+        self.spawn(&mut task, work);
+        task.join_next().await.expect("it was spawned")?
+    }
+
+    /// By the thread's own clock. The wall's would charge for whatever interrupted it.
+    fn charged<T>(&self, work: impl FnOnce() -> T) -> T {
+        let now = || {
+            clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
+        };
+        let (started, outcome) = (now(), work());
+        self.used_nanos
+            .fetch_add(now().saturating_sub(started).as_nanos() as u64, Relaxed);
+        outcome
+    }
+
+    /// Waits for a core.
+    pub async fn cpu_permit(self: &Arc<Self>) -> CpuPermit {
+        let place = self.in_queue.clone().acquire_owned().await;
+        let mut permit = CpuPermit {
+            account: self.clone(),
+            arrival: self.scheduler.arrivals.fetch_add(1, Relaxed),
+            since: Instant::now(),
+            core: Core(None),
+            _place: place.expect("it is never closed"),
+        };
+        permit.queue_up().await;
+        permit
+    }
+}
+
+impl CpuPermit {
+    /// Lets smaller queries go first, if any wait. It keeps its place among its own query's.
+    pub async fn pause(&mut self) {
+        if self.since.elapsed() >= TIME_SLICE {
+            self.queue_up().await;
         }
-        // Even with a core free, planning and replies on this thread get their chance between
-        // permits.
+    }
+
+    async fn queue_up(&mut self) {
+        let (account, (sender, receiver)) = (&self.account, oneshot::channel());
+        let shared = account.scheduler.queue();
+        let free = {
+            let mut queue = shared.lock();
+            let key = (account.rank(), account.arrival, self.arrival);
+            queue.waiting.insert(key, sender);
+            let is_free = queue.free > 0;
+            queue.free -= usize::from(is_free);
+            Core(is_free.then(|| shared.clone()))
+        };
+        drop((free, Core(self.core.0.take())));
+        // Even with a core free, planning and replies on this thread get their chance.
         tokio::task::yield_now().await;
-        let core = receiver
+        self.core = receiver
             .await
             .expect("a waiter leaves the queue only with a core");
-        CpuPermit {
-            started: Instant::now(),
-            used_micros: self.used_micros.clone(),
-            _core: core,
-            _place: place,
-        }
-    }
-}
-
-fn rank(used: Duration) -> u32 {
-    (used.as_micros() / FIRST_RANK.as_micros())
-        .checked_ilog2()
-        .map_or(0, |doublings| 1 + doublings / 2)
-}
-
-impl Drop for CpuPermit {
-    fn drop(&mut self) {
-        self.used_micros
-            .fetch_add(self.started.elapsed().as_micros() as u64, Relaxed);
+        self.since = Instant::now();
     }
 }
 
@@ -236,13 +285,11 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test]
     async fn a_newcomer_passes_a_scan_and_an_abandoned_wait_loses_no_core() {
         let scheduler = CpuScheduler::new(1, None);
         let [scan, holder, abandoned, look_up] = [(); 4].map(|()| scheduler.open_account());
-        let permit = scan.cpu_permit().await;
-        tokio::time::advance(2 * FIRST_RANK).await;
-        drop(permit);
+        scan.expect_more(FIRST_RANK);
 
         let held = holder.cpu_permit().await;
         let mut waits = [&scan, &abandoned, &look_up].map(|account| account.cpu_permit().boxed());
@@ -255,5 +302,24 @@ mod tests {
         assert!(poll!(&mut scan_wait).is_pending());
         drop(permit);
         scan_wait.await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_gives_way_to_a_smaller_query_and_not_to_a_larger() {
+        let scheduler = CpuScheduler::new(1, None);
+        let [larger, scan, smaller] = [4, 2, 0].map(|size| {
+            let account = scheduler.open_account();
+            account.expect_more(size * FIRST_RANK);
+            account
+        });
+        let mut permit = scan.cpu_permit().await;
+        let [mut larger, mut smaller] = [&larger, &smaller].map(|it| it.cpu_permit().boxed());
+        assert!(poll!(&mut larger).is_pending() && poll!(&mut smaller).is_pending());
+        tokio::time::advance(TIME_SLICE).await;
+        let mut pause = permit.pause().boxed();
+        assert!(poll!(&mut pause).is_pending());
+        drop(smaller.await);
+        pause.await;
+        assert!(poll!(&mut larger).is_pending());
     }
 }

@@ -1,16 +1,18 @@
 //! Keeps a scan's reads in flight: opens files, cuts their row groups into morsels, and starts as
 //! many as memory allows.
+//!
+//! Morsels are planned well ahead of being read, so that the schedulers know early how large the
+//! query is.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::sync::Arc;
 
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::{
     Stream, StreamExt, TryStreamExt,
     future::Either,
     stream::{self, BoxStream},
 };
 use stratum_format::Column;
-use stratum_model::{Entry, TimeRange};
+use stratum_model::Entry;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -18,27 +20,28 @@ use tokio::{
 
 use crate::{
     Morsel, Reducer, Scan, Scatter,
-    morsel::{MORSEL_GROUPS_MAX, extents},
+    morsel::{MORSEL_GROUPS_MAX, Step},
     pruner::{Candidate, Pruner},
     small_files::FileBatch,
-    top_k::TopK,
+    top_k::{First, TopK},
+    waves::in_waves,
 };
 use crate::{error::Result, producer::produce};
 
 /// Files being opened at once by one scan.
-const OPENS_MAX: usize = 256;
+pub(crate) const OPENS_MAX: usize = 256;
 /// What one scan may have fetched and not yet decoded. At 90 MB/s a request, this feeds more cores
 /// than a node has.
 const FETCHED_BYTES_MAX: usize = 128 << 20;
 const MORSELS_MAX: usize = 2048;
+/// Planned and not started. So many are tens of seconds of work, and a few megabytes.
+const PLANNED_MORSELS_MAX: usize = 2048;
 /// Their bytes are mostly here already, so more would only take memory from scans that wait for the
 /// bucket.
 const FILE_BATCHES_MAX: usize = 24;
 const MORSEL_BYTES_MAX: usize = 4 << 20;
 /// Below this, a second round trip costs more than the bytes that it could save.
 const FILTER_FIRST_BYTES_MIN: usize = 2 << 20;
-/// How many times larger each wave of a newest-first scan is than the last.
-const WAVE_GROWTH: usize = 6;
 
 impl Scan {
     /// Starts when first polled, and stops when dropped. Items come in no particular order.
@@ -46,17 +49,17 @@ impl Scan {
         let scan = self.clone();
         produce(&self.query, |results| async move {
             let scan = scan.runtime_filtered().await?;
-            let top_k = scan.top.and_then(TopK::new).map(Arc::new);
-            let memory = MemoryConsumer::new("scan").register(&scan.query.resources.read_ahead);
-            let scatter = output.scatter(&scan, &results);
+            let top_k = scan.top.map(|top| Arc::new(TopK::new(top)));
             let mut morsels = Morsels {
-                scan: scan.clone(),
-                top_k: top_k.clone(),
-                output,
+                scatter: output.scatter(&scan, &results),
+                planner: Arc::new(Planner {
+                    scan: scan.clone(),
+                    top_k: top_k.clone(),
+                    output,
+                }),
                 results,
-                memory,
+                fetched_bytes: 0,
                 tasks: JoinSet::new(),
-                scatter,
             };
             let pruner = Pruner::new(scan).await?;
             match top_k {
@@ -76,242 +79,204 @@ async fn all_at_once<O: Reducer>(pruner: &Arc<Pruner>, morsels: &mut Morsels<O>)
     } else {
         FileBatch::gather(&mut files)
     };
-    let file_batches = stream::iter(file_batches).map(Either::Right);
-    let mut work = stream::select(open_all(pruner, files).map(Either::Left), file_batches);
-    let places = Arc::new(Semaphore::new(FILE_BATCHES_MAX));
-    while let Some(next) = work.next().await {
-        match next {
-            Either::Left(candidates) => morsels.start(candidates?).await?,
-            Either::Right(file_batch) => {
-                morsels
-                    .start_file_batch(file_batch, pruner, &places)
-                    .await?
+    let (planner, (planned, mut queue)) =
+        (morsels.planner.clone(), mpsc::channel(PLANNED_MORSELS_MAX));
+    let plan = async move {
+        let mut opened = open_all(pruner, files, true);
+        while let Some(candidates) = opened.try_next().await? {
+            let step = match planner.is_worth_two_reads(&candidates) {
+                true => Step::FilterFirst,
+                false => Step::Whole,
+            };
+            for morsel in planner.cut(candidates, step) {
+                let _ = planned.send(morsel).await;
             }
         }
-    }
-    morsels.finish().await
-}
-
-/// Reads the most promising row groups first, then whatever can still beat the rows found, in ever
-/// larger waves.
-async fn in_waves<O: Reducer>(
-    mut pruner: Pruner,
-    top_k: &TopK,
-    morsels: &mut Morsels<O>,
-) -> Result<()> {
-    let (filter, top) = (pruner.scan.filter.clone(), top_k.top());
-    let bounds = filter.bounds();
-    let promise = |times: TimeRange| Reverse(top.promise(times.intersection(bounds)));
-    let mut files = pruner.files().await;
-    files.sort_by_cached_key(|entry| promise(entry.times.hull()));
-    // An id's row groups are few and each has a hit or two. Otherwise it is a guess how many rows
-    // will pass.
-    let (mut groups_min, mut rows_min) = match (filter.names_ids(), filter.tests_more()) {
-        (true, _) => (top.rows.clamp(8, 64), 0),
-        (false, true) => (8, top.rows * 200),
-        (false, false) => (4, top.rows * 3),
+        Ok(())
     };
-    let mut files_max = if filter.names_ids() { OPENS_MAX } else { 32 };
-    let mut candidates: Vec<Candidate> = Vec::new();
-    let summarized = files
-        .iter()
-        .filter(|file| file.summarized)
-        .map(|file| file.times.hull());
-    let summarized_times = summarized.fold(TimeRange::EMPTY, TimeRange::hull);
-    let mut has_asked_summaries = false;
-    while !(files.is_empty() && candidates.is_empty()) {
-        let opened = open_all(&pruner, files.drain(..files.len().min(files_max)).collect());
-        candidates.extend(opened.try_concat().await?);
-        candidates.sort_by_key(|candidate| promise(candidate.wanted_times()));
-
-        let (mut groups, mut rows) = (0, 0);
-        let is_needed = |candidate: &&Candidate| {
-            let is_needed = groups < groups_min || rows < rows_min;
-            (groups, rows) = (groups + 1, rows + candidate.row_count() as usize);
-            is_needed
-        };
-        let count = candidates.iter().take_while(is_needed).count();
-        let mut wave: Vec<_> = candidates.drain(..count).collect();
-        wave.sort_by_key(|candidate| (Arc::as_ptr(&candidate.footer) as usize, candidate.group));
-        morsels.start(wave).await?;
-        morsels.finish().await?;
-
-        let window = top_k.window();
-        let files_out = files.extract_if(.., |entry| {
-            !entry.times.overlaps(window.intersection(filter.window))
-        });
-        let groups_out =
-            candidates.extract_if(.., |candidate| !candidate.wanted_times().overlaps(window));
-        let rows_out = files_out
-            .map(|file| file.rows)
-            .chain(groups_out.map(|group| group.row_count().into()));
-        pruner.scan.query.count_as_ruled_out(rows_out.sum());
-        for size in [&mut groups_min, &mut rows_min] {
-            *size = size.saturating_mul(WAVE_GROWTH);
+    let start = async {
+        let queue = stream::poll_fn(|context| queue.poll_recv(context)).map(Either::Left);
+        let mut work = stream::select(queue, stream::iter(file_batches).map(Either::Right));
+        let places = Arc::new(Semaphore::new(FILE_BATCHES_MAX));
+        while let Some(next) = work.next().await {
+            match next {
+                Either::Left(morsel) => morsels.start(morsel).await?,
+                Either::Right(files) => morsels.start_file_batch(files, pruner, &places).await?,
+            }
         }
-        files_max = (files_max * WAVE_GROWTH).min(16 * OPENS_MAX);
-
-        // What is common was found in the first wave, sooner than it could be counted. For the rest,
-        // counts are worth their round trips unless the next wave would read all that they could skip.
-        let of_files = files.iter().map(|file| (file, file.rows));
-        let of_groups = candidates
-            .iter()
-            .map(|it| (&it.file, it.row_count().into()));
-        let rows: u64 = of_files
-            .chain(of_groups)
-            .filter(|(file, _)| file.summarized)
-            .map(|(_, rows)| rows)
-            .sum();
-        if !has_asked_summaries && rows > rows_min as u64 {
-            has_asked_summaries = true;
-            pruner
-                .narrow(
-                    top,
-                    summarized_times.intersection(window),
-                    &mut files,
-                    &mut candidates,
-                )
-                .await?;
-        }
-    }
-    Ok(())
+        morsels.finish().await
+    };
+    tokio::try_join!(plan, start).map(drop)
 }
 
-fn open_all(
+/// The candidates of each file, after their bloom filters of words if they are to be `by_words`.
+pub(crate) fn open_all(
     pruner: &Pruner,
     files: Vec<Arc<Entry>>,
+    by_words: bool,
 ) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
-    let open = move |file: Arc<Entry>| async move { pruner.readable_candidates(&file).await };
+    let open =
+        move |file: Arc<Entry>| async move { pruner.readable_candidates(&file, by_words).await };
     stream::iter(files)
         .map(open)
         .buffer_unordered(OPENS_MAX)
         .boxed()
 }
 
-/// The morsels in flight. Dropping it stops them.
-struct Morsels<O: Reducer> {
+/// Makes morsels of candidates.
+struct Planner<O> {
     scan: Scan,
     top_k: Option<Arc<TopK>>,
     output: Arc<O>,
+}
+
+impl<O: Reducer> Planner<O> {
+    fn bytes(&self, candidate: &Candidate, step: Step, output: &[Column]) -> usize {
+        let extents = step.extents(&self.scan, candidate, output);
+        extents.iter().map(|extent| extent.length as usize).sum()
+    }
+
+    /// Whether to fetch the output's columns only where the filter has left rows.
+    fn is_worth_two_reads(&self, candidates: &[Candidate]) -> bool {
+        let (filter, output) = (&self.scan.filter, &self.output);
+        let has_bar = |it: &Arc<TopK>| it.top.first == First::Slowest || it.bar() > i64::MIN;
+        // Where the index sent us, the filter will leave rows nearly everywhere.
+        if filter.names_ids() || !filter.tests_more() && !self.top_k.iter().any(has_bar) {
+            return false;
+        }
+        let each = candidates.iter();
+        let all = each
+            .clone()
+            .map(|it| self.bytes(it, Step::Whole, output.columns(it)));
+        let (all, to_filter) = (all.sum(), each.map(|it| self.bytes(it, Step::Whole, &[])));
+        FILTER_FIRST_BYTES_MIN.max(3 * to_filter.sum::<usize>()) < all
+    }
+
+    /// Candidates of one file must come together, in its order.
+    fn cut(&self, candidates: Vec<Candidate>, step: Step) -> Vec<Morsel> {
+        let sized = candidates.into_iter().map(|candidate| {
+            let bytes = self.bytes(&candidate, step, self.output.columns(&candidate));
+            (candidate, bytes)
+        });
+        let (mut candidates, mut morsels) = (sized.peekable(), Vec::new());
+        while let Some((first, mut bytes)) = candidates.next() {
+            let mut groups = vec![first];
+            while let Some((next, size)) = candidates.next_if(|(next, size)| {
+                Arc::ptr_eq(&next.footer, &groups[0].footer)
+                    && next.group / MORSEL_GROUPS_MAX == groups[0].group / MORSEL_GROUPS_MAX
+                    && (self.scan.top.is_some() || next.is_cut() == groups[0].is_cut())
+                    && bytes + size <= MORSEL_BYTES_MAX
+            }) {
+                groups.push(next);
+                bytes += size;
+            }
+            let mut morsel = Morsel::new(&self.scan, self.top_k.clone(), groups, step, bytes);
+            morsel.announce(&*self.output);
+            morsels.push(morsel);
+        }
+        morsels
+    }
+}
+
+/// The morsels in flight. Dropping it stops them.
+pub(crate) struct Morsels<O: Reducer> {
+    planner: Arc<Planner<O>>,
     results: mpsc::Sender<O::Item>,
-    memory: MemoryReservation,
-    /// Each gives back the bytes that it reserved.
+    fetched_bytes: usize,
+    /// Each gives back its part of `fetched_bytes`.
     tasks: JoinSet<Result<usize>>,
     scatter: Option<Box<dyn Scatter>>,
 }
 
 impl<O: Reducer> Morsels<O> {
-    /// Candidates of one file must come together, in its order.
-    async fn start(&mut self, candidates: Vec<Candidate>) -> Result<()> {
-        let size = |candidate: &Candidate, output: &[Column]| -> usize {
-            extents(&self.scan, candidate, output)
-                .iter()
-                .map(|extent| extent.length as usize)
-                .sum()
-        };
-        let sizes: Vec<_> = candidates
-            .iter()
-            .map(|candidate| size(candidate, self.output.columns()))
-            .collect();
-        let all: usize = sizes.iter().sum();
-        // Where the index sent us, the filter will leave rows nearly everywhere.
-        let has_cutoff = self
-            .top_k
-            .as_ref()
-            .is_some_and(|top_k| top_k.window() != TimeRange::ALL);
-        let filters_first = (self.scan.filter.tests_more() || has_cutoff)
-            && !self.scan.filter.names_ids()
-            && all > FILTER_FIRST_BYTES_MIN
-            && all
-                > 3 * candidates
-                    .iter()
-                    .map(|candidate| size(candidate, &[]))
-                    .sum::<usize>();
-
-        let mut candidates = candidates.into_iter().zip(sizes).peekable();
-        while let Some((first, mut bytes)) = candidates.next() {
-            let mut morsel = vec![first];
-            while let Some((next, size)) = candidates.next_if(|(next, size)| {
-                Arc::ptr_eq(&next.footer, &morsel[0].footer)
-                    && next.group / MORSEL_GROUPS_MAX == morsel[0].group / MORSEL_GROUPS_MAX
-                    && (self.scan.top.is_some() || next.is_cut() == morsel[0].is_cut())
-                    && bytes + size <= MORSEL_BYTES_MAX
-            }) {
-                morsel.push(next);
-                bytes += size;
-            }
-            let morsel = Morsel {
-                scan: self.scan.clone(),
-                top_k: self.top_k.clone(),
-                candidates: morsel,
-                filters_first,
-                bytes,
-            };
-            let morsel = match (morsel.announce(&*self.output), &mut self.scatter) {
-                (true, Some(scatter)) => scatter.offer(morsel).await?,
-                _ => Some(morsel),
-            };
-            let Some(morsel) = morsel else { continue };
-            let reserved = self.make_room(bytes).await?;
-            let (output, results) = (self.output.clone(), self.results.clone());
-            let task = async move { morsel.deliver(&*output, &results).await.map(|()| reserved) };
-            self.tasks
-                .spawn_on(task, &self.scan.query.account.runtime());
+    /// Reads them whole if that costs little more than finding their first rows.
+    pub async fn start_wave(&mut self, wave: Vec<Candidate>) -> Result<()> {
+        match self.planner.is_worth_two_reads(&wave) {
+            true => self.start_all(wave, Step::Find).await,
+            false => self.start_all(wave, Step::Whole).await,
         }
+    }
+
+    /// Reads the rows that a wave has found.
+    pub async fn reread(&mut self, found: Vec<Candidate>) -> Result<()> {
+        self.start_all(found, Step::Reread).await
+    }
+
+    async fn start_all(&mut self, mut candidates: Vec<Candidate>, step: Step) -> Result<()> {
+        candidates.sort_by_key(|it| (Arc::as_ptr(&it.footer) as usize, it.group));
+        let mut morsels = self.planner.cut(candidates, step);
+        // The best rows first, so that they rule out the others.
+        morsels.sort_by_cached_key(|morsel| std::cmp::Reverse(morsel.promise()));
+        for morsel in morsels {
+            self.start(morsel).await?;
+        }
+        Ok(())
+    }
+
+    async fn start(&mut self, morsel: Morsel) -> Result<()> {
+        let output = self.planner.output.clone();
+        let may_leave = morsel.step != Step::Reread && !output.has_cached(&morsel);
+        let morsel = match &mut self.scatter {
+            Some(scatter) if may_leave => scatter.offer(morsel).await?,
+            _ => Some(morsel),
+        };
+        let Some(morsel) = morsel else { return Ok(()) };
+        let (account, bytes, results) =
+            (morsel.account.clone(), morsel.bytes, self.results.clone());
+        let lease = self.make_room(bytes).await?;
+        account.spawn(&mut self.tasks, async move {
+            let _lease = lease;
+            morsel.deliver(&*output, &results).await.map(|()| bytes)
+        });
         Ok(())
     }
 
     async fn start_file_batch(
         &mut self,
-        file_batch: FileBatch,
+        files: FileBatch,
         pruner: &Arc<Pruner>,
         places: &Arc<Semaphore>,
     ) -> Result<()> {
-        let place = places.clone().acquire_owned().await;
-        while let Some(outcome) = self.tasks.try_join_next() {
-            self.memory.shrink(outcome??);
-        }
-        let reserved = self.make_room(file_batch.bytes()).await?;
-        let (pruner, output, results) = (pruner.clone(), self.output.clone(), self.results.clone());
-        let task = async move {
-            let _place = place;
-            file_batch
-                .deliver(&pruner, &*output, &results)
-                .await
-                .map(|()| reserved)
-        };
-        self.tasks
-            .spawn_on(task, &self.scan.query.account.runtime());
+        let (place, bytes) = (places.clone().acquire_owned().await, files.bytes());
+        let lease = self.make_room(bytes).await?;
+        let (output, results) = (self.planner.output.clone(), self.results.clone());
+        let (account, pruner) = (&pruner.scan.query.account, pruner.clone());
+        account.spawn(&mut self.tasks, async move {
+            let _held = (place, lease);
+            let delivered = files.deliver(&pruner, &*output, &results).await;
+            delivered.map(|()| bytes)
+        });
         Ok(())
     }
 
     /// Waits only for this scan's own morsels, and lets one go ahead regardless, so that scans
     /// cannot deadlock each other.
-    async fn make_room(&mut self, bytes: usize) -> Result<usize> {
-        loop {
-            let has_room =
-                self.tasks.len() < MORSELS_MAX && self.memory.size() + bytes <= FETCHED_BYTES_MAX;
-            if has_room && self.memory.try_grow(bytes).is_ok() {
-                return Ok(bytes);
-            }
-            if !self.finish_one().await? {
-                return Ok(0);
-            }
+    async fn make_room(&mut self, bytes: usize) -> Result<Option<crate::Lease>> {
+        while let Some(outcome) = self.tasks.try_join_next() {
+            self.fetched_bytes -= outcome??;
         }
-    }
-
-    async fn finish_one(&mut self) -> Result<bool> {
-        let Some(outcome) = self.tasks.join_next().await else {
-            return Ok(false);
+        let query = &self.planner.scan.query;
+        let lease = loop {
+            if self.tasks.len() < MORSELS_MAX
+                && self.fetched_bytes + bytes <= FETCHED_BYTES_MAX
+                && let Some(lease) = query.resources.read_ahead.try_lease(&query.account, bytes)
+            {
+                break Some(lease);
+            }
+            match self.tasks.join_next().await {
+                Some(outcome) => self.fetched_bytes -= outcome??,
+                None => break None,
+            }
         };
-        self.memory.shrink(outcome??);
-        Ok(true)
+        self.fetched_bytes += bytes;
+        Ok(lease)
     }
 
-    async fn finish(&mut self) -> Result<()> {
+    /// Ends when every morsel that was started is delivered.
+    pub async fn finish(&mut self) -> Result<()> {
         let here = async {
             while let Some(outcome) = self.tasks.join_next().await {
-                self.memory.shrink(outcome??);
+                self.fetched_bytes -= outcome??;
             }
             Ok(())
         };

@@ -7,11 +7,12 @@ use std::{collections::HashSet, sync::Arc};
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, StringViewArray,
-        StringViewBuilder, TimestampNanosecondArray,
+        Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int32Array, Int64Array,
+        StringViewArray, StringViewBuilder, TimestampNanosecondArray, new_null_array,
     },
+    buffer::BooleanBuffer,
     compute::{
-        and_kleene, cast, is_not_null,
+        and_kleene, cast, filter, is_not_null,
         kernels::{cmp, zip::zip},
         not, or_kleene, prep_null_mask_filter, take,
     },
@@ -19,10 +20,13 @@ use arrow::{
 };
 use itertools::Itertools;
 use md5::{Digest, Md5};
-use stratum_format::{Column, Fixed};
-use stratum_plan::{Comparison, Extractor, Literal, Predicate, Scalar};
+use stratum_format::{AttributeMap, Column, Fixed};
+use stratum_model::token::Needle;
+use stratum_plan::{Comparison, Extraction, Extractor, Literal, Pattern, Predicate, Scalar};
+use stratum_summary::Phrase;
 
 use crate::{
+    buckets::Buckets,
     error::{QueryError, Result},
     interrupt::Interrupt,
     search::Search,
@@ -30,6 +34,9 @@ use crate::{
 
 /// For all the patterns of one request. A search may have 200, of which few are large.
 const PATTERN_BYTES_MAX: usize = 64 << 20;
+
+/// The shortcuts for tokens cannot be interrupted, and may take a text's length times the needle's.
+const SHORT_NEEDLE_BYTES_MAX: usize = 256;
 
 /// Between two looks at the deadline, where one row may take long.
 const SLOW_ROWS: usize = 16;
@@ -41,6 +48,20 @@ pub(crate) trait Columns {
     /// In the form in which it is stored.
     fn column(&mut self, column: &Column) -> Result<ArrayRef>;
 
+    /// Whether each row's body has a phrase, if that is known without reading it.
+    fn has_phrase(&self, _: &Arc<Phrase>) -> Option<BooleanArray> {
+        None
+    }
+
+    /// Whether any of each row's values in a map passes, if that can be told without making the map.
+    fn any_value(
+        &mut self,
+        _: AttributeMap,
+        _: &mut dyn FnMut(&str) -> bool,
+    ) -> Result<Option<BooleanArray>> {
+        Ok(None)
+    }
+
     /// Keeps the rows for which `verdicts` is true, and not those for which it is NULL.
     fn keep(&mut self, verdicts: &BooleanArray) -> Result<()>;
 }
@@ -50,6 +71,8 @@ pub(crate) trait Columns {
 pub(crate) struct Formula {
     /// Those that it reads, each once.
     pub columns: Vec<Column>,
+    /// What a predicate searches bodies for, unless it reads them in other ways too.
+    pub phrases: Vec<Arc<Phrase>>,
     data_type: DataType,
     root: Arc<Node>,
 }
@@ -58,6 +81,10 @@ enum Node {
     Column(Column),
     /// A function of one value, as [`plain`] gives it, that keeps a NULL.
     Map(Box<Node>, Function),
+    /// `has_token(body, …)`, and the search of the bodies for when templates have not told.
+    HasPhrase(Arc<Phrase>, Box<Node>),
+    /// `has_token(values_text(…), …)`, and the same by way of the whole map.
+    AnyValueHas(AttributeMap, Box<Needle>, Box<Node>),
     Exists(Box<Node>),
     NotTrue(Box<Node>),
     And(Vec<Node>),
@@ -73,6 +100,8 @@ type Function = Box<dyn Fn(&ArrayRef, &Interrupt) -> Result<ArrayRef> + Send + S
 #[derive(Default)]
 pub(crate) struct Compiler {
     pattern_bytes: usize,
+    /// Of the predicate that is being compiled.
+    phrases: Vec<Arc<Phrase>>,
 }
 
 impl Compiler {
@@ -80,6 +109,7 @@ impl Compiler {
         let (columns, data_type) = (scalar.columns().unique().collect(), scalar.data_type());
         Ok(Formula {
             columns,
+            phrases: Vec::new(),
             data_type,
             root: Arc::new(self.value(scalar)?),
         })
@@ -87,10 +117,21 @@ impl Compiler {
 
     pub fn predicate(&mut self, predicate: &Predicate) -> Result<Formula> {
         let (columns, data_type) = (predicate.columns().unique().collect(), DataType::Boolean);
+        self.phrases.clear();
+        let root = Arc::new(self.test(predicate)?);
+        let mut phrases = std::mem::take(&mut self.phrases);
+        let of_bodies = predicate
+            .leaves()
+            .into_iter()
+            .filter(|it| it.is(Fixed::Body));
+        if of_bodies.count() != phrases.len() {
+            phrases.clear();
+        }
         Ok(Formula {
             columns,
+            phrases,
             data_type,
-            root: Arc::new(self.test(predicate)?),
+            root,
         })
     }
 
@@ -119,8 +160,7 @@ impl Compiler {
             }),
             &Scalar::TimeBucket { width, origin } => {
                 Node::Column(Column::Fixed(Fixed::Time)).map(move |times, _| {
-                    let start =
-                        |time: i64| time.wrapping_sub(time.wrapping_sub(origin).rem_euclid(width));
+                    let start = |time| Buckets::start(width, origin, time);
                     let times = times.as_primitive::<TimestampNanosecondType>();
                     Ok(times
                         .unary::<_, TimestampNanosecondType>(start)
@@ -163,6 +203,25 @@ impl Compiler {
         scalars.iter().map(|scalar| self.value(scalar)).collect()
     }
 
+    /// A search for tokens, which the way in which `value` is stored may spare.
+    fn with_shortcut(&mut self, value: &Scalar, text: &str, search: Node) -> Node {
+        if let Some(phrase) = Phrase::new(text).filter(|_| value.is(Fixed::Body)) {
+            let phrase = Arc::new(phrase);
+            self.phrases.push(phrase.clone());
+            return Node::HasPhrase(phrase, search.into());
+        }
+        match (value, Needle::new(text)) {
+            // Without a line break it cannot reach from one value into the next.
+            (Scalar::Extract(of, Extraction::Values), Ok(needle))
+                if let Some(&Column::Whole(map)) = of.as_column()
+                    && !text.contains('\n') =>
+            {
+                Node::AnyValueHas(map, needle.into(), search.into())
+            }
+            _ => search,
+        }
+    }
+
     fn test(&mut self, predicate: &Predicate) -> Result<Node> {
         let mut tests = |parts: &[Predicate]| parts.iter().map(|it| self.test(it)).try_collect();
         Ok(match predicate {
@@ -185,13 +244,18 @@ impl Compiler {
                     let message = "the patterns are too large together: use fewer or simpler ones";
                     return Err(QueryError::TooLarge(message.to_owned()));
                 }
-                let value = self.value(value)?;
-                value.map(move |texts, interrupt| {
+                let searched = self.value(value)?.map(move |texts, interrupt| {
                     search
                         .as_ref()
                         .map_err(Clone::clone)?
                         .in_each(texts.as_string_view(), interrupt)
-                })
+                });
+                match pattern {
+                    Pattern::Tokens(text) if text.len() <= SHORT_NEEDLE_BYTES_MAX => {
+                        self.with_shortcut(value, text, searched)
+                    }
+                    _ => searched,
+                }
             }
             Predicate::Sampled { by, below } => Node::Sampled(self.values(by)?, *below),
         })
@@ -201,16 +265,37 @@ impl Compiler {
 impl Formula {
     /// One value for each row, of the type that SQL gives it.
     pub fn evaluate(&self, rows: &mut impl Columns, interrupt: &Interrupt) -> Result<ArrayRef> {
-        let values = self
-            .root
-            .evaluate(rows.len(), &mut |it| rows.column(it), interrupt)?;
+        let values = self.root.evaluate(rows, interrupt)?;
         Ok(cast(&plain(&values)?, &self.data_type)?)
     }
 
     /// For a predicate that reads one column, of which these are values.
     pub fn evaluate_on(&self, values: &ArrayRef, interrupt: &Interrupt) -> Result<ArrayRef> {
         self.root
-            .evaluate(values.len(), &mut |_| Ok(values.clone()), interrupt)
+            .evaluate(&mut OneColumn(values.clone()), interrupt)
+    }
+
+    /// Whether it is nothing but a search of the body for one phrase.
+    pub fn is_one_phrase(&self) -> bool {
+        matches!(*self.root, Node::HasPhrase(..))
+    }
+}
+
+/// Stands for whichever column is asked for.
+struct OneColumn(ArrayRef);
+
+impl Columns for OneColumn {
+    fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    fn column(&mut self, _: &Column) -> Result<ArrayRef> {
+        Ok(self.0.clone())
+    }
+
+    fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
+        self.0 = filter(&self.0, verdicts)?;
+        Ok(())
     }
 }
 
@@ -233,23 +318,33 @@ impl Node {
     }
 
     /// A column comes as it is stored, and all else as [`plain`] gives it.
-    fn evaluate(
-        &self,
-        count: usize,
-        read: &mut dyn FnMut(&Column) -> Result<ArrayRef>,
-        interrupt: &Interrupt,
-    ) -> Result<ArrayRef> {
-        let mut evaluate = |node: &Self| node.evaluate(count, read, interrupt);
+    fn evaluate(&self, rows: &mut dyn Columns, interrupt: &Interrupt) -> Result<ArrayRef> {
+        let count = rows.len();
+        let known = match self {
+            Self::HasPhrase(phrase, _) => rows.has_phrase(phrase),
+            Self::AnyValueHas(map, needle, _) => {
+                let scratch = &mut Vec::new();
+                // By itself a value may be read as JSON too, which a line among others is not.
+                let mut has_it = |value: &str| {
+                    needle.is_in(value, scratch) && needle.is_in(&[value, "\n"].concat(), scratch)
+                };
+                rows.any_value(*map, &mut has_it)?
+            }
+            _ => None,
+        };
+        if let Some(verdicts) = known {
+            return Ok(Arc::new(verdicts));
+        }
+        let mut evaluate = |node: &Self| node.evaluate(rows, interrupt);
         Ok(match self {
-            Self::Column(column) => read(column)?,
+            Self::Column(column) => rows.column(column)?,
+            Self::HasPhrase(_, search) | Self::AnyValueHas(_, _, search) => evaluate(search)?,
             Self::Map(of, function) => {
                 let values = evaluate(of)?;
                 match values.as_dictionary_opt::<Int32Type>() {
-                    Some(coded) if coded.values().len() < count => take(
-                        &function(&plain(coded.values())?, interrupt)?,
-                        coded.keys(),
-                        None,
-                    )?,
+                    Some(coded) if coded.values().len() < count => {
+                        spread(&function(&plain(coded.values())?, interrupt)?, coded.keys())?
+                    }
                     _ => function(&plain(&values)?, interrupt)?,
                 }
             }
@@ -257,7 +352,10 @@ impl Node {
             Self::NotTrue(of) => Arc::new(not(&only_true(evaluate(of)?.as_boolean()))?),
             Self::And(parts) | Self::Or(parts) => {
                 let is_and = matches!(self, Self::And(_));
-                let mut all = BooleanArray::from(vec![is_and; count]);
+                let mut all = BooleanArray::from(match is_and {
+                    true => BooleanBuffer::new_set(count),
+                    false => BooleanBuffer::new_unset(count),
+                });
                 for part in parts {
                     let join = if is_and { and_kleene } else { or_kleene };
                     all = join(&all, evaluate(part)?.as_boolean())?;
@@ -303,10 +401,34 @@ impl Node {
     }
 }
 
+/// The value of each code. For verdicts this is several times quicker than Arrow's `take`.
+fn spread(values: &ArrayRef, codes: &Int32Array) -> Result<ArrayRef> {
+    if codes.null_count() == codes.len() {
+        return Ok(new_null_array(values.data_type(), codes.len()));
+    }
+    let Some(verdicts) = values.as_boolean_opt().filter(|it| it.null_count() == 0) else {
+        return Ok(take(values, codes, None)?);
+    };
+    let spread = match verdicts.true_count() {
+        0 => BooleanBuffer::new_unset(codes.len()),
+        all if all == verdicts.len() => BooleanBuffer::new_set(codes.len()),
+        _ => {
+            // The code of a NULL may be anything.
+            let (table, codes) = (Vec::from_iter(verdicts.values()), codes.values());
+            let of_code = |code: i32| table[(code as usize).min(table.len() - 1)];
+            BooleanBuffer::collect_bool(codes.len(), |row| of_code(codes[row]))
+        }
+    };
+    Ok(Arc::new(BooleanArray::new(spread, codes.nulls().cloned())))
+}
+
 /// From any form in which text is stored, to views. Ids become their hex.
 fn plain(stored: &ArrayRef) -> Result<ArrayRef> {
     let ids = match stored.data_type() {
         DataType::FixedSizeBinary(_) => stored.as_fixed_size_binary(),
+        DataType::Dictionary(_, values) if values.is_temporal() => {
+            return Ok(cast(stored, values)?);
+        }
         DataType::Dictionary(..) | DataType::Utf8 => return Ok(cast(stored, &DataType::Utf8View)?),
         _ => return Ok(stored.clone()),
     };

@@ -5,7 +5,7 @@ use std::{
     fmt,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    AggregateCache, Cluster, Counters, Interrupt,
+    AggregateCache, Cluster, Counters, Interrupt, ReadAhead,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},
     footer_cache::FooterCache,
@@ -37,9 +37,7 @@ pub struct Resources {
     pub store: Store,
     pub footers: FooterCache,
     pub memory: Arc<dyn MemoryPool>,
-    /// For bytes fetched and not yet decoded. Scans take all that they can of it, so it is apart
-    /// from what others need.
-    pub read_ahead: Arc<dyn MemoryPool>,
+    pub read_ahead: ReadAhead,
     /// `None` if caching is off.
     pub aggregate_cache: Option<AggregateCache>,
 
@@ -84,6 +82,7 @@ pub struct Execution {
     pub partial_at: Option<Instant>,
     pub interrupt: Interrupt,
     pub account: Arc<Account>,
+    has_head_start: AtomicBool,
     rows_searched: AtomicU64,
     rows_left: AtomicU64,
     /// Cancelled when the bucket first fails to deliver some rows.
@@ -102,7 +101,7 @@ impl Execution {
         partial_at: Option<Instant>,
     ) -> Self {
         let (reads, rows_searched, rows_left, whole, files_read, counters) = Default::default();
-        let account = Arc::new(resources.scheduler.open_account());
+        let account = resources.scheduler.open_account();
         Self {
             resources,
             tenant,
@@ -112,6 +111,7 @@ impl Execution {
             partial_at,
             interrupt: Interrupt::at(deadline),
             account,
+            has_head_start: true.into(),
             rows_searched,
             rows_left,
             whole,
@@ -145,6 +145,11 @@ impl Execution {
     /// Waits for a core.
     pub async fn cpu_permit(&self) -> CpuPermit {
         self.account.cpu_permit().await
+    }
+
+    /// True once, for its first morsel.
+    pub(crate) fn take_head_start(&self) -> bool {
+        self.has_head_start.swap(false, Relaxed)
     }
 
     /// An empty share of the node's memory for queries.

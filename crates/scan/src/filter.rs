@@ -15,6 +15,8 @@ use crate::{Columns, Compiler, Formula, Interrupt, Result, Selected, TraceBloom}
 /// With more keys than this, reading the index could cost more than the scan that it is to save.
 const KEYS_MAX: usize = 2_000;
 
+const BODY: Column = Column::Fixed(Fixed::Body);
+
 type Traces = HashSet<TraceId, ahash::RandomState>;
 
 #[derive(Clone)]
@@ -38,6 +40,8 @@ pub(crate) struct Filter {
     /// Cheapest first.
     other_tests: Vec<Formula>,
     names_ids: bool,
+    /// Whether its ids are sought in bodies as something other than plain words.
+    seeks_hidden_ids: bool,
 }
 
 impl Filter {
@@ -82,6 +86,8 @@ impl Filter {
         } else {
             request.times
         };
+        let mut phrases = other_tests.iter().flat_map(|test| &test.phrases);
+        let seeks_hidden_ids = names_ids && phrases.any(|it| it.may_be_masked());
         Ok(Self {
             signal,
             window,
@@ -93,6 +99,7 @@ impl Filter {
             trace_bloom: None,
             other_tests,
             names_ids,
+            seeks_hidden_ids,
         })
     }
 
@@ -203,21 +210,38 @@ impl Filter {
         !self.trace_tests.is_empty() || self.trace_bloom.is_some()
     }
 
-    /// Those that `test_more` reads.
-    pub(crate) fn columns(&self) -> impl Iterator<Item = &Column> {
+    /// Those that `test_more` reads at first, of a row group that `has_templates` or has not.
+    pub(crate) fn columns(&self, has_templates: bool) -> impl Iterator<Item = &Column> {
         let traces = self
             .tests_traces()
             .then_some(&Column::Fixed(Fixed::TraceId));
-        traces
-            .into_iter()
-            .chain(self.other_tests.iter().flat_map(|test| &test.columns))
+        let of_tests = self.other_tests.iter().flat_map(move |test| {
+            let asks_templates = self.asks_templates(test, has_templates);
+            test.columns.iter().map(move |column| match column {
+                Column::Fixed(Fixed::Body) if asks_templates => &Column::Fixed(Fixed::Template),
+                _ => column,
+            })
+        });
+        traces.into_iter().chain(of_tests)
+    }
+
+    /// Templates hide ids, so they would only cost a search for one a round trip.
+    fn asks_templates(&self, test: &Formula, has_templates: bool) -> bool {
+        has_templates && !test.phrases.is_empty() && !self.seeks_hidden_ids
     }
 
     pub(crate) fn test_severities(&self, rows: &mut Selected, interrupt: &Interrupt) -> Result<()> {
         apply(&self.severity_tests, rows, interrupt)
     }
 
-    pub(crate) fn test_more(&self, rows: &mut Selected, interrupt: &Interrupt) -> Result<()> {
+    /// Returns false if it needs bodies that have not been fetched. It has then dropped what rows it
+    /// could without them.
+    pub(crate) fn test_more(
+        &self,
+        rows: &mut Selected,
+        has_templates: bool,
+        interrupt: &Interrupt,
+    ) -> Result<bool> {
         if self.tests_traces() && rows.len() > 0 {
             let ids = rows.column(&Column::Fixed(Fixed::TraceId))?;
             let passes = |id| {
@@ -233,7 +257,28 @@ impl Filter {
                 is_wanted,
             ))?;
         }
-        apply(&self.other_tests, rows, interrupt)
+        let (lacks_bodies, mut is_done) = (!rows.missing(&[BODY]).is_empty(), true);
+        for test in &self.other_tests {
+            let mut is_told = true;
+            if self.asks_templates(test, has_templates) {
+                for phrase in &test.phrases {
+                    if rows.len() == 0 {
+                        return Ok(true);
+                    }
+                    let (may_have, is_sure) = rows.judge_by_templates(phrase)?;
+                    is_told &= is_sure;
+                    if !is_sure && test.is_one_phrase() {
+                        rows.keep(&may_have)?;
+                    }
+                }
+            }
+            if is_told || !lacks_bodies {
+                apply(std::slice::from_ref(test), rows, interrupt)?;
+            } else {
+                is_done = false;
+            }
+        }
+        Ok(is_done || rows.len() == 0)
     }
 
     /// Whether `test_all` reads this column.

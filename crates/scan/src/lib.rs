@@ -3,12 +3,12 @@
 //! 1. The request is checked and compiled (`scan`, `filter`, `evaluate`). What rollups can answer
 //!    is taken from them (`aggregate`), and the steps below read the rest.
 //! 2. The id index says in which services and seconds the predicate's ids occur (`look_up`).
-//!    Summaries say where the newest or the slowest matches are (`locate`).
 //! 3. Files are ruled out by their catalog entries, and rows by their files' footers and bloom
 //!    filters (`pruner`).
 //! 4. What is left is fetched in morsels of neighbouring row groups, many at once (`driver`). If
 //!    that is much, they are offered to a [`Cluster`] (`splits`). Tiny files are read many to a
-//!    morsel (`small_files`).
+//!    morsel (`small_files`). The newest or the slowest few rows are sought in `waves`, with the help
+//!    of summaries (`locate`).
 //! 5. Each row group is filtered column by column before anything wide is decoded (`morsel`), and
 //!    becomes a batch of rows (`projection`) or of partial aggregates (`aggregate`).
 //!
@@ -19,6 +19,7 @@
 //! scan or marks the answer partial. Tested by `pruned_answers_equal_full_scans`.
 
 mod aggregate;
+mod buckets;
 mod counters;
 mod cpu_scheduler;
 mod driver;
@@ -36,6 +37,7 @@ mod morsel;
 mod producer;
 mod projection;
 mod pruner;
+mod read_ahead;
 mod reducer;
 mod repairs;
 mod runtime_filter;
@@ -46,6 +48,7 @@ mod small_files;
 mod splits;
 mod top_k;
 mod trace_bloom;
+mod waves;
 
 pub use self::{
     aggregate::{
@@ -60,8 +63,9 @@ pub use self::{
     finish::{Batches, condense, finish},
     footer_cache::FooterCache,
     interrupt::{Interrupt, InterruptOnDrop},
-    morsel::Morsel,
+    morsel::{Morsel, Step},
     projection::compacted,
+    read_ahead::{Lease, ReadAhead},
     repairs::Repairs,
     scan::Scan,
     splits::{Cluster, GroupRows, Scatter, Split, SplitsRead},

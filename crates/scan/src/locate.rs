@@ -1,18 +1,18 @@
 //! Finds rows by their counts: the newest few that match, or the slowest.
 //!
-//! Footers cannot say where a rare word is, or a slow span, without every file being opened.
-//! Summaries can count them by service and period, and rows then need be read only where a count is
-//! not zero, or where summaries could not tell.
+//! Footers cannot say where a rare word is, or a slow span of one host, without every file being
+//! opened. Summaries can count them by service and period, and rows then need be read only where a
+//! count is not zero, or where summaries could not tell.
 //!
-//! - **The newest, or the oldest.** Count by the hour, over a day, then a week, then the rest, until
-//!   there are enough. Count the hours that are needed again, by ten seconds.
-//! - **The slowest.** Count by duration, which gives a duration that enough spans reach. Add that to
-//!   the predicate, and count by the hour.
+//! 1. Count by the hour. For the newest or the oldest, count a day, then a month, then the rest,
+//!    until there are enough. For the slowest, count by duration too, and only what reaches the bar.
+//!    That gives a duration which enough spans reach, and so a higher bar.
+//! 2. Count the hours that are needed again, by ten seconds. A short range starts here.
 //!
 //! Invariant: this only narrows a scan, which still tests every row that it reads. Files that are
 //! not summarized are read as ever.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use arrow::{
     array::{AsArray, RecordBatch},
@@ -29,177 +29,163 @@ use stratum_summary::{DurationBucket, Resolution};
 
 use crate::{
     Result, Scan,
-    aggregate::{SummaryScan, Unsettled, nth_largest},
+    aggregate::{SummaryScan, Unsettled, counts_of_values},
     reducer::Batcher,
-    top_k::Top,
+    top_k::{First, TopK},
 };
 
 /// How many times as many days each round counts as the last.
-const GROWTH: Nanos = 7;
-/// Each costs a few requests. Rows that are spread over more are left to bloom filters.
+const GROWTH: Nanos = 32;
+/// For no more than this, a round trip costs more than the finer counts that it could save.
+const SHORT: Nanos = 3 * HOUR;
+/// Each costs a few requests. Rows that are spread over more are left to footers and bloom filters.
 const REFINED_HOURS_MAX: usize = 48;
 /// With more, naming them would save no reads.
 const NAMED_SERVICES_MAX: usize = 100;
 
+/// Some rows of a place. If they are spans that were counted by duration, the least that each lasts.
+type Counted = (Place, Option<i64>);
+
 impl Scan {
-    /// Where the first rows are, of those that summarized files have in `times`. `None` if
-    /// summaries cannot judge the predicate.
-    pub(crate) async fn locate_first(&self, top: Top, times: TimeRange) -> Result<Option<Located>> {
-        let hours = TimeRange::window(times.min, HOUR).hull(TimeRange::window(times.max, HOUR));
-        let (mut left, predicate) = (
-            self.request.times.intersection(hours),
-            &self.request.predicate,
-        );
-        if self
-            .counting(left, predicate.clone(), by_place(HOUR))
-            .is_none()
-        {
+    /// Where the first rows are, of those that summarized files have in `times`, and how many places
+    /// surely have some. `None` if summaries cannot judge the predicate.
+    pub(crate) async fn locate(
+        &self,
+        top_k: &TopK,
+        times: TimeRange,
+    ) -> Result<Option<(Located, usize)>> {
+        let finest = Resolution::TenSeconds.length();
+        let is_short = times.max.saturating_sub(times.min) <= SHORT;
+        let width = if is_short { finest } else { HOUR };
+        let whole = TimeRange::window(times.min, width).hull(TimeRange::window(times.max, width));
+        let mut left = self.request.times.intersection(whole);
+        if self.counting(top_k, left, None, width).is_none() {
             return Ok(None);
         }
-        let (mut places, mut length) = (Vec::new(), 0);
-        while !left.is_empty() && !keep_first(&mut places, top.rows, top.newest) {
-            let reach = match top.newest {
-                true => {
-                    TimeRange::since(TimeRange::window(left.max, DAY).min.saturating_sub(length))
+        let (mut places, mut length) = (Vec::new(), DAY);
+        while !left.is_empty() {
+            let (reach, rest) = match top_k.top.first {
+                First::Newest => {
+                    let start = TimeRange::window(left.max.saturating_sub(length), HOUR).min;
+                    (TimeRange::since(start), 0)
                 }
-                false => {
-                    TimeRange::until(TimeRange::window(left.min, DAY).max.saturating_add(length))
+                First::Oldest => {
+                    let end = TimeRange::window(left.min.saturating_add(length), HOUR).max;
+                    (TimeRange::until(end), 1)
                 }
+                First::Slowest => (TimeRange::ALL, 0),
             };
-            places.extend(
-                self.places(left.intersection(reach), predicate.clone(), HOUR)
-                    .await?,
-            );
-            left = left.without(reach)[usize::from(!top.newest)];
-            length = length.max(DAY).saturating_mul(GROWTH);
+            let next = left.intersection(reach);
+            places.extend(self.places(top_k, next, None, width).await?);
+            if keep_leading(top_k, &mut places) {
+                break;
+            }
+            (left, length) = (left.without(reach)[rest], length.saturating_mul(GROWTH));
         }
-        keep_first(&mut places, top.rows, top.newest);
-        let mut places = self.refined(places).await?;
-        keep_first(&mut places, top.rows, top.newest);
-        Ok(Some(places.into_iter().collect()))
+        if !is_short {
+            places = self.refined(top_k, places).await?;
+            keep_leading(top_k, &mut places);
+        }
+        let sure = places.iter().filter(|(place, _)| place.rows > 0).count();
+        Ok(Some((places.into_iter().map(|it| it.0).collect(), sure)))
     }
 
-    /// The same scan, but of only the spans that can be among the `rows` slowest.
-    pub(crate) async fn narrowed_to_slowest(self, rows: usize) -> Result<Self> {
-        let ScanRequest {
-            times, predicate, ..
-        } = (*self.request).clone();
-        let durations = Measure::Percentile(Scalar::Float(Box::new(Fixed::Duration.into())), 1.0);
-        let durations = Output::Groups {
-            keys: Vec::new(),
-            measures: vec![durations],
-        };
-        let Some((request, plan)) = self.counting(times, predicate.clone(), durations) else {
-            return Ok(self);
-        };
-        let states = self.count(request, plan, Unsettled::default()).await?;
-        let states: Vec<_> = states.iter().map(|batch| batch.column(0).clone()).collect();
-        // With too few, every span that matches is wanted, and can still be located.
-        let least = nth_largest(&states, rows)?
-            .map(|it| *DurationBucket::of(it as i64).durations().start());
-        let is_slow = least.map(|least| {
-            Predicate::Compare(Fixed::Duration.into(), Comparison::AtLeast, least.into())
-        });
-        let predicate = Predicate::all([predicate].into_iter().chain(is_slow));
-        let located = self
-            .places(times, predicate.clone(), HOUR)
-            .await?
-            .into_iter()
-            .collect();
-        let request = ScanRequest {
-            predicate,
-            ..(*self.request).clone()
-        };
-        Ok(Self {
-            located: Some(Arc::new(located)),
-            ..Self::new(self.query, request, self.counters)?
-        })
-    }
-
-    /// The same rows, in the finest periods.
-    async fn refined(&self, places: Vec<Place>) -> Result<Vec<Place>> {
-        let mut hours = BTreeMap::<_, Vec<_>>::new();
-        for place in &places {
-            hours
-                .entry(TimeRange::window(place.times.min, HOUR))
-                .or_default()
-                .push(place.service.as_deref());
-        }
-        let is_within_one = |it: &Place| TimeRange::window(it.times.min, HOUR).covers(it.times);
-        if hours.len() > REFINED_HOURS_MAX || !places.iter().all(is_within_one) {
+    /// The same rows, in the finest periods. An hour that has no sure row stays as it is, since finer
+    /// counts tell no more than coarse ones.
+    async fn refined(&self, top_k: &TopK, mut places: Vec<Counted>) -> Result<Vec<Counted>> {
+        let hour_of = |place: &Place| TimeRange::window(place.times.min, HOUR);
+        let sure = places.iter().filter(|(place, _)| place.rows > 0);
+        let mut hours: BTreeMap<_, _> = sure.map(|it| (hour_of(&it.0), Vec::new())).collect();
+        if hours.len() > REFINED_HOURS_MAX {
             return Ok(places);
         }
-        let again = hours.into_iter().map(|(hour, services)| {
-            let names: Option<Vec<_>> = services
-                .into_iter()
-                .unique()
-                .map(|name| name.map(Into::into))
-                .collect();
-            let names = names.filter(|names| names.len() <= NAMED_SERVICES_MAX);
-            let of_those = names.map(|names| Predicate::In(Fixed::Service.into(), names));
-            let predicate =
-                Predicate::all([self.request.predicate.clone()].into_iter().chain(of_those));
-            self.places(
-                hour.intersection(self.request.times),
-                predicate,
-                Resolution::TenSeconds.length(),
-            )
+        places.retain(|(place, _)| match hours.get_mut(&hour_of(place)) {
+            Some(services) if hour_of(place).covers(place.times) => {
+                services.push(place.service.clone());
+                false
+            }
+            _ => true,
         });
-        Ok(try_join_all(again.collect_vec()).await?.concat())
+        let again = hours.into_iter().map(|(hour, services)| {
+            let names: Option<Vec<_>> = services.into_iter().unique().collect();
+            let names = names.filter(|names| names.len() <= NAMED_SERVICES_MAX);
+            let times = hour.intersection(self.request.times);
+            self.places(top_k, times, names, Resolution::TenSeconds.length())
+        });
+        places.extend(try_join_all(again.collect_vec()).await?.concat());
+        Ok(places)
     }
 
-    /// Every place in `times` where summarized files may have a row that passes. None reaches
-    /// across the start of a period of `width`, unless summaries can tell nothing at all.
+    /// Every place in `times` where summarized files may have a row of these `services` that passes.
     async fn places(
         &self,
+        top_k: &TopK,
         times: TimeRange,
-        predicate: Predicate,
+        services: Option<Vec<String>>,
         width: Nanos,
-    ) -> Result<Vec<Place>> {
+    ) -> Result<Vec<Counted>> {
         let unknown = |times| Place {
             service: None,
             times,
             rows: 0,
         };
-        let Some((request, plan)) = self.counting(times, predicate, by_place(width)) else {
-            return Ok(vec![unknown(times)]);
+        let Some((request, plan)) = self.counting(top_k, times, services, width) else {
+            return Ok(vec![(unknown(times), None)]);
         };
         let (counted, unsettled) = (plan.counted, Unsettled::default());
-        let edges = times
-            .without(counted)
-            .into_iter()
-            .filter(|edge| !edge.is_empty());
-        let mut places: Vec<_> = edges.map(unknown).collect();
-        for counts in self.count(request, plan, unsettled.clone()).await? {
-            let starts = counts
-                .column(1)
-                .as_primitive::<TimestampNanosecondType>()
-                .values();
-            let rows = counts.column(2).as_primitive::<Int64Type>().values();
-            let cells = counts
-                .column(0)
-                .as_string_view()
-                .iter()
-                .zip(starts)
-                .zip(rows);
-            places.extend(cells.map(|((service, &start), &rows)| Place {
-                service: service.map(str::to_owned),
-                times: TimeRange::window(start, width).intersection(counted),
-                rows: rows as u64,
-            }));
+        let edges = times.without(counted).into_iter();
+        let edges = edges.filter(|edge| !edge.is_empty());
+        let mut places: Vec<_> = edges.map(|edge| (unknown(edge), None)).collect();
+        for states in self.count(request, plan, unsettled.clone()).await? {
+            let services = states.column(0).as_string_view();
+            let starts = states.column(1).as_primitive::<TimestampNanosecondType>();
+            let place = |row: usize, rows| Place {
+                service: Some(services.value(row).to_owned()),
+                times: TimeRange::window(starts.value(row), width).intersection(counted),
+                rows,
+            };
+            match states.column(2).as_primitive_opt::<Int64Type>() {
+                Some(counts) => {
+                    let counts = counts.values().iter().enumerate();
+                    places.extend(counts.map(|(row, &rows)| (place(row, rows as u64), None)));
+                }
+                None => places.extend(counts_of_values(states.column(2)).map(
+                    |(row, value, rows)| (place(row, rows), Some(bucket_start(value as i64))),
+                )),
+            }
         }
-        places.append(&mut unsettled.lock());
+        places.extend(unsettled.lock().drain(..).map(|place| (place, None)));
         Ok(places)
     }
 
     /// `None` if summaries can answer no part of it.
     fn counting(
         &self,
+        top_k: &TopK,
         times: TimeRange,
-        predicate: Predicate,
-        output: Output,
+        services: Option<Vec<String>>,
+        width: Nanos,
     ) -> Option<(ScanRequest, SummaryPlan)> {
-        let request = ScanRequest::new(self.request.signal, times, predicate, output);
+        let mut tests = vec![self.request.predicate.clone()];
+        tests.extend(services.map(|names| {
+            let names = names.iter().map(|name| name.as_str().into());
+            Predicate::In(Fixed::Service.into(), names.collect())
+        }));
+        let measure = if top_k.top.first == First::Slowest {
+            let least = Some(bucket_start(top_k.bar())).filter(|&least| least > 0);
+            tests.extend(least.map(|least| {
+                Predicate::Compare(Fixed::Duration.into(), Comparison::AtLeast, least.into())
+            }));
+            Measure::Percentile(Scalar::Float(Box::new(Fixed::Duration.into())), 1.0)
+        } else {
+            Measure::CountRows
+        };
+        let bucket = Scalar::TimeBucket { width, origin: 0 };
+        let output = Output::Groups {
+            keys: vec![Fixed::Service.into(), bucket],
+            measures: vec![measure],
+        };
+        let request = ScanRequest::new(self.request.signal, times, Predicate::all(tests), output);
         SummaryPlan::new(&request).map(|plan| (request, plan))
     }
 
@@ -215,26 +201,40 @@ impl Scan {
             unreachable!("it asks for groups")
         };
         let memory = self.query.reserve("counts");
-        let charged =
-            SummaryScan::run(&scan, aggregation, plan, Some(unsettled)).and_then(|states| {
-                std::future::ready(
-                    memory
-                        .try_grow(states.get_array_memory_size())
-                        .map(|()| states)
-                        .map_err(Into::into),
-                )
-            });
-        charged.try_collect().await
+        let charge = |states: RecordBatch| {
+            let granted = memory.try_grow(states.get_array_memory_size());
+            std::future::ready(granted.map(|()| states).map_err(Into::into))
+        };
+        let states = SummaryScan::run(&scan, aggregation, plan, Some(unsettled));
+        states.and_then(charge).try_collect().await
     }
 }
 
-fn by_place(width: Nanos) -> Output {
-    let keys = vec![
-        Fixed::Service.into(),
-        Scalar::TimeBucket { width, origin: 0 },
-    ];
-    Output::Groups {
-        keys,
-        measures: vec![Measure::CountRows],
+/// The least duration that summaries count together with this one.
+fn bucket_start(duration: i64) -> i64 {
+    *DurationBucket::of(duration).durations().start()
+}
+
+/// If the places surely have enough rows, drops those that cannot have one of the first, and returns
+/// true.
+fn keep_leading(top_k: &TopK, places: &mut Vec<Counted>) -> bool {
+    let top = top_k.top;
+    if top.first != First::Slowest {
+        let mut by_time = places.drain(..).map(|it| it.0).collect();
+        let is_cut = keep_first(&mut by_time, top.rows, top.first == First::Newest);
+        places.extend(by_time.into_iter().map(|place| (place, None)));
+        return is_cut;
     }
+    places.sort_unstable_by_key(|(_, least)| std::cmp::Reverse(*least));
+    let mut sure = 0;
+    let is_enough = |(place, _): &&Counted| {
+        sure += place.rows;
+        sure >= top.rows as u64
+    };
+    let Some(&(_, Some(bar))) = places.iter().find(is_enough) else {
+        return false;
+    };
+    top_k.raise_bar(bar);
+    places.retain(|(_, least)| least.is_none_or(|least| least >= bar));
+    true
 }

@@ -1,77 +1,168 @@
 //! A morsel of neighbouring row groups of one file, or those of a file batch: fetched together,
 //! then filtered one by one.
+//!
+//! A row group that turns out to need more than was fetched is set aside, and all such are fetched
+//! together in a further round: for bodies, where templates could not tell, and for the output's
+//! columns, if the filter went first.
 
-use std::{hash::Hash, sync::Arc};
+use std::{hash::Hash, ops::Range, sync::Arc, time::Duration};
 
+use arrow::{
+    array::{ArrayRef, AsArray, Int64Array, RecordBatch},
+    datatypes::Int64Type,
+};
 use futures::future::try_join_all;
+use itertools::Itertools;
 use stratum_format::{Column, Fixed, GroupReader};
-use stratum_model::{Entry, Extent, TimeRange};
+use stratum_model::Extent;
+use stratum_store::Reads;
 use tokio::sync::mpsc;
 
-use crate::{Columns, Reducer, Scan, Selected, pruner::Candidate, top_k::TopK};
-use crate::{error::Result, footer_cache::read_data};
+use crate::{
+    Account, Columns, CpuPermit, QueryError, Reducer, Result, Scan, Selected,
+    footer_cache::read_data,
+    pruner::{Candidate, rows_of},
+    top_k::{First, TopK},
+};
 
 /// A morsel stays within an aligned block of this many row groups, so that different queries make
 /// the same morsels.
 pub(crate) const MORSEL_GROUPS_MAX: usize = 16;
+/// Of [`Morsel::weight`]. Bodies and narrow columns both cost about this, fetching included.
+const CPU_PER_WEIGHT: Duration = Duration::from_nanos(10);
 
 /// The unit of a scan's work: up to a few megabytes of row groups, which one task reads.
 pub struct Morsel {
     pub(crate) scan: Scan,
     pub(crate) top_k: Option<Arc<TopK>>,
     pub(crate) candidates: Vec<Candidate>,
-    /// Whether to fetch the output's columns only after the filter has left some rows, at the price
-    /// of a round trip. Never for a file batch.
-    pub(crate) filters_first: bool,
-    /// The most that it fetches.
+    pub(crate) step: Step,
+    /// What it fetches, unless templates cannot tell.
     pub(crate) bytes: usize,
+    /// Those of its query, unless it is the query's first.
+    pub(crate) account: Arc<Account>,
+    reads: Reads,
 }
 
-/// A morsel whose bytes are here.
-pub(crate) struct Fetched {
-    morsel: Morsel,
-    /// Last first. Each with its place among the candidates, unless it is filtered already.
-    groups: Vec<(Selected, Option<usize>)>,
+/// What is done with a morsel's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// They are filtered and delivered, after one read.
+    Whole,
+    /// The same, but the output's columns are fetched only where the filter has left rows.
+    FilterFirst,
+    /// They are filtered and scored. Those that reach the bar are noted, and not delivered.
+    Find,
+    /// They were found so, and are delivered if they still reach the bar.
+    Reread,
+}
+stratum_wire::enumeration!(Step { 0 Whole, 1 FilterFirst, 2 Find, 3 Reread });
+
+impl Step {
+    /// What must be fetched of a candidate to filter it, and to deliver these columns.
+    pub(crate) fn extents(
+        self,
+        scan: &Scan,
+        candidate: &Candidate,
+        output: &[Column],
+    ) -> Vec<Extent> {
+        let (footer, group) = (&candidate.footer, candidate.group);
+        let scored = scan.top.map(|top| Column::Fixed(top.column()));
+        let output = output.iter().filter(|_| self != Self::Find).chain(&scored);
+        if self == Self::Reread {
+            return footer.extents(group, output);
+        }
+        let time = candidate.is_cut().then_some(&Column::Fixed(Fixed::Time));
+        let severity = candidate
+            .has_other_severities
+            .then(|| Column::Fixed(Fixed::severity(scan.filter.signal)));
+        let tested = scan.filter.columns(footer.has_templates(group));
+        footer.extents(group, output.chain(tested).chain(time).chain(&severity))
+    }
 }
 
-/// What must be fetched of a candidate to filter it, and to read `output` as well.
-pub(crate) fn extents(scan: &Scan, candidate: &Candidate, output: &[Column]) -> Vec<Extent> {
-    let time = (scan.top.is_some() || candidate.is_cut()).then_some(&Column::Fixed(Fixed::Time));
-    let severity = candidate
-        .has_other_severities
-        .then(|| Column::Fixed(Fixed::severity(scan.filter.signal)));
-    candidate.footer.extents(
-        candidate.group,
-        scan.filter
-            .columns()
-            .chain(time)
-            .chain(&severity)
-            .chain(output),
-    )
+/// A morsel that is being read.
+pub(crate) struct Reading<'a> {
+    morsel: &'a Morsel,
+    output: &'a (dyn Fn(&Candidate) -> &'a [Column] + Sync),
+    /// Those whose bytes are here, last first.
+    ready: Vec<Pending>,
+    /// Those that wait for the next round, with what they lack. In the order of the candidates.
+    waiting: Vec<(Pending, Vec<Extent>)>,
+    permit: Option<CpuPermit>,
+}
+
+/// A row group that is not done with.
+struct Pending {
+    /// Among the morsel's candidates.
+    place: usize,
+    rows: Selected,
+    is_filtered: bool,
 }
 
 impl Morsel {
+    pub(crate) fn new(
+        scan: &Scan,
+        top_k: Option<Arc<TopK>>,
+        candidates: Vec<Candidate>,
+        step: Step,
+        bytes: usize,
+    ) -> Self {
+        Self {
+            scan: scan.clone(),
+            top_k,
+            candidates,
+            step,
+            bytes,
+            account: scan.query.account.clone(),
+            reads: scan.query.reads.clone(),
+        }
+    }
+
     /// How many row groups it has.
     pub fn group_count(&self) -> usize {
         self.candidates.len()
     }
 
     pub(crate) fn row_count(&self) -> u64 {
-        self.candidates
-            .iter()
-            .map(|candidate| u64::from(candidate.row_count()))
-            .sum()
+        rows_of(&self.candidates)
     }
 
-    /// Counts it towards its query's rank, before its task is placed. Returns false if it is no
-    /// work.
-    pub(crate) fn announce(&self, output: &impl Reducer) -> bool {
-        let is_work = !output.has_cached(self);
-        self.scan
-            .query
-            .account
-            .expect_rows(if is_work { self.row_count() } else { 0 });
-        is_work
+    /// The best score that one of its rows could have.
+    pub(crate) fn promise(&self) -> Option<i64> {
+        let top = self.scan.top?;
+        let each = self.candidates.iter().map(|it| top.promise_of_group(it));
+        each.max()
+    }
+
+    /// Stands for its work: the bytes that it is sure to fetch, and one more for each row, since
+    /// some pack to nothing.
+    pub fn weight(&self) -> usize {
+        let to_filter = |it| self.step.extents(&self.scan, it, &[]);
+        let bytes = match self.step {
+            Step::FilterFirst => (self.candidates.iter().flat_map(to_filter))
+                .map(|extent| extent.length as usize)
+                .sum(),
+            _ => self.bytes,
+        };
+        bytes + self.row_count() as usize
+    }
+
+    /// Counts it towards its query's size, unless it is no work.
+    ///
+    /// A query's first morsel is scheduled as a query of its own. So however large the rest is, and
+    /// however busy the node, a progressive answer soon has something to show.
+    pub(crate) fn announce(&mut self, output: &impl Reducer) {
+        if output.has_cached(self) {
+            return;
+        }
+        let (query, weight) = (&self.scan.query, self.weight());
+        query.account.expect_more(CPU_PER_WEIGHT * weight as u32);
+        query.reads.expect_more(weight as u64);
+        if query.take_head_start() {
+            self.account = query.resources.scheduler.open_account();
+            self.reads = query.reads.with_own_priority();
+        }
     }
 
     /// Reads it on this node.
@@ -80,11 +171,19 @@ impl Morsel {
         output: &O,
         results: &mpsc::Sender<O::Item>,
     ) -> Result<()> {
-        let (query, rows) = (self.scan.query.clone(), self.row_count());
-        let delivered = output.deliver(self, results).await;
-        delivered
-            .map(|()| query.count_as_searched(rows))
-            .or_else(|error| query.tolerate(error))
+        let (query, rows) = (&self.scan.query, self.row_count());
+        let outcome = match self.step {
+            Step::Find => self.find().await.and_then(|it| self.keep_found(&it)),
+            _ => output.deliver(&self, results).await,
+        };
+        match (&outcome, self.step) {
+            // They were counted when they were found.
+            (Ok(()), Step::Reread) => {}
+            (Err(_), Step::Reread) => query.count_as_left(rows),
+            (Ok(()), _) => query.count_as_searched(rows),
+            (Err(_), _) => {}
+        }
+        outcome.or_else(|error| query.tolerate(error))
     }
 
     /// Stands for exactly this morsel's rows, unless time bounds cut through them, as no other
@@ -99,160 +198,210 @@ impl Morsel {
 
     /// Sends `produce` of each row group that has selected rows.
     pub(crate) async fn send_each<T>(
-        self,
+        &self,
         columns: &[Column],
         results: &mpsc::Sender<T>,
         produce: impl Fn(&mut Selected) -> Result<T>,
     ) -> Result<()> {
-        let mut fetched = self.fetch(columns).await?;
+        let output = |_: &_| columns;
+        let mut reading = self.read(&output);
         // A place in the queue is taken before decoding, which bounds the decoded batches.
-        while !fetched.groups.is_empty()
+        while reading.fetch().await?
             && let Ok(place) = results.reserve().await
         {
-            let _permit = fetched.morsel.scan.query.cpu_permit().await;
-            if let Some(mut rows) = fetched.take_one()? {
+            if let Some((_, mut rows)) = reading.take_one().await? {
                 place.send(produce(&mut rows)?);
             }
+            reading.permit = None;
         }
         Ok(())
     }
 
-    pub(crate) async fn fetch(self, columns: &[Column]) -> Result<Fetched> {
-        self.files()
-            .for_each(|file| self.scan.query.count_as_read(&file[0].file.object));
-        self.scan
-            .counters
-            .row_groups_read
-            .add(self.candidates.len());
-        let (mut groups, mut wanted) = (Vec::new(), Vec::new());
-        for (place, candidate) in self.candidates.iter().enumerate() {
-            let reader =
-                GroupReader::of_rows(candidate.footer.clone(), candidate.group, &candidate.rows);
-            groups.push((Selected::new(reader), Some(place)));
-            wanted.push(extents(
-                &self.scan,
-                candidate,
-                if self.filters_first { &[] } else { columns },
-            ));
+    /// The runs of matching rows that reach the bar. The columns are the place of a run's candidate,
+    /// its start, its end, and the best score in that row group.
+    pub(crate) async fn find(&self) -> Result<RecordBatch> {
+        let (top, mut runs) = (self.scan.top.expect("it was planned for one"), Vec::new());
+        let mut reading = self.read(&|_| &[]);
+        while let Some((place, mut rows)) = reading.next().await? {
+            let scores = rows.integers(top.column())?;
+            let best = scores.iter().map(|&it| top.score(it)).max();
+            let best = best.expect("it has rows");
+            let of_group = rows.reader().ranges().into_iter();
+            runs.extend(of_group.map(|it| [place as i64, it.start.into(), it.end.into(), best]));
         }
-        let (mut unsupplied, mut wanted) = (&mut groups[..], wanted.into_iter());
-        let supply = |file: &[Candidate]| {
-            let groups = unsupplied
-                .split_off_mut(..file.len())
-                .expect("there is one for each candidate");
-            self.supply(
-                file[0].file.clone(),
-                groups,
-                wanted.by_ref().take(file.len()).collect(),
-            )
+        let column = |(number, name)| {
+            let values = runs.iter().map(|run: &[i64; 4]| run[number]);
+            (name, Arc::new(Int64Array::from_iter_values(values)) as _)
         };
-        try_join_all(self.files().map(supply).collect::<Vec<_>>()).await?;
-        // The best rows first, so that they rule out the others.
-        if self.scan.top.is_none_or(|top| !top.newest) {
-            groups.reverse();
-        }
+        let names = ["place", "start", "end", "best"].into_iter().enumerate();
+        Ok(RecordBatch::try_from_iter(names.map(column))?)
+    }
 
-        let mut fetched = Fetched {
-            morsel: self,
-            groups,
-        };
-        if fetched.morsel.filters_first {
-            let mut left = Vec::new();
-            while !fetched.groups.is_empty() {
-                let _permit = fetched.morsel.scan.query.cpu_permit().await;
-                if let Some(mut rows) = fetched.take_one()? {
-                    rows.forget_columns();
-                    left.push((rows, None));
-                }
+    /// Takes what [`Self::find`] gave, here or on a peer.
+    pub(crate) fn keep_found(&self, runs: &RecordBatch) -> Result<()> {
+        let senseless = || QueryError::Internal("a peer found rows that do not exist".to_owned());
+        let values = |it: &ArrayRef| Some(it.as_primitive_opt::<Int64Type>()?.values().clone());
+        let columns = runs.columns().iter().filter_map(values).collect_array();
+        let [places, starts, ends, bests] = columns.ok_or_else(senseless)?;
+        let top_k = self.top_k.as_ref().expect("it was planned for one");
+        let mut first = 0;
+        for same in places.chunk_by(PartialEq::eq) {
+            let candidate = self.candidates.get(same[0] as usize);
+            let candidate = candidate.ok_or_else(senseless)?;
+            let range = |run: usize| starts[run] as u32..ends[run] as u32;
+            let rows: Vec<Range<u32>> = (first..first + same.len()).map(range).collect();
+            let all = candidate.footer.groups()[candidate.group].rows;
+            let bounds = rows.iter().flat_map(|it| [it.start, it.end]);
+            if !bounds.chain([all + 1]).is_sorted_by(|a, b| a < b) {
+                return Err(senseless());
             }
-            let wanted = left
-                .iter_mut()
-                .map(|(rows, _)| rows.reader().missing(columns))
-                .collect();
-            fetched
-                .morsel
-                .supply(fetched.morsel.candidates[0].file.clone(), &mut left, wanted)
-                .await?;
-            fetched.groups = left;
+            let found = Candidate {
+                rows,
+                ..candidate.clone()
+            };
+            top_k.keep(found, bests[first]);
+            first += same.len();
         }
-        Ok(fetched)
+        Ok(())
     }
 
-    /// The candidates of each file.
-    fn files(&self) -> impl Iterator<Item = &[Candidate]> {
-        self.candidates
-            .chunk_by(|a, b| Arc::ptr_eq(&a.footer, &b.footer))
+    /// Nothing is fetched yet. `output` gives the columns that are wanted of a candidate's rows.
+    pub(crate) fn read<'a>(
+        &'a self,
+        output: &'a (dyn Fn(&Candidate) -> &'a [Column] + Sync),
+    ) -> Reading<'a> {
+        let Scan {
+            query, counters, ..
+        } = &self.scan;
+        let files = self.candidates.iter().map(|it| &it.file.object).dedup();
+        files.for_each(|file| query.count_as_read(file));
+        match self.step {
+            Step::Reread => counters.row_groups_read_again.add(self.candidates.len()),
+            _ => counters.row_groups_read.add(self.candidates.len()),
+        }
+        let pending = |(place, it): (usize, &Candidate)| {
+            let pending = Pending {
+                place,
+                rows: Selected::new(GroupReader::of_rows(it.footer.clone(), it.group, &it.rows)),
+                is_filtered: false,
+            };
+            let output = match self.step {
+                Step::FilterFirst => &[],
+                _ => output(it),
+            };
+            (pending, self.step.extents(&self.scan, it, output))
+        };
+        Reading {
+            morsel: self,
+            output,
+            ready: Vec::new(),
+            waiting: self.candidates.iter().enumerate().map(pending).collect(),
+            permit: None,
+        }
     }
 
-    /// One read for all the groups of a file, so that the store can join neighbouring extents.
-    async fn supply(
-        &self,
-        file: Arc<Entry>,
-        groups: &mut [(Selected, Option<usize>)],
-        wanted: Vec<Vec<Extent>>,
-    ) -> Result<()> {
-        let (all, query) = (wanted.concat(), &self.scan.query);
+    /// One read for all these groups of a file, so that the store can join neighbouring extents.
+    async fn supply(&self, groups: &mut [(Pending, Vec<Extent>)]) -> Result<()> {
+        let all: Vec<_> = groups.iter().flat_map(|(_, it)| it).copied().collect();
         if all.is_empty() {
             return Ok(());
         }
+        let file = &self.candidates[groups[0].0.place].file;
         self.scan
             .counters
             .data_bytes_fetched
             .add(all.iter().map(|extent| extent.length as usize).sum());
-        let mut bytes = read_data(&query.resources.store, &file, &all, &query.reads)
-            .await?
-            .into_iter();
-        for ((rows, _), extents) in groups.iter_mut().zip(wanted) {
-            rows.reader().supply(extents.into_iter().zip(&mut bytes));
+        let store = &self.scan.query.resources.store;
+        let mut bytes = read_data(store, file, &all, &self.reads).await?.into_iter();
+        for (pending, extents) in groups {
+            pending.rows.supply(extents.drain(..).zip(&mut bytes));
         }
         Ok(())
     }
 
-    fn select(&self, candidate: &Candidate, rows: &mut Selected) -> Result<()> {
-        let can_lead = self
-            .top_k
-            .as_ref()
-            .map_or(TimeRange::ALL, |top_k| top_k.window());
-        let windows: Vec<_> = candidate
-            .windows
-            .iter()
-            .map(|window| window.intersection(can_lead))
-            .collect();
-        rows.keep_within(candidate.times, &windows)?;
-        let interrupt = &self.scan.query.interrupt;
-        if candidate.has_other_severities {
-            self.scan.filter.test_severities(rows, interrupt)?;
+    /// Returns false if it cannot tell without the bodies. It may then be asked again.
+    fn select(&self, candidate: &Candidate, rows: &mut Selected) -> Result<bool> {
+        let (filter, interrupt) = (&self.scan.filter, &self.scan.query.interrupt);
+        let keep_leading = |rows: &mut Selected, top_k: &TopK| match (top_k.top, top_k.bar()) {
+            (_, i64::MIN) => Ok(()),
+            (top, bar) if top.first == First::Slowest => rows.keep_at_least(top.column(), bar),
+            (top, bar) => rows.keep_within(candidate.times, &[top.window(bar)]),
+        };
+        if let Some(top_k) = &self.top_k {
+            keep_leading(rows, top_k)?;
         }
-        self.scan.filter.test_more(rows, interrupt)?;
+        if self.step == Step::Reread {
+            return Ok(true);
+        }
+        rows.keep_within(candidate.times, &candidate.windows)?;
+        if candidate.has_other_severities {
+            filter.test_severities(rows, interrupt)?;
+        }
+        let has_templates = candidate.footer.has_templates(candidate.group);
+        if !filter.test_more(rows, has_templates, interrupt)? {
+            return Ok(false);
+        }
         if let Some(top_k) = self.top_k.as_ref().filter(|_| rows.len() > 0) {
-            top_k.offer(&rows.times()?);
-            rows.keep_within(candidate.times, &[top_k.window()])?;
+            let values = rows.integers(top_k.top.column())?;
+            top_k.offer(values.iter().map(|&value| top_k.top.score(value)));
+            keep_leading(rows, top_k)?;
         }
         self.scan.counters.rows_selected.add(rows.len());
-        Ok(())
+        Ok(true)
     }
 }
 
-impl Fetched {
-    /// The next row group that has selected rows.
-    pub fn next(&mut self) -> Result<Option<Selected>> {
-        while !self.groups.is_empty() {
-            if let Some(rows) = self.take_one()? {
-                return Ok(Some(rows));
+impl Reading<'_> {
+    /// The next row group that has selected rows, and its place among the candidates. From then on
+    /// this holds a CPU permit, until it must fetch or is dropped.
+    pub async fn next(&mut self) -> Result<Option<(usize, Selected)>> {
+        while self.fetch().await? {
+            if let Some(found) = self.take_one().await? {
+                return Ok(Some(found));
             }
         }
         Ok(None)
     }
 
-    /// `None` if the next row group has no selected rows.
-    fn take_one(&mut self) -> Result<Option<Selected>> {
-        let Some((mut rows, unfiltered)) = self.groups.pop() else {
-            return Ok(None);
-        };
-        if let Some(place) = unfiltered {
-            self.morsel
-                .select(&self.morsel.candidates[place], &mut rows)?;
+    /// Makes another row group ready, unless none is left.
+    async fn fetch(&mut self) -> Result<bool> {
+        if self.ready.is_empty() && !self.waiting.is_empty() {
+            self.permit = None;
+            let (morsel, mut waiting) = (self.morsel, std::mem::take(&mut self.waiting));
+            waiting.sort_by_key(|(pending, _)| pending.place);
+            let footer = |it: &(Pending, _)| Arc::as_ptr(&morsel.candidates[it.0.place].footer);
+            let files = waiting.chunk_by_mut(|a, b| footer(a) == footer(b));
+            try_join_all(files.map(|groups| morsel.supply(groups)).collect_vec()).await?;
+            self.ready = waiting.into_iter().map(|(pending, _)| pending).collect();
+            // The best rows first, so that they rule out the others.
+            if morsel.scan.top.is_none_or(|top| top.first != First::Newest) {
+                self.ready.reverse();
+            }
         }
-        Ok((rows.len() > 0).then_some(rows))
+        Ok(!self.ready.is_empty())
+    }
+
+    /// `None` if the next row group has no selected rows, or must wait for more bytes.
+    async fn take_one(&mut self) -> Result<Option<(usize, Selected)>> {
+        match &mut self.permit {
+            Some(permit) => permit.pause().await,
+            None => self.permit = Some(self.morsel.account.cpu_permit().await),
+        }
+        let mut next = self.ready.pop().expect("it was made ready");
+        let candidate = &self.morsel.candidates[next.place];
+        next.is_filtered = next.is_filtered || self.morsel.select(candidate, &mut next.rows)?;
+        if next.rows.len() == 0 {
+            return Ok(None);
+        }
+        let missing = next.rows.missing(match next.is_filtered {
+            true => (self.output)(candidate),
+            false => &[Column::Fixed(Fixed::Body)],
+        });
+        if next.is_filtered && missing.is_empty() {
+            return Ok(Some((next.place, next.rows)));
+        }
+        next.rows.forget_columns();
+        self.waiting.push((next, missing));
+        Ok(None)
     }
 }

@@ -7,7 +7,6 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tokio::{sync::mpsc, task::JoinSet};
-use tracing::Instrument;
 
 use crate::{error::Result, execution::Execution};
 
@@ -21,16 +20,13 @@ pub(crate) fn produce<T: Send + 'static, F: Future<Output = Result<()>> + Send +
     let (query, work) = (query.clone(), work(sender));
     let start = async move {
         let mut task = JoinSet::new();
-        task.spawn(
-            async move {
-                tokio::select! {
-                    biased;
-                    outcome = work => outcome,
-                    () = query.time_to_cut_losses(), if query.partial_at.is_some() => Ok(()),
-                }
+        query.account.clone().spawn(&mut task, async move {
+            tokio::select! {
+                biased;
+                outcome = work => outcome,
+                () = query.time_to_cut_losses(), if query.partial_at.is_some() => Ok(()),
             }
-            .in_current_span(),
-        );
+        });
         // The queue closes however the work ends, so only its outcome tells whether every item was
         // sent.
         let outcome = async move {

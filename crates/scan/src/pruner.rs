@@ -1,23 +1,24 @@
 //! Decides which rows of which files may match, from the index, the catalog, footers and bloom
 //! filters.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::HashSet, ops::Range, sync::Arc};
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, try_join_all};
 use itertools::{Either, Itertools};
 use stratum_format::{Bloom, Footer, KeyClass, Segment};
 use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, TimeRanges};
 use stratum_plan::{
     Postings,
     postings::{common, join_overlaps, overlaps},
+    summaries::Located,
 };
 
-use crate::{Scan, look_up::look_up, top_k::Top};
+use crate::{Scan, look_up::look_up};
 use crate::{error::Result, footer_cache::IdFilter};
 
 /// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save
 /// this many rows.
-const WORD_FILTER_ROWS_MIN: u32 = 20_000;
+const WORD_FILTER_ROWS_MIN: u64 = 20_000;
 const OPENED_EARLY_MAX: usize = 64;
 /// Judging this many files is about as much work as decoding a row group.
 const FILES_PER_PERMIT: usize = 1024;
@@ -25,6 +26,7 @@ const FILES_PER_PERMIT: usize = 1024;
 const NEAR: Nanos = 5 * MINUTE;
 
 /// The rows of one row group that may match.
+#[derive(Clone)]
 pub(crate) struct Candidate {
     pub file: Arc<Entry>,
     pub footer: Arc<Footer>,
@@ -54,6 +56,10 @@ impl Candidate {
     pub fn is_cut(&self) -> bool {
         self.windows != [self.times]
     }
+}
+
+pub(crate) fn rows_of(candidates: &[Candidate]) -> u64 {
+    candidates.iter().map(|it| u64::from(it.row_count())).sum()
 }
 
 pub(crate) struct Pruner {
@@ -191,25 +197,16 @@ impl Pruner {
             .collect()
     }
 
-    /// Asks summaries where the first rows are, and drops what they rule out of the files that are
-    /// still to be opened and the candidates that are still to be read.
-    pub async fn narrow(
+    /// Drops what summaries have ruled out, of the files that are still to be opened and the
+    /// candidates that are still to be read.
+    pub fn narrow(
         &mut self,
-        top: Top,
-        times: TimeRange,
+        located: Located,
         files: &mut Vec<Arc<Entry>>,
         candidates: &mut Vec<Candidate>,
     ) -> Result<()> {
-        let Some(located) = self.scan.locate_first(top, times).await? else {
-            return Ok(());
-        };
         let rows = |files: &[Arc<Entry>], candidates: &[Candidate]| {
-            let of_groups = candidates.iter().map(|it| u64::from(it.row_count()));
-            files
-                .iter()
-                .map(|file| file.rows)
-                .chain(of_groups)
-                .sum::<u64>()
+            files.iter().map(|file| file.rows).sum::<u64>() + rows_of(candidates)
         };
         let before = rows(files, candidates);
         files.retain(|file| located.may_be_in(file));
@@ -219,7 +216,8 @@ impl Pruner {
             .into_group_map_by(|it| it.file.object.clone());
         for unread in by_file.into_values() {
             let mut narrower = self.by_footer(&unread[0].file, &unread[0].footer)?;
-            narrower.retain(|candidate| unread.iter().any(|it| it.group == candidate.group));
+            let groups: HashSet<_> = unread.iter().map(|it| it.group).collect();
+            narrower.retain(|candidate| groups.contains(&candidate.group));
             candidates.append(&mut narrower);
         }
         self.scan
@@ -261,49 +259,65 @@ impl Pruner {
         held.is_none_or(|ids| filter.may_match_keys(|key| ids.may_contain(key)))
     }
 
-    /// In the order of the file. None if it cannot be read and the answer may be partial.
-    pub async fn readable_candidates(&self, file: &Arc<Entry>) -> Result<Vec<Candidate>> {
-        self.candidates(file)
-            .await
-            .or_else(|error| self.scan.query.tolerate(error).map(|()| Vec::new()))
-    }
-
-    async fn candidates(&self, file: &Arc<Entry>) -> Result<Vec<Candidate>> {
+    /// In the order of the file, and only after its bloom filters of words if they are to be
+    /// `by_words`. None if it cannot be read and the answer may be partial.
+    pub async fn readable_candidates(
+        &self,
+        file: &Arc<Entry>,
+        by_words: bool,
+    ) -> Result<Vec<Candidate>> {
         let Scan {
             query, counters, ..
         } = &self.scan;
-        let footer = query.resources.footers.data(file, &query.reads).await?;
-        let mut candidates = self.by_footer(file, &footer)?;
+        let footer = match query.resources.footers.data(file, &query.reads).await {
+            Ok(footer) => footer,
+            Err(error) => return query.tolerate(error).map(|()| Vec::new()),
+        };
+        let candidates = self.by_footer(file, &footer)?;
         counters.files_opened.add(1);
         counters
             .row_groups_skipped_by_footer
             .add(footer.groups().len() - candidates.len());
+        query.count_as_ruled_out(file.rows - rows_of(&candidates));
+        let classes = [KeyClass::Trace, KeyClass::Id, KeyClass::Word];
+        self.by_keys(candidates, &classes[..2 + usize::from(by_words)])
+            .await
+    }
 
-        let is_worth_it = |class| {
+    /// Those that their bloom filters of words let pass, in any order.
+    pub async fn by_words(&self, candidates: Vec<Candidate>) -> Result<Vec<Candidate>> {
+        let by_file = candidates
+            .into_iter()
+            .into_group_map_by(|it| it.file.object.clone());
+        let each = by_file.into_values();
+        let each = each.map(|of_file| self.by_keys(of_file, &[KeyClass::Word]));
+        Ok(try_join_all(each.collect_vec()).await?.concat())
+    }
+
+    /// Of one file. Its filters are read if they have keys of these `classes` that are needed.
+    async fn by_keys(
+        &self,
+        mut candidates: Vec<Candidate>,
+        classes: &[KeyClass],
+    ) -> Result<Vec<Candidate>> {
+        let Some(Candidate { file, footer, .. }) = candidates.first() else {
+            return Ok(candidates);
+        };
+        let (groups, rows) = (candidates.len(), rows_of(&candidates));
+        let is_worth_it = |&class: &KeyClass| {
             footer.filters(class)
                 && self.scan.filter.needs_key_of(class)
-                && (class != KeyClass::Word
-                    || candidates.iter().map(Candidate::row_count).sum::<u32>()
-                        >= WORD_FILTER_ROWS_MIN)
+                && (class != KeyClass::Word || rows >= WORD_FILTER_ROWS_MIN)
         };
-        if !candidates.is_empty()
-            && [KeyClass::Trace, KeyClass::Id, KeyClass::Word]
-                .into_iter()
-                .any(is_worth_it)
-        {
-            let before = candidates.len();
-            Box::pin(self.by_filters(file, &footer, &mut candidates)).await?;
-            counters
-                .row_groups_skipped_by_bloom
-                .add(before - candidates.len());
+        if classes.iter().any(is_worth_it) {
+            let (file, footer, query) = (file.clone(), footer.clone(), &self.scan.query);
+            if let Err(error) = Box::pin(self.by_filters(&file, &footer, &mut candidates)).await {
+                return query.tolerate(error).map(|()| Vec::new());
+            }
+            let skipped = &self.scan.counters.row_groups_skipped_by_bloom;
+            skipped.add(groups - candidates.len());
+            query.count_as_ruled_out(rows - rows_of(&candidates));
         }
-        query.count_as_ruled_out(
-            file.rows
-                - candidates
-                    .iter()
-                    .map(|it| u64::from(it.row_count()))
-                    .sum::<u64>(),
-        );
         Ok(candidates)
     }
 

@@ -7,19 +7,22 @@ use stratum_format::{Column, Footer};
 use stratum_model::{Signal, StoredSpan};
 use tokio::sync::mpsc;
 
-use crate::{Morsel, Result, Scan, Scatter, aggregate::Aggregation, projection::Projection};
+use crate::{
+    Morsel, Result, Scan, Scatter, aggregate::Aggregation, projection::Projection,
+    pruner::Candidate,
+};
 
 /// Turns each morsel into the items of a scan's stream.
 pub(crate) trait Reducer: Send + Sync + 'static {
     type Item: Send;
 
-    /// Those that it reads.
-    fn columns(&self) -> &[Column];
+    /// Those that it reads of a row group.
+    fn columns(&self, candidate: &Candidate) -> &[Column];
 
     /// Sends what becomes of a morsel's rows. A closed queue means that nobody wants them.
     fn deliver(
         &self,
-        morsel: Morsel,
+        morsel: &Morsel,
         results: &mpsc::Sender<Self::Item>,
     ) -> impl Future<Output = Result<()>> + Send;
 
@@ -43,14 +46,14 @@ pub(crate) enum Batcher {
 impl Reducer for Batcher {
     type Item = RecordBatch;
 
-    fn columns(&self) -> &[Column] {
+    fn columns(&self, candidate: &Candidate) -> &[Column] {
         match self {
             Self::Rows(projection) => &projection.columns,
-            Self::Groups(aggregation) => &aggregation.input.columns,
+            Self::Groups(aggregation) => aggregation.columns(candidate),
         }
     }
 
-    async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+    async fn deliver(&self, morsel: &Morsel, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
         match self {
             Self::Rows(projection) => {
                 let interrupt = morsel.scan.query.interrupt.clone();
@@ -94,11 +97,11 @@ impl Default for WholeSpans {
 impl Reducer for WholeSpans {
     type Item = Vec<StoredSpan>;
 
-    fn columns(&self) -> &[Column] {
+    fn columns(&self, _: &Candidate) -> &[Column] {
         &self.0
     }
 
-    async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
+    async fn deliver(&self, morsel: &Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
         morsel
             .send_each(&self.0, results, |rows| Ok(rows.reader().spans()?))
             .await

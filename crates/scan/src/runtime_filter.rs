@@ -13,7 +13,7 @@ use stratum_model::TraceId;
 use tokio::sync::mpsc;
 
 use crate::error::Result;
-use crate::{Columns, Morsel, Reducer, Scan, TraceBloom};
+use crate::{Columns, Morsel, Reducer, Scan, TraceBloom, pruner::Candidate};
 
 /// In a set that is just growing.
 const MEMORY_PER_TRACE: usize = 64;
@@ -66,13 +66,13 @@ struct TraceIds;
 impl Reducer for TraceIds {
     type Item = Vec<TraceId>;
 
-    fn columns(&self) -> &[Column] {
+    fn columns(&self, _: &Candidate) -> &[Column] {
         &[Column::Fixed(Fixed::TraceId)]
     }
 
-    async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
+    async fn deliver(&self, morsel: &Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
         morsel
-            .send_each(self.columns(), results, |rows| {
+            .send_each(&[Column::Fixed(Fixed::TraceId)], results, |rows| {
                 let ids = rows.column(&Column::Fixed(Fixed::TraceId))?;
                 Ok(ids
                     .as_fixed_size_binary()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::{
-    StreamExt, TryStreamExt,
+    StreamExt,
     stream::{self, BoxStream},
 };
 use stratum_model::{Entry, Kind, StoredSpan, TimeRange};
@@ -54,9 +54,7 @@ impl Scan {
             }
             Output::Groups { .. } => Batcher::Groups(Aggregation::new(&request, compiler)?.into()),
         });
-        let top = request
-            .first_by_time()
-            .map(|(rows, newest)| Top { rows, newest });
+        let top = Top::of(&request);
         let request = Arc::new(request);
         Ok(Self {
             query,
@@ -78,13 +76,6 @@ impl Scan {
     /// - For groups, they have the keys and partial states of [`crate::state_schema`]. A group may
     ///   come many times, and each time stands for other rows: at least one.
     pub fn partial_results(&self) -> BoxStream<'static, Result<RecordBatch>> {
-        if let Some(rows) = self.request.slowest() {
-            let narrowed = stream::once(self.clone().narrowed_to_slowest(rows));
-            return narrowed
-                .map_ok(|scan| scan.read_share(Share::All))
-                .try_flatten()
-                .boxed();
-        }
         let cells_in = |times| cells_in(self, times);
         let sources = Sources::choose(&self.request, self.filter.severities, cells_in);
         let from_rows = self.read_share(sources.rows);

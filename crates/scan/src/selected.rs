@@ -1,17 +1,21 @@
 //! The rows of one row group that are still in the running, and the columns decoded for them so
 //! far.
 
+use std::sync::Arc;
+
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder},
     buffer::{BooleanBuffer, ScalarBuffer},
     compute::{FilterBuilder, filter, prep_null_mask_filter},
-    datatypes::TimestampNanosecondType,
+    datatypes::{Int32Type, Int64Type, TimestampNanosecondType},
 };
-use stratum_format::{Column, Fixed, Group, GroupReader, Storage};
-use stratum_model::{Nanos, TimeRange};
+use bytes::Bytes;
+use stratum_format::{AttributeMap, Column, Fixed, Group, GroupReader, Storage};
+use stratum_model::{Extent, TimeRange};
+use stratum_summary::{Phrase, Truth};
 
-use crate::Columns;
 use crate::error::Result;
+use crate::{Columns, buckets::Buckets};
 
 pub(crate) struct Selected {
     reader: GroupReader,
@@ -20,6 +24,8 @@ pub(crate) struct Selected {
     untold: Option<BooleanArray>,
     rows: usize,
     decoded: Vec<(Column, ArrayRef)>,
+    /// What templates have said of phrases, until rows are next dropped.
+    judged: Vec<(Arc<Phrase>, BooleanArray)>,
 }
 
 impl Selected {
@@ -29,6 +35,7 @@ impl Selected {
             reader,
             untold: None,
             decoded: Vec::new(),
+            judged: Vec::new(),
         }
     }
 
@@ -49,12 +56,74 @@ impl Selected {
         self.decoded.clear();
     }
 
-    pub(crate) fn times(&mut self) -> Result<ScalarBuffer<Nanos>> {
-        Ok(self
-            .column(&Column::Fixed(Fixed::Time))?
-            .as_primitive::<TimestampNanosecondType>()
-            .values()
-            .clone())
+    /// What must still be fetched before `columns` can be read.
+    pub(crate) fn missing(&self, columns: &[Column]) -> Vec<Extent> {
+        self.reader.missing(columns)
+    }
+
+    pub(crate) fn supply(&mut self, fetched: impl IntoIterator<Item = (Extent, Bytes)>) {
+        self.reader.supply(fetched);
+    }
+
+    /// The times or the durations.
+    pub(crate) fn integers(&mut self, column: Fixed) -> Result<ScalarBuffer<i64>> {
+        let array = self.column(&Column::Fixed(column))?;
+        Ok(match array.as_primitive_opt::<TimestampNanosecondType>() {
+            Some(times) => times.values().clone(),
+            None => array.as_primitive::<Int64Type>().values().clone(),
+        })
+    }
+
+    /// From now on each row's time is only known to be in its bucket. `hull` holds them all.
+    pub(crate) fn round_times(&mut self, buckets: Buckets, hull: TimeRange) -> Result<()> {
+        let times = match buckets.holds(hull) {
+            true => Buckets::constant(hull.min, self.rows),
+            false => buckets.coded(&self.integers(Fixed::Time)?),
+        };
+        self.decoded.insert(0, (Column::Fixed(Fixed::Time), times));
+        Ok(())
+    }
+
+    pub(crate) fn keep_at_least(&mut self, column: Fixed, least: i64) -> Result<()> {
+        if self.rows == 0 {
+            return Ok(());
+        }
+        let values = self.integers(column)?;
+        self.keep(&BooleanBuffer::collect_bool(values.len(), |row| values[row] >= least).into())
+    }
+
+    /// Which rows' bodies may have the phrase, by their templates, and whether all of those do. Only
+    /// the templates of selected rows are looked at, once each. If they tell for every row, tests of
+    /// the phrase then read no body.
+    pub(crate) fn judge_by_templates(
+        &mut self,
+        phrase: &Arc<Phrase>,
+    ) -> Result<(BooleanArray, bool)> {
+        let (templates, mut is_sure) = (self.column(&Column::Fixed(Fixed::Template))?, true);
+        let mut judge = |template: &str| {
+            let truth = phrase.is_in_template(template.as_bytes());
+            is_sure &= truth == Truth::TRUE || !truth.may_pass();
+            truth.may_pass()
+        };
+        let may_have = match templates.as_dictionary_opt::<Int32Type>() {
+            Some(coded) => {
+                let (codes, texts) = (coded.keys().values(), coded.values().as_string::<i32>());
+                let mut known = vec![None; texts.len()];
+                BooleanBuffer::collect_bool(codes.len(), |row| {
+                    let code = codes[row] as usize;
+                    coded.is_valid(row)
+                        && *known[code].get_or_insert_with(|| judge(texts.value(code)))
+                })
+            }
+            None => {
+                let texts = templates.as_string_view().iter();
+                texts.map(|text| text.is_some_and(&mut judge)).collect()
+            }
+        };
+        let verdicts = BooleanArray::new(may_have, templates.nulls().cloned());
+        self.judged
+            .extend(is_sure.then(|| (phrase.clone(), verdicts.clone())));
+        Ok((verdicts, is_sure))
     }
 
     /// `hull` holds the times of all the rows. They are read only if it does not settle the matter.
@@ -66,7 +135,7 @@ impl Selected {
             self.rows = 0;
             return Ok(());
         }
-        let times = self.times()?;
+        let times = self.integers(Fixed::Time)?;
         let is_within = |row: usize| windows.iter().any(|window| window.contains(times[row]));
         self.keep(&BooleanBuffer::collect_bool(times.len(), is_within).into())
     }
@@ -96,7 +165,22 @@ impl Columns for Selected {
         Ok(array)
     }
 
+    fn has_phrase(&self, phrase: &Arc<Phrase>) -> Option<BooleanArray> {
+        let mut judged = self.judged.iter();
+        let found = judged.find(|(other, _)| Arc::ptr_eq(other, phrase));
+        found.map(|(_, verdicts)| verdicts.clone())
+    }
+
+    fn any_value(
+        &mut self,
+        map: AttributeMap,
+        test: &mut dyn FnMut(&str) -> bool,
+    ) -> Result<Option<BooleanArray>> {
+        Ok(Some(self.reader().any_value(map, test)?.into()))
+    }
+
     fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
+        self.judged.clear();
         let verdicts = if verdicts.null_count() > 0 {
             &prep_null_mask_filter(verdicts)
         } else {

@@ -10,7 +10,7 @@ use stratum_model::Entry;
 use tokio::sync::mpsc;
 
 use crate::{
-    Morsel, Reducer,
+    Morsel, Reducer, Step,
     pruner::{Candidate, Pruner},
 };
 use crate::{error::Result, footer_cache::is_tiny};
@@ -61,8 +61,12 @@ impl FileBatch {
         results: &mpsc::Sender<O::Item>,
     ) -> Result<()> {
         let scan = &pruner.scan;
-        let opened =
-            try_join_all(self.0.iter().map(|file| pruner.readable_candidates(file))).await?;
+        let opened = try_join_all(
+            self.0
+                .iter()
+                .map(|file| pruner.readable_candidates(file, true)),
+        )
+        .await?;
         // A partial answer goes without a morsel that fails, and must not lose a whole file batch
         // to one file.
         let morsels: Vec<Vec<_>> = if scan.query.partial_at.is_some() {
@@ -77,13 +81,7 @@ impl FileBatch {
             .into()
         };
         let deliver = |candidates| {
-            let morsel = Morsel {
-                scan: scan.clone(),
-                top_k: None,
-                candidates,
-                filters_first: false,
-                bytes: self.bytes(),
-            };
+            let mut morsel = Morsel::new(scan, None, candidates, Step::Whole, self.bytes());
             morsel.announce(output);
             morsel.deliver(output, results)
         };

@@ -7,14 +7,11 @@ use std::{hash::Hash, ops::Range, sync::Arc};
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use futures::future::try_join_all;
-use stratum_model::{Entry, Nanos, TimeRange};
+use stratum_model::{Entry, TimeRange};
 use tokio::sync::mpsc;
 
 use crate::{
-    Morsel, Reducer, Scan,
-    morsel::{MORSEL_GROUPS_MAX, extents},
-    pruner::Candidate,
-    top_k::TopK,
+    Morsel, Reducer, Scan, Step, morsel::MORSEL_GROUPS_MAX, pruner::Candidate, top_k::TopK,
 };
 use crate::{QueryError, Result, reducer::Batcher};
 
@@ -42,11 +39,13 @@ pub trait Scatter: Send {
 pub struct Split {
     pub file: Arc<Entry>,
     pub groups: Vec<GroupRows>,
-    pub filters_first: bool,
-    /// The most that it fetches.
+    pub step: Step,
+    /// What it fetches.
     pub bytes: usize,
+    /// If only the first rows are wanted, the score that they must reach.
+    pub bar: Option<i64>,
 }
-stratum_wire::message!(Split { 1 file, 2 groups, 3 filters_first, 4 bytes });
+stratum_wire::message!(Split { 1 file, 2 groups, 4 bytes, 5 step, 6 bar });
 
 /// The rows of one row group that may match.
 pub struct GroupRows {
@@ -62,8 +61,8 @@ stratum_wire::message!(GroupRows { 1 group, 2 rows, 3 times, 4 windows, 5 has_ot
 pub struct SplitsRead {
     /// For each split.
     pub batches: Vec<Vec<RecordBatch>>,
-    /// If only the first rows by time are wanted, the times of the first among these.
-    pub first_times: Vec<Nanos>,
+    /// If only the first rows are wanted, the scores of the first among these.
+    pub scores: Vec<i64>,
 }
 
 impl Morsel {
@@ -73,26 +72,31 @@ impl Morsel {
         self.deliver(&*batcher, results).await
     }
 
-    /// Delivers what a peer read of it. Each of `first_times` may be passed only once to a scan.
+    /// Delivers what a peer read of it. Each of `scores` may be passed only once to a scan.
     pub async fn adopt(
         self,
         batches: Vec<RecordBatch>,
-        first_times: &[Nanos],
+        scores: &[i64],
         results: &mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
-        self.top_k.iter().for_each(|top_k| top_k.offer(first_times));
+        if let Some(top_k) = &self.top_k {
+            top_k.offer(scores.iter().copied());
+        }
         if let Batcher::Groups(aggregation) = &*self.scan.batcher {
             // Here as well, so that a refresh asks nobody.
             aggregation.cache(&self, &batches)?;
         }
         for batch in batches {
-            let _ = results.send(batch).await;
+            match self.step {
+                Step::Find => self.keep_found(&batch)?,
+                _ => _ = results.send(batch).await,
+            }
         }
         self.scan.query.count_as_searched(self.row_count());
         Ok(())
     }
 
-    /// The most that it fetches.
+    /// What it fetches.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -105,35 +109,9 @@ impl Morsel {
         )
     }
 
-    /// Stands for its work: the bytes that it is sure to fetch, and one more for each row, since
-    /// some pack to nothing.
-    pub fn weight(&self) -> usize {
-        let to_filter = self
-            .candidates
-            .iter()
-            .flat_map(|candidate| extents(&self.scan, candidate, &[]));
-        let bytes = if self.filters_first {
-            to_filter.map(|extent| extent.length as usize).sum()
-        } else {
-            self.bytes
-        };
-        bytes + self.row_count() as usize
-    }
-
     /// What a peer needs to read it.
     pub fn to_split(&self) -> Split {
-        let can_lead = self
-            .top_k
-            .as_ref()
-            .map_or(TimeRange::ALL, |top_k| top_k.window());
         // Every field is named, so that a new one cannot be left behind.
-        let Self {
-            scan: _,
-            top_k: _,
-            candidates,
-            filters_first,
-            bytes,
-        } = self;
         let rows = |Candidate {
                         file: _,
                         footer: _,
@@ -146,18 +124,15 @@ impl Morsel {
             group: *group,
             rows: rows.clone(),
             times: *times,
-            windows: windows
-                .iter()
-                .map(|window| window.intersection(can_lead))
-                .collect(),
+            windows: windows.clone(),
             has_other_severities: *has_other_severities,
         };
-        let file = candidates[0].file.clone();
         Split {
-            file,
-            groups: candidates.iter().map(rows).collect(),
-            filters_first: *filters_first,
-            bytes: *bytes,
+            file: self.candidates[0].file.clone(),
+            groups: self.candidates.iter().map(rows).collect(),
+            step: self.step,
+            bytes: self.bytes,
+            bar: self.top_k.as_ref().map(|top_k| top_k.bar()),
         }
     }
 }
@@ -166,11 +141,13 @@ impl Scan {
     /// Reads these splits, and nothing else. `TooLarge` if they yield more than `bytes_max`.
     pub async fn read_splits(&self, splits: Vec<Split>, bytes_max: usize) -> Result<SplitsRead> {
         let output = &*self.batcher;
-        let top_k = self.top.and_then(TopK::new).map(Arc::new);
+        let top_k = self.top.map(|top| Arc::new(TopK::new(top)));
         let memory = self.query.reserve("yield");
         let read = async |split| {
             let morsel = self.morsel_of(split, top_k.clone()).await?;
-            morsel.announce(output);
+            if morsel.step == Step::Find {
+                return Ok(vec![morsel.find().await?]);
+            }
             let (sender, mut receiver) = mpsc::channel(1);
             let collect = async {
                 let mut batches = Vec::new();
@@ -185,7 +162,7 @@ impl Scan {
             };
             Ok::<_, QueryError>(
                 tokio::try_join!(
-                    async move { output.deliver(morsel, &sender).await },
+                    async move { output.deliver(&morsel, &sender).await },
                     collect
                 )?
                 .1,
@@ -193,7 +170,7 @@ impl Scan {
         };
         Ok(SplitsRead {
             batches: try_join_all(splits.into_iter().map(read)).await?,
-            first_times: top_k.map(|top_k| top_k.times()).unwrap_or_default(),
+            scores: top_k.map(|top_k| top_k.scores()).unwrap_or_default(),
         })
     }
 
@@ -201,9 +178,13 @@ impl Scan {
         let Split {
             file,
             groups,
-            filters_first,
+            step,
             bytes,
+            bar,
         } = split;
+        if let Some((top_k, bar)) = top_k.as_ref().zip(bar) {
+            top_k.raise_bar(bar);
+        }
         if file.object.tenant != self.query.tenant {
             return Err(QueryError::Internal(format!(
                 "{} is another tenant's",
@@ -234,12 +215,7 @@ impl Scan {
                 has_other_severities,
             }
         };
-        Ok(Morsel {
-            scan: self.clone(),
-            top_k,
-            candidates: groups.into_iter().map(candidate).collect(),
-            filters_first,
-            bytes,
-        })
+        let candidates = groups.into_iter().map(candidate).collect();
+        Ok(Morsel::new(self, top_k, candidates, step, bytes))
     }
 }

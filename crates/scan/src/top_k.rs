@@ -1,83 +1,166 @@
-//! `ORDER BY time LIMIT n`: once n rows are found, nothing beyond the last of them need be read.
+//! `ORDER BY time LIMIT n`, or by duration: once n rows are found, nothing beyond the last of them
+//! need be read.
+//!
+//! A row's *score* is higher the earlier it comes in the answer. The nth best score so far is *the
+//! bar*, and the best that a file or a row group could hold is its *promise*.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use parking_lot::Mutex;
-use stratum_model::{Nanos, TimeRange};
+use stratum_format::Fixed;
+use stratum_model::{Entry, TimeRange};
+use stratum_plan::ScanRequest;
 
-#[derive(Clone, Copy, Debug, Hash)]
+use crate::pruner::Candidate;
+
+/// For more rows the heap would cost more than it saves.
+const ROWS_MAX: usize = 1_000_000;
+
+/// Which rows come first, and how many are wanted.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Top {
     pub rows: usize,
-    /// Else the oldest.
-    pub newest: bool,
+    pub first: First,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum First {
+    Newest,
+    Oldest,
+    Slowest,
 }
 
 impl Top {
-    /// Higher for the times that come first. It is its own inverse.
-    fn rank(self, time: Nanos) -> i64 {
-        if self.newest { time } else { !time }
+    pub fn of(request: &ScanRequest) -> Option<Self> {
+        let (rows, first) = match request.first_by_time() {
+            Some((rows, true)) => (rows, First::Newest),
+            Some((rows, false)) => (rows, First::Oldest),
+            None => (request.slowest()?, First::Slowest),
+        };
+        (rows <= ROWS_MAX).then_some(Self { rows, first })
     }
 
-    /// The rank of the best row that a range can hold.
-    pub(crate) fn promise(self, times: TimeRange) -> i64 {
-        self.rank(if self.newest { times.max } else { times.min })
-    }
-}
-
-/// The best times among the matching rows seen so far.
-pub(crate) struct TopK {
-    top: Top,
-    ranks: Mutex<BinaryHeap<Reverse<i64>>>,
-}
-
-impl TopK {
-    /// For more rows the heap would cost more than it saves.
-    const ROWS_MAX: usize = 1_000_000;
-
-    pub fn new(top: Top) -> Option<Self> {
-        (top.rows <= Self::ROWS_MAX).then(|| Self {
-            top,
-            ranks: Mutex::default(),
-        })
-    }
-
-    pub fn top(&self) -> Top {
-        self.top
-    }
-
-    /// The times that can still be among the first. Ties with the last leader stay in, for later
-    /// sort keys to settle.
-    pub fn window(&self) -> TimeRange {
-        let ranks = self.ranks.lock();
-        match ranks.peek().filter(|_| ranks.len() == self.top.rows) {
-            Some(&Reverse(last)) if self.top.newest => TimeRange::since(last),
-            Some(&Reverse(last)) => TimeRange::until(self.top.rank(last)),
-            None => TimeRange::ALL,
+    /// The one that is scored.
+    pub fn column(self) -> Fixed {
+        match self.first {
+            First::Newest | First::Oldest => Fixed::Time,
+            First::Slowest => Fixed::Duration,
         }
     }
 
-    pub fn times(&self) -> Vec<Nanos> {
-        self.ranks
-            .lock()
-            .iter()
-            .map(|&Reverse(rank)| self.top.rank(rank))
-            .collect()
+    /// Of a value of that column. It is its own inverse.
+    pub fn score(self, value: i64) -> i64 {
+        match self.first {
+            First::Newest | First::Slowest => value,
+            First::Oldest => !value,
+        }
+    }
+
+    /// The times of the rows that reach `bar`.
+    pub fn window(self, bar: i64) -> TimeRange {
+        match self.first {
+            First::Newest => TimeRange::since(bar),
+            First::Oldest => TimeRange::until(!bar),
+            First::Slowest => TimeRange::ALL,
+        }
+    }
+
+    fn promise(self, times: TimeRange) -> i64 {
+        match self.first {
+            First::Newest => times.max,
+            First::Oldest => !times.min,
+            First::Slowest => i64::MAX,
+        }
+    }
+
+    pub fn promise_of_file(self, file: &Entry, bounds: TimeRange) -> i64 {
+        self.promise(file.times.hull().intersection(bounds))
+    }
+
+    pub fn promise_of_group(self, candidate: &Candidate) -> i64 {
+        match &candidate.footer.groups()[candidate.group].durations {
+            Some(durations) if self.first == First::Slowest => *durations.end(),
+            _ => self.promise(candidate.wanted_times()),
+        }
+    }
+}
+
+/// The best scores among the matching rows seen so far.
+pub(crate) struct TopK {
+    pub top: Top,
+    state: Mutex<State>,
+}
+
+struct State {
+    scores: BinaryHeap<Reverse<i64>>,
+    /// Enough rows are known to reach this, whether or not they have been seen.
+    floor: i64,
+    /// Matching rows whose other columns have not been read, by row group, with their best score.
+    matches: Vec<(Candidate, i64)>,
+}
+
+impl TopK {
+    pub fn new(top: Top) -> Self {
+        let state = State {
+            scores: BinaryHeap::new(),
+            floor: i64::MIN,
+            matches: Vec::new(),
+        };
+        Self {
+            top,
+            state: state.into(),
+        }
+    }
+
+    /// Rows that tie with it stay in, for later sort keys to settle.
+    pub fn bar(&self) -> i64 {
+        let state = self.state.lock();
+        match state.scores.peek() {
+            Some(&Reverse(last)) if state.scores.len() == self.top.rows => last.max(state.floor),
+            _ => state.floor,
+        }
+    }
+
+    /// Enough matching rows are known to reach `bar`.
+    pub fn raise_bar(&self, bar: i64) {
+        let mut state = self.state.lock();
+        state.floor = state.floor.max(bar);
+    }
+
+    /// How many rows it has, up to those that are wanted.
+    pub fn len(&self) -> usize {
+        self.state.lock().scores.len()
+    }
+
+    pub fn scores(&self) -> Vec<i64> {
+        self.state.lock().scores.iter().map(|it| it.0).collect()
     }
 
     /// Each matching row may be offered only once.
-    pub fn offer(&self, times: &[Nanos]) {
-        let mut offered: Vec<_> = times
-            .iter()
-            .map(|&time| Reverse(self.top.rank(time)))
-            .collect();
+    pub fn offer(&self, scores: impl IntoIterator<Item = i64>) {
+        let mut offered: Vec<_> = scores.into_iter().map(Reverse).collect();
         if offered.len() > self.top.rows {
             offered.select_nth_unstable(self.top.rows);
             offered.truncate(self.top.rows);
         }
-        let mut ranks = self.ranks.lock();
-        ranks.extend(offered);
-        while ranks.len() > self.top.rows {
-            ranks.pop();
+        let scores = &mut self.state.lock().scores;
+        scores.extend(offered);
+        while scores.len() > self.top.rows {
+            scores.pop();
         }
+    }
+
+    /// Remembers where rows are that have been offered, and the `best` of their scores.
+    pub fn keep(&self, rows: Candidate, best: i64) {
+        self.state.lock().matches.push((rows, best));
+    }
+
+    /// The row groups that surely have a row of the answer, if no unread row beats `promise`.
+    pub fn take_winners(&self, promise: i64) -> Vec<Candidate> {
+        let bar = self.bar();
+        let matches = &mut self.state.lock().matches;
+        matches.retain(|(_, best)| *best >= bar);
+        let winners = matches.extract_if(.., |(_, best)| *best >= promise);
+        winners.map(|(rows, _)| rows).collect()
     }
 }

@@ -7,7 +7,10 @@
 use std::{
     io::{Read, Write},
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -92,6 +95,8 @@ pub(crate) struct Cache {
     entries: HybridCache<Key, Cached>,
     /// A larger extent would push out too much else, or not fit at all.
     extent_bytes_max: usize,
+    bytes: u64,
+    inserted_bytes: Arc<AtomicU64>,
 }
 
 impl Cache {
@@ -128,6 +133,7 @@ impl Cache {
     }
 
     async fn build(memory_bytes: u64, disk: Option<Arc<dyn Device>>) -> foyer::Result<Self> {
+        let bytes = memory_bytes + disk.as_ref().map_or(0, |disk| disk.capacity() as u64);
         let shards = (memory_bytes / BLOCK_BYTES).clamp(1, 32);
         let mut builder = HybridCacheBuilder::new()
             .with_policy(HybridCachePolicy::WriteOnEviction)
@@ -151,7 +157,15 @@ impl Cache {
         Ok(Self {
             entries: builder.build().await?,
             extent_bytes_max,
+            bytes,
+            inserted_bytes: Arc::default(),
         })
+    }
+
+    /// Whether to keep what a query reads that has this appetite. Once the cache is full, a scan of
+    /// much of its size would push out what everybody reads, and be gone before it was read again.
+    pub fn admits(&self, appetite_bytes: u64) -> bool {
+        appetite_bytes <= self.bytes / 4 || self.inserted_bytes.load(Relaxed) < self.bytes
     }
 
     pub fn in_memory(&self, key: &Key) -> Option<Bytes> {
@@ -185,6 +199,7 @@ impl Cache {
 
     pub fn insert(&self, key: Key, bytes: Bytes) {
         if bytes.len() <= self.extent_bytes_max {
+            self.inserted_bytes.fetch_add(bytes.len() as u64, Relaxed);
             self.entries.insert(key, Cached(bytes));
         }
     }

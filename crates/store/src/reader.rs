@@ -243,7 +243,7 @@ impl Read<'_> {
             key: self.key,
             range,
             extents: extents.to_vec(),
-            cache: self.cache.cloned(),
+            cache: (self.cache.filter(|it| it.admits(self.reads.appetite()))).cloned(),
             reads: self.reads.clone(),
         };
         let reader = self.reader.clone();
@@ -267,6 +267,9 @@ struct Get {
 impl Get {
     async fn run(self) -> Result<Arc<[Result<Bytes>]>> {
         let mut outcomes = vec![Err(StoreError::Damaged(self.object.clone())); self.extents.len()];
+        let wanted: u64 = self.extents.iter().map(|it| u64::from(it.length)).sum();
+        let is_brief =
+            self.cache.is_none() && 3 * wanted >= 2 * (self.range.end - self.range.start);
         // Bytes that changed on the way will be right the second time. Bytes that changed in the
         // bucket will not.
         for _ in 0..2 {
@@ -280,7 +283,7 @@ impl Get {
                 .zip(&self.extents)
                 .filter(|(outcome, _)| outcome.is_err())
             {
-                if let Some(bytes) = self.cut(&joined, extent) {
+                if let Some(bytes) = self.cut(&joined, extent, is_brief) {
                     self.cache
                         .iter()
                         .for_each(|cache| cache.insert(self.key.at(extent), bytes.clone()));
@@ -295,15 +298,15 @@ impl Get {
         Ok(outcomes.into())
     }
 
-    /// A copy and not a slice, which would keep the whole of `joined` alive without being charged
-    /// for it.
-    fn cut(&self, joined: &Bytes, extent: Extent) -> Option<Bytes> {
+    /// A slice keeps the whole of `joined` alive without being charged for it. So unless it `is_brief`
+    /// and mostly wanted, this is a copy.
+    fn cut(&self, joined: &Bytes, extent: Extent, is_brief: bool) -> Option<Bytes> {
         let start = (extent.offset - self.range.start) as usize;
         let bytes = joined
             .get(start..start + extent.length as usize)
             .filter(|bytes| self.key.at(extent).matches(bytes))?;
-        Some(if bytes.len() == joined.len() {
-            joined.clone()
+        Some(if is_brief || bytes.len() == joined.len() {
+            joined.slice_ref(bytes)
         } else {
             Bytes::copy_from_slice(bytes)
         })

@@ -9,25 +9,28 @@ use std::sync::{
 ///
 /// A GET that several queries share is counted once, for the one that started it.
 #[derive(Clone, Debug, Default)]
-pub struct Reads(Arc<Counts>);
+pub struct Reads(Arc<Counts>, Arc<Priority>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Counts {
     requests: AtomicU64,
     bytes: AtomicU64,
-    /// What it has asked for, or is known to be about to.
-    appetite_bytes: AtomicU64,
+}
+
+#[derive(Debug)]
+struct Priority {
+    asked_bytes: AtomicU64,
+    /// What it is known to need in all.
+    expected_bytes: AtomicU64,
     arrival: u64,
 }
 
-impl Default for Counts {
+impl Default for Priority {
     fn default() -> Self {
         static ARRIVALS: AtomicU64 = AtomicU64::new(0);
-        let (requests, bytes, appetite_bytes) = Default::default();
         Self {
-            requests,
-            bytes,
-            appetite_bytes,
+            asked_bytes: AtomicU64::new(0),
+            expected_bytes: AtomicU64::new(0),
             arrival: ARRIVALS.fetch_add(1, Relaxed),
         }
     }
@@ -48,25 +51,30 @@ impl Reads {
         self.0.bytes.fetch_add(bytes, Relaxed);
     }
 
-    /// From now on it has the priority of one that has read this much.
-    pub fn expect(&self, bytes: u64) {
-        self.0.appetite_bytes.fetch_max(bytes, Relaxed);
+    /// The same counts, with the priority of a query that has read nothing.
+    pub fn with_own_priority(&self) -> Self {
+        Self(self.0.clone(), Arc::default())
     }
 
-    /// Returns all that it has asked for.
+    /// It is going to read this much more, and has the priority of one that has.
+    pub fn expect_more(&self, bytes: u64) {
+        self.1.expected_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Returns its new appetite.
     pub(crate) fn ask(&self, bytes: u64) -> u64 {
-        self.0
-            .appetite_bytes
-            .fetch_add(bytes, Relaxed)
-            .saturating_add(bytes)
+        self.1.asked_bytes.fetch_add(bytes, Relaxed);
+        self.appetite()
     }
 
-    pub(crate) fn appetite(&self) -> u64 {
-        self.0.appetite_bytes.load(Relaxed)
+    /// The bytes that it has asked for, or is known to be about to.
+    pub fn appetite(&self) -> u64 {
+        let asked = self.1.asked_bytes.load(Relaxed);
+        asked.max(self.1.expected_bytes.load(Relaxed))
     }
 
     pub(crate) fn arrival(&self) -> u64 {
-        self.0.arrival
+        self.1.arrival
     }
 
     pub(crate) fn count_request(&self) {

@@ -370,7 +370,7 @@ async fn a_large_query_that_stops_polling_its_reads_holds_up_no_other() {
     let ([stalled, other], name) = ([(); 2].map(|()| Reads::default()), name(1));
     [&stalled, &other]
         .into_iter()
-        .for_each(|reads| reads.expect(1 << 30));
+        .for_each(|reads| reads.expect_more(1 << 30));
     faults.inject([SLOW; 100]);
     let mut unpolled: Vec<_> = (0..100)
         .map(|_| Box::pin(store.read(&name, &extents, &stalled)))

@@ -68,6 +68,12 @@ pub(crate) fn fourfolds(bytes: u64) -> Option<u32> {
     Some((bytes / FREE_BYTES).checked_ilog2()? / 2)
 }
 
+/// Room cannot be taken back, so a query that reads little may go beyond the window that the largest
+/// keep full. It soon ends.
+fn windows_for(fourfolds: u32) -> f64 {
+    f64::from(4 - fourfolds.min(3))
+}
+
 impl Throttle {
     /// The caller must be polled until it has dropped the room.
     pub async fn enter(
@@ -106,7 +112,8 @@ impl Throttle {
     fn leave(self: &Arc<Self>, bytes: u64) {
         let mut state = self.0.lock();
         state.in_flight_bytes -= bytes;
-        while (state.in_flight_bytes as f64) < state.window.bytes
+        while let Some(&(fourfolds, ..)) = state.waiting.keys().next()
+            && (state.in_flight_bytes as f64) < state.window.bytes * windows_for(fourfolds)
             && let Some((_, (bytes, waiter))) = state.waiting.pop_first()
         {
             match waiter.send(Room {
@@ -192,9 +199,9 @@ mod tests {
     async fn a_small_query_never_waits_and_the_lesser_reader_goes_first() {
         let throttle = Arc::new(Throttle::default());
         let [holder, huge, abandoned, large, small] = [(); 5].map(|()| Reads::default());
-        let enter = |reads| throttle.enter(Rank::of(reads, 64 << 20).unwrap());
+        let enter = |reads| throttle.enter(Rank::of(reads, 100 << 20).unwrap());
         let held = enter(&holder).await;
-        huge.expect(1 << 30);
+        huge.expect_more(1 << 30);
         let mut waits = [&huge, &abandoned, &large].map(|reads| enter(reads).boxed());
         for wait in &mut waits {
             assert!(poll!(wait).is_pending());

@@ -15,9 +15,9 @@ const QUERY_STACK_BYTES: usize = 16 << 20;
 /// When writes alone could fill the processor, this leaves reads some 6% of it. Otherwise it
 /// changes nothing.
 const NICENESS_BESIDE_WRITES: i32 = 10;
-/// On top of that. Large queries get a sixth of a core that a small one wants too, and about as
-/// much as a later merge.
-const NICENESS_OF_LARGE_QUERIES: i32 = 7;
+/// On top of that, which beside writes makes it the lowest priority that there is. Large queries get
+/// an eighth of a core that a small one wants too.
+const NICENESS_OF_LARGE_QUERIES: i32 = 9;
 
 /// For the threads of a worker process that has one large statement to itself. It has
 /// inherited the niceness of the query thread that started it.

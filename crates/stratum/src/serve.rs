@@ -183,12 +183,7 @@ impl Server {
         let mut queries = None;
         if flags.has(Role::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
-            let for_remote_tasks = self
-                .background
-                .large_queries
-                .as_ref()
-                .unwrap_or(&self.background.queries);
-            peer_routes = peer_routes.merge(engine.peer_routes(for_remote_tasks.clone()));
+            peer_routes = peer_routes.merge(engine.peer_routes(self.background.queries.clone()));
             let for_clients = stratum_api::http_routes(node.clone());
             peer_routes = peer_routes.merge(stratum_api::peer_routes(for_clients));
             tokio::spawn(follow_query_nodes(

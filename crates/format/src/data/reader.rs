@@ -93,6 +93,54 @@ impl GroupReader {
             .map_or(self.group().rows as usize, RowSelection::row_count)
     }
 
+    /// The numbers of the rows that reads return, in order. No two ranges touch.
+    pub fn ranges(&self) -> Vec<Range<u32>> {
+        let Some(selection) = &self.selection else {
+            return std::iter::once(0..self.group().rows).collect();
+        };
+        let (mut ranges, mut end) = (Vec::<Range<u32>>::new(), 0);
+        for selector in selection.iter().filter(|it| it.row_count > 0) {
+            let start = end;
+            end += selector.row_count as u32;
+            match ranges.last_mut() {
+                _ if selector.skip => {}
+                Some(last) if last.end == start => last.end = end,
+                _ => ranges.push(start..end),
+            }
+        }
+        ranges
+    }
+
+    /// For each row, whether any value in one of its maps passes. It needs what [`Column::Whole`] does,
+    /// but tests a value that repeats only once, and puts no row together.
+    pub fn any_value(
+        &self,
+        map: AttributeMap,
+        test: &mut dyn FnMut(&str) -> bool,
+    ) -> Result<BooleanBuffer, FormatError> {
+        let mut passes = vec![false; self.rows()];
+        let mut test_all = || {
+            if self.has_residuals(map) {
+                let (metadata, residuals) = (self.metadata(map)?, self.residuals(map)?);
+                passes = KeyLists::new(&metadata)?.any_value(&residuals, test)?;
+            }
+            let shredded = self.layout().map(map).shredded.iter();
+            for chunk in shredded.filter_map(|(_, leaf)| self.group().chunk(Some(*leaf))) {
+                mark_passing(
+                    &self.decode(chunk, Content::Shredded, true)?,
+                    test,
+                    &mut passes,
+                );
+            }
+            if map == AttributeMap::Resource {
+                mark_passing(&self.fixed(Fixed::Host)?, test, &mut passes);
+            }
+            Ok(())
+        };
+        test_all().map_err(|damage: Damage| damage.of(self.footer.object()))?;
+        Ok(passes.into())
+    }
+
     /// Narrows later reads to those of the current rows that are set in `keep`. At least one must
     /// be.
     pub fn keep(&mut self, keep: &BooleanBuffer) {
@@ -404,6 +452,19 @@ fn for_each_valid(array: &ArrayRef, visit: impl FnMut(usize)) {
         Some(nulls) => nulls.valid_indices().for_each(visit),
         None => (0..array.len()).for_each(visit),
     }
+}
+
+fn mark_passing(texts: &ArrayRef, test: &mut dyn FnMut(&str) -> bool, passes: &mut [bool]) {
+    let Some(coded) = texts.as_dictionary_opt::<Int32Type>() else {
+        let plain = texts.as_string_view();
+        return for_each_valid(texts, |row| passes[row] |= test(plain.value(row)));
+    };
+    let (codes, values) = (coded.keys().values(), coded.values().as_string::<i32>());
+    let mut known = vec![None; values.len()];
+    for_each_valid(texts, |row| {
+        let code = codes[row] as usize;
+        passes[row] |= *known[code].get_or_insert_with(|| test(values.value(code)));
+    });
 }
 
 fn integers<T: ArrowPrimitiveType<Native = i64>>(array: &ArrayRef) -> Vec<Option<i64>> {

@@ -68,6 +68,18 @@ impl<'a> KeyLists<'a> {
         Ok(Arc::new(DictionaryArray::new(codes, Arc::new(values))))
     }
 
+    /// For each row, whether any of its values passes.
+    pub fn any_value(
+        &self,
+        residuals: &ArrayRef,
+        test: &mut dyn FnMut(&str) -> bool,
+    ) -> Result<Vec<bool>, Damage> {
+        self.map_rows(residuals, false, |_, residual| {
+            let mut fields = 0..residual.keys().count();
+            fields.try_fold(false, |any, field| Ok(any || test(residual.text(field)?)))
+        })
+    }
+
     /// Every pair, but for those of the key `left_out`. Their texts are stored in `table`.
     pub fn pairs(
         &self,

@@ -80,7 +80,7 @@ async fn check(conducts: &'static [Conduct], engine_refuses: bool) {
 }
 
 /// Of the last scan in a plan.
-fn step(plan: &str, name: &str) -> u64 {
+pub fn step(plan: &str, name: &str) -> u64 {
     let after = plan.rsplit_once(&format!("{name}=")).unwrap().1;
     after[..after.find(|letter: char| !letter.is_ascii_digit()).unwrap()]
         .parse()

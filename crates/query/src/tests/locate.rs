@@ -1,26 +1,29 @@
 //! The newest and the slowest rows, found by their counts.
 
+use itertools::iproduct;
 use rand::{Rng, seq::IndexedRandom};
-use stratum_model::{HOUR, Kind, MINUTE, Signal, TimeRange};
+use stratum_model::{HOUR, Kind, MINUTE, Nanos, SECOND, Signal, TimeRange};
 
 use super::{
+    fan_out::step,
     fixture::{Fixture, lines},
+    peers::Conduct::Sound,
     records::{Record, record},
     summaries::test,
 };
 
-/// `files` for each signal, `minutes` apart. One in seven has a few rows with a rare word, or that
+/// `files` for each signal, this far `apart`. One in seven has a few rows with a rare word, or that
 /// are slower than any other.
-async fn fixture(seed: u64, files: i64, minutes: i64) -> Fixture {
+async fn fixture(seed: u64, files: i64, rows: usize, apart: Nanos) -> Fixture {
     let mut fixture = Fixture::new(seed).await;
     fixture.summarizes = true;
-    for (signal, file) in itertools::iproduct!(Signal::ALL, 0..files) {
-        let min = fixture.start - file * minutes * MINUTE;
+    for (signal, file) in iproduct!(Signal::ALL, 0..files) {
+        let min = fixture.start - file * apart;
         let times = TimeRange {
             min,
             max: min + 5 * MINUTE,
         };
-        let mut records: Vec<_> = (0..1500)
+        let mut records: Vec<_> = (0..rows)
             .map(|_| record(&mut fixture.random, signal, times, 1000))
             .collect();
         for (number, record) in (0..).zip(&mut records[..if file % 7 == 6 { 4 } else { 0 }]) {
@@ -40,7 +43,7 @@ async fn fixture(seed: u64, files: i64, minutes: i64) -> Fixture {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_files_that_have_them_are_read() {
-    let fixture = fixture(1, 100, 50).await;
+    let fixture = fixture(1, 100, 1500, 50 * MINUTE).await;
     let plain = fixture.plain();
     // A first wave reads eight row groups. The file that is not summarized cannot be ruled out.
     for (sql, files_max) in [
@@ -58,11 +61,11 @@ async fn only_the_files_that_have_them_are_read() {
         ),
         (
             "SELECT span_id FROM spans ORDER BY duration_ns DESC LIMIT 4",
-            1,
+            4,
         ),
         (
             "SELECT span_id FROM spans WHERE status != 'OK' ORDER BY duration_ns DESC LIMIT 7",
-            2,
+            7,
         ),
     ] {
         let answer = fixture.sql(sql).await.unwrap();
@@ -78,9 +81,9 @@ async fn only_the_files_that_have_them_are_read() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn located_rows_are_those_of_a_full_scan() {
-    for (seed, minutes) in [(1, 2), (2, 700)] {
-        let mut fixture = fixture(seed, 40, minutes).await;
-        let (plain, mut located) = (fixture.plain(), 0);
+    for (seed, apart) in [(1, 20 * SECOND), (2, 90 * MINUTE)] {
+        let mut fixture = fixture(seed, 360, 150, apart).await;
+        let (plain, mut located) = (fixture.plain(), [0; 2]);
         for round in 0..200 {
             let signal = Signal::ALL[round % 2];
             if round >= 180 && round % 10 < 2 {
@@ -90,10 +93,10 @@ async fn located_rows_are_those_of_a_full_scan() {
                     .map(|it| it.object.clone());
                 fixture.store.delete(lost.as_slice()).await.unwrap();
             }
-            let [from, to] = [-40..-10, -10..2].map(|files| {
+            let [from, to] = [-400..-300, -10..2].map(|files| {
                 let offset = fixture
                     .random
-                    .random_range(files.start * minutes * MINUTE..files.end * minutes * MINUTE);
+                    .random_range(files.start * apart..files.end * apart);
                 fixture.time(offset)
             });
             let random = &mut fixture.random;
@@ -126,10 +129,41 @@ async fn located_rows_are_those_of_a_full_scan() {
                 .await
                 .concat();
             let counters = ["summary_blocks_read=0", "summary_tiles_from_cache=0"];
-            located += usize::from(
+            located[usize::from(order.starts_with("duration"))] += usize::from(
                 !expected.is_empty() && !counters.iter().all(|it| explained.contains(it)),
             );
         }
-        assert!(located > 40, "summaries were asked for only {located}");
+        assert!(
+            located[0] > 20 && located[1] > 10,
+            "summaries were asked for only {located:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whole_rows_are_read_only_of_row_groups_that_have_one_of_the_first() {
+    let mut fixture = Fixture::new(3).await;
+    for minute in 0..150 {
+        fixture
+            .flush(Signal::Spans, 2000, minute..minute + 100, 1_000_000)
+            .await;
+    }
+    let (plain, peers) = (fixture.plain(), [fixture.peer(&[Sound]).await]);
+    for (peers, order) in iproduct!([&[][..], &peers], ["time DESC", "time", "duration_ns DESC"]) {
+        fixture.fan_out_to(peers);
+        let sql = format!(
+            "SELECT time, span_id, trace_id, attributes['ref'] FROM spans
+             WHERE host != '' AND attributes['code'] = '500' ORDER BY {order}, span_id LIMIT 60"
+        );
+        let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+        assert_eq!((fixture.lines(&sql).await, expected.len()), (expected, 60));
+        let whole = sql.replace("time, span_id, trace_id, attributes['ref']", "*");
+        let explained = fixture.lines(&format!("EXPLAIN ANALYZE {whole}")).await;
+        let [found, again] = ["row_groups_read", "row_groups_read_again"]
+            .map(|name| step(&explained.concat(), name));
+        assert!(
+            (1..=60.min(found / 2)).contains(&again),
+            "{whole}: {again} of {found}"
+        );
     }
 }

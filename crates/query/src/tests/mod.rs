@@ -10,6 +10,7 @@ mod hostile;
 mod large;
 mod locate;
 mod peers;
+mod priority;
 mod progress;
 mod random;
 mod records;

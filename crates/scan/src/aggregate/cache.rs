@@ -51,10 +51,12 @@ impl AggregateCache {
         hasher.digest128()
     }
 
-    /// Also says whether the states were cached.
+    /// Also says whether the states were cached. A small query does not wait for one that `is_large`
+    /// to work them out, since that may not get the processor for long.
     pub async fn get_or_compute(
         &self,
         key: u128,
+        is_large: bool,
         aggregate: impl Future<Output = Result<RecordBatch>>,
     ) -> Result<(RecordBatch, bool)> {
         self.get_or_compute_if(key, async { Ok((aggregate.await?, true)) })
@@ -75,7 +77,7 @@ impl AggregateCache {
         if let Some(aggregate_cache) = recall() {
             return Ok(aggregate_cache);
         }
-        let lock = self.lock_of(key);
+        let lock = self.lock_of(key ^ u128::from(is_large));
         let working = match lock.try_lock() {
             Ok(first) => Some(first),
             Err(_) => {

@@ -27,7 +27,7 @@ pub use self::{
 pub(crate) use self::{
     operators::Operators,
     partial::Aggregation,
-    percentile::nth_largest,
+    percentile::counts_of_values,
     rollups::{RollupScan, cells_in},
     summaries::{SummaryScan, Unsettled},
 };

@@ -11,13 +11,17 @@ use datafusion::{
     physical_plan::{aggregates::AggregateMode, collect},
 };
 use itertools::Itertools;
+use stratum_format::{Column, Fixed};
 use stratum_model::TimeRange;
 use stratum_plan::{Measure, ScanRequest};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{AggregateCache, Operators, percentile, weighted::Weighted, widened::weighted_sums};
-use crate::{Compiler, Interrupt, Morsel, Result, compacted, projection::Projection};
+use crate::{
+    Compiler, Interrupt, Morsel, Result, buckets::Buckets, compacted, projection::Projection,
+    pruner::Candidate,
+};
 
 /// The keys and measures of a request, compiled.
 pub(crate) struct Aggregation {
@@ -25,6 +29,9 @@ pub(crate) struct Aggregation {
     pub input: Projection,
     measures: Vec<Measure>,
     operators: Operators,
+    /// If it reads times only to put them into these. Then also the input's other columns.
+    buckets: Option<Buckets>,
+    timeless: Vec<Column>,
     /// The same for any two requests that make the same states of the same rows.
     pub(super) fingerprint: u128,
 }
@@ -41,7 +48,11 @@ impl Aggregation {
         let fingerprint = xxh3_128(&shape.encode());
         let operators = Operators::new(&request.output)?;
         let input = Projection::new(&request.output, operators.input.clone(), compiler)?;
+        let mut timeless = input.columns.clone();
+        timeless.retain(|column| *column != Column::Fixed(Fixed::Time));
         Ok(Self {
+            buckets: Buckets::of(&request.output),
+            timeless,
             input,
             measures: request.output.parts().1.to_vec(),
             operators,
@@ -49,19 +60,32 @@ impl Aggregation {
         })
     }
 
-    pub async fn deliver(&self, morsel: Morsel, results: &mpsc::Sender<RecordBatch>) -> Result<()> {
+    /// Those that it reads of a row group. Its times are not, if they all fall into one bucket.
+    pub fn columns(&self, candidate: &Candidate) -> &[Column] {
+        match self.buckets {
+            Some(buckets) if buckets.holds(candidate.wanted_times()) => &self.timeless,
+            _ => &self.input.columns,
+        }
+    }
+
+    pub async fn deliver(
+        &self,
+        morsel: &Morsel,
+        results: &mpsc::Sender<RecordBatch>,
+    ) -> Result<()> {
         let (scan, groups) = (morsel.scan.clone(), morsel.group_count());
         let states = match scan
             .query
             .resources
             .aggregate_cache
             .as_ref()
-            .zip(self.key(&morsel))
+            .zip(self.key(morsel))
         {
             None => self.aggregate(morsel).await?,
             Some((cache, key)) => {
-                let (states, was_cached) =
-                    cache.get_or_compute(key, self.aggregate(morsel)).await?;
+                let (states, was_cached) = cache
+                    .get_or_compute(key, morsel.account.is_large(), self.aggregate(morsel))
+                    .await?;
                 scan.counters
                     .row_groups_from_cache
                     .add(if was_cached { groups } else { 0 });
@@ -143,17 +167,19 @@ impl Aggregation {
         Some(cache.key(self.fingerprint, morsel.identity()?))
     }
 
-    async fn aggregate(&self, morsel: Morsel) -> Result<RecordBatch> {
-        let (query, columns) = (morsel.scan.query.clone(), &self.input.columns);
-        let mut fetched = morsel.fetch(columns).await?;
-        // One CPU permit for it all, or every morsel in flight could be left waiting with its rows
+    async fn aggregate(&self, morsel: &Morsel) -> Result<RecordBatch> {
+        let (query, output) = (&morsel.scan.query, |it: &_| self.columns(it));
+        // Its permit lasts to the end, or every morsel in flight could be left waiting with its rows
         // decoded.
-        let _permit = query.cpu_permit().await;
+        let mut reading = morsel.read(&output);
         let takes_weights = self.measures.iter().all(Measure::takes_weights);
         let (mut states, mut uncounted) = (Vec::new(), Vec::new());
-        while let Some(mut rows) = fetched.next()? {
+        while let Some((place, mut rows)) = reading.next().await? {
+            if let Some(buckets) = self.buckets {
+                rows.round_times(buckets, morsel.candidates[place].wanted_times())?;
+            }
             match if takes_weights {
-                Weighted::of_rows(&mut rows, columns)?
+                Weighted::of_rows(&mut rows, &self.input.columns)?
             } else {
                 None
             } {

@@ -34,6 +34,14 @@ use datafusion::{
 
 /// Within a power of ten, scaled to start at 1,000: from where on buckets have each width.
 const WIDTHS: [(f64, f64); 4] = [(5000.0, 100.0), (2500.0, 50.0), (2000.0, 25.0), (0.0, 20.0)];
+const POWERS: [u64; 13] = {
+    let (mut powers, mut exponent) = ([1; 13], 1);
+    while exponent < powers.len() {
+        powers[exponent] = 10 * powers[exponent - 1];
+        exponent += 1;
+    }
+    powers
+};
 /// Such as a status or a count of retries.
 const EXACT_INTEGERS_BELOW: f64 = 1000.0;
 
@@ -56,18 +64,19 @@ pub(super) fn states(values: &Float64Array, weights: &Int64Array) -> ArrayRef {
     Arc::new(lists(lengths, pairs.flatten()))
 }
 
-/// The rounded value that is `rows`th from the top in some states. `None` if they have fewer.
-pub(crate) fn nth_largest(states: &[ArrayRef], rows: usize) -> Result<Option<f64>> {
-    let mut counts = Counts {
-        rank: 0.0,
-        is_descending: true,
-        data_type: DataType::Float64,
-        of_values: HashMap::default(),
-    };
-    states
-        .chunks(1)
-        .try_for_each(|state| counts.merge_batch(state))?;
-    Ok(counts.reached_after(rows as f64))
+/// Each rounded value in some states, with the number of its state and its count.
+pub(crate) fn counts_of_values(states: &ArrayRef) -> impl Iterator<Item = (usize, f64, u64)> {
+    let states = states.as_list::<i32>();
+    let (numbers, offsets) = (
+        states.values().as_primitive::<Float64Type>().values(),
+        states.offsets(),
+    );
+    let valid = (0..states.len()).filter(|&row| states.is_valid(row));
+    valid.flat_map(move |row| {
+        let pairs = numbers[offsets[row] as usize..offsets[row + 1] as usize].as_chunks();
+        let each = pairs.0.iter();
+        each.map(move |&[value, count]| (row, value, count as u64))
+    })
 }
 
 /// A state is a list of numbers: a rounded value, its count, the next value, and so on.
@@ -89,6 +98,15 @@ fn item() -> Field {
 }
 
 fn rounded(value: f64) -> f64 {
+    // Durations are such integers, and this spares them a logarithm and a power.
+    let integer = value as u64;
+    if (10_000..1 << 53).contains(&integer) && integer as f64 == value {
+        let power = POWERS[integer.ilog10() as usize - 3];
+        let below = |(from, _): &(f64, f64)| integer < *from as u64 * power;
+        let width = WIDTHS[WIDTHS.iter().filter(|it| below(it)).count()].1 as u64 * power;
+        let excess = integer % width;
+        return (integer - excess + if excess == 0 { 0 } else { width / 2 }) as f64;
+    }
     let size = value.abs();
     if !(1e-300..1e300).contains(&size) || size < EXACT_INTEGERS_BELOW && size.fract() == 0.0 {
         // Adding 0 makes -0 and 0 one.
@@ -214,18 +232,8 @@ impl Accumulator for Counts {
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        let states = states[0].as_list::<i32>();
-        let (numbers, offsets) = (
-            states.values().as_primitive::<Float64Type>().values(),
-            states.offsets(),
-        );
-        for row in (0..states.len()).filter(|&row| states.is_valid(row)) {
-            for [value, count] in numbers[offsets[row] as usize..offsets[row + 1] as usize]
-                .as_chunks()
-                .0
-            {
-                *self.of_values.entry(value.to_bits()).or_default() += count;
-            }
+        for (_, value, count) in counts_of_values(&states[0]) {
+            *self.of_values.entry(value.to_bits()).or_default() += count as f64;
         }
         Ok(())
     }

@@ -47,7 +47,7 @@ fn crowd(nodes: &[Store], is_heavy: bool) {
                 let node = node.clone();
                 tokio::spawn(async move {
                     let reads = Reads::default();
-                    reads.expect(u64::from(is_heavy) << 24);
+                    reads.expect_more(u64::from(is_heavy) << 24);
                     query(&node, first..first + 10, &reads).await
                 });
                 sleep(SECOND / 10).await;

@@ -43,6 +43,11 @@ impl Phrase {
         self.term.as_ref()
     }
 
+    /// Whether a template could hide part of it, and so be unable to tell.
+    pub fn may_be_masked(&self) -> bool {
+        self.may_be_masked
+    }
+
     /// Whether the rows hold it that have this value in a data file's column of templates.
     pub fn is_in_template(&self, template: &[u8]) -> Truth {
         self.is_in(template, &[])

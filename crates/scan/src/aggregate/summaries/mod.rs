@@ -124,10 +124,8 @@ impl SummaryScan {
                     end(running.join_next().await.expect("some are running")?)?;
                 }
                 let this = this.clone();
-                running.spawn_on(
-                    async move { this.answer(tile).await },
-                    &query.account.runtime(),
-                );
+                let answer = async move { this.answer(tile).await };
+                query.account.spawn(&mut running, answer);
             }
             while let Some(ended) = running.join_next().await {
                 end(ended?)?;

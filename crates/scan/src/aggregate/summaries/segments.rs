@@ -131,7 +131,7 @@ impl SummaryScan {
                     let sums = this.read_task(&asked, &task).await;
                     sums.inspect_err(|error| this.report(&task.object.0, error))
                 };
-                running.spawn_on(read, &self.scan.query.account.runtime());
+                self.scan.query.account.spawn(&mut running, read);
             }
             let Some(ended) = running.join_next().await else {
                 return Ok(());
@@ -277,7 +277,10 @@ impl SummaryScan {
             Some(cache) => {
                 let texts = Vec::from_iter(phrases.iter().map(|it| it.text()));
                 let key = cache.key(0, (&task.object.0.object, &extents, texts));
-                cache.get_or_compute(key, judge).await?.0
+                cache
+                    .get_or_compute(key, self.scan.query.account.is_large(), judge)
+                    .await?
+                    .0
             }
         };
         Ok(truths
