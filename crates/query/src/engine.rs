@@ -10,7 +10,7 @@ use futures::{FutureExt, stream::BoxStream};
 use itertools::Itertools;
 use stratum_catalog::Catalog;
 use stratum_cluster::{QueryPeers, RemoteTasks};
-use stratum_model::{SpanKind, Tenant, TraceId, Version};
+use stratum_model::{Nanos, SECOND, Signal, SpanKind, Tenant, TraceId, Version};
 use stratum_plan::ScanRequest;
 use stratum_scan::{
     AggregateCache, Batches, CpuScheduler, Execution, FairSemaphore, FooterCache, QueryError,
@@ -30,7 +30,7 @@ use tracing::Instrument;
 
 use crate::{
     interest::Interest,
-    prefetch,
+    newest, prefetch,
     progress::{Progress, Watch},
     session::{Scanner, Scans, Session, Table},
     slow_log::Stopwatch,
@@ -434,6 +434,16 @@ impl Engine {
             |session: Arc<Session>| async move { traces::operations(&session, service).await };
         self.answer(tenant, Terms::of("operations", service.to_owned()), work)
             .await
+    }
+
+    /// Where a rounded search should end in place of `now`, if many of the newest rows have no summary
+    /// yet. It is a multiple of ten seconds, and less than a minute ago.
+    pub fn cheap_end(&self, tenant: &Tenant, signal: Signal, now: Nanos) -> Option<Nanos> {
+        let end = self.0.interest.cheap_end(tenant, signal)?;
+        // An older one was worked out before writes stopped, and its rows are summarized by now.
+        (newest::earliest_end(now - 10 * SECOND)..=now)
+            .contains(&end)
+            .then(|| end.max(newest::earliest_end(now)))
     }
 
     /// What `now` means in SQL and in searches.

@@ -6,6 +6,7 @@
 
 mod engine;
 mod interest;
+mod newest;
 mod prefetch;
 mod progress;
 mod session;

@@ -13,7 +13,7 @@ use stratum_scan::{Resources, Result};
 use stratum_store::Reads;
 use tokio::task::JoinSet;
 
-use crate::interest::Interest;
+use crate::{interest::Interest, newest};
 
 const NEWEST: Nanos = 15 * MINUTE;
 /// Between looks at the catalog, each of which asks the leader once.
@@ -30,6 +30,13 @@ pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>, interest
         if !tenants.is_empty()
             && let (Ok(snapshot), Ok(clock)) = (catalog.snapshot(None).await, catalog.clock())
         {
+            for (tenant, signal) in iproduct!(&tenants, Signal::ALL) {
+                let times = TimeRange::since(clock.now - newest::AGE_MAX);
+                let files = Vec::from_iter(snapshot.entries(tenant, signal, Kind::Data, times));
+                let files = files.iter().filter(|file| !file.summarized);
+                let files = Vec::from_iter(files.map(|file| (&file.times, file.rows)));
+                interest.set_cheap_end(tenant, signal, newest::cheap_end(clock.now, &files));
+            }
             while opening.try_join_next().is_some() {}
             for entry in seen
                 .newcomers(&snapshot, &tenants, clock.now - NEWEST)

@@ -24,6 +24,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
+use stratum_model::Nanos;
 use stratum_plan::ScanRequest;
 use stratum_scan::{Execution, Result, condense};
 use tokio::time::Instant;
@@ -38,6 +39,7 @@ const SHARE_MAX: f64 = 0.99;
 #[derive(Default)]
 pub struct Progress {
     now: OnceLock<DateTime<Utc>>,
+    end: OnceLock<Option<Nanos>>,
     queries: Mutex<Vec<Arc<RecordedQuery>>>,
     /// The most that a preview has reported. The rows that are left can grow, when another scan
     /// starts.
@@ -149,6 +151,12 @@ impl Watch {
     pub fn now(&self, now: DateTime<Utc>) -> DateTime<Utc> {
         let (Self::Record(progress) | Self::Preview(progress)) = self;
         *progress.now.get_or_init(|| now)
+    }
+
+    /// Likewise the first [`crate::Engine::cheap_end`].
+    pub fn end(&self, end: Option<Nanos>) -> Option<Nanos> {
+        let (Self::Record(progress) | Self::Preview(progress)) = self;
+        *progress.end.get_or_init(|| end)
     }
 }
 

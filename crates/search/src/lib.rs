@@ -32,4 +32,4 @@ pub use search::Search;
 pub use spell::{spell_pattern, spell_value};
 pub use stats::{Cell, GROUPS_MAX, Stats, TIME_STEPS_MAX};
 pub use tally::{Difference, FieldSummary, Tally, ValueCount};
-pub use time::{Steps, format_time, parse_time, round_outward};
+pub use time::{Steps, ending_early, format_time, is_round, parse_time, round_outward};

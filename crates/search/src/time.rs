@@ -52,6 +52,18 @@ pub fn round_outward(times: TimeRange) -> TimeRange {
     }
 }
 
+/// Whether rounding could have given these bounds.
+pub fn is_round(times: TimeRange) -> bool {
+    times.max < Nanos::MAX && times.whole_windows(PERIODS[0]) == times
+}
+
+/// The range up to `end`, unless that would take over a quarter of it.
+pub fn ending_early(times: TimeRange, end: Nanos) -> TimeRange {
+    let is_most = end.saturating_sub(times.min) / 3 >= times.max.saturating_sub(end).min(MINUTE);
+    let max = if is_most { end - 1 } else { times.max };
+    times.intersection(TimeRange::until(max))
+}
+
 /// Windows of one length, aligned to the epoch as `date_bin`'s are, that cover a range.
 #[derive(Clone, Copy, Debug)]
 pub struct Steps {

@@ -17,10 +17,11 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use stratum_catalog::Catalog;
 use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
-use stratum_plan::ScanRequest;
+use stratum_plan::{Condition, ScanRequest};
 use stratum_query::{Answer, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{
-    Mistake, Search, Steps, TIME_STEPS_MAX, format_time, parse_time, round_outward,
+    Mistake, Search, Steps, TIME_STEPS_MAX, ending_early, format_time, is_round, parse_time,
+    round_outward,
 };
 use tokio::time::Instant;
 
@@ -173,8 +174,17 @@ async fn handle<T: Route>(
             now,
         )?;
         let is_rounded = request.round.unwrap_or(false);
-        if is_rounded {
+        if is_rounded && !(request.snapshot.is_some() && is_round(times)) {
+            // Whoever pastes an id may have just seen it, and the index finds it at any age.
+            let may_end_early = end == now
+                && request.snapshot.is_none()
+                && !Condition::of(search.predicate()).names_ids();
+            let cheap = queries.engine.cheap_end(&tenant, signal, now);
+            let cheap = watch.as_ref().map_or(cheap, |watch| watch.end(cheap));
             times = round_outward(ending_now_unless_told(times, now));
+            if let Some(cheap) = cheap.filter(|_| may_end_early) {
+                times = ending_early(times, cheap);
+            }
         }
         let mut context = SearchContext {
             search,

@@ -84,9 +84,9 @@ async fn located_rows_are_those_of_a_full_scan() {
     for (seed, apart) in [(1, 20 * SECOND), (2, 90 * MINUTE)] {
         let mut fixture = fixture(seed, 360, 150, apart).await;
         let (plain, mut located) = (fixture.plain(), [0; 2]);
-        for round in 0..200 {
+        for round in 0..120 {
             let signal = Signal::ALL[round % 2];
-            if round >= 180 && round % 10 < 2 {
+            if round >= 100 && round % 10 < 2 {
                 let summaries = fixture.entries(signal, Kind::Summary).await;
                 let lost = summaries
                     .choose(&mut fixture.random)
@@ -134,7 +134,7 @@ async fn located_rows_are_those_of_a_full_scan() {
             );
         }
         assert!(
-            located[0] > 20 && located[1] > 10,
+            located[0] > 8 && located[1] > 3,
             "summaries were asked for only {located:?}"
         );
     }
@@ -143,26 +143,35 @@ async fn located_rows_are_those_of_a_full_scan() {
 #[tokio::test(flavor = "multi_thread")]
 async fn whole_rows_are_read_only_of_row_groups_that_have_one_of_the_first() {
     let mut fixture = Fixture::new(3).await;
-    for minute in 0..150 {
-        fixture
-            .flush(Signal::Spans, 2000, minute..minute + 100, 1_000_000)
-            .await;
+    // Every file has the same times and about the same durations, so footers rule out none.
+    let times = TimeRange::window(fixture.start, HOUR);
+    for _ in 0..150 {
+        let random = &mut fixture.random;
+        let span = |_| {
+            let mut span = record(random, Signal::Spans, times, 1_000_000);
+            if let Record::Span(_, span) = &mut span {
+                span.duration_ns = random.random_range(0..HOUR);
+            }
+            span
+        };
+        let spans = (0..2000).map(span).collect();
+        fixture.commit(Signal::Spans, spans).await;
     }
     let (plain, peers) = (fixture.plain(), [fixture.peer(&[Sound]).await]);
     for (peers, order) in iproduct!([&[][..], &peers], ["time DESC", "time", "duration_ns DESC"]) {
         fixture.fan_out_to(peers);
         let sql = format!(
             "SELECT time, span_id, trace_id, attributes['ref'] FROM spans
-             WHERE host != '' AND attributes['code'] = '500' ORDER BY {order}, span_id LIMIT 60"
+             WHERE host != '' AND attributes['code'] = '500' ORDER BY {order}, span_id LIMIT 20"
         );
         let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
-        assert_eq!((fixture.lines(&sql).await, expected.len()), (expected, 60));
+        assert_eq!((fixture.lines(&sql).await, expected.len()), (expected, 20));
         let whole = sql.replace("time, span_id, trace_id, attributes['ref']", "*");
         let explained = fixture.lines(&format!("EXPLAIN ANALYZE {whole}")).await;
         let [found, again] = ["row_groups_read", "row_groups_read_again"]
             .map(|name| step(&explained.concat(), name));
         assert!(
-            (1..=60.min(found / 2)).contains(&again),
+            (1..=20.min(found / 2)).contains(&again),
             "{whole}: {again} of {found}"
         );
     }

@@ -67,10 +67,10 @@ async fn a_preview_is_the_answer_over_the_rows_searched_so_far() {
         answer = ask(&fixture, sql, Watch::Record(progress.clone())) => panic!("{answer:?}"),
         () = previews => {}
     }
-    assert!(
-        !progress.is_scanning(),
-        "the scan was dropped with its query"
-    );
+    // The scan ends with its query, in a task of its own.
+    while progress.is_scanning() {
+        tokio::task::yield_now().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,64 @@
+//! Where a search that may be rounded should end, to be spared the newest rows.
+//!
+//! Rows are summarized some 20 to 40 s after they arrive, and until then every query scans them. At
+//! 170,000 rows a second those are millions, and most of what any search costs. A search that ends
+//! "now" and may be rounded ends before them instead, unless they are few.
+
+use stratum_model::{Nanos, SECOND, TimeRange, TimeRanges};
+
+/// What summaries count by.
+const PERIOD: Nanos = 10 * SECOND;
+/// The interface allows a minute, of which the query itself needs some.
+pub(crate) const AGE_MAX: Nanos = 55 * SECOND;
+/// About 20 ms of CPU, and a few megabytes that are mostly cached.
+const CHEAP_ROWS: f64 = 400_000.0;
+
+/// The earliest start of a period that is recent enough to be an end.
+pub(crate) fn earliest_end(now: Nanos) -> Nanos {
+    TimeRange::window(now - AGE_MAX, PERIOD).max + 1
+}
+
+/// The last start of a period before which few of the newest rows are not summarized. `None` if all
+/// of those are few. `unsummarized` has the times and the rows of their files.
+pub(crate) fn cheap_end(now: Nanos, unsummarized: &[(&TimeRanges, u64)]) -> Option<Nanos> {
+    let earliest = earliest_end(now);
+    let length = |times: TimeRange| (times.max as f64 - times.min as f64 + 1.0).max(0.0);
+    let rows_before = |end: Nanos| -> f64 {
+        let wanted = TimeRange {
+            min: earliest,
+            max: end - 1,
+        };
+        let share = |&(times, rows): &(&TimeRanges, u64)| {
+            // A few late rows make ranges of their own, and say nothing of where the others are.
+            let ranges = times.ranges().iter().copied();
+            let all: f64 = ranges.clone().map(length).sum();
+            let within: f64 = ranges.map(|it| length(it.intersection(wanted))).sum();
+            rows as f64 * within / all
+        };
+        unsummarized.iter().map(share).sum()
+    };
+    let mut ends = (earliest..=now).step_by(PERIOD as usize);
+    let is_cheap = |end: &Nanos| rows_before(*end) <= CHEAP_ROWS;
+    (!is_cheap(&(now + PERIOD))).then(|| ends.by_ref().take_while(is_cheap).last())?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// So many thousands of rows have come since a second, and it is now 103.
+    fn check(since: i64, thousands: u64, expected: Option<i64>) {
+        let (min, max) = (since * SECOND, 103 * SECOND);
+        let times = TimeRanges::covering([TimeRange { min, max }]);
+        let end = cheap_end(max, &[(&times, thousands * 1000)]);
+        assert_eq!(end, expected.map(|it| it * SECOND), "{since} {thousands}");
+    }
+
+    #[test]
+    fn ends_before_many_rows_that_have_no_summary_and_within_a_minute() {
+        check(75, 300, None);
+        check(75, 5000, Some(70));
+        check(75, 700, Some(90));
+        check(0, 20_000, Some(50));
+    }
+}
