@@ -64,6 +64,7 @@ impl Drop for Stopwatch<'_> {
         let query = self.query.get();
         let stats = query.map(|query| query.stats(elapsed));
         let stats = stats.as_ref();
+        let millis = |of: fn(&Execution) -> Duration| query.map(|it| of(it).as_millis() as u64);
         tracing::warn!(
             tenant = %self.tenant,
             kind = self.kind,
@@ -72,7 +73,11 @@ impl Drop for Stopwatch<'_> {
             files_read = stats.map(|stats| stats.files_read),
             bytes_read = stats.map(|stats| stats.bytes_read),
             requests = stats.map(|stats| stats.requests),
-            cpu_ms = query.map(|query| query.account.used().as_millis() as u64),
+            cpu_ms = millis(|query| query.account.used()),
+            expected_cpu_ms = millis(|query| query.account.size()),
+            cpu_queue_ms = millis(|query| query.account.queued.elapsed()),
+            network_queue_ms = millis(|query| query.reads.throttled().elapsed()),
+            bucket_ms = millis(|query| query.reads.fetching().elapsed()),
             steps = query.map(|query| query.steps().to_string()),
             text = shortened(self.text),
             "slow query"

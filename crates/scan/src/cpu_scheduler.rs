@@ -24,6 +24,7 @@ use std::{
 
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
+use stratum_store::WaitClock;
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
@@ -31,6 +32,7 @@ use tokio::{
     time::Instant,
 };
 use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
 
 use crate::Result;
 
@@ -62,6 +64,8 @@ pub struct Account {
     arrival: u64,
     used_nanos: AtomicU64,
     expected_nanos: AtomicU64,
+    /// Runs while some task of its waits for a permit.
+    pub queued: WaitClock,
     /// A rank is fixed on joining the queue, so a scan may not put all its morsels there while its
     /// rank is good. This also bounds the morsels that are half decoded.
     in_queue: Arc<Semaphore>,
@@ -111,6 +115,7 @@ impl CpuScheduler {
             arrival: self.arrivals.fetch_add(1, Relaxed),
             used_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
+            queued: WaitClock::default(),
             in_queue: Arc::new(Semaphore::new(self.cores)),
         })
     }
@@ -178,7 +183,7 @@ impl Account {
         tasks: &mut JoinSet<Result<T>>,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) {
-        let (account, mut work) = (self.clone(), Box::pin(work));
+        let (account, mut work) = (self.clone(), Box::pin(work.in_current_span()));
         let may_move = self.back().is_none();
         let task = async move {
             let here = poll_fn(|context| match account.back().filter(|_| may_move) {
@@ -252,11 +257,13 @@ impl CpuPermit {
             Core(is_free.then(|| shared.clone()))
         };
         drop((free, Core(self.core.0.take())));
-        // Even with a core free, planning and replies on this thread get their chance.
-        tokio::task::yield_now().await;
-        self.core = receiver
-            .await
-            .expect("a waiter leaves the queue only with a core");
+        let wait = async {
+            // Even with a core free, planning and replies on this thread get their chance.
+            tokio::task::yield_now().await;
+            receiver.await
+        };
+        let core = account.queued.time(wait).await;
+        self.core = core.expect("a waiter leaves the queue only with a core");
         self.since = Instant::now();
     }
 }

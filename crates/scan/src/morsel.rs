@@ -29,7 +29,7 @@ use crate::{
 /// the same morsels.
 pub(crate) const MORSEL_GROUPS_MAX: usize = 16;
 /// Of [`Morsel::weight`]. Bodies and narrow columns both cost about this, fetching included.
-const CPU_PER_WEIGHT: Duration = Duration::from_nanos(10);
+const CPU_PER_WEIGHT: Duration = Duration::from_nanos(6);
 
 /// The unit of a scan's work: up to a few megabytes of row groups, which one task reads.
 pub struct Morsel {

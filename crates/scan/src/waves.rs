@@ -25,6 +25,7 @@ const GROWTH: usize = 6;
 const GROWTH_MAX: usize = 48;
 /// Bloom filters are small, and their round trip is not. So they are read for several waves at once.
 const FILTERED_WAVES: usize = 8;
+const FILTERED_GROUPS_MIN: usize = 32;
 /// Fewer row groups are read sooner than counted. Counts by duration are the larger.
 const COUNTED_GROUPS_MIN: usize = 48;
 const COUNTED_SPAN_GROUPS_MIN: usize = 192;
@@ -161,7 +162,8 @@ impl Unread {
         Ok(())
     }
 
-    /// Bloom filters can only rule out a word that `is_rare`.
+    /// Bloom filters are worth their round trip if the word `is_rare`, or the wave is large: a word
+    /// that is common in one service may never occur in another.
     async fn next_wave(
         &mut self,
         pruner: &Pruner,
@@ -171,7 +173,9 @@ impl Unread {
         let name = |it: &Candidate| (it.file.object.unique, it.group);
         let mut count = size.count(&self.groups);
         let is_filtered = |it: &Candidate| self.filtered.contains(&name(it));
-        if is_rare && !self.groups[..count].iter().all(is_filtered) {
+        if (is_rare || count >= FILTERED_GROUPS_MIN)
+            && !self.groups[..count].iter().all(is_filtered)
+        {
             let ahead = self.groups.len().min(FILTERED_WAVES * count);
             let mut passed = pruner
                 .by_words(self.groups.drain(..ahead).collect())

@@ -20,6 +20,7 @@ mod reader;
 mod reads;
 mod retry;
 mod throttle;
+mod wait_clock;
 
 use std::{fmt, path::Path, sync::Arc};
 
@@ -38,6 +39,7 @@ pub use crate::{
     cache::CacheConfig,
     error::{Result, StoreError, without_echo},
     reads::Reads,
+    wait_clock::WaitClock,
 };
 
 /// A handle on the bucket. Clones share their connections, limits and cache.

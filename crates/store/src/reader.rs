@@ -155,7 +155,10 @@ impl Read<'_> {
         let in_turn = async move {
             // Before the GETs are made known, so that a small query never joins one that is still
             // waiting for room.
-            let _room = reader.bucket.throttle.enter(rank).await;
+            let _room = reads
+                .throttled()
+                .time(reader.bucket.throttle.enter(rank))
+                .await;
             let read = Read {
                 reader: &reader,
                 object: &object,
@@ -185,7 +188,7 @@ impl Read<'_> {
             .map(|(index, (get, place))| async move {
                 Ok::<_, StoreError>((index, get.await?[place].clone()?))
             });
-        found.extend(try_join_all(arrivals).await?);
+        found.extend(self.reads.fetching().time(try_join_all(arrivals)).await?);
         Ok(found)
     }
 

@@ -5,6 +5,8 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use crate::WaitClock;
+
 /// Counts every attempt that went to the bucket, retries included. Clones share their counts.
 ///
 /// A GET that several queries share is counted once, for the one that started it.
@@ -15,6 +17,8 @@ pub struct Reads(Arc<Counts>, Arc<Priority>);
 struct Counts {
     requests: AtomicU64,
     bytes: AtomicU64,
+    throttled: WaitClock,
+    fetching: WaitClock,
 }
 
 #[derive(Debug)]
@@ -43,6 +47,16 @@ impl Reads {
 
     pub fn bytes(&self) -> u64 {
         self.0.bytes.load(Relaxed)
+    }
+
+    /// Runs while some read of its waits for room on the network.
+    pub fn throttled(&self) -> &WaitClock {
+        &self.0.throttled
+    }
+
+    /// Runs while it waits for some GET.
+    pub fn fetching(&self) -> &WaitClock {
+        &self.0.fetching
     }
 
     /// What another node read for the same query.

@@ -33,7 +33,7 @@ async fn only_large_queries_need_the_threads_in_the_back() {
     let stopped = Builder::new_current_thread().build().unwrap();
     fixture.fan_out_with([], back(stopped.handle()));
     assert_eq!(fixture.lines(&union(rows, 2)).await, ["400000"]);
-    for sql in [union(rows, 64), union(states, 64)] {
+    for sql in [union(rows, 100), union(states, 100)] {
         let request = SqlRequest {
             timeout: Duration::from_secs(3),
             ..Fixture::request(&sql)
@@ -54,11 +54,11 @@ async fn only_large_queries_need_the_threads_in_the_back() {
         .unwrap();
     fixture.fan_out_with([], back(running.handle()));
     let answers = [
-        fixture.lines(&union(rows, 64)).await,
-        fixture.lines(&union(states, 64)).await,
+        fixture.lines(&union(rows, 100)).await,
+        fixture.lines(&union(states, 100)).await,
     ];
     [stopped, running]
         .into_iter()
         .for_each(|runtime| runtime.shutdown_background());
-    assert_eq!(answers, [["12800000"], ["64"]]);
+    assert_eq!(answers, [["20000000"], ["100"]]);
 }

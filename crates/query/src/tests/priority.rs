@@ -50,7 +50,7 @@ async fn scans_that_get_no_processor_cost_a_small_query_no_round_trip() {
     assert_eq!([round_trips().await, round_trips().await], [2, 1]);
 
     let scans =
-        vec!["SELECT max(trace_id), max(span_id), max(body) FROM logs"; 60].join(" UNION ALL ");
+        vec!["SELECT max(trace_id), max(span_id), max(body) FROM logs"; 100].join(" UNION ALL ");
     let (engine, request) = (fixture.engine.clone(), Fixture::request(&scans));
     let large = tokio::spawn(async move { engine.sql(&Tenant::default(), request).await });
     sleep(20 * ROUND_TRIP).await;
