@@ -59,7 +59,7 @@ impl AggregateCache {
         is_large: bool,
         aggregate: impl Future<Output = Result<RecordBatch>>,
     ) -> Result<(RecordBatch, bool)> {
-        self.get_or_compute_if(key, async { Ok((aggregate.await?, true)) })
+        self.get_or_compute_if(key, is_large, async { Ok((aggregate.await?, true)) })
             .await
     }
 
@@ -67,6 +67,7 @@ impl AggregateCache {
     pub async fn get_or_compute_if(
         &self,
         key: u128,
+        is_large: bool,
         aggregate: impl Future<Output = Result<(RecordBatch, bool)>>,
     ) -> Result<(RecordBatch, bool)> {
         let recall = || {

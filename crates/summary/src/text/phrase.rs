@@ -72,10 +72,6 @@ impl Phrase {
         )
     }
 
-    pub(crate) fn may_be_masked(&self) -> bool {
-        self.may_be_masked
-    }
-
     /// For a template in lower case that does not show it.
     pub(crate) fn is_hidden_in(&self, template: &[u8], stamps: &[u32]) -> Truth {
         let (needle, mut slots) = (self.needle.as_bytes(), 0);

@@ -166,7 +166,9 @@ impl SummaryScan {
                     self.aggregation.fingerprint,
                     (tile.resolution, tile.times, objects),
                 );
-                let (states, was_cached) = cache.get_or_compute_if(key, count).await?;
+                let (states, was_cached) = cache
+                    .get_or_compute_if(key, self.scan.query.account.is_large(), count)
+                    .await?;
                 self.scan
                     .counters
                     .summary_tiles_from_cache

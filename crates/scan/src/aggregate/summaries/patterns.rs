@@ -60,7 +60,10 @@ impl SummaryScan {
             return read.await;
         };
         let key = cache.key(0, ("patterns", &entry.object, extents));
-        Ok(cache.get_or_compute(key, read).await?.0)
+        Ok(cache
+            .get_or_compute(key, self.scan.query.account.is_large(), read)
+            .await?
+            .0)
     }
 
     /// Divides the classes of one segment's templates further. `patterns` are those of the templates.
