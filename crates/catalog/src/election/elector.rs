@@ -8,8 +8,10 @@ use crate::{error::Result, leader::Leadership};
 pub trait Elector: Send {
     /// Sees who has the lead, and takes it if the `claim` allows.
     async fn look(&mut self, claim: Claim) -> Result<Found>;
-    /// Does ahead of time what taking the lead would otherwise wait for.
-    async fn prepare(&mut self) {}
+    /// Does ahead of time what taking the lead would otherwise wait for. Returns whether it could.
+    async fn prepare(&mut self) -> bool {
+        true
+    }
     /// Keeps the leadership valid as far as it can. Returns once another node has the lead, and
     /// fails if the bucket can no longer be trusted with it.
     async fn keep(&mut self, leadership: &Leadership) -> Result<()>;

@@ -309,8 +309,8 @@ impl Elector for Lease {
         }))
     }
 
-    async fn prepare(&mut self) {
-        self.probe().await.ok();
+    async fn prepare(&mut self) -> bool {
+        self.probe().await.is_ok()
     }
 
     async fn keep(&mut self, leadership: &Leadership) -> Result<()> {

@@ -40,6 +40,7 @@ const REST_AFTER_COMPLAINT: Duration = Duration::from_secs(3);
 const RESIGNATION_PERIOD: Duration = Duration::from_mins(5);
 const WITNESSES_MAX: usize = 3;
 const WITNESS_TIMEOUT: Duration = PING_TIMEOUT.saturating_add(Duration::from_millis(150));
+const PING_LIFETIME: Duration = Duration::from_secs(1);
 const GAUGE_PERIOD: Duration = Duration::from_millis(500);
 /// Opening a catalog writes to it, which would get in the way of whoever is restoring it.
 const REST_AFTER_UNUSABLE_CATALOG: Duration = Duration::from_mins(1);
@@ -85,9 +86,7 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
             .read(|it| it.latest.map(|heard| heard.heartbeat.holder));
         let claim = match last.filter(|last| found.is_none_or(|found| found == *last)) {
             _ if !may_lead || defers || host.now() < rested => Claim::Nothing,
-            Some(holder) if join(is_leader_lost(link), elector.prepare()).await.0 => {
-                Claim::HeldBy(holder)
-            }
+            Some(holder) if may_depose(link, elector).await => Claim::HeldBy(holder),
             _ => Claim::Free,
         };
         match elector.look(claim).await {
@@ -121,6 +120,13 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
         }))
         .await;
     }
+}
+
+/// When the bucket returns from an outage, so does the leader, and what was heard before is void.
+async fn may_depose(link: &Link, elector: &mut dyn Elector) -> bool {
+    let asked = link.around.host.now();
+    let (is_lost, is_prepared) = join(is_leader_lost(link), elector.prepare()).await;
+    is_lost && is_prepared && link.around.host.since(asked) < PING_LIFETIME
 }
 
 /// Whether the leader that this node last heard answers neither it nor its peers.
