@@ -51,6 +51,8 @@ pub struct SummaryPlan {
     pub output_fields: Vec<usize>,
     /// Whether the output reads durations, which shapes have only by bucket.
     pub outputs_durations: bool,
+    /// Whether it groups by them. If not, only percentiles read them.
+    pub groups_by_duration: bool,
     /// Whether the output reads the body's pattern, which follows from its template.
     pub outputs_patterns: bool,
     signal: Signal,
@@ -74,6 +76,7 @@ impl SummaryPlan {
             fields: Vec::new(),
             output_fields: Vec::new(),
             outputs_durations: false,
+            groups_by_duration: false,
             outputs_patterns: false,
             signal: request.signal,
             coarsest: Resolution::Hour,
@@ -166,7 +169,7 @@ impl SummaryPlan {
 
     fn add_output(&mut self, scalar: &Scalar) -> Option<()> {
         if matches!(scalar, Scalar::RoundedDown(of) if of.is(Fixed::Duration)) {
-            self.outputs_durations = true;
+            (self.outputs_durations, self.groups_by_duration) = (true, true);
             return Some(());
         }
         if scalar.is_pattern_of_body() {

@@ -139,6 +139,10 @@ fn query(fixture: &mut Fixture) -> String {
             "max(attributes['code'])",
         ],
     );
+    let measure = match signal == Signal::Spans && random.random_bool(0.4) {
+        true => format!("{measure}, approx_percentile_cont(duration_ns, 0.7) AS p"),
+        false => measure,
+    };
     let rows = format!(
         "{} WHERE time >= {from} AND time < {to} AND {filter}",
         signal.name()

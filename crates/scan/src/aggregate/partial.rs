@@ -13,7 +13,7 @@ use datafusion::{
 use itertools::Itertools;
 use stratum_format::{Column, Fixed};
 use stratum_model::TimeRange;
-use stratum_plan::{Measure, ScanRequest};
+use stratum_plan::{Measure, Scalar, ScanRequest};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -132,6 +132,12 @@ impl Aggregation {
                 (_, None) => weights.clone(),
                 (Measure::Count(_), Some(values)) => where_not_null(weights, &values),
                 (Measure::Sum(_), Some(values)) => weighted_sums(&values, weights)?,
+                (Measure::Percentile(Scalar::Float(of), _), _)
+                    if of.is(Fixed::Duration)
+                        && let Some(states) = &rows.durations =>
+                {
+                    states.clone()
+                }
                 (Measure::Percentile(..), Some(values)) => {
                     percentile::states(values.as_primitive(), weights.as_primitive())
                 }

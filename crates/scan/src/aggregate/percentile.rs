@@ -64,6 +64,18 @@ pub(super) fn states(values: &Float64Array, weights: &Int64Array) -> ArrayRef {
     Arc::new(lists(lengths, pairs.flatten()))
 }
 
+/// A state for each list of values with their weights.
+pub(super) fn states_of_counts<I>(counts: impl Iterator<Item = I> + Clone) -> ArrayRef
+where
+    I: ExactSizeIterator<Item = (f64, i64)>,
+{
+    let pairs = counts
+        .clone()
+        .flatten()
+        .map(|(value, weight)| [rounded(value), weight as f64]);
+    Arc::new(lists(counts.map(|it| 2 * it.len()), pairs.flatten()))
+}
+
 /// Each rounded value in some states, with the number of its state and its count.
 pub(crate) fn counts_of_values(states: &ArrayRef) -> impl Iterator<Item = (usize, f64, u64)> {
     let states = states.as_list::<i32>();

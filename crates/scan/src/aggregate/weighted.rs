@@ -22,6 +22,8 @@ pub(super) struct Weighted {
     columns: Vec<(Column, ArrayRef)>,
     /// How many rows each stands for.
     pub weights: ArrayRef,
+    /// If each stands for rows of many durations: those, as a percentile's state.
+    pub durations: Option<ArrayRef>,
 }
 
 impl Weighted {
@@ -29,6 +31,7 @@ impl Weighted {
         Self {
             columns,
             weights: Arc::new(Int64Array::from_iter_values(weights)),
+            durations: None,
         }
     }
 
@@ -40,6 +43,7 @@ impl Weighted {
         Self {
             columns,
             weights: Arc::new(Int64Array::from_iter_values(counts.weights())),
+            durations: None,
         }
     }
 
@@ -52,6 +56,7 @@ impl Weighted {
             return Ok(Some(Self {
                 columns,
                 weights: Arc::new(Int64Array::from_value(1, rows.len())),
+                durations: None,
             }));
         }
         let Some((codes, combinations)) = combined_codes(&columns, rows.len()) else {
@@ -71,6 +76,7 @@ impl Weighted {
         Ok(Some(Self {
             columns,
             weights: Arc::new(weights),
+            durations: None,
         }))
     }
 }
@@ -121,6 +127,7 @@ impl Columns for Weighted {
                 .iter_mut()
                 .map(|(_, array)| array)
                 .chain([&mut self.weights])
+                .chain(&mut self.durations)
             {
                 *array = filter.filter(array)?;
             }

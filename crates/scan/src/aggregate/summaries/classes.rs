@@ -3,6 +3,8 @@
 //! Two are of one class if they give each test the same truth, and the output the same values. So to
 //! a search for one host there are two streams: that one, and all the others, which are unwanted.
 
+use std::collections::HashMap;
+
 use stratum_format::{Column, Fixed};
 use stratum_plan::summaries::{Leaf, LeafKind};
 use stratum_summary::{
@@ -24,6 +26,14 @@ pub(super) struct Classified<T> {
 
 /// A service, and the values of the query's fields in one of its streams.
 pub(super) type Stream = (String, Vec<FieldValue>);
+
+/// An example of a class of durations.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BucketClass {
+    pub own: DurationBucket,
+    /// The first that only a percentile could tell from it.
+    pub alike: DurationBucket,
+}
 
 /// Where the fields are that a test reads, of those that a segment has at all.
 #[derive(Clone, Copy, PartialEq)]
@@ -230,21 +240,31 @@ impl SummaryScan {
     }
 
     /// Every bucket that there is.
-    pub(super) fn classify_buckets(&self) -> Classified<DurationBucket> {
-        let key = |bucket: DurationBucket| {
+    pub(super) fn classify_buckets(&self) -> Classified<BucketClass> {
+        let mut firsts = HashMap::new();
+        let key = |own: DurationBucket| {
             let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
                 LeafKind::Duration(comparison, bound) => {
-                    comparison.truth_within(bucket.durations(), bound)
+                    comparison.truth_within(own.durations(), bound)
                 }
                 _ => Truth::ANY,
             };
-            let key = self.plan.test.truth(&of_leaf).may_pass().then(|| {
-                match self.plan.outputs_durations {
-                    true => Ok(bucket),
-                    false => Err(Vec::from_iter((0..self.plan.leaves.len()).map(of_leaf))),
-                }
-            });
-            (bucket, key)
+            let truths = Vec::from_iter((0..self.plan.leaves.len()).map(of_leaf));
+            let alike = match self.plan.groups_by_duration {
+                true => own,
+                false => *firsts
+                    .entry((truths, own.middle().is_some()))
+                    .or_insert(own),
+            };
+            let key = if self.plan.outputs_durations {
+                own
+            } else {
+                alike
+            };
+            (
+                BucketClass { own, alike },
+                self.plan.test.truth(&of_leaf).may_pass().then_some(key),
+            )
         };
         Classified::new(DurationBucket::all().map(key))
     }

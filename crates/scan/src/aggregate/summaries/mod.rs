@@ -25,9 +25,9 @@ use stratum_plan::{
     Counter, Predicate, ScanRequest, Share,
     summaries::{LeafKind, Pending, Place, SummaryPlan, Tile},
 };
-use stratum_summary::DurationBucket;
 use tokio::{sync::mpsc, task::JoinSet};
 
+use self::classes::BucketClass;
 use super::Aggregation;
 use crate::{Compiler, Result, Scan, evaluate::Formula, producer::produce};
 
@@ -43,7 +43,7 @@ pub(crate) struct SummaryScan {
     /// By leaf, for those that test columns.
     formulas: Vec<Option<Formula>>,
     /// The class of each duration's bucket, and an example of each class.
-    buckets: OnceLock<(Vec<u32>, Arc<[DurationBucket]>)>,
+    buckets: OnceLock<(Vec<u32>, Arc<[BucketClass]>)>,
     services: Option<Vec<String>>,
     /// Held by the one fetch that may go ahead without memory from the pool.
     unreserved: tokio::sync::Mutex<()>,

@@ -15,14 +15,14 @@ use stratum_format::derived::Damage;
 use stratum_model::{DAY, Entry, Extent, Nanos, Signal, TimeRange};
 use stratum_plan::summaries::{Periods, Tile};
 use stratum_summary::{
-    Classes, DurationBucket, Label, Reading, Resolution, Segment, SegmentEntry, SegmentName,
-    SummaryFooter, UNWANTED,
+    Classes, Label, Reading, Resolution, Segment, SegmentEntry, SegmentName, SummaryFooter,
+    UNWANTED,
 };
 use tokio::task::JoinSet;
 
 use super::{
     SummaryScan,
-    classes::{Classified, Stream},
+    classes::{BucketClass, Classified, Stream},
     patterns::Content,
 };
 use crate::{QueryError, Result};
@@ -45,7 +45,7 @@ pub(super) struct Sums {
     pub streams: Vec<Stream>,
     /// A content is what is known of a log's body, or a span's bucket.
     pub bodies: Vec<Content>,
-    pub buckets: Arc<[DurationBucket]>,
+    pub buckets: Arc<[BucketClass]>,
     pub attributes: Vec<Label>,
     pub times: Vec<Nanos>,
     pub rows: Vec<([usize; 4], i64)>,
@@ -237,7 +237,7 @@ impl SummaryScan {
         &self,
         segment: &Segment,
         truths: &[u8],
-    ) -> Option<(Classified<Content>, Arc<[DurationBucket]>)> {
+    ) -> Option<(Classified<Content>, Arc<[BucketClass]>)> {
         let examples = vec![Content::default()];
         if !self.plan.phrases.is_empty() {
             Some((self.classify_templates(truths), Arc::default()))

@@ -18,10 +18,15 @@ use super::{
     segments::{Asked, Sums},
     terms::time_column,
 };
-use crate::{Result, aggregate::weighted::Weighted, evaluate::Columns};
+use crate::{
+    Result,
+    aggregate::{percentile, weighted::Weighted},
+    evaluate::Columns,
+};
 
 /// In a table, and then in columns.
 const BYTES_PER_SHAPE: usize = 192;
+const BYTES_PER_DURATION: usize = 48;
 
 /// Rows that the query cannot tell apart. One of them stands for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -42,12 +47,43 @@ pub(super) struct Shape {
 #[derive(Default)]
 struct Shapes {
     services: Numbered<String>,
-    /// By service, so that each table stays in the processor's cache.
-    rows: Vec<HashMap<Shape, i64, RandomState>>,
-    count: usize,
+    shapes: Numbered<Shape>,
+    /// By shape.
+    rows: Vec<i64>,
+    /// Likewise, if the output has percentiles. Kept beside the shapes, they need not be judged.
+    durations: Option<Vec<Durations>>,
+    duration_count: usize,
     bodies: Numbered<Content>,
     /// Each has a value for each of the query's fields.
     values: Numbered<Vec<FieldValue>>,
+}
+
+/// How many rows each bucket has, in order.
+#[derive(Default)]
+struct Durations {
+    rows: Vec<(DurationBucket, i64)>,
+    /// A segment's come in order too, so the next is mostly found here or just after.
+    next: usize,
+}
+
+impl Durations {
+    /// Whether the bucket is new.
+    fn add(&mut self, bucket: DurationBucket, rows: i64) -> bool {
+        if self.next > 0 && self.rows[self.next - 1].0 >= bucket {
+            self.next = self.rows.partition_point(|it| it.0 < bucket);
+        }
+        let at = self.next
+            + self.rows[self.next..]
+                .iter()
+                .take_while(|it| it.0 < bucket)
+                .count();
+        let is_new = self.rows.get(at).is_none_or(|it| it.0 != bucket);
+        if is_new {
+            self.rows.insert(at, (bucket, 0));
+        }
+        (self.rows[at].1, self.next) = (self.rows[at].1 + rows, at + 1);
+        is_new
+    }
 }
 
 /// Values without repeats.
@@ -79,29 +115,41 @@ impl Shapes {
         let stream =
             |(service, values)| (self.services.number(service), self.values.number(values));
         let streams = Vec::from_iter(sums.streams.into_iter().map(stream));
-        self.rows
-            .resize_with(self.services.values.len(), HashMap::default);
         let attributes = sums.attributes.into_iter();
         let attributes =
             Vec::from_iter(attributes.map(|it| (it.severity, self.values.number(it.values))));
         let bodies = Vec::from_iter(sums.bodies.into_iter().map(|it| self.bodies.number(it)));
+        let mut last = None;
         for ([stream, content, own, period], rows) in sums.rows {
+            let bucket = sums.buckets.get(content).copied().unwrap_or_default();
             let shape = Shape {
                 service: streams[stream].0,
                 time: sums.times[period],
                 severity: attributes[own].0,
-                bucket: sums.buckets.get(content).copied().unwrap_or_default(),
+                bucket: bucket.alike,
                 body: bodies.get(content).copied().unwrap_or_default(),
                 values: [attributes[own].1, streams[stream].1],
             };
-            let sum = self.rows[shape.service as usize].entry(shape).or_default();
-            self.count += usize::from(*sum == 0);
-            *sum += rows;
+            let number = match last {
+                Some((same, number)) if same == shape => number,
+                _ => last.insert((shape, self.shapes.number(shape) as usize)).1,
+            };
+            if number == self.rows.len() {
+                self.rows.push(0);
+                self.durations
+                    .iter_mut()
+                    .for_each(|it| it.push(Durations::default()));
+            }
+            self.rows[number] += rows;
+            if let Some(all) = &mut self.durations {
+                self.duration_count += usize::from(all[number].add(bucket.own, rows));
+            }
         }
     }
 
     fn memory_bytes(&self) -> usize {
-        self.count * BYTES_PER_SHAPE
+        self.rows.len() * BYTES_PER_SHAPE
+            + self.duration_count * BYTES_PER_DURATION
             + (self.values.values.len() + 2 * self.bodies.values.len()) * 256
     }
 }
@@ -153,6 +201,8 @@ impl SummaryScan {
                 names: names.clone(),
             });
             let (mut shapes, memory) = (Shapes::default(), self.scan.query.reserve("shapes"));
+            shapes.durations =
+                (self.plan.outputs_durations && !self.plan.groups_by_duration).then(Vec::new);
             let add = |sums| {
                 shapes.add(sums);
                 Ok(memory.try_resize(shapes.memory_bytes())?)
@@ -170,17 +220,23 @@ impl SummaryScan {
 
     /// The shapes that pass, in the periods that are decided, and the periods that are not.
     fn judge_shapes(&self, tile: Tile, all: &Shapes) -> Result<(Weighted, Pending)> {
-        let (shapes, weights): (Vec<Shape>, Vec<i64>) = all.rows.iter().flatten().unzip();
+        let shapes = &all.shapes.values;
         let (services, values) = (&all.services.values, &all.values.values);
-        let mut columns = self.columns_of(services, &shapes, values)?;
+        let mut columns = self.columns_of(services, shapes, values)?;
         if self.plan.outputs_patterns {
             columns.push(body_column(
                 &all.bodies.values,
                 shapes.iter().map(|it| it.body),
             ));
         }
-        let mut rows = Weighted::new(columns, weights);
-        let of_fields = self.judge_fields(&mut rows, &shapes, values)?;
+        let mut rows = Weighted::new(columns, all.rows.iter().copied());
+        rows.durations = all.durations.as_ref().map(|all| {
+            let count = |&(bucket, rows): &(DurationBucket, i64)| {
+                (bucket.middle().unwrap_or(0) as f64, rows)
+            };
+            percentile::states_of_counts(all.iter().map(|it| it.rows.iter().map(count)))
+        });
+        let of_fields = self.judge_fields(&mut rows, shapes, values)?;
         let (mut passing, mut undecided) = (Vec::new(), vec![Periods::default(); services.len()]);
         for (row, shape) in shapes.iter().enumerate() {
             let body = &all.bodies.values[shape.body as usize];
