@@ -4,30 +4,24 @@
 //! however many services there are.
 
 use crate::{
-    interner::Arena,
-    key::{self, List, POSITIONS},
+    key::{self, List, POSITIONS, WINDOW_BYTES},
     resolution::Level,
     table::{Cell, Row, Writer},
 };
 
-pub(super) struct Draft {
-    /// By position.
-    piles: Vec<Pile>,
-    key: Vec<u8>,
-}
+/// A label, a period and a count.
+const CELL_BYTES: usize = 4 + 2 + 4;
 
-/// A key comes once for each service, in the order of their labels.
-#[derive(Clone, Default)]
-struct Pile {
-    keys: Arena<u8>,
-    cells: Arena<Cell>,
+pub(super) struct Draft {
+    /// By position. A record is the length of its key, the number of its cells, the key and the cells.
+    /// A key comes once for each service, in the order of their labels.
+    piles: Vec<Vec<u8>>,
 }
 
 impl Default for Draft {
     fn default() -> Self {
         Self {
-            piles: vec![Pile::default(); POSITIONS],
-            key: Vec::new(),
+            piles: vec![Vec::new(); POSITIONS],
         }
     }
 }
@@ -39,30 +33,46 @@ impl Draft {
         let position = list.position(name);
         let window = |cell: &Cell| key::window_bytes(Level::Sparse, cell.period);
         cells.sort_by_key(window);
+        let pile = &mut self.piles[position];
         for cells in cells.chunk_by(|a, b| window(a) == window(b)) {
-            self.key.clear();
-            self.key.extend(list.prefix(position));
-            self.key.extend_from_slice(name);
-            self.key.extend(window(&cells[0]));
-            self.key.extend_from_slice(tail);
-            self.piles[position].keys.push(&self.key);
-            self.piles[position].cells.push(cells);
+            let key_length = 2 + term.len() + WINDOW_BYTES;
+            let more = 4 + key_length + CELL_BYTES * cells.len();
+            if pile.capacity() - pile.len() < more {
+                // Doubling would leave a third of the memory unused.
+                pile.reserve_exact(more + pile.len() / 2);
+            }
+            // A term is under 600 bytes, and a window has 256 periods of up to 18 labels.
+            pile.extend_from_slice(&(key_length as u16).to_le_bytes());
+            pile.extend_from_slice(&(cells.len() as u16).to_le_bytes());
+            pile.extend_from_slice(&list.prefix(position));
+            pile.extend_from_slice(name);
+            pile.extend_from_slice(&window(&cells[0]));
+            pile.extend_from_slice(tail);
+            for cell in cells {
+                let bits = u128::from(cell.label)
+                    | u128::from(cell.period) << 32
+                    | (cell.count as u128) << 48;
+                pile.extend_from_slice(&bits.to_le_bytes()[..CELL_BYTES]);
+            }
         }
     }
 
     pub fn write(self, writer: &mut Writer) {
-        let (mut order, mut all) = (Vec::new(), Vec::new());
-        for Pile { keys, cells } in self.piles {
-            order.clear();
-            order.extend(keys.iter().map(leading_bytes).zip(0..));
+        let mut cells = Vec::new();
+        for pile in self.piles {
+            let mut rest = &pile[..];
+            let records = Vec::from_iter(std::iter::from_fn(|| next_record(&mut rest)));
+            let key = |it: &(u128, usize)| records[it.1].0;
+            let mut order = Vec::from_iter(records.iter().map(|it| leading_bytes(it.0)).zip(0..));
             order.sort_unstable();
             for alike in order.chunk_by_mut(|a, b| a.0 == b.0) {
-                alike.sort_by_key(|it| keys.get(it.1));
-                for same in alike.chunk_by(|a, b| keys.get(a.1) == keys.get(b.1)) {
-                    all.clear();
-                    same.iter()
-                        .for_each(|it| all.extend_from_slice(cells.get(it.1)));
-                    let (key, cells) = (keys.get(same[0].1), &all[..]);
+                alike.sort_by_key(key);
+                for same in alike.chunk_by(|a, b| key(a) == key(b)) {
+                    cells.clear();
+                    for &(_, record) in same {
+                        cells.extend(records[record].1.iter().map(read_cell));
+                    }
+                    let (key, cells) = (key(&same[0]), &cells[..]);
                     writer.push(Row { key, cells }).expect("it was made here");
                 }
             }
@@ -70,10 +80,34 @@ impl Draft {
     }
 }
 
+/// Its key and its cells.
+fn next_record<'a>(pile: &mut &'a [u8]) -> Option<(&'a [u8], &'a [[u8; CELL_BYTES]])> {
+    let mut length = || {
+        Some(usize::from(u16::from_le_bytes(
+            *pile.split_off(..2)?.first_chunk()?,
+        )))
+    };
+    let (key, cells) = (length()?, length()?);
+    Some((
+        pile.split_off(..key)?,
+        pile.split_off(..cells * CELL_BYTES)?.as_chunks().0,
+    ))
+}
+
+fn read_cell(&[a, b, c, d, e, f, g, h, i, j]: &[u8; CELL_BYTES]) -> Cell {
+    Cell {
+        label: u32::from_le_bytes([a, b, c, d]),
+        period: u16::from_le_bytes([e, f]),
+        count: i32::from_le_bytes([g, h, i, j]).into(),
+    }
+}
+
 /// As a number, which compares quickly. The first byte is the same throughout a pile.
 fn leading_bytes(key: &[u8]) -> u128 {
-    let mut bytes = [0; 16];
-    let leading = &key[1..key.len().min(17)];
-    bytes[..leading.len()].copy_from_slice(leading);
-    u128::from_be_bytes(bytes)
+    let padded = || {
+        let mut bytes = [0; 16];
+        bytes[..key.len() - 1].copy_from_slice(&key[1..]);
+        bytes
+    };
+    u128::from_be_bytes(key[1..].first_chunk().copied().unwrap_or_else(padded))
 }

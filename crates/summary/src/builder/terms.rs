@@ -21,10 +21,10 @@ use crate::{
     text::END,
 };
 
-/// A service with more terms than this, and than so many for each row, has random words and gets
-/// none. An access log has about two for each row.
+/// A service with more terms than this, and than one for so many bytes of its rows' text, has random
+/// words and gets none. Those have a term for every four or five bytes, and an access log for eighty.
 const FREE_TERMS: usize = 65_536;
-const TERMS_PER_ROW_MAX: usize = 6;
+const TEXT_BYTES_PER_TERM_MIN: usize = 8;
 
 /// The rows of one severity and tick.
 struct Group<'a> {
@@ -55,7 +55,12 @@ pub(super) fn add(
     );
     if service.templates.len() > 0 {
         let text = TextTerms::of(service);
-        if text.terms.len() as usize > FREE_TERMS.max(TERMS_PER_ROW_MAX * service.rows.len()) {
+        let lengths = service
+            .rows
+            .iter()
+            .map(|row| service.templates.get(row.template).len());
+        let terms = text.terms.len() as usize;
+        if terms > FREE_TERMS && terms * TEXT_BYTES_PER_TERM_MIN > lengths.sum() {
             return false;
         }
         count_text(service, text, &groups, draft);
