@@ -205,10 +205,11 @@ impl ServiceRows {
         })
     }
 
-    /// With what its lists and terms will take.
+    /// With what its segments and terms will take. Measured, that is 85 bytes a row and 2.4 for each
+    /// byte of its templates.
     pub fn memory_bytes(&self) -> usize {
-        const BYTES_PER_ROW: usize = 128;
-        const BYTES_PER_TEMPLATE_BYTE: usize = 8;
+        const BYTES_PER_ROW: usize = 88;
+        const BYTES_PER_TEMPLATE_BYTE: usize = 3;
         self.rows.len() * BYTES_PER_ROW + self.templates.items().len() * BYTES_PER_TEMPLATE_BYTE
     }
 
