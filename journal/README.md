@@ -9,6 +9,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [accidents.md](accidents.md) | why a wrong clock, an older catalog or a mistyped retention destroys nothing |
 | [file-layout.md](file-layout.md) | what is in a data file |
 | [stripes.md](stripes.md) | narrow columns side by side, and what that costs a look-up |
+| [template-column.md](template-column.md) | finding words without reading bodies, and why bodies are not sorted by template |
 | [lineage.md](lineage.md) | finding the live files without the catalog |
 | [encodings.md](encodings.md), [open-files.md](open-files.md) | formats that can grow; times and attributes that other engines read rightly |
 | [query-engine.md](query-engine.md) | DataFusion above, our own scan below |
@@ -22,6 +23,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [id-index.md](id-index.md) | finding a trace or an id anywhere in history |
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
 | [summaries.md](summaries.md) | exact counts of words, phrases and fields, without reading rows |
+| [summary-cost.md](summary-cost.md) | the bytes and CPU that summaries take, and the rewrites that were saved to pay for them |
 | [newest-minutes.md](newest-minutes.md) | the files that no index covers yet |
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
 | [query-priority.md](query-priority.md) | keeping large queries out of the way of small ones |

@@ -39,8 +39,12 @@ leaves it out. Spans, whose pages are small, now read `time` faster than before:
 
 A shredded Variant is what we had, columns for frequent keys and a remainder, but in the standard, so the reader puts them together.
 An engine that does not know the type fails, or shows a struct of bytes. DuckDB 2.0.1 and Spark 4.1.4 gave the same counts and sums
-over a filter on time, attributes included, on flushed and merged files together. Both read them as plain Parquet. Iceberg's own
-readers and Trino were not run on the new files.
+over a filter on time, attributes included, on flushed and merged files together. Both read them as plain Parquet.
+
+They were later put into an Iceberg table by their field ids: 950,000 records in flushed, merged and copied row groups, read in splits of 1.5 MB. DuckDB 1.5.5 and
+Spark agreed with each other and with their plain reading, on counts, sums, ids and four attributes. Iceberg 1.12's vectorized reader refuses a shredded Variant, so it must be turned off.
+**Trino 476 is worse off than before.** It fails on the Variant's annotation in the footer, even in a table without those two columns. Leaving the annotation out would
+make attributes a struct of bytes for everyone who reads plain Parquet, and Trino would still lack them. No later Trino was to hand.
 
 Two details keep it cheap. A shredded key's column lies two levels deep, for which Parquet's reader has no fast path, so a page's
 levels are rewritten as those of a flat column before it is decoded. And the footer lists the keys that the remainders have, so a

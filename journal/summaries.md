@@ -43,7 +43,7 @@ The first build was never committed.
 |---|---|---|
 | numbers and ids in a body | the slot's stamp: their classes and lengths | scans the periods with a template that could hide its needle |
 | an id's or a measurement's values | the field is listed as hidden | scans where it needs the value; `IS NOT NULL` needs none |
-| an access log's rare phrases | a count under their common start | is exact for that start and for other phrases, and scans beyond it |
+| an access log's rare phrases | a count under their common start, of two words or three | is exact for that start and for other phrases, and scans beyond it |
 | a list with too many cells | its periods are marked omitted | scans that service's periods |
 | fine levels of a thin store; terms that are random words | a gap in the footer | scans those times |
 
@@ -55,7 +55,7 @@ A predicate is judged over sets of true, false and NULL, so all of these are one
   and the index's merge policy serves unchanged.
 - **A service's templates are read whole.** Word filters on their blocks would spare most of that, for one more round trip. Not built yet, and it is
   the weakest point: rare templates are about a byte a row, so a day of a median service is hundreds of megabytes.
-- **Codes stay in a template after a fixed list of words,** such as `status`. Counting every pair of a word and a short number was not built.
+- **Codes stay in a template after a fixed list of words,** such as `status`. Counting every pair of a word and a short number lost ([summary-cost.md](summary-cost.md)).
 - **Rollups stay for now.** They count by the second and keep the exact times of errors, which summaries do not.
 - **A summary that is out of reach is an error,** and only a damaged one becomes a scan. A scan would ask far more of a bucket that is already failing.
 - Fields enter a shape most frequent first. Fewest values first let 300 flags that few rows had crowd out the status code.
