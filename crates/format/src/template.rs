@@ -36,8 +36,6 @@ const CODES_AFTER_HTTP: usize = 3;
 pub struct Maskable<'a> {
     /// Normalized.
     pub text: &'a [u8],
-    /// All the text before it.
-    pub before: &'a [u8],
     /// As [`stamp_of`] gives it.
     pub stamp: u32,
     /// The number of the slot that hides it, unless it stays.
@@ -91,7 +89,6 @@ fn mask_normal(text: &[u8], template: &mut Vec<u8>, mut visit: impl FnMut(Maskab
                 [with_digit, with_letter, with_other].map(|it| it & bit != 0);
             visit(Maskable {
                 stamp: stamp(digit, letter, other, token.len()),
-                before: &text[..token.start],
                 text: &text[token],
                 slot: (is_joined || opens).then(|| slots - 1),
             });

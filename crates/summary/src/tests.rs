@@ -290,11 +290,16 @@ fn what_people_type_is_one_term() {
         "status 503",
         "HTTP/1.1\" 503",
         "could not be read",
-        "len: 752",
     ] {
         assert!(is_term(needle), "{needle}");
     }
-    for needle in ["10.2.0.17", "5030", "it could not be read", "dead end"] {
+    for needle in [
+        "len: 752",
+        "10.2.0.17",
+        "5030",
+        "it could not be read",
+        "dead end",
+    ] {
         assert!(!is_term(needle), "{needle}");
     }
 }

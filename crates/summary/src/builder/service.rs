@@ -31,9 +31,6 @@ pub(super) struct ServiceRows {
     pub stamps: Arena<u32>,
     /// By short token, tick and severity, in one number: how many rows have it, and the last.
     short_tokens: HashMap<u64, (u32, usize), RandomState>,
-    /// The keys of pairs of a word and a short token, and their counts as those of short tokens.
-    pub pairs: Interner<u8>,
-    pair_counts: HashMap<u64, (u32, usize), RandomState>,
     /// What rows have been moved to the starts of, if anything.
     coarsened_to: Option<Resolution>,
     /// A bit for each tick that has a row.
@@ -192,11 +189,6 @@ impl ServiceRows {
             self.rows.len(),
             u64::from(code.tick) << 8 | u64::from(code.severity),
         );
-        for pair in masker.pairs.iter() {
-            let key = u64::from(self.pairs.intern(pair)) << 32 | place;
-            let (rows, last) = self.pair_counts.entry(key).or_insert((0, usize::MAX));
-            *rows += u32::from(std::mem::replace(last, row) != row);
-        }
         for token in &masker.short_tokens {
             let key = u64::from(token.0) << 32 | place;
             let (rows, last) = self.short_tokens.entry(key).or_insert((0, usize::MAX));
@@ -205,19 +197,10 @@ impl ServiceRows {
     }
 
     /// Each with a severity, a tick, and how many such rows have it. Those may come several times.
-    /// With `Err`, it is the number of a pair.
-    pub fn short_tokens(&self) -> impl Iterator<Item = (Result<ShortToken, u32>, u8, u16, i32)> {
+    pub fn short_tokens(&self) -> impl Iterator<Item = (ShortToken, u8, u16, i32)> {
         let ticks = self.coarsened_to.map_or(1, Resolution::ticks);
-        let tokens = self
-            .short_tokens
-            .iter()
-            .map(|it| (Ok(ShortToken((it.0 >> 32) as u32)), it));
-        let pairs = self
-            .pair_counts
-            .iter()
-            .map(|it| (Err((it.0 >> 32) as u32), it));
-        tokens.chain(pairs).map(move |(token, (&key, &(rows, _)))| {
-            let tick = (key >> 8) as u16;
+        self.short_tokens.iter().map(move |(&key, &(rows, _))| {
+            let (token, tick) = (ShortToken((key >> 32) as u32), (key >> 8) as u16);
             (token, key as u8, tick - tick % ticks, rows as i32)
         })
     }

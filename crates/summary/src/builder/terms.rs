@@ -105,10 +105,7 @@ fn count_text(service: &ServiceRows, mut text: TextTerms, groups: &[Group], draf
     let short_terms = Vec::from_iter(short_tokens.iter().map(|&(token, ..)| {
         *numbers.entry(token).or_insert_with(|| {
             key.clear();
-            match token {
-                Ok(token) => key.extend(token.bytes().chain([END])),
-                Err(pair) => key.extend(service.pairs.get(pair)),
-            }
+            key.extend(token.bytes().chain([END]));
             text.terms.intern(&key)
         })
     }));

@@ -131,13 +131,6 @@ fn leading_token(text: &[u8]) -> &[u8] {
 /// Only a term that is counted wherever it occurs will do: a word that is never masked, a short
 /// token, or a run that starts with such a word and that masking leaves whole.
 fn best_term(needle: &[u8], template: &[u8]) -> Option<Term> {
-    let last = needle.iter().rposition(|&it| !is_token_byte(it));
-    let ((before, last), mut key) = (needle.split_at(last.map_or(0, |it| it + 1)), Vec::new());
-    if ShortToken::of(last, stamp_of(last)).is_some()
-        && super::template::write_pair(before, last, &mut key) == Some(0)
-    {
-        return Some(Term::phrase(&key, true));
-    }
     let mut finder = TermFinder::default();
     finder.read(needle);
     let is_counted =

@@ -1,13 +1,6 @@
 //! What summaries note of a body while it is masked (`stratum_format::template`).
 
-use stratum_format::template::{Maskable, NOT_A_SLOT, mask_and_visit, stamp_of};
-use stratum_model::token::is_token_byte;
-
-use super::{
-    END,
-    terms::{SEPARATOR_BYTES_MAX, TOKEN_BYTES_MAX},
-};
-use crate::interner::Arena;
+use stratum_format::template::{Maskable, mask_and_visit};
 
 /// A token that can be masked, of up to three bytes or of four hex letters, as a number. These are
 /// counted row by row, so that `503` and `dead` are terms.
@@ -39,9 +32,6 @@ pub(crate) struct Masker {
     pub stamps: Vec<u32>,
     /// With repeats.
     pub short_tokens: Vec<ShortToken>,
-    /// The keys of the phrases of a word and a short token that is masked after it, with repeats.
-    pub pairs: Arena<u8>,
-    key: Vec<u8>,
 }
 
 impl Masker {
@@ -49,51 +39,13 @@ impl Masker {
     pub fn mask(&mut self, body: &[u8], template: &mut Vec<u8>) {
         self.stamps.clear();
         self.short_tokens.clear();
-        self.pairs.clear();
-        mask_and_visit(
-            body,
-            template,
-            |Maskable {
-                 text,
-                 before,
-                 stamp,
-                 slot,
-             }| {
-                if slot == Some(self.stamps.len())
-                    && ShortToken::of(text, stamp).is_some()
-                    && write_pair(before, text, &mut self.key).is_some()
-                {
-                    self.pairs.push(&self.key);
-                }
-                self.short_tokens.extend(ShortToken::of(text, stamp));
-                match slot.map(|slot| self.stamps.get_mut(slot)) {
-                    Some(Some(all)) => *all |= stamp,
-                    Some(None) => self.stamps.push(stamp),
-                    None => {}
-                }
-            },
-        );
+        mask_and_visit(body, template, |Maskable { text, stamp, slot }| {
+            self.short_tokens.extend(ShortToken::of(text, stamp));
+            match slot.map(|slot| self.stamps.get_mut(slot)) {
+                Some(Some(all)) => *all |= stamp,
+                Some(None) => self.stamps.push(stamp),
+                None => {}
+            }
+        });
     }
-}
-
-/// Replaces `key` by that of the word that ends `before`, and `token`. Returns where the word starts.
-pub(super) fn write_pair(before: &[u8], token: &[u8], key: &mut Vec<u8>) -> Option<usize> {
-    let (rest, separator) = before.split_at(before.iter().rposition(|&it| is_token_byte(it))? + 1);
-    let start = rest
-        .iter()
-        .rposition(|&it| !is_token_byte(it))
-        .map_or(0, |it| it + 1);
-    let word = &rest[start..];
-    let is_pair = separator.len() <= SEPARATOR_BYTES_MAX
-        && !separator.iter().any(|it| matches!(*it, END | NOT_A_SLOT))
-        && word.len() <= TOKEN_BYTES_MAX
-        && stamp_of(word) == 0;
-    is_pair.then(|| {
-        key.clear();
-        for part in [word, &[END], separator, token, &[END]] {
-            key.extend_from_slice(part);
-        }
-        key.make_ascii_lowercase();
-        start
-    })
 }

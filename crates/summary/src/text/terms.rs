@@ -31,7 +31,7 @@ pub(crate) const CUT: u8 = 0xff;
 pub(super) const TOKEN_BYTES_MAX: usize = 40;
 const PHRASE_TOKENS_MAX: usize = 4;
 /// Between two tokens of a phrase. A long dash between spaces is eight.
-pub(super) const SEPARATOR_BYTES_MAX: usize = 8;
+const SEPARATOR_BYTES_MAX: usize = 8;
 
 /// Finds the terms of one text after another, in the same memory.
 #[derive(Default)]
