@@ -19,28 +19,54 @@ The first two were ruled out by arithmetic, not built.
 Entries say which times a file has, but not where most of its rows are. So the first merge samples the time column,
 and splits off whatever lies far from the middle 80%. That needs no clock, so it also works on history and after an outage.
 
+## A dense hour lies by service
+At first a dense pool was five minutes, and a full file never merged again. So at 1.5M rows a second any service was in 2,100 to 4,600 files a day, and
+a quiet one's day took 2,800 to 4,000 GETs and a gigabyte of footers. Rows that were hours late made files hours wide, each with every service: a trace lay in 61.
+
+| | a quiet service's day | rewrites at the full rate |
+|---|---|--:|
+| Cut only the footers by service | As many files, and so at least 4,200 GETs, however small each is. Ruled out by that arithmetic, and not built | 2.1 |
+| One merge of the hour, from files of 20 seconds | 24 files. But that is 180 inputs of 1.4 MB, 3 GB of row groups in memory, and 140,000 files while the hour is open. Not built | 3 |
+| **Levels, 16 files at a time, each cut into narrower ranges of services** | 24 files, and a few for late rows | 3.6 |
+
+Ranges must agree from one merge to the next, or each output overlaps its neighbours. They are not stored: names are divided as in a binary trie, so only the depth
+depends on the data (`policy/ranges.rs`). Late rows need no rule of their own. Their pool is six hours wide, and is divided by service like any other.
+
+- **Merging did not end,** again, in the random simulation: files were cut at a boundary, and the pieces then merged with neighbours across it.
+  A file with 12 merges behind it is now cut no more.
+- **A compactor of 160 MiB left a service in ten files.** It can merge only two at a time, and neighbours by service were too unlike in size to be worth it.
+- Leaving a busy service's files alone from 32 MB, not 96, saves 0.3 rewrites and nearly doubles the files. It was a changed constant.
+
+## Late rows into past days
+A first merge made a file, an index and a rollup for each day that it had a row of, so a row a second into each past day tripled the PUTs. Such rows now stay
+together in one uncovered file, which queries scan and each first merge takes in again, until a day has 1,000. With 25 such days, beside one flush a second,
+that is 1.23 times the PUTs (`tests/stepping.rs`). With 256 rows it was 1.59. A first version of that test listed the bucket, and so missed what had been deleted.
+
 ## Simulated
 `cargo test --release -p stratum-compact simulation -- --nocapture`, which also asserts these. One signal, 35 bytes and 2 µs a row,
-2 GiB a compactor (Kestrel: 8). Of live rows 1% are up to six hours late, and except in the trickle 1% are three hours slow and
+2 GiB and four cores a compactor (Kestrel: 8 and 8). Of live rows 1% are up to six hours late, and except in the trickle 1% are three hours slow and
 1% ten minutes fast. "Files" are those that may hold a service drawn by its traffic, in 9 cases of 10.
 
 | workload | rewrites | files, last 15 min / last hour | seconds to settle | then: files in all / for any 15 min |
 |---|---|---|---|---|
-| 10 rows/s, until midnight | 29 | 10 / 11 | 6 | 1 / 1 |
-| 40,000 rows/s, an hour | 3.9 | 38 / 59 | 17 | 30 / 12 |
-| 120,000 rows/s | 3.1 | 55 / 84 | 18 | 70 / 18 |
-| 320,000 rows/s | 2.2 | 92 / 192 | 22 | 206 / 45 |
-| 1.5M rows/s from 16 ingesters, 20 minutes | 2.1 | 286 / 298 | 22 | 253 / 55 |
-| 160,000 rows/s from 500 ingesters every 30 s, 20 minutes | 3.1 | 90 / 92 | 16 | 33 / 15 |
-| the same, every second | 3.9 | 532 / 527 | 17 | 34 / 16 |
-| 160M rows over 14 days in 5 minutes, oldest first | 2.0 | | 17 | 30 / 1 |
-| flushes in any order | 3.2 | | 34 | 52 / 3 |
-| every flush from all 14 days | 3.3 | | 34 | 43 / 4 |
+| 10 rows/s, until midnight | 33 | 11 / 13 | 10 | 1 / 1 |
+| 40,000 rows/s, an hour | 4.0 | 55 / 73 | 19 | 32 / 5 |
+| 120,000 rows/s | 3.9 | 70 / 91 | 191 | 85 / 4 |
+| 320,000 rows/s | 3.8 | 86 / 108 | 399 | 221 / 4 |
+| 1.5M rows/s from 16 ingesters, 20 minutes | 3.6 | 243 / 259 | 153 | 334 / 2 |
+| 160,000 rows/s from 500 ingesters every 30 s, 20 minutes | 3.9 | 87 / 90 | 164 | 37 / 3 |
+| the same, every second | 3.9 | 565 / 576 | 163 | 37 / 3 |
+| 160M rows over 14 days in 5 minutes, oldest first | 2.5 | | 40 | 32 / 1 |
+| flushes in any order | 3.2 | | 41 | 46 / 3 |
+| every flush from all 14 days | 3.0 | | 69 | 28 / 2 |
+
+With pools of five minutes, the rows from 120,000 to 1.5M a second had 3.1, 2.2 and 2.1 rewrites, settled in about 20 s, and then left 18, 45 and 55 files for any 15 minutes.
+Settling is longer now because it is the hour's merge. Nine rows in ten are summarized within 26 s of their first merge at the full rate, taking 2 µs a row for that.
 
 The trickle's rewrites are of files under 256 KiB. They were 121, for 5 / 7 files, until the first merge of so thin a stream was put off
 from two seconds to ten, to save PUTs ([acks.md](acks.md)).
 
-Variants, each a changed constant, all with half the memory estimate for a row. Rewrites, then files for the last 15 minutes / hour:
+Variants of the earlier policy, each a changed constant, all with half the memory estimate for a row. Rewrites, then files for the last 15 minutes / hour:
 
 | | 40,000 rows/s | 320,000 rows/s | Kestrel, settled files for 15 min |
 |---|---|---|---|
@@ -54,6 +80,7 @@ Two seconds won because at low rates files matter and a rewrite is under a tenth
 and add files for queries that name no service, so now they are made only where a window holds over two files' worth.
 
 ## Measured
+With pools of five minutes.
 `stratum-lab load` against `stratum-lab s3` at its default latency, both signals, once each. The 32 cores were shared with other
 work (load average 35 to 95), so the times are upper bounds. In every run `count(*)` equalled the catalog's rows.
 
@@ -81,7 +108,7 @@ Planning takes 67 ms over 400,000 made-up settled files, and 230 ms over 1.4M. S
   services, so a service is in two or three.
 
 ## Known limits
-- From about 300,000 rows/s, the last 15 minutes are over 90 files, and a day is thousands. Another rewrite would cure that, at 2 µs a row.
+- From about 300,000 rows/s, the last 15 minutes are about 90 files or more, most of them flushed or waiting for their summary.
 - With 500 ingesters flushing every second, a query meets about a second of their flushes whatever the policy does.
 - Dense history in which every request spans the whole period is never sorted by time across files.
 - A past day over 16 MiB keeps a second file if that is under a 32nd of the first.

@@ -35,6 +35,31 @@ Until then queries use the old objects, and only those that need the damaged byt
 
 None of the others was built.
 
+## Memory
+On `wide`, a node had reached 10.6 GB with `--memory 8GiB`. A summary was charged 128 bytes a row while it was built. Counted at the allocator, with the builder of that day:
+
+| rows in one summary | bytes a row: at the peak | in the summary |
+|---|--:|--:|
+| one second of `wide`'s logs | 967 | 55 |
+| five seconds | 457 | 26 |
+| nine minutes of `dense`'s | 237 | 6 |
+| `wide`'s spans | 108 | 9 |
+
+So jobs took up to seven times their charge, since the cost goes by the template. The charge is now an allowance, which the job holds itself to by finishing one summary and
+starting another. It first did that between files, which left each summary a few seconds of every service, and so large. Now it does so between services. The largest node of
+`wide --scale 0.12`, with every file summarized, was 2.9 and 2.4 GB in two runs.
+
+Those runs also showed summaries waiting for minutes: a long merge always went first, and the two did not fit into memory together. Live jobs are now cut to fit beside the largest merge.
+
+## Taking rows out
+A summary folds rare keys together, so a row's counts cannot be subtracted. Instead its file is replaced while it is a source. A test does that, and the summary that comes out
+is the same, byte for byte, as that of a store that never had the rows. Until the last swap the old summary still counts them. No command does this yet.
+
+## Retention classes
+An entry may say for how many days its rows are kept. A first merge sorts rows into such classes, nothing mixes two afterwards, and the leader drops a class's day, with all
+that is derived from it, in one version. So queries need know nothing of classes, at the price that rows stay visible to the end of their day and through the grace.
+A first merge decodes its inputs once for each class. **No setting gives a compactor rules yet,** so only tests have classes.
+
 ## Known limits
 - **A dense day's oldest objects span the day,** so losing one of those still reads the day, though it rewrites nothing and delays nothing. Only redundancy can
   cure that. Hourly copies would double the index. Parity over each 16 parts would add 6%, and repair any one from the other 15. Neither is built.

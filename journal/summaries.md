@@ -15,7 +15,7 @@ at a time and then merged: 4 to 5M logs and over 1M spans, which are seven minut
 | Build every 20 s, from exactly the commits between two versions | Summaries always equal some snapshot. It needs a job of its own, which reads the rows again, and first merges must not cross its cuts. Not built |
 | **A flag on each data file.** Any merge of 100,000 rows summarizes those that are not yet | Chosen. A query adds summaries to a scan of the other files, as it does with rollups, so any snapshot is exact. The rows are decoded already |
 
-The price is that a merge at Kestrel's full rate sees about a second of rows, which repeat less than twenty seconds would.
+That has since become a job of its own, which keeps the flag ([deriving.md](deriving.md)). The price had been that a merge at Kestrel's full rate saw about a second of rows, which repeat less than twenty seconds do.
 
 ## Levels
 
@@ -98,4 +98,4 @@ Commit ea33b0a let it summarize, and 1e98173 undid that. One run each, on `wide 
 | 5,000 | 84.1 | 18.4 | 10.6 GB, of 8 GiB allowed | 19% fail |
 
 Something that summaries use is not charged to `--memory`, or not enough: the
-compactor's flat 128 bytes for each row that it summarizes is the first suspect. The higher threshold hides that, and does not cure it.
+compactor's flat 128 bytes for each row that it summarizes is the first suspect. That was it: [deriving.md](deriving.md#memory) has the figures and the cure.
