@@ -51,6 +51,20 @@ starting another. It first did that between files, which left each summary a few
 
 Those runs also showed summaries waiting for minutes: a long merge always went first, and the two did not fit into memory together. Live jobs are now cut to fit beside the largest merge.
 
+## Merging summaries
+They merge as indexes do ([index-at-scale.md](index-at-scale.md)), with two differences. One that is built too large to merge with its like is cut at once; those would have piled up.
+And they come 20 to 60 s apart, so a pool of them counts as quiet only after 90 s. A day was simulated, following one key, at three cells a row:
+
+| the largest input must take in | `dense`: rewrites, most objects | 1.5M rows a second |
+|---|--:|--:|
+| **one and a half times its size** | 7.0, 13 | 8.5, 27 |
+| three times, in parts | 6.5, 16 | 7.3, 31 |
+| seven times | 5.6, 22 | 6.5, 39 |
+| enough to fill it | 5.0, 28 | 4.6, 54 |
+
+The last would save about two and a half cores at the full rate, and double what every count of today reads. Queries come first. The others were a changed constant.
+A finished day keeps 3 to 7 objects for a key, since nothing merges it down to one.
+
 ## Taking rows out
 A summary folds rare keys together, so a row's counts cannot be subtracted. Instead its file is replaced while it is a source. A test does that, and the summary that comes out
 is the same, byte for byte, as that of a store that never had the rows. Until the last swap the old summary still counts them. No command does this yet.

@@ -8,13 +8,13 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use itertools::Itertools;
-use stratum_model::{DAY, Entry, Nanos, Part};
+use stratum_model::{DAY, Entry, Kind, Nanos, Part};
 
 use super::{
     job::{Files, Job, Step},
     limits::Limits,
     tiers::longest_prefix,
-    waiting::{Observer, QUIET_WAIT},
+    waiting::{Observer, QUIET_WAIT, SUMMARIES_QUIET_WAIT},
 };
 
 /// Rewriting this many postings or cells takes about as long as fetching them.
@@ -41,7 +41,6 @@ pub(super) fn plan(
             object.rederiving,
         )
     };
-    let wait = QUIET_WAIT.of(is_writing);
     let mut jobs = Vec::new();
     for ((kind, day, peers, _), entry_set) in objects
         .into_iter()
@@ -52,6 +51,12 @@ pub(super) fn plan(
         let (taken, free): (Files, Files) = entry_set
             .into_iter()
             .partition(|object| observer.is_taken(object));
+        let waits = if kind == Kind::Summary {
+            SUMMARIES_QUIET_WAIT
+        } else {
+            QUIET_WAIT
+        };
+        let wait = waits.of(is_writing);
         let are_hash_parts = kind.is_cut_by_hash() && peers > 1;
         // Nothing comes to a part between two cuts of the one above it, however much is still to
         // come today.
@@ -151,7 +156,7 @@ mod tests {
     use std::collections::HashSet;
 
     use rand::{Rng, SeedableRng, rngs::SmallRng};
-    use stratum_model::{HOUR, Kind, SECOND, TimeRange};
+    use stratum_model::{HOUR, SECOND, TimeRange};
 
     use super::*;
     use crate::policy::made_up_file;
@@ -219,17 +224,24 @@ mod tests {
     /// The bounds are on how often a posting is rewritten, and on the objects that a look-up reads:
     /// at most, and once settled.
     #[track_caller]
-    fn check_dense_day(postings_per_second: u64, rewrites_max: f64, objects_max: [usize; 2]) {
+    fn check_dense_day(
+        kind: Kind,
+        postings_per_second: u64,
+        rewrites_max: f64,
+        objects_max: [usize; 2],
+    ) {
         let (mut day, random) = (Day::default(), &mut SmallRng::seed_from_u64(1));
         let (mut running, mut rewritten, mut most) = (Vec::<(Nanos, Job)>::new(), 0, 0);
         for now in (TODAY..TODAY + DAY + HOUR).step_by(SECOND as usize) {
             day.now = now;
-            if now < TODAY + DAY {
-                day.add(
-                    Kind::Index,
-                    Part::WHOLE,
-                    postings_per_second * random.random_range(70..=130) / 100,
-                );
+            // A thin stream's summaries come further apart.
+            let seconds = match kind {
+                Kind::Summary => (2_000_000 / postings_per_second).clamp(1, 20),
+                _ => 1,
+            };
+            if now < TODAY + DAY && now % (seconds as Nanos * SECOND) == 0 {
+                let rows = postings_per_second * seconds * random.random_range(70..=130) / 100;
+                day.add(kind, Part::WHOLE, rows);
             }
             for (_, job) in running.extract_if(.., |(end, _)| *end <= now) {
                 let (part, pieces) = (
@@ -238,7 +250,7 @@ mod tests {
                 );
                 day.objects.retain(|object| !job.inputs.contains(object));
                 day.add(
-                    Kind::Index,
+                    kind,
                     part.divide(pieces).next().unwrap(),
                     job.rows() / u64::from(pieces),
                 );
@@ -267,9 +279,16 @@ mod tests {
 
     #[test]
     fn a_dense_day_of_index_is_few_objects_for_few_rewrites() {
-        check_dense_day(140_000, 11.0, [26, 4]);
-        check_dense_day(1_410_000, 11.0, [26, 4]);
-        check_dense_day(4_200_000, 11.0, [28, 6]);
+        check_dense_day(Kind::Index, 140_000, 11.0, [26, 4]);
+        check_dense_day(Kind::Index, 1_410_000, 11.0, [26, 4]);
+        check_dense_day(Kind::Index, 4_200_000, 11.0, [28, 6]);
+    }
+
+    #[test]
+    fn so_is_a_dense_day_of_summaries() {
+        check_dense_day(Kind::Summary, 27_000, 7.5, [15, 4]);
+        check_dense_day(Kind::Summary, 1_000_000, 10.0, [20, 4]);
+        check_dense_day(Kind::Summary, 4_500_000, 9.0, [29, 8]);
     }
 
     #[test]

@@ -19,6 +19,11 @@ pub(super) const QUIET_WAIT: Waits = Waits {
     writing: 15 * SECOND,
     idle: 2 * SECOND,
 };
+/// The same, for summaries, which come up to a minute apart.
+pub(super) const SUMMARIES_QUIET_WAIT: Waits = Waits {
+    writing: 90 * SECOND,
+    ..QUIET_WAIT
+};
 /// The same, if the merge would mostly rewrite one file, which is a waste if more is still to come.
 pub(super) const LOPSIDED_WAIT: Waits = Waits {
     writing: 60 * SECOND,
