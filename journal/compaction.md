@@ -27,7 +27,7 @@ a quiet one's day took 2,800 to 4,000 GETs and a gigabyte of footers. Rows that 
 |---|---|--:|
 | Cut only the footers by service | As many files, and so at least 4,200 GETs, however small each is. Ruled out by that arithmetic, and not built | 2.1 |
 | One merge of the hour, from files of 20 seconds | 24 files. But that is 180 inputs of 1.4 MB, 3 GB of row groups in memory, and 140,000 files while the hour is open. Not built | 3 |
-| **Levels, 16 files at a time, each cut into narrower ranges of services** | 24 files, and a few for late rows | 3.6 |
+| **Levels, 16 files at a time, each cut into narrower ranges of services** | 15 files in six simulated hours, late rows included. A trace of four services may lie in 27 | 3.6 |
 
 Ranges must agree from one merge to the next, or each output overlaps its neighbours. They are not stored: names are divided as in a binary trie, so only the depth
 depends on the data (`policy/ranges.rs`). Late rows need no rule of their own. Their pool is six hours wide, and is divided by service like any other.
@@ -109,6 +109,7 @@ Planning takes 67 ms over 400,000 made-up settled files, and 230 ms over 1.4M. S
 
 ## Known limits
 - From about 300,000 rows/s, the last 15 minutes are about 90 files or more, most of them flushed or waiting for their summary.
+- Today is planned whole each time. Over six simulated hours at the full rate that took 24 ms on average, and it grows through the day.
 - With 500 ingesters flushing every second, a query meets about a second of their flushes whatever the policy does.
 - Dense history in which every request spans the whole period is never sorted by time across files.
 - A past day over 16 MiB keeps a second file if that is under a 32nd of the first.

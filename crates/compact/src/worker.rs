@@ -115,7 +115,7 @@ impl Worker {
         let (step, started) = (job.name(), Instant::now());
         let outputs = in_background(job.step, move || -> Result<_, FormatError> {
             match rate {
-                Some(rows_per_second) => derive(&job, inputs, keep_since, rows_per_second),
+                Some(rows_per_second) => derive(&job, &inputs, keep_since, rows_per_second),
                 None => merge(&job, &inputs, keep_since, &rules, limits),
             }
         });

@@ -89,7 +89,7 @@ impl Job {
 
     /// What its summary may take while it is built.
     pub fn summary_memory_bytes(&self) -> u64 {
-        limits::summary_memory(self.rows())
+        limits::summary_memory(self.rows()) + limits::summary_memory_floor(self.rows())
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -99,7 +99,10 @@ impl Job {
             _ => limits::memory_to_merge,
         };
         let of_inputs: u64 = self.inputs.iter().map(|input| memory_of(input)).sum();
-        limits::row_group_memory(self.rows()) + of_inputs
+        let summarizes =
+            matches!(self.step, Step::Summarize | Step::Rederive) && self.wanted().summary;
+        let floor = u64::from(summarizes) * limits::summary_memory_floor(self.rows());
+        limits::row_group_memory(self.rows()) + floor + of_inputs
     }
 }
 

@@ -18,8 +18,8 @@ const MEMORY_PER_CELL: u64 = 64;
 const MEMORY_PER_SUMMARY_WEIGHT: u64 = 16;
 /// For the postings and cells of a row, while its first merge runs.
 const MEMORY_TO_COVER_A_ROW: u64 = 96;
-/// An allowance, not an estimate: a summary takes memory by the template and the term, so a job that
-/// has used this up finishes the summary and starts another.
+/// An allowance, not an estimate. A summary takes memory by the template and the term, up to 1,000
+/// bytes a row, so a job builds as many, one after another, as it needs to stay within this.
 const MEMORY_TO_SUMMARIZE_A_ROW: u64 = 128;
 
 #[derive(Clone, Copy, Debug)]
@@ -44,10 +44,11 @@ impl Limits {
 
     /// For first merges and summaries, which must find room beside the largest merge.
     pub fn live(self) -> Self {
-        // Each of the two also has a row group that it is writing.
+        // What the two need whatever their inputs.
+        let fixed = 2 * row_group_memory(u64::MAX) + summary_memory_floor(u64::MAX);
         let rest = self.job_memory_bytes / 5 * 3;
         Self {
-            job_memory_bytes: rest - (2 * row_group_memory(u64::MAX)).min(rest / 4),
+            job_memory_bytes: rest - fixed.min(rest / 4),
             ..self
         }
     }
@@ -131,6 +132,11 @@ pub(super) fn memory_to_derive(file: &Entry) -> u64 {
 
 pub(super) fn summary_memory(rows: u64) -> u64 {
     rows * MEMORY_TO_SUMMARIZE_A_ROW
+}
+
+/// Besides that, so that a small job makes one summary.
+pub(super) fn summary_memory_floor(rows: u64) -> u64 {
+    rows.min(32 << 10) * 1024
 }
 
 /// A decoded row is about 420 bytes. The rest is for sorting it, and for what the allocator holds

@@ -552,13 +552,12 @@ fn kestrel() {
     assert!(report.summary_seconds <= 30 && report.puts_per_second <= 22);
 }
 
-/// The policy treats each day by itself, so a month is thirty of these. docs/sizing.md has the figures.
+/// As long as its widest pool, that of late rows. A month is 120 of these; docs/sizing.md has the figures.
 #[test]
-#[ignore = "takes a quarter of an hour"]
-fn a_whole_day_of_kestrel() {
-    let hours = std::env::var("STRATUM_HOURS").map_or(24, |hours| hours.parse().unwrap());
-    let day = Workload {
-        seconds: hours * 3_600,
+#[ignore = "takes ten minutes"]
+fn six_hours_of_kestrel() {
+    let hours = Workload {
+        seconds: 6 * 3_600,
         flushes_per_second: 32.0,
         live_rows_per_second: 1_500_000,
         wrong_clocks: false,
@@ -567,7 +566,7 @@ fn a_whole_day_of_kestrel() {
         tick: SECOND,
         ..LIVE
     };
-    println!("{:?}", day.run(1));
+    println!("{:?}", hours.run(1));
 }
 
 /// A scale model: with `--memory 160MiB`, files are a 25th of their full size.

@@ -1,6 +1,9 @@
 //! Makes data files by merging other files.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
 use bytes::Bytes;
@@ -100,16 +103,19 @@ pub fn merge_files(
     outputs.finish()
 }
 
-/// Shows each row group of a whole file to `visit`. Of the fixed columns it has only `columns`, which
-/// must include the time and the service.
+/// Shows each row group of a whole file to `visit`, if it has a service that is taken. Of the fixed
+/// columns it has only `columns`, which must include the time and the service.
 pub fn visit_file(
     entry: &Entry,
     bytes: &Bytes,
     columns: &[Fixed],
+    takes_service: impl Fn(&str) -> bool,
     mut visit: impl FnMut(&Rows),
 ) -> Result<(), FormatError> {
     let file = WholeFile::open(entry, bytes)?;
-    for group in 0..file.footer.groups().len() {
+    let segments = file.footer.segments(Severities::of(entry.signal));
+    let taken = segments.filter(|(_, segment)| takes_service(segment.service));
+    for group in BTreeSet::from_iter(taken.map(|(group, _)| group)) {
         visit(&file.rows(group, columns)?);
     }
     Ok(())

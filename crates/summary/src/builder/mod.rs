@@ -50,12 +50,22 @@ impl Summarizer {
 
     /// Counts the rows of a whole data file.
     pub fn add_file(&mut self, entry: &Entry, bytes: &Bytes) -> Result<(), FormatError> {
+        self.add_services(entry, bytes, &|_| true)
+    }
+
+    /// Counts the rows of some services in a whole data file, and decodes few others.
+    pub fn add_services(
+        &mut self,
+        entry: &Entry,
+        bytes: &Bytes,
+        takes: &dyn Fn(&str) -> bool,
+    ) -> Result<(), FormatError> {
         use Fixed::*;
         let columns: &[Fixed] = match self.signal {
             Signal::Logs => &[Time, Service, Host, Level, Body],
             Signal::Spans => &[Time, Service, Host, Status, Name, Kind, Duration, Events],
         };
-        visit_file(entry, bytes, columns, |rows| self.add(rows))
+        visit_file(entry, bytes, columns, takes, |rows| self.add(rows, takes))
     }
 
     /// About the most that it takes, if it is finished now.
@@ -64,12 +74,16 @@ impl Summarizer {
         services.map(ServiceRows::memory_bytes).sum()
     }
 
-    fn add(&mut self, rows: &Rows) {
+    fn add(&mut self, rows: &Rows, takes: &dyn Fn(&str) -> bool) {
         let since = self.keep_since;
         let place = |row: stratum_format::Row<'_>| row.time().div_euclid(DAY) * DAY;
         let mut rows = rows.iter().filter(|row| row.time() >= since).peekable();
         while let Some(&first) = rows.peek() {
             let (day, service) = (place(first), first.service());
+            if !takes(service) {
+                while rows.next_if(|&row| row.service() == service).is_some() {}
+                continue;
+            }
             let counted = self
                 .days
                 .entry(day)
