@@ -55,6 +55,13 @@ what a slot hid. That took three changes: templates keep their case, patterns dr
 rule looks at a length in bytes. A property test holds the two together. A pattern also masks to itself, so it stands in for the body, and the
 request's own formulas run on it unchanged. Lower-case templates would have needed a second query, to find a spelling for each pattern.
 
+### Millions of rows
+
+On `dense` a service's two hours, 15M rows, have so many rare texts that grouping them by step took more memory than the node had, from summaries
+or not. Listing only the commonest texts, unmerged, would have needed the same groups first. So beyond a million rows the patterns are found in a
+sample and then counted in all rows, by a key that is the first of them to match. That bounds the groups, and a merged pattern's count is
+exact even for words that the sample never had. What is lost is a pattern that is both rare and no error.
+
 ## Relations become lists of ids
 
 `in_trace:` is a semi-join, and a scan has none. The node first finds the traces, from whichever side has at most 20,000 rows, and the search

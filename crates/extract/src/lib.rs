@@ -18,6 +18,7 @@ use arrow::{
     datatypes::DataType,
 };
 use regex::{Regex, RegexBuilder};
+use stratum_patterns::{LINE_BREAK, PatternList};
 
 /// Of a compiled regular expression.
 const REGEX_BYTES_MAX: usize = 1 << 20;
@@ -29,6 +30,8 @@ const REGEX_TEXT_BYTES_MAX: usize = 64 << 10;
 pub enum Extraction {
     /// The text with its values masked, as `stratum_patterns` does it.
     Pattern,
+    /// Of a masked text: the first of these patterns that it matches. `LINE_BREAK` parts them.
+    FirstPattern(String),
     /// A field of the JSON object in the text. Dots lead into objects and arrays, or are part of a
     /// key.
     Json(String),
@@ -49,12 +52,14 @@ stratum_wire::oneof!(Extraction {
     4 Regex(regex),
     5 Exceptions,
     6 Values,
+    7 FirstPattern(patterns),
 });
 
 impl Extraction {
     /// The functions that SQL lacks otherwise, and how many constant texts follow the value.
-    pub const FUNCTIONS: [(&str, usize); 5] = [
+    pub const FUNCTIONS: [(&str, usize); 6] = [
         ("log_pattern", 0),
+        ("first_pattern", 1),
         ("json_field", 1),
         ("logfmt_field", 1),
         ("exceptions", 0),
@@ -65,6 +70,7 @@ impl Extraction {
     pub fn named(name: &str, arguments: &[&str]) -> Option<Self> {
         Some(match (name, arguments) {
             ("log_pattern", []) => Self::Pattern,
+            ("first_pattern", &[patterns]) => Self::FirstPattern(patterns.into()),
             ("json_field", &[path]) => Self::Json(path.into()),
             ("logfmt_field", &[key]) => Self::Logfmt(key.into()),
             ("regexp_match", &[regex]) => Self::Regex(regex.into()),
@@ -78,6 +84,7 @@ impl Extraction {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Pattern => "log_pattern",
+            Self::FirstPattern(_) => "first_pattern",
             Self::Json(_) => "json_field",
             Self::Logfmt(_) => "logfmt_field",
             Self::Regex(_) => "regexp_match",
@@ -90,7 +97,10 @@ impl Extraction {
     pub fn arguments(&self) -> Vec<&str> {
         match self {
             Self::Pattern | Self::Exceptions | Self::Values => Vec::new(),
-            Self::Json(text) | Self::Logfmt(text) | Self::Regex(text) => vec![text],
+            Self::FirstPattern(text)
+            | Self::Json(text)
+            | Self::Logfmt(text)
+            | Self::Regex(text) => vec![text],
         }
     }
 }
@@ -100,6 +110,7 @@ impl Extraction {
 pub struct Extractor {
     extraction: Extraction,
     regex: Option<Regex>,
+    patterns: Option<Arc<PatternList>>,
 }
 
 impl Extractor {
@@ -113,8 +124,13 @@ impl Extractor {
             ),
             _ => None,
         };
+        let patterns = match extraction {
+            Extraction::FirstPattern(all) => Some(PatternList::new(all.split(LINE_BREAK)).into()),
+            _ => None,
+        };
         Ok(Self {
             extraction: extraction.clone(),
+            patterns,
             regex,
         })
     }
@@ -140,6 +156,9 @@ impl Extractor {
                 Extraction::Pattern => {
                     stratum_patterns::mask(text, &mut scratch);
                     Some(Cow::Borrowed(scratch.as_str()))
+                }
+                Extraction::FirstPattern(_) => {
+                    self.patterns.as_ref()?.first_match(text).map(Cow::Borrowed)
                 }
                 Extraction::Json(path) => json::field(text, path).map(Cow::Owned),
                 Extraction::Logfmt(key) => logfmt::field(text, key),
@@ -218,6 +237,8 @@ mod tests {
         check("regexp_match", &[r"\w+ (\d+)"], "it took 12 ms", Some("12"));
         check("regexp_match", &[r"(\d+)"], "it hung", None);
         check("log_pattern", &[], "it took 12 ms", Some("it took <*> ms"));
+        check("first_pattern", &["a b↵<_> c↵a <_>"], "a c", Some("<_> c"));
+        check("first_pattern", &["a b↵<_> c↵a <_>"], "b b", None);
         let events = r#"[{"name":"retry","attributes":{"why":"busy"}},
             {"name":"exception","attributes":{"exception.type":"Oops","exception.stacktrace":"a\n\tb"}}]"#;
         check("exceptions", &[], events, Some("Oops\na\n\tb\n"));

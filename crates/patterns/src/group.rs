@@ -44,13 +44,10 @@ pub struct Group {
 }
 
 impl Group {
-    /// Of one text, which has this place in the list.
-    pub fn alone(text: &str, place: usize) -> Self {
-        Self {
-            pattern: text.to_owned(),
-            exceptions: Vec::new(),
-            members: vec![place],
-        }
+    /// Whether a search can spell it.
+    pub fn is_short_enough(&self) -> bool {
+        let exceptions = self.exceptions.iter().map(|it| it.len() + 16);
+        self.pattern.len() + exceptions.sum::<usize>() <= GROUP_BYTES_MAX
     }
 }
 
@@ -67,22 +64,27 @@ pub fn group(texts: &[&str]) -> Vec<Group> {
             .into_iter()
             .filter(|&it| owners[it].is_none())
             .collect();
-        let bytes = pattern.len() + exceptions.iter().map(|it| it.len() + 16).sum::<usize>();
+        let group = Group {
+            pattern,
+            exceptions,
+            members,
+        };
         // An exception must not also match a text that is left to this group. It cannot: it would
         // have taken that text.
-        if members.len() > 1 && bytes <= GROUP_BYTES_MAX {
-            members
+        if group.members.len() > 1 && group.is_short_enough() {
+            group
+                .members
                 .iter()
                 .for_each(|&member| owners[member] = Some(groups.len()));
-            groups.push(Group {
-                pattern,
-                exceptions,
-                members,
-            });
+            groups.push(group);
         }
     }
     let alone = (0..texts.len()).filter(|&it| owners[it].is_none());
-    groups.extend(alone.map(|it| Group::alone(texts[it], it)));
+    groups.extend(alone.map(|it| Group {
+        pattern: texts[it].to_owned(),
+        exceptions: Vec::new(),
+        members: vec![it],
+    }));
     groups
 }
 

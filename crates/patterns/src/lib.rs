@@ -12,11 +12,14 @@
 //! ```
 //!
 //! A pattern is also a test of a masked text, by [`regex_of`]. That is how a search finds exactly
-//! the rows that were counted for it.
+//! the rows that were counted for it. Where the texts are too many to group, a sample is grouped, and
+//! all rows are counted by a [`PatternList`].
 
 mod dumps;
 mod group;
+mod list;
 mod mask;
 
 pub use group::{ANY_WORD, Group, group, regex_of};
+pub use list::{PatternList, overlap};
 pub use mask::{LINE_BREAK, VALUE, mask, of_template};

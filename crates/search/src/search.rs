@@ -2,8 +2,9 @@
 
 use itertools::Itertools;
 use stratum_model::{Signal, TimeRange, TraceId};
+use stratum_patterns::LINE_BREAK;
 use stratum_plan::{
-    AttributeMap, Column, Extraction, Fixed, Measure, Output, Pattern, Predicate, Scalar,
+    AttributeMap, Column, Extraction, Fixed, Literal, Measure, Output, Pattern, Predicate, Scalar,
     ScanRequest, SortKey,
 };
 
@@ -216,16 +217,43 @@ impl Search {
         )
     }
 
-    /// A masked text, a step's start, a level or status, and a count.
-    pub fn patterns(&self, times: TimeRange, steps: Steps) -> ScanRequest {
+    /// A masked text, a step's start, a level or status, and a count. With a list of patterns, the text
+    /// is the first of those that it matches, or NULL.
+    pub fn patterns(
+        &self,
+        times: TimeRange,
+        steps: Steps,
+        among: Option<&[String]>,
+    ) -> ScanRequest {
         let mut request = self.histogram(times, steps);
         if let Output::Groups { keys, .. } = &mut request.output {
             keys.insert(
                 0,
-                Scalar::from(text_column(self.signal)).extract(Extraction::Pattern),
+                match among {
+                    Some(all) => self
+                        .masked()
+                        .extract(Extraction::FirstPattern(all.join(LINE_BREAK))),
+                    None => self.masked(),
+                },
             );
         }
         request
+    }
+
+    /// The time and the masked text of each row, or only of each error, newest first.
+    pub fn last_patterns(&self, times: TimeRange, of_errors: bool) -> ScanRequest {
+        let mut request =
+            self.request(times, Output::Rows(vec![Fixed::Time.into(), self.masked()]));
+        if of_errors {
+            let errors = ["ERROR", "FATAL"].map(Literal::from).into();
+            let is_error = Predicate::In(Fixed::severity(self.signal).into(), errors);
+            request.predicate = Predicate::all([request.predicate, is_error]);
+        }
+        request.ordered_by([SortKey::descending(0), SortKey::ascending(1)])
+    }
+
+    fn masked(&self) -> Scalar {
+        Scalar::from(text_column(self.signal)).extract(Extraction::Pattern)
     }
 
     /// The newest rows of a `share` of all. A hash picks that share, so that the same search gets

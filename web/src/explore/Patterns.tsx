@@ -52,7 +52,7 @@ export function Patterns({ scope, onNarrow }: { scope?: api.Scope; onNarrow(term
         <SoFar preview={exact ? undefined : soFar} />
         <span className="grow clip muted number">
           {data.only_commonest
-            ? "Only the commonest messages. Name a service to see all."
+            ? "Found in a sample, and counted in all rows. Narrow the search to see rare ones."
             : data.distinct > data.patterns.length && `of ${plural(data.distinct, "pattern")}`}
         </span>
         <ExportButton table={exact && (() => table)} isPartial={data.partial} />

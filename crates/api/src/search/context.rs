@@ -112,6 +112,8 @@ pub struct SearchContext {
     /// Leaves out the rows that were stored by this version.
     pub arrived_after: Option<Version>,
     pub allow_partial: bool,
+    /// Its scans only prepare the search just now, and are no progress.
+    pub is_preliminary: bool,
     pub deadline: Instant,
     pub catalog: Catalog,
     pub now: Nanos,
@@ -193,6 +195,7 @@ async fn handle<T: Route>(
             snapshot: request.snapshot,
             arrived_after: None,
             allow_partial: request.allow_partial.unwrap_or(false),
+            is_preliminary: false,
             deadline: started + timeout,
             catalog,
             queries,
@@ -399,7 +402,7 @@ impl SearchContext {
             snapshot: self.snapshot,
             arrived_after: self.arrived_after,
             watch: self.watch.clone(),
-            is_preliminary: false,
+            is_preliminary: self.is_preliminary,
         }
     }
 

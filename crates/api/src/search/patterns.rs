@@ -3,10 +3,11 @@
 //! One scan counts the rows by masked text, step of time and severity. `stratum-patterns` then
 //! merges the texts, and the counts of a pattern's texts are added up. So every count is exact.
 //!
-//! Millions of different texts cannot all be held. A second scan then counts only the commonest, and
-//! those are not merged, since a merged pattern might lack the rows of rarer texts.
+//! Millions of rows have too many different texts to hold, most of them rare. Then the patterns are
+//! found in a sample, and the scan counts every row by the first of those that it matches. The counts
+//! are still exact, but a pattern that the sample lacks is not listed.
 
-use std::{cmp::Reverse, collections::HashMap};
+use std::{cmp::Reverse, collections::HashMap, time::Duration};
 
 use arrow::{
     array::{AsArray, RecordBatch},
@@ -16,14 +17,12 @@ use axum::response::Response;
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use stratum_patterns::Group;
-use stratum_plan::{Literal, Predicate, SortKey};
+use stratum_model::TimeRange;
+use stratum_patterns::{Group, overlap};
+use stratum_query::QueryError;
 use stratum_search::{Search, Steps, format_time, spell_pattern};
 
-use super::{
-    context::{Route, SearchContext},
-    counts::count_by_step,
-};
+use super::context::{Route, SearchContext};
 use crate::failure::Failure;
 
 const PATTERNS_MAX: usize = 10_000;
@@ -31,8 +30,16 @@ const PATTERNS_MAX: usize = 10_000;
 const STEPS_MAX: usize = 32;
 /// Of masked text, step and severity. They take about 100 MB.
 const GROUPS_MAX: usize = 500_000;
-/// Of the texts that are counted again, if there were more groups than that.
-const COMMONEST_TEXTS_MAX: usize = 2000;
+/// With more matches than this, there may well be that many groups.
+const ROWS_MAX: i64 = 1_000_000;
+/// For counting the matches. A search that counts cannot answer so soon goes on without.
+const COUNT_TIMEOUT: Duration = Duration::from_millis(500);
+/// The sample is of the last rows of each slice of the range, and of its last errors, which are rare
+/// and matter most.
+const SAMPLE_SLICES: usize = 8;
+const SAMPLE_ROWS: [(bool, usize); 2] = [(false, 4000), (true, 1000)];
+/// Of those that the sample has.
+const COUNTED_PATTERNS_MAX: usize = 2000;
 /// The logarithm of how unlikely it must be that chance kept a pattern out of a stretch of time.
 /// Thousands of patterns are looked at.
 const SURPRISE_MIN: f64 = 12.0;
@@ -51,7 +58,7 @@ pub(super) struct PatternsReply {
     patterns: Vec<Pattern>,
     /// How many there are, listed or not.
     distinct: usize,
-    /// There were too many different messages, so only the commonest are listed, each by itself.
+    /// The patterns are those of a sample. Their counts are exact, but some rows are in none of them.
     only_commonest: bool,
     /// Of the first step of `counts`.
     start: String,
@@ -91,44 +98,104 @@ impl Route for PatternsRequest {
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
         context.end_now_unless_told();
-        let steps = context.steps(STEPS_MAX);
-
-        let times = context.times;
-        let request = move |it: &Search| {
-            let largest = it
-                .patterns(times, steps)
-                .ordered_by([SortKey::descending(3)]);
-            largest.limited_to(GROUPS_MAX + 1)
-        };
-        let mut table = context.scan_matches(request).await?;
-        let mut all_rows = None;
-        if table.num_rows() > GROUPS_MAX {
-            let texts = table.column(0).as_string_view().iter().flatten().unique();
-            let texts: Vec<Literal> = texts.take(COMMONEST_TEXTS_MAX).map(Literal::from).collect();
-            let request = move |search: &Search| {
-                let mut request = search.patterns(times, steps);
-                let is_common = Predicate::In(request.output.parts().0[0].clone(), texts.clone());
-                request.predicate = Predicate::all([request.predicate, is_common]);
-                request
-            };
-            table = context.scan_matches(request).await?;
-            let by_step = count_by_step(&mut context, times, steps).await?;
-            all_rows = Some(by_step.values().map(|it| it.values().sum()).collect());
+        let (times, steps) = (context.times, context.steps(STEPS_MAX));
+        let mut table = None;
+        if !has_many_rows(&mut context, steps).await {
+            let request =
+                move |it: &Search| it.patterns(times, steps, None).limited_to(GROUPS_MAX + 1);
+            table =
+                Some(context.scan_matches(request).await?).filter(|it| it.num_rows() <= GROUPS_MAX);
         }
+        let (table, listed) = match table {
+            Some(table) => (table, None),
+            None => {
+                let listed = find_in_sample(&mut context).await?;
+                let patterns = Vec::from_iter(listed.iter().map(|it| it.pattern.clone()));
+                let request = move |it: &Search| it.patterns(times, steps, Some(&patterns));
+                (context.scan_matches(request).await?, Some(listed))
+            }
+        };
         let limit = self.limit.unwrap_or(100).min(PATTERNS_MAX);
         let work = move |context: SearchContext| {
-            context.respond(reply(&context.search, &table, all_rows, steps, limit))
+            context.respond(reply(&context.search, &table, listed, steps, limit))
         };
         context.respond_after(work).await
     }
 }
 
-/// `table` is the answer to [`Search::patterns`]. If it has only the commonest texts, `all_rows` has
-/// the number of matches in each step.
+async fn has_many_rows(context: &mut SearchContext, steps: Steps) -> bool {
+    context.is_preliminary = true;
+    let counts = context
+        .try_scan(
+            context.search.histogram(context.times, steps),
+            COUNT_TIMEOUT,
+        )
+        .await;
+    context.is_preliminary = false;
+    counts.is_some_and(|it| {
+        it.column(2)
+            .as_primitive::<Int64Type>()
+            .values()
+            .iter()
+            .sum::<i64>()
+            > ROWS_MAX
+    })
+}
+
+/// The commonest patterns, in the order in which they take their rows. Their members mean nothing.
+async fn find_in_sample(context: &mut SearchContext) -> Result<Vec<Group>, Failure> {
+    let (times, slices) = (context.times, Steps::covering(context.times, SAMPLE_SLICES));
+    let requests =
+        slices
+            .starts()
+            .cartesian_product(SAMPLE_ROWS)
+            .map(|(start, (of_errors, rows))| {
+                let slice = TimeRange::window(start, slices.length).intersection(times);
+                move |it: &Search| it.last_patterns(slice, of_errors).limited_to(rows)
+            });
+    context.is_preliminary = true;
+    let tables = context.scan_all_matches(requests.collect()).await?;
+    context.is_preliminary = false;
+    let find = move || commonest(&tables);
+    Ok(tokio::task::spawn_blocking(find)
+        .await
+        .map_err(QueryError::from)?)
+}
+
+/// `tables` are answers to [`Search::last_patterns`].
+fn commonest(tables: &[RecordBatch]) -> Vec<Group> {
+    let sampled = tables
+        .iter()
+        .flat_map(|it| it.column(1).as_string_view().iter().flatten());
+    // An empty pattern also stands for the rows without a body, which no list can match.
+    let sampled = sampled
+        .filter(|it| !it.is_empty())
+        .sorted()
+        .dedup_with_count();
+    let (counts, texts): (Vec<_>, Vec<_>) = sampled.unzip();
+    let rows = |group: &Group| group.members.iter().map(|&it| counts[it]).sum::<usize>();
+    let groups = stratum_patterns::group(&texts).into_iter().enumerate();
+    let groups = groups
+        .sorted_by_key(|it| Reverse(rows(&it.1)))
+        .take(COUNTED_PATTERNS_MAX);
+    let mut listed = Vec::<Group>::new();
+    for (_, mut group) in groups.sorted_by_key(|it| it.0) {
+        // They may overlap in texts that the sample lacks.
+        let earlier = listed.iter().map(|it| &it.pattern);
+        group.exceptions = earlier
+            .filter(|it| overlap(it, &group.pattern))
+            .cloned()
+            .collect();
+        listed.extend(group.is_short_enough().then_some(group));
+    }
+    listed
+}
+
+/// `table` is the answer to [`Search::patterns`], for the `listed` ones if it was given any.
 fn reply(
     search: &Search,
     table: &RecordBatch,
-    all_rows: Option<Vec<u64>>,
+    listed: Option<Vec<Group>>,
     steps: Steps,
     limit: usize,
 ) -> PatternsReply {
@@ -161,17 +228,19 @@ fn reply(
         totals[step] += count;
     }
     let (texts, cells): (Vec<_>, Vec<_>) = texts.into_iter().unzip();
-    let only_commonest = all_rows.is_some();
-    let (totals, groups) = match all_rows {
-        None => (totals, stratum_patterns::group(&texts)),
-        Some(totals) => (
-            totals,
-            texts
-                .iter()
-                .enumerate()
-                .map(|(at, it)| Group::alone(it, at))
-                .collect(),
-        ),
+    let only_commonest = listed.is_some();
+    let groups = match listed {
+        None => stratum_patterns::group(&texts),
+        Some(listed) => {
+            let places: HashMap<_, _> = texts.iter().copied().zip(0..).collect();
+            let counted = |group: Group| {
+                Some(Group {
+                    members: vec![*places.get(&*group.pattern)?],
+                    ..group
+                })
+            };
+            listed.into_iter().filter_map(counted).collect()
+        }
     };
     let distinct = groups.len();
     let patterns = groups.into_iter().map(|group| {

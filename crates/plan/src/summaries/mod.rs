@@ -172,7 +172,9 @@ impl SummaryPlan {
             (self.outputs_durations, self.groups_by_duration) = (true, true);
             return Some(());
         }
-        if scalar.is_pattern_of_body() {
+        if scalar.is_pattern_of_body()
+            || matches!(scalar, Scalar::Extract(of, _) if of.is_pattern_of_body())
+        {
             self.outputs_patterns = true;
             return Some(());
         }

@@ -313,6 +313,46 @@ async fn each_pattern_finds_exactly_the_rows_that_it_counts() {
 }
 
 #[tokio::test]
+async fn the_patterns_of_a_million_rows_are_found_in_a_sample_and_counted_in_all() {
+    let (bed, time) = (Bed::single().await, now() - 1200 * SECOND);
+    let word =
+        |number: u64| String::from_iter(number.to_string().bytes().map(|it| (it + 55) as char));
+    for first in (0..1_100_000).step_by(100_000) {
+        // Half of the rows have a text to themselves, and most of those are not in the sample.
+        let logs = (first..first + 100_000).map(|number| match number % 10 {
+            _ if number % 100_000 == 51 => {
+                line(time + number * MS, "error", "the disk is full", &[])
+            }
+            0..5 => log(
+                time + number * MS,
+                &format!("user {} came in", word(number)),
+            ),
+            5..9 => log(time + number * MS, "it took 5 ms"),
+            _ => log(time + number * MS, &word(number)),
+        });
+        bed.store(&logs_of("web", logs)).await;
+    }
+    let request = json!({ "from": rfc3339(time), "limit": 10_000, "timeout_ms": 300_000 });
+    let answer = ask(&bed, "/patterns", request).await;
+    assert_eq!(
+        json!([answer["total"], answer["only_commonest"]]),
+        json!([1_100_000, true])
+    );
+    let expected = [
+        ("user <_> came in", 549_989),
+        ("it took <*> ms", 440_000),
+        ("the disk is full", 11),
+    ];
+    for (found, (pattern, count)) in answer["patterns"].as_array().unwrap().iter().zip(expected) {
+        let rows = ask(&bed, "/histogram", json!({ "query": found["query"] })).await;
+        assert_eq!(
+            json!([found["pattern"], found["count"], rows["total"]]),
+            json!([pattern, count, count])
+        );
+    }
+}
+
+#[tokio::test]
 async fn rows_are_found_by_the_structure_of_their_traces() {
     let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
     // Each trace is `order` above `pay` above `db`, with `mail` beside `pay`. They share span ids.

@@ -67,20 +67,6 @@ impl<T> Classified<T> {
     }
 }
 
-impl<T: Clone + Eq + std::hash::Hash> Classified<T> {
-    /// Equal things are of one class, and `None` is unwanted.
-    pub fn by_value(things: impl Iterator<Item = Option<T>>) -> Self {
-        let mut distinct = Numbered::default();
-        let classes = things
-            .map(|it| it.map_or(UNWANTED, |it| distinct.number(it)))
-            .collect();
-        Self {
-            classes,
-            examples: distinct.values,
-        }
-    }
-}
-
 impl SummaryScan {
     /// The attribute sets, and the streams with their services.
     pub(super) fn classify_segment(

@@ -5,18 +5,23 @@
 
 use std::sync::Arc;
 
+use ahash::{HashMap, HashMapExt};
+use arrow::compute::concat_batches;
+use itertools::Itertools;
+use tokio_util::task::AbortOnDropHandle;
+
 use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, RecordBatch, StringViewArray,
     StringViewBuilder,
 };
 use arrow::datatypes::Int32Type;
-use stratum_format::{Column, Fixed};
+use stratum_format::{Column, Fixed, derived::Damage};
 use stratum_model::Extent;
 use stratum_plan::summaries::LeafKind;
 use stratum_summary::{FieldValue, Segment, Truth, UNWANTED};
 
 use super::{SummaryScan, classes::Classified, segments::Object};
-use crate::{Result, aggregate::weighted::Weighted};
+use crate::{QueryError, Result, aggregate::weighted::Weighted};
 
 /// What a query knows of the bodies of one class of templates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -38,23 +43,21 @@ impl SummaryScan {
     ) -> Result<RecordBatch> {
         let query = &self.scan.query;
         let read = async {
-            let (mut patterns, mut known) = (
-                StringViewBuilder::new().with_deduplicate_strings(),
-                Vec::new(),
-            );
+            let mut blocks = Vec::new();
             for block in self.fetch_extents(entry, extents).await? {
-                let _permit = query.cpu_permit().await;
-                let visited = Segment::visit_patterns(&block, |pattern| {
-                    known.push(pattern != FieldValue::Unknown);
-                    patterns.append_option(text_of(&pattern));
-                });
-                visited.map_err(|damage| footer.damaged(damage))?;
+                let (own, footer) = (query.clone(), footer.clone());
+                let mask = async move {
+                    let _permit = own.cpu_permit().await;
+                    patterns_of(&block).map_err(|damage| QueryError::from(footer.damaged(damage)))
+                };
+                blocks.push(AbortOnDropHandle::new(query.account.runtime().spawn(mask)));
             }
-            let columns: [(_, ArrayRef); 2] = [
-                ("patterns", Arc::new(patterns.finish())),
-                ("known", Arc::new(BooleanArray::from(known))),
-            ];
-            Ok(RecordBatch::try_from_iter(columns)?)
+            let empty = patterns_batch(StringViewBuilder::new(), Vec::new());
+            let mut all = Vec::new();
+            for block in blocks {
+                all.push(block.await??);
+            }
+            Ok(concat_batches(empty.schema_ref(), &all)?)
         };
         let Some(cache) = &query.resources.aggregate_cache else {
             return read.await;
@@ -89,39 +92,77 @@ impl SummaryScan {
                     .transpose()?,
             );
         }
-        let key = |(at, &class): (usize, &u32)| {
-            let phrases = &by_phrases
-                .examples
-                .get(class as usize)
-                .filter(|_| class != UNWANTED)?
-                .phrases;
+        // Patterns that give the output the same values are of one class, such as all that a list lacks.
+        let formulas = self.aggregation.input.formulas.iter();
+        let outputs = formulas.filter(|it| it.columns.contains(&Column::Fixed(Fixed::Body)));
+        let outputs: Vec<_> = outputs
+            .map(|it| it.evaluate(&mut rows, &self.scan.query.interrupt))
+            .try_collect()?;
+        let (mut all, mut numbers) = (Classified::default(), HashMap::new());
+        let mut tests = Vec::new();
+        for (at, &class) in by_phrases.classes.iter().enumerate() {
             let test = |verdicts: &Option<ArrayRef>| match verdicts {
                 Some(all) if known.value(at) => {
                     all.is_valid(at).then(|| all.as_boolean().value(at)).into()
                 }
                 _ => Truth::ANY,
             };
-            let tests = Vec::from_iter(verdicts.iter().map(test));
-            let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
-                LeafKind::Phrase(phrase) => phrases[phrase],
-                _ => tests[leaf],
-            };
-            self.plan.test.truth(&of_leaf).may_pass().then(|| Content {
-                phrases: phrases.clone(),
-                pattern: self.plan.outputs_patterns.then(|| {
-                    match (known.value(at), texts.is_valid(at)) {
-                        (false, _) => FieldValue::Unknown,
-                        (true, false) => FieldValue::Null,
-                        (true, true) => FieldValue::Text(texts.value(at).to_owned()),
-                    }
-                }),
-                tests,
-            })
-        };
-        Ok(Classified::by_value(
-            by_phrases.classes.iter().enumerate().map(key),
-        ))
+            tests.clear();
+            tests.extend(verdicts.iter().map(test));
+            let values = outputs
+                .iter()
+                .map(|it| it.is_valid(at).then(|| it.as_string_view().value(at)));
+            let key = (
+                class,
+                known.value(at),
+                tests.clone(),
+                Vec::from_iter(values),
+            );
+            let number = *numbers.entry(key).or_insert_with(|| {
+                let Some(Content { phrases, .. }) = by_phrases.examples.get(class as usize) else {
+                    return UNWANTED;
+                };
+                let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
+                    LeafKind::Phrase(phrase) => phrases[phrase],
+                    _ => tests[leaf],
+                };
+                if !self.plan.test.truth(&of_leaf).may_pass() {
+                    return UNWANTED;
+                }
+                let pattern = match (known.value(at), texts.is_valid(at)) {
+                    (false, _) => FieldValue::Unknown,
+                    (true, false) => FieldValue::Null,
+                    (true, true) => FieldValue::Text(texts.value(at).to_owned()),
+                };
+                all.examples.push(Content {
+                    phrases: phrases.clone(),
+                    tests: tests.clone(),
+                    pattern: self.plan.outputs_patterns.then_some(pattern),
+                });
+                all.examples.len() as u32 - 1
+            });
+            all.classes.push(number);
+        }
+        Ok(all)
     }
+}
+
+/// Of one block of templates.
+fn patterns_of(block: &[u8]) -> Result<RecordBatch, Damage> {
+    let (mut patterns, mut known) = (StringViewBuilder::new(), Vec::new());
+    Segment::visit_patterns(block, |pattern| {
+        known.push(pattern != FieldValue::Unknown);
+        patterns.append_option(text_of(&pattern));
+    })?;
+    Ok(patterns_batch(patterns, known))
+}
+
+fn patterns_batch(mut patterns: StringViewBuilder, known: Vec<bool>) -> RecordBatch {
+    let columns: [(_, ArrayRef, _); 2] = [
+        ("patterns", Arc::new(patterns.finish()), true),
+        ("known", Arc::new(BooleanArray::from(known)), false),
+    ];
+    RecordBatch::try_from_iter_with_nullable(columns).expect("they are of one length")
 }
 
 /// The stand-ins for the bodies of rows that have these places among the contents.
