@@ -3,9 +3,9 @@
 
     bench/views.py http://127.0.0.1:4318 --minutes 60
 
-The range ends at the newest stored span, and its last quarter is the selection. A row's class is
-that of docs/benchmarks.md, whose aims are for a p99 in a crowd; a request that misses them alone
-is marked. Each request is sent three times, the first to whatever the caches hold.
+The range ends at the newest stored span, and its last quarter is the selection. "A service" is the
+second busiest. A request's class is that of docs/benchmarks.md, whose aims are for a p99 in a crowd;
+one that misses them alone is marked. Each is sent three times, first to whatever the caches hold.
 """
 
 import argparse
@@ -67,7 +67,7 @@ def main():
     scope, step = {"from": overview["from"], "to": overview["to"], "round": True}, overview["step_ms"]
     services = send(search + "/values", asked | {"field": "service", "limit": 40})[0]["values"]
     services = [it["value"] for it in services]
-    one = "service:" + services[min(3, len(services) - 1)]
+    one = "service:" + services[min(1, len(services) - 1)]
     spike = {"from": iso(end - length / 4), "to": iso(end), "around_from": scope["from"], "around_to": scope["to"]}
 
     print("| view | request | class | ms | MB | GETs | | |\n|---|---|---|--:|--:|--:|---|---|")
@@ -83,8 +83,8 @@ def main():
             for field in ["service", severity]:
                 ask(f"values of {field}", "term", "/values", field=field, limit=20)
             ask("oldest rows", "rows", "", query=f"{query} | sort time", limit=300)
-            ask("patterns", "service" if query else "scan", "/patterns", limit=300)
-            ask("patterns of errors", "service" if query else "scan", "/patterns", query=f"{query} level:error", limit=300)
+            ask("patterns", "scan", "/patterns", limit=300)
+            ask("patterns of errors", "scan", "/patterns", query=f"{query} level:error", limit=300)
             if signal == "logs":
                 table("chart", grouped, "count() by service, time()")
                 ask("suspects", "sample", "/suspects", **spike, round=False)

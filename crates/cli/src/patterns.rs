@@ -29,6 +29,7 @@ pub struct Args {
 struct Answer {
     total: u64,
     distinct: u64,
+    only_commonest: bool,
     patterns: Vec<Box<RawValue>>,
     stale: bool,
     stats: Stats,
@@ -83,8 +84,13 @@ pub async fn run(Args { limit, scope }: Args) -> Result<()> {
         output::counted(answer.distinct, "pattern"),
         output::counted(answer.total, "row"),
     );
+    let found = if answer.only_commonest {
+        " found in a sample, counted in"
+    } else {
+        ", from"
+    };
     output::footnote(
-        &format!("{} of {patterns}, from {rows},", answer.patterns.len()),
+        &format!("{} of {patterns}{found} {rows},", answer.patterns.len()),
         &answer.stats,
     );
     Ok(())

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Each costs a scan.
-const GUESSES_MAX: usize = 8;
+const GUESSES_MAX: usize = 12;
 
 /// A search that might have been meant, and why.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub struct Vocabulary<'a> {
     /// As they are typed.
     pub fields: &'a [String],
     pub services: &'a [&'a str],
+    /// The fields that say where a row came from, such as a pod's name. No bare word is looked for there.
+    pub origins: &'a [String],
 }
 
 /// The likeliest first.
@@ -96,15 +98,29 @@ pub(crate) fn guesses(text: &str, filter: &Query, names: &Names, known: Vocabula
             found.push(edit(reason, &[(term.whole(), &quote(&whole))]));
         }
     }
-    let slips = found.len();
     let is_plain = |term: &&&Term| {
         term.field.is_none() && term.form == Form::Word && !term.value.contains('*')
     };
-    for term in terms
+    let words = terms
         .iter()
         .filter(is_plain)
-        .filter(|it| keyword(it).is_none())
-    {
+        .filter(|it| keyword(it).is_none());
+    if let Some(word) = words.clone().max_by_key(|it| it.value.len()) {
+        let service = known.services.contains(&&*word.value).then_some("service");
+        for name in service
+            .into_iter()
+            .chain(known.origins.iter().map(String::as_str))
+        {
+            let reason = format!(
+                "`{}` was looked for in the text. It is a value of `{name}`.",
+                word.value
+            );
+            let term = format!("{name}:{}", spell_value(&word.value));
+            found.push(edit(reason, &[(word.at.clone(), &term)]));
+        }
+    }
+    let slips = found.len();
+    for term in words {
         let reason = format!(
             "A word matches only whole, and `{}` occurs within longer ones.",
             term.value

@@ -183,6 +183,7 @@ fn guesses_at_what_was_meant() {
     let known = Vocabulary {
         fields: &["service".into(), "http.route".into()],
         services: &["checkout-api"],
+        origins: &[],
     };
     let check = |query, expected: &str| {
         assert_eq!(

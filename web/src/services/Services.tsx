@@ -6,6 +6,7 @@ import { NoMatches, Welcome } from "../overview/Empty";
 import { Histogram, Legend } from "../overview/Histogram";
 import { RangeTools } from "../overview/RangeTools";
 import { term } from "../records/query";
+import { ExportButton } from "../table/ExportButton";
 import { duration } from "../time/format";
 import { rangeOf } from "../time/range";
 import { Choice } from "../ui/Choice";
@@ -60,6 +61,11 @@ function AllServices() {
       </button>
     </th>
   );
+  const table = () => ({
+    columns: ["service", signal, "errors", "p95_ns"],
+    types: ["text", "integer", "integer", "float"],
+    rows: matching.map(({ service, total, errors, p95 }) => [service, total, errors, p95 ?? null]),
+  });
   const turnPage = (by: number) => amend({ page: String(page + by) });
 
   return (
@@ -166,6 +172,7 @@ function AllServices() {
             Next
           </button>
         )}
+        {!params.map && matching.length > 0 && <ExportButton table={table} isPartial={counts.data?.partial} />}
         <span className="grow clip bad">
           {lateError && `Some figures are missing; press r to ask again. ${lateError.message}`}
         </span>

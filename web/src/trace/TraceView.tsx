@@ -1,6 +1,7 @@
 import "./trace.css";
 import { useDeferredValue, useMemo, useRef, useState } from "react";
 import type { Answer } from "../api/request";
+import { ExportButton } from "../table/ExportButton";
 import { duration, fullTime, timeZone } from "../time/format";
 import { Choice } from "../ui/Choice";
 import { CopyButton } from "../ui/CopyButton";
@@ -118,6 +119,19 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
     "/": () => finder.current!.focus(),
   });
 
+  const table = () => ({
+    columns: ["span_id", "parent_span_id", "service", "name", "start_offset_ns", "duration_ns", "failed"],
+    types: ["text", "text", "text", "text", "integer", "integer", "boolean"],
+    rows: trace.spans.map((it) => [
+      it.id,
+      it.parent?.id ?? null,
+      it.service,
+      it.name,
+      it.start,
+      it.end - it.start,
+      it.failed,
+    ]),
+  });
   const root = trace.spans[0]!;
   const facts = {
     [`Started (${zone === "utc" ? "UTC" : "local"})`]: fullTime(Number(trace.startNanos / 1_000_000n), zone),
@@ -164,6 +178,9 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
             />
             <span className="grow" />
             {params.zoom && <button onClick={() => amend({ zoom: undefined })}>Reset zoom</button>}
+            <span className="wide-only roomy-only">
+              <ExportButton table={table} isPartial={answer.partial} title="Every span of the trace" />
+            </span>
             <span className="legend roomy-only">
               <span>
                 <i className="critical" /> Critical path

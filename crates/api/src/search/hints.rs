@@ -4,16 +4,17 @@
 //! outside the range. Each is tried by a scan for one row, all at once, and is offered only if it
 //! finds one. A try that takes too long is dropped, since a hint is not worth a wait.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
 use axum::response::Response;
 use futures::future::join_all;
+use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Signal, TimeRange};
 use stratum_plan::{Fixed, Output, SortKey};
-use stratum_search::{Search, Vocabulary, format_time};
+use stratum_search::{Search, Source, Vocabulary, format_time};
 
 use super::{
     context::{Route, SearchContext},
@@ -25,6 +26,8 @@ const TRY_TIMEOUT: Duration = Duration::from_secs(8);
 /// Whose fields a misspelt one is compared with.
 const VOCABULARY_ROWS: usize = 1000;
 const SERVICES_MAX: usize = 10_000;
+/// Of the resource's fields, those with the most values are tried for a bare word.
+const ORIGINS_MAX: usize = 5;
 const HINTS_MAX: usize = 3;
 
 #[derive(Deserialize, JsonSchema)]
@@ -60,12 +63,17 @@ impl Route for HintsRequest {
         let rows = context
             .scan(everything.sample(times, 1.0, VOCABULARY_ROWS))
             .await?;
-        let fields = Sample::of(&[rows])?
-            .tally(signal)
-            .summaries()
-            .into_iter()
-            .map(|it| it.name)
-            .collect::<Vec<_>>();
+        let sample = Sample::of(&[rows])?;
+        let tally = sample.tally(signal);
+        let summaries = tally.summaries();
+        let fields = Vec::from_iter(summaries.iter().map(|it| it.name.clone()));
+        let origins = summaries
+            .iter()
+            .filter(|it| it.source == Source::Resource || it.name == "host");
+        let origins = origins
+            .sorted_by_key(|it| Reverse(it.distinct))
+            .take(ORIGINS_MAX);
+        let origins = Vec::from_iter(origins.map(|it| it.name.clone()));
         let services = context
             .scan(everything.values(times, "service", "", SERVICES_MAX))
             .await?;
@@ -80,6 +88,7 @@ impl Route for HintsRequest {
         let guesses = context.search.guesses(Vocabulary {
             fields: &fields,
             services: &services,
+            origins: &origins,
         });
         let (slips, loosened): (Vec<_>, Vec<_>) = guesses.into_iter().partition(|it| !it.loosens);
         let guess = |it: stratum_search::Guess| (it.reason, it.query, signal, times);

@@ -1,9 +1,11 @@
 //! The search routes that lead from a symptom to its cause: pasted text, hints, steps, patterns,
 //! relations and suspects.
 
+use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use opentelemetry_proto::tonic::trace::v1::{Span, Status, span::Event};
 use serde_json::{Value, json};
+use stratum_lab::client::Export;
 
 use crate::bed::{BINARY, Bed, eventually};
 use crate::records::*;
@@ -139,6 +141,17 @@ async fn what_is_pasted_is_found_and_an_empty_result_says_why() {
     assert_eq!(hint("open and ok").await["query"], "open AND ok");
     assert_eq!(hint("sahrd:3").await["query"], "shard:3");
     assert_eq!(hint("service:chekout").await["query"], "service:checkout");
+    assert_eq!(
+        hint("paid checkout").await["query"],
+        "paid service:checkout"
+    );
+    let resource_logs = vec![resource_logs(
+        &[("k8s.pod.name", "pay-x7k2p")],
+        vec![log(time, "up")],
+    )];
+    bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs }))
+        .await;
+    assert_eq!(hint("pay-x7k2p").await["query"], "k8s.pod.name:pay-x7k2p");
     assert_eq!(hint("fail").await["query"], "*fail*");
     assert_eq!(hint("paid level:error").await["query"], "paid");
     assert_eq!(hint("pack").await["signal"], "spans");
