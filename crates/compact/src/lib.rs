@@ -19,6 +19,7 @@ mod error;
 mod merge;
 mod policy;
 mod slots;
+mod stand_in;
 mod watchlist;
 mod worker;
 
@@ -26,6 +27,7 @@ pub use backlog::ClusterBacklog;
 pub use classes::RetentionRule;
 pub use compactor::Compactor;
 pub use config::Config;
+pub use stand_in::stand_in;
 
 #[cfg(test)]
 mod tests;

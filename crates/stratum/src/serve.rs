@@ -220,6 +220,17 @@ impl Server {
             self.background
                 .transfers
                 .spawn(compactor.run(compaction.clone()));
+        } else if flags.has(Role::Query) {
+            // Out of the memory that no role has a budget for.
+            let config = stratum_compact::Config {
+                memory_bytes: self.memory_bytes / 8,
+                cores: self.cores.div_ceil(2),
+            };
+            let own = catalog.clone();
+            let compactor = move || Compactor::new(own.clone(), background_store.clone(), config);
+            let standing_in =
+                stratum_compact::stand_in(catalog.clone(), compactor, compaction.clone());
+            self.background.transfers.spawn(standing_in);
         }
         node.open(Parts {
             catalog: catalog.clone(),

@@ -43,6 +43,12 @@ impl Catalog {
         Some(link.around.host.since(heard.answered))
     }
 
+    /// How many data files are still as they were flushed, if this node holds the list.
+    pub fn flushed_files(&self) -> u64 {
+        let state = self.link.around.replica.get();
+        state.map_or(0, |state| state.file_index().uncompacted)
+    }
+
     pub async fn totals_of(&self, tenant: &Tenant) -> Result<Totals> {
         if self.link.holds_files() {
             // Whoever asks for the status wants to hear of trouble, not to wait it out.

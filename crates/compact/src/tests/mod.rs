@@ -342,3 +342,22 @@ async fn the_backlog_is_counted_by_the_compactors_memory_and_not_the_counters() 
         "a small compactor would leave these as they are"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stand_in_merges_once_files_pile_up_without_a_compactor() {
+    let (cluster, cancel) = (Cluster::start().await, CancellationToken::new());
+    let (catalog, store) = (cluster.catalog.clone(), cluster.store.clone());
+    let compactor = move || Compactor::new(catalog.clone(), store.clone(), CONFIG);
+    let standing_in = tokio::spawn(stand_in(cluster.catalog.clone(), compactor, cancel.clone()));
+    for time in 0..21 {
+        assert_eq!(cluster.catalog.flushed_files(), time as u64);
+        cluster.flush(&[time]).await;
+    }
+    let snapshot = cluster.until(|it| counts(it)[0] == 1).await;
+    assert_eq!(
+        cluster.merged(&snapshot).await,
+        BTreeSet::from([Vec::from_iter(0..21)])
+    );
+    cancel.cancel();
+    standing_in.await.unwrap();
+}
