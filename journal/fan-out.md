@@ -20,7 +20,7 @@ Our leaf already filters, projects and does the first half of a `GROUP BY`, so n
 - **Newest-first scans are shared wave by wave**, and each reply tells its best times, which rule out more for the next.
 
 Not shared: id look-ups, Jaeger's calls, rows with no filter beyond time, service and level, and everything above the leaf. So a join or a
-`GROUP BY` that yields millions of rows is still bound by one node. A join's large side is shared since [query-priority.md](query-priority.md).
+`GROUP BY` that yields millions of rows is [shuffled](shuffles.md) instead. A join's large side is shared since [query-priority.md](query-priority.md).
 
 ## Against datafusion-distributed 4.0
 
@@ -56,7 +56,7 @@ ran on the machine, at a lower priority; the same scan's CPU time varied by 25%.
 On healthy nodes the two are close. The library fixes each node's share while planning, so the scan lasts as long as the unluckiest
 share: in the slowest run the nodes used from 6.1 to 10.0 CPU-seconds. It must also decide before any file is opened. It is a third
 of the code only because it lacks TLS, counted reads, refusals and retries; the prototype's retries alone were 130 lines, and redo a
-node's whole share. What we give up is its shuffles, for joins and groups too large for one node.
+node's whole share. It came back later for what we lack, its [shuffles](shuffles.md).
 
 ## A busy cluster
 

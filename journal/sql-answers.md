@@ -41,6 +41,14 @@ Four of them failed with a 400 in DataFusion's own words:
 | 1018114 | A rule that makes up columns mixed up two names, in `CUBE` of a column and a cast of it | A plan that fails is optimised again without any such rule |
 | 1073512 | `CUBE` of one column under two names | Refused by name |
 
+A later 100,000, from seed 2,000,000, had overflows among them. 90,169 agree, 8,612 are refused by name, and DuckDB refuses 640. 483 overflow in both, and 94 only here, where
+DuckDB does not work the value out. Two failed, and are fixed:
+
+| seed | | cure |
+|---|---|---|
+| 2043277 | **A wrong order.** In `SELECT b AS a, a AS c ... ORDER BY a`, DataFusion can sort by `c` | The column is hidden from it (`dialect/order_by.rs`) |
+| 2016543 | A reference to an outer query, from a subquery inside `LATERAL`, was left in the plan | Any that is left is refused by name |
+
 ## Overflow
 
 DataFusion's integers wrap around: `9223372036854775807 + 1` was negative. We had documented that, but it is a wrong answer, and an easy one to

@@ -40,7 +40,7 @@ advance would give a lone join a sixteenth of it. So each may have 60% of `--mem
 have more than the node leaves.
 
 A hash join cannot spill. A statement that runs out of memory is planned again with sort-merge joins and small batches, if none of its
-rows has been sent.
+rows has been sent. [shuffles.md](shuffles.md) has what that took.
 
 One run on the same node, with `--memory 4GiB`, 7.9M logs and 2.1M spans. Peaks are of the node and its workers together:
 
@@ -75,14 +75,31 @@ memory the time to grow, and name the outcome. That showed:
 - One attack on memory, a `CASE` of 30 large subqueries, was still running after 12 s. It gets 10 s, and may end at its deadline.
 - For `lag` with a default of 200 kB, the node itself held 258 MB at its peak, in the one run that we looked at. The test allows 320 MiB.
 
-An independent review found these tests still weaker than those of the guard:
+An independent review found those tests still weaker than the guard's. So they were written again (`query/src/tests/hostile`):
 
-- Attacks on planning and on patterns had to be refused by name. Now they get 700 ms, and may end in any way but as a fault of the node.
-- "Too large" is also what a worker's crash is called, so a crash for another reason would pass.
-- The bound on memory counts the node and not the worker. For the text that is copied for each row, it went from 64 MiB to 320.
-- The deadline is the node's own timer. Only the end-to-end test checks that the worker stops too.
+| it found | now |
+|---|---|
+| Attacks on planning and patterns got 700 ms, and could end in any way | Each names its one outcome. Only those that take many seconds get a short deadline, and must meet it |
+| Any crash of a worker was called "too large" | The node reads the worker's last words. Only a failed allocation or an overflowed stack is the statement's fault, and any other crash is a 500 |
+| Only the node's memory was bounded, at 320 MiB | The node gets 64 MiB, and node and workers together 320, as `/proc` shows them |
+| Only the node's timer was tested | After each statement, no worker may use another 200 ms of processor |
+
+The 258 MB above were a bug: the size of an answer left out its texts. One case is still looser than under the guard, which cut the work into slices: a text that is copied for every
+row of flags takes 200 MB in its worker, where all had to fit in 64 MiB.
+
+## An hour of hostile SQL
+
+SOAK
+
+## Honest statements
+
+On 20M records, with 2 cores and `--memory 4GiB`, one run each: six chained CTEs 1.9 s, a `CASE` of 40 patterns 16 s, a list of 10,000 ids 0.8 s, `count(*) OVER ()` 5.3 s,
+`GROUP BY body` 28 s, `row_number()` by service 5.3 s, `error.{0,300}timeout` 1.0 s, `->>` 2.1 s, and the logs joined to themselves 38 s.
+
+## Everyday statements, again
+
+PANELS
 
 ## Not built
 
-Fair shares between the people of one tenant. A bound on the time that the node takes to compile a statement's patterns: each is bounded, but
-not their number. Shuffles between nodes: a large join runs on the node that was asked, though its scans are shared.
+A bound on the time that the node takes to compile a statement's patterns: each is bounded, but not their number.

@@ -143,6 +143,7 @@ impl Planner {
         let physical = match self.prepare(&mut state, &host, &plan).await {
             Ok(physical) => physical,
             Err(_) => {
+                dialect::check_decorrelated(&plan)?;
                 state = SessionStateBuilder::from(state)
                     .with_optimizer_rules(dialect::cautious_rules())
                     .build();
@@ -170,8 +171,7 @@ impl Planner {
             self.partitions.clone().into_inner(),
         );
         let mut partitions = ((rows / ROWS_PER_PARTITION) as usize).clamp(least, most);
-        // A recursion runs its leaves again and again, which a sliced one cannot do.
-        if self.shuffle_above_rows.is_some_and(|least| rows >= least) && !expected.is_recursive {
+        if self.shuffle_above_rows.is_some_and(|least| rows >= least) && !expected.needs_one_node {
             state.config_mut().set_extension(Arc::new(MayShuffle));
             partitions = partitions.max(2);
         }

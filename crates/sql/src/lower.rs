@@ -19,6 +19,7 @@ use crate::{
     Host,
     leaf::Leaf,
     pipeline::{Aggregation, Pipeline},
+    shuffle::needs_one_node,
     split::{Filtered, First},
 };
 
@@ -28,8 +29,8 @@ pub(super) struct Expected {
     pub rows: u64,
     /// At most: rollups and cached morsels yield far fewer.
     pub states: u64,
-    /// Whether some may be run many times.
-    pub is_recursive: bool,
+    /// See [`needs_one_node`].
+    pub needs_one_node: bool,
 }
 
 pub(super) fn lower(
@@ -91,7 +92,7 @@ enum Use {
 
 impl<'a> Lowering<'a> {
     fn node(&mut self, node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-        self.expected.is_recursive |= matches!(node, LogicalPlan::RecursiveQuery(_));
+        self.expected.needs_one_node |= needs_one_node(node);
         if let Some(table) = self.table(node)? {
             return self.leaf(table, Use::All).map(Some);
         }

@@ -27,9 +27,11 @@ pub(super) async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan>
         .build()?
         .parse_statements()?;
     let statement = statements.into_iter().exactly_one();
-    let statement =
+    let mut statement =
         statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))?;
-    dialect::check_clauses(query_of(&statement)?, state)?;
+    let query = query_of(&mut statement)?;
+    dialect::check_clauses(query, state)?;
+    dialect::hide_namesakes(query);
     let plan = state.statement_to_plan(statement).await?;
     let read_only = SQLOptions::new()
         .with_allow_ddl(false)
@@ -39,9 +41,9 @@ pub(super) async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan>
     Ok(dialect::correct(plan)?)
 }
 
-fn query_of(statement: &Statement) -> Result<&ast::Statement> {
+fn query_of(statement: &mut Statement) -> Result<&mut ast::Statement> {
     match statement {
-        Statement::Explain(explain) => query_of(&explain.statement),
+        Statement::Explain(explain) => query_of(&mut explain.statement),
         Statement::Statement(query) => Ok(query),
         _ => Err(not_a_read()),
     }

@@ -9,6 +9,7 @@
 //! | `subqueries` | forgets that `IN` can be NULL, and moves conditions past any operator | we turn subqueries into joins ourselves, for a closed list of shapes |
 //! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies | copies are numbered |
 //! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
+//! | `order_by` | sorts by a column that has the name of the output that was meant | that column is hidden |
 //! | `overflow` | lets integers wrap around | they are checked |
 //! | `distinct_on` | filters before it picks | it becomes a window |
 //! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
@@ -21,6 +22,7 @@ mod correlation;
 mod distinct_on;
 mod equivalences;
 mod opaque;
+mod order_by;
 mod overflow;
 mod rules;
 mod set_operations;
@@ -30,7 +32,7 @@ mod subqueries;
 use std::fmt::Display;
 
 use datafusion::{
-    common::{DataFusionError, Result, alias::AliasGenerator},
+    common::{DataFusionError, Result, alias::AliasGenerator, tree_node::TreeNodeRecursion},
     logical_expr::{LogicalPlan, ScalarUDF},
 };
 use stratum_scan::QueryError;
@@ -38,6 +40,7 @@ use stratum_scan::QueryError;
 pub(super) use self::{
     clauses::check_clauses,
     equivalences::ForgetExec,
+    order_by::hide_namesakes,
     overflow::CheckOverflow,
     rules::{cautious_rules, optimizer_rules, physical_rules},
 };
@@ -57,6 +60,18 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
         .data
         .transform_up_with_subqueries(subqueries::make_nullable)?
         .data)
+}
+
+/// For a plan that has failed: refuses it by name if it still refers to an outer query.
+pub(super) fn check_decorrelated(plan: &LogicalPlan) -> Result<()> {
+    let check = |node: &LogicalPlan| match node.contains_outer_reference() {
+        true => Err(unsupported(
+            "this reference to an outer query",
+            correlation::USE_A_JOIN,
+        )),
+        false => Ok(TreeNodeRecursion::Continue),
+    };
+    plan.apply_with_subqueries(check).map(drop)
 }
 
 /// Those that the corrections leave in a plan.

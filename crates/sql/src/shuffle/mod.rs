@@ -18,7 +18,7 @@ use datafusion::{
     catalog::Session,
     common::{self, tree_node::TreeNode},
     execution::{SessionState, SessionStateBuilder, context::QueryPlanner},
-    logical_expr::{LogicalPlan, LogicalPlanBuilder},
+    logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder},
     physical_plan::{
         ExecutionPlan, Partitioning, analyze::AnalyzeExec, displayable,
         repartition::RepartitionExec,
@@ -50,13 +50,31 @@ const OPERATORS: &[&str] = &[
     "CrossJoinExec", "FilterExec", "ForgetExec", "GlobalLimitExec", "HashJoinExec",
     "LocalLimitExec", "NestedLoopJoinExec", "ProjectionExec", "RepartitionExec", "Scan",
     "SortExec", "SortExec(TopK)", "SortMergeJoinExec", "SortPreservingMergeExec", "UnionExec",
-    "UnnestExec", "WindowAggExec",
+    "WindowAggExec",
 ];
 /// What a task may have received from one partition of another, and not yet read.
 const BUFFERED_BYTES_MAX: usize = 1 << 20;
 
 /// In a session's configuration, it tells the leaves to prepare for a shuffle.
 pub(crate) struct MayShuffle;
+
+/// Whether this operator keeps its whole statement from being shuffled.
+pub(crate) fn needs_one_node(node: &LogicalPlan) -> bool {
+    // Protobuf loses a window's `FILTER`, and the text of a plan does not show these.
+    let has_modifier = |expr: &Expr| {
+        Ok(matches!(expr, Expr::WindowFunction(call)
+            if call.params.filter.is_some() || call.params.distinct || call.params.null_treatment.is_some()))
+    };
+    match node {
+        // It runs its leaves again and again, which a sliced one cannot do.
+        LogicalPlan::RecursiveQuery(_) => true,
+        LogicalPlan::Window(window) => {
+            let mut calls = window.window_expr.iter();
+            calls.any(|call| !matches!(call.exists(has_modifier), Ok(false)))
+        }
+        _ => false,
+    }
+}
 
 /// What a process needs to take part in one statement's shuffles.
 #[derive(Clone)]

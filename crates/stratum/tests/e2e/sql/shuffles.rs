@@ -63,6 +63,9 @@ async fn every_node_reads_a_slice_and_the_answer_says_so() {
     assert!(texts.len() as u64 == ROWS && texts.is_sorted_by(|a, b| a < b));
     assert_eq!(metric(&bed, ANSWERED).await, before + 2);
 
+    let filtered = "SELECT sum(n) FROM (SELECT count(*) FILTER (WHERE body = '7') OVER (PARTITION BY body) n FROM logs)";
+    assert_eq!(bed.rows(filtered).await, json!([[1]]));
+
     // An error is that of one node alone.
     let failure = bed
         .client(0)
