@@ -62,7 +62,6 @@ With a planted bug, in which a peer's broken stream counts as ended and nobody w
 
 With `--shuffle-above 0`, a third of the [random queries](sql-answers.md) are shuffled. The 300 of the usual tests passed. Of 5,000 more, **12 were wrong**, and the ten that we
 looked at had one cause: `datafusion-proto` leaves out a window's `FILTER`. Our check of the encoding compares the text of two plans, which leaves it out too. Such windows now stay on one node.
-FUZZ
 
 ## Wrong guesses
 

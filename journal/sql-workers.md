@@ -89,7 +89,11 @@ row of flags takes 200 MB in its worker, where all had to fit in 64 MiB.
 
 ## An hour of hostile SQL
 
-SOAK
+A node of 4 cores and `--memory 4GiB`, on 20M records. Eight clients send every hand-made attack and 12,000 of the fuzzer's, with deadlines of 0.3 to 5 s. Every three minutes
+600 endless statements come at once, for 20 s. Beside them one client looks up traces, and another tenant counts.
+
+A first run was stopped after ten minutes. Of 20,313 statements, 11 ended over 200 ms late, by up to a second, since writing a large answer as JSON ignored the deadline. And one got
+a 500, for a panic of Arrow's that means "too large". Both are fixed.
 
 ## Honest statements
 
@@ -98,7 +102,18 @@ On 20M records, with 2 cores and `--memory 4GiB`, one run each: six chained CTEs
 
 ## Everyday statements, again
 
-PANELS
+Five kinds of panel on 5M records, on a machine of 2 cores, alternately with commit 52141bb, which has no workers. Each figure is of 3,600 statements, after a first run that fills the caches:
+
+| | 52141bb | cb06dce |
+|---|--:|--:|
+| 200 at once: ms of processor each | 2.15, 1.72, 1.85 | 2.53, 2.32, 2.36 |
+| p99, ms | 442, 249, 303 | 388, 340, 344 |
+| 1,800 at once: ms of processor each | 2.19, 2.00, 2.07 | 3.20, 3.07, 2.81 |
+| p99, s | 2.9, 2.8, 2.6 | 4.0, 3.8, 3.1 |
+
+**That is 28% and 48% more processor, against an aim of 10%.** It includes all else that changed between the two, summaries and the scheduler among them. In a profile of an earlier build, the
+kernel and Arrow's IPC, which crossing adds to, were about a tenth of the time, and DataFusion's planning, which both commits do, over a third. We made the monitor read `statm` from an open file,
+and spared statements without a join their round trip for estimates. Neither was timed alone. What is left to gain is mostly in planning less.
 
 ## Not built
 
