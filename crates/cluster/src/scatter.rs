@@ -115,6 +115,12 @@ impl Scatter for ScatterGather {
             self.dispatch = peers
                 .addresses()
                 .map(|addresses| Dispatch::new(addresses, scan.query.resources.cores));
+            // It may never get the processor, and should then have fetched little in vain.
+            if let Some(dispatch) = &mut self.dispatch
+                && scan.query.account.is_large()
+            {
+                dispatch.schedule.start_slowly(scan.query.resources.cores);
+            }
         }
         let Some(dispatch) = &mut self.dispatch else {
             return Ok(Some(morsel));

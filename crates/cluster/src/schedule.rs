@@ -43,6 +43,12 @@ impl<T> Schedule<T> {
         }
     }
 
+    /// Each node begins with no more tasks than this, and gets one more for each that it finishes.
+    pub fn start_slowly(&mut self, window: usize) {
+        let nodes = self.nodes.iter_mut();
+        nodes.for_each(|node| node.window = node.window.min(window));
+    }
+
     pub fn push(&mut self, key: impl Hash, morsel: T, weight: usize) {
         let mut hasher = Xxh3::new();
         key.hash(&mut hasher);

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 
 use zstd::{
     bulk::{Compressor, Decompressor},
+    stream::raw::{Decoder, InBuffer, Operation, OutBuffer},
     zstd_safe::CParameter,
 };
 
@@ -33,7 +34,11 @@ impl Effort {
     }
 }
 
+/// A block of the frame, which stays in the processor's cache.
+const STEP_BYTES: usize = 128 << 10;
+
 thread_local! {
+    static DECODER: RefCell<Decoder<'static>> = Decoder::new().expect("it has no dictionary").into();
     /// By effort.
     static COMPRESSORS: RefCell<[Option<Compressor<'static>>; 3]> = RefCell::default();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
@@ -53,12 +58,72 @@ pub(crate) fn compress_with(effort: Effort, plain: &[u8]) -> Vec<u8> {
 
 /// `bytes_max` keeps damaged bytes from asking for all the memory.
 pub fn decompress(compressed: &[u8], bytes_max: u64) -> Result<Vec<u8>, Damage> {
-    let length = zstd::zstd_safe::get_frame_content_size(compressed)
-        .ok()
-        .flatten();
-    let length = length
-        .filter(|&length| length <= bytes_max)
-        .ok_or_else(|| Damage::new("no sensible length"))?;
-    Ok(DECOMPRESSOR
-        .with_borrow_mut(|decompressor| decompressor.decompress(compressed, length as usize))?)
+    let length = plain_length(compressed, bytes_max)?;
+    Ok(DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, length))?)
+}
+
+fn plain_length(compressed: &[u8], bytes_max: u64) -> Result<usize, Damage> {
+    let length = zstd::zstd_safe::get_frame_content_size(compressed);
+    let length = length.ok().flatten().filter(|&length| length <= bytes_max);
+    Ok(length.ok_or_else(|| Damage::new("no sensible length"))? as usize)
+}
+
+/// A frame that is decompressed only as far as it is read.
+pub(crate) struct Decompressed<'a> {
+    decoder: &'a mut Decoder<'static>,
+    compressed: InBuffer<'a>,
+    /// What is decompressed, from `position` on not yet taken.
+    plain: Vec<u8>,
+    position: usize,
+    /// How many more the frame says that it has.
+    bytes_left: usize,
+}
+
+/// `bytes_max` is as for [`decompress`].
+pub(crate) fn decompress_gradually<T>(
+    compressed: &[u8],
+    bytes_max: usize,
+    read: impl FnOnce(&mut Decompressed) -> Result<T, Damage>,
+) -> Result<T, Damage> {
+    let bytes_left = plain_length(compressed, bytes_max as u64)?;
+    DECODER.with_borrow_mut(|decoder| {
+        decoder.reinit()?;
+        read(&mut Decompressed {
+            decoder,
+            compressed: InBuffer::around(compressed),
+            plain: Vec::new(),
+            position: 0,
+            bytes_left,
+        })
+    })
+}
+
+impl Decompressed<'_> {
+    /// The next so many bytes.
+    #[inline]
+    pub fn take(&mut self, count: usize) -> Result<&[u8], Damage> {
+        if self.plain.len() - self.position < count {
+            self.refill(count)?;
+        }
+        self.position += count;
+        Ok(&self.plain[self.position - count..self.position])
+    }
+
+    #[cold]
+    fn refill(&mut self, count: usize) -> Result<(), Damage> {
+        self.plain.drain(..std::mem::take(&mut self.position));
+        let had = self.plain.len();
+        Damage::check(count - had <= self.bytes_left, "a page is cut short")?;
+        self.plain
+            .reserve_exact((count - had).max(STEP_BYTES.min(self.bytes_left)));
+        while self.plain.len() < count {
+            let (before, read) = (self.plain.len(), self.compressed.pos());
+            let mut plain = OutBuffer::around_pos(&mut self.plain, before);
+            self.decoder.run(&mut self.compressed, &mut plain)?;
+            let has_moved = self.plain.len() > before || self.compressed.pos() > read;
+            Damage::check(has_moved, "a page is cut short")?;
+        }
+        self.bytes_left = self.bytes_left.saturating_sub(self.plain.len() - had);
+        Ok(())
+    }
 }

@@ -24,7 +24,7 @@ impl Severity {
     const ERROR: Self = Self(7);
 
     #[inline]
-    pub(crate) fn of(name: &[u8]) -> Self {
+    pub fn of(name: &[u8]) -> Self {
         Self(match name {
             b"UNSET" => 1,
             b"OK" => 2,
@@ -53,7 +53,7 @@ impl Severity {
 
     /// Errors are a few rows in a hundred and most of what is asked for, so files and rollups keep
     /// them apart.
-    pub(crate) fn is_error(self) -> bool {
+    pub fn is_error(self) -> bool {
         self >= Self::ERROR
     }
 }

@@ -598,6 +598,7 @@ async fn preview<T, F: Future<Output = Result<T>>>(
     let share = progress.share();
     let (recorded, elapsed) = progress.find(text).ok_or_else(too_soon)?;
     let query = recorded.query.clone();
+    query.account.note_preview();
     let session = Session {
         query: query.clone(),
         scans: Scans::Replay(recorded),

@@ -57,8 +57,7 @@ impl Session {
     /// The request's whole answer: merged, sorted and cut.
     pub async fn answer(&self, request: ScanRequest) -> Result<Table> {
         let partial_results = self.scan(request.clone(), Arc::default());
-        self.collect(finish(&self.query, &request, partial_results)?)
-            .await
+        self.finish(&request, partial_results).await
     }
 
     /// As [`crate::Engine::scan_in_pieces`] describes it.
@@ -80,8 +79,7 @@ impl Session {
             }
             Scans::Replay(recorded) => recorded.replay(&whole),
         };
-        self.collect(finish(&self.query, &whole, partial_results)?)
-            .await
+        self.finish(&whole, partial_results).await
     }
 
     /// The partial results of one piece after another. `report` is told the share of the range that
@@ -135,15 +133,28 @@ impl Session {
         }
     }
 
-    /// Merging and sorting happen here, so this is charged to the query too.
-    pub async fn collect(&self, Batches { schema, mut stream }: Batches) -> Result<Table> {
+    /// Merging and sorting may be much work, so they are charged to the query, and follow it to the
+    /// back. A statement's driver must not: it holds workers that others wait for, and starts them.
+    async fn finish(
+        &self,
+        request: &ScanRequest,
+        partial_results: BoxStream<'static, Result<RecordBatch>>,
+    ) -> Result<Table> {
+        let answer = self.collect(finish(&self.query, request, partial_results)?);
+        self.query.account.run(answer).await
+    }
+
+    pub fn collect(
+        &self,
+        Batches { schema, mut stream }: Batches,
+    ) -> impl Future<Output = Result<Table>> + use<> {
         let mut table = Table {
             schema,
             batches: Vec::new(),
         };
         let memory = self.query.reserve("answer");
         let bytes_max = self.answer_bytes_max();
-        let gather = async move {
+        async move {
             while let Some(batch) = stream.try_next().await? {
                 let batch = compacted(&batch)?;
                 let bytes = stratum_worker::bytes_of(&batch);
@@ -158,8 +169,7 @@ impl Session {
                 table.batches.push(batch);
             }
             Ok(table)
-        };
-        self.query.account.run(gather).await
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use std::{
     future::poll_fn,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
     time::Duration,
@@ -41,6 +41,9 @@ const FIRST_RANK: Duration = Duration::from_millis(32);
 /// A query of this size or more goes on in the back. A few cores finish a smaller one before anybody
 /// is impatient.
 const LARGE: Duration = Duration::from_secs(1);
+/// Among large queries, one that shows its answer so far counts as this many times its size. Whoever
+/// asked has something to go on, and often moves on before the end. The others show nothing until then.
+const WATCHED_FACTOR: u32 = 4;
 /// A permit is not offered back sooner, since that costs some microseconds.
 const TIME_SLICE: Duration = Duration::from_micros(500);
 
@@ -64,6 +67,7 @@ pub struct Account {
     arrival: u64,
     used_nanos: AtomicU64,
     expected_nanos: AtomicU64,
+    is_watched: AtomicBool,
     /// Runs while some task of its waits for a permit.
     pub queued: WaitClock,
     /// A rank is fixed on joining the queue, so a scan may not put all its morsels there while its
@@ -115,6 +119,7 @@ impl CpuScheduler {
             arrival: self.arrivals.fetch_add(1, Relaxed),
             used_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
+            is_watched: false.into(),
             queued: WaitClock::default(),
             in_queue: Arc::new(Semaphore::new(self.cores)),
         })
@@ -127,10 +132,19 @@ impl Account {
         Duration::from_nanos(self.used_nanos.load(Relaxed))
     }
 
-    /// The CPU time that it is known to need in all.
+    /// The CPU time that it is known to need in all, by which it is ranked.
     pub fn size(&self) -> Duration {
         let expected = Duration::from_nanos(self.expected_nanos.load(Relaxed));
-        self.used().max(expected)
+        let size = self.used().max(expected);
+        match size >= LARGE && self.is_watched.load(Relaxed) {
+            true => WATCHED_FACTOR * size,
+            false => size,
+        }
+    }
+
+    /// Its answer so far has been shown.
+    pub fn note_preview(&self) {
+        self.is_watched.store(true, Relaxed);
     }
 
     /// It has planned this much more work.
@@ -151,7 +165,8 @@ impl Account {
             .map_or(0, |doublings| 1 + doublings)
     }
 
-    pub(crate) fn is_large(&self) -> bool {
+    /// Whether it gets only what other queries leave.
+    pub fn is_large(&self) -> bool {
         self.size() >= LARGE
     }
 

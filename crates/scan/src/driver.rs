@@ -42,6 +42,10 @@ const FILE_BATCHES_MAX: usize = 24;
 const MORSEL_BYTES_MAX: usize = 4 << 20;
 /// Below this, a second round trip costs more than the bytes that it could save.
 const FILTER_FIRST_BYTES_MIN: usize = 2 << 20;
+const LOOK_UP_GROUPS_MAX: usize = 24;
+/// A large query may fetch this much ahead, and as much again as it has decoded. One that gets no
+/// processor, and is given up, has then fetched little in vain.
+const SLOW_START_BYTES: usize = 24 << 20;
 
 impl Scan {
     /// Starts when first polled, and stops when dropped. Items come in no particular order.
@@ -59,6 +63,7 @@ impl Scan {
                 }),
                 results,
                 fetched_bytes: 0,
+                started_bytes: 0,
                 tasks: JoinSet::new(),
             };
             let pruner = Pruner::new(scan).await?;
@@ -140,16 +145,28 @@ impl<O: Reducer> Planner<O> {
     fn is_worth_two_reads(&self, candidates: &[Candidate]) -> bool {
         let (filter, output) = (&self.scan.filter, &self.output);
         let has_bar = |it: &Arc<TopK>| it.top.first == First::Slowest || it.bar() > i64::MIN;
-        // Where the index sent us, the filter will leave rows nearly everywhere.
-        if filter.names_ids() || !filter.tests_more() && !self.top_k.iter().any(has_bar) {
+        let drops_rows = filter.tests_more()
+            || self.top_k.iter().any(has_bar)
+            || candidates.iter().any(|it| it.has_other_severities);
+        // Where the index sent us, the filter will leave rows nearly everywhere, unless that is a
+        // great many row groups: then the id is a long word, or its seconds are dense.
+        let is_look_up =
+            filter.names_ids() && (self.top_k.is_none() || candidates.len() <= LOOK_UP_GROUPS_MAX);
+        if is_look_up || !drops_rows {
             return false;
         }
         let each = candidates.iter();
         let all = each
             .clone()
             .map(|it| self.bytes(it, Step::Whole, output.columns(it)));
-        let (all, to_filter) = (all.sum(), each.map(|it| self.bytes(it, Step::Whole, &[])));
-        FILTER_FIRST_BYTES_MIN.max(3 * to_filter.sum::<usize>()) < all
+        let (all, to_filter): (usize, _) =
+            (all.sum(), each.map(|it| self.bytes(it, Step::Whole, &[])));
+        // No more of them are read again than rows are wanted.
+        let again = match &self.top_k {
+            Some(top_k) => all * top_k.top.rows.min(candidates.len()) / candidates.len().max(1),
+            None => all,
+        };
+        FILTER_FIRST_BYTES_MIN < all && to_filter.sum::<usize>() + again * 2 / 3 < all
     }
 
     /// Candidates of one file must come together, in its order.
@@ -183,6 +200,8 @@ pub(crate) struct Morsels<O: Reducer> {
     planner: Arc<Planner<O>>,
     results: mpsc::Sender<O::Item>,
     fetched_bytes: usize,
+    /// With those that are done.
+    started_bytes: usize,
     /// Each gives back its part of `fetched_bytes`.
     tasks: JoinSet<Result<usize>>,
     scatter: Option<Box<dyn Scatter>>,
@@ -257,8 +276,12 @@ impl<O: Reducer> Morsels<O> {
         }
         let query = &self.planner.scan.query;
         let lease = loop {
+            let bytes_max = match query.account.is_large() {
+                true => SLOW_START_BYTES + self.started_bytes - self.fetched_bytes,
+                false => FETCHED_BYTES_MAX,
+            };
             if self.tasks.len() < MORSELS_MAX
-                && self.fetched_bytes + bytes <= FETCHED_BYTES_MAX
+                && self.fetched_bytes + bytes <= bytes_max.min(FETCHED_BYTES_MAX)
                 && let Some(lease) = query.resources.read_ahead.try_lease(&query.account, bytes)
             {
                 break Some(lease);
@@ -269,6 +292,7 @@ impl<O: Reducer> Morsels<O> {
             }
         };
         self.fetched_bytes += bytes;
+        self.started_bytes += bytes;
         Ok(lease)
     }
 

@@ -1,7 +1,7 @@
 //! Finds rows by their counts: the newest few that match, or the slowest.
 //!
 //! Footers cannot say where a rare word is, or a slow span of one host, without every file being
-//! opened. Summaries can count them by service and period, and rows then need be read only where a
+//! opened. Summaries can count them by service, severity and period, and rows then need be read only where a
 //! count is not zero, or where summaries could not tell.
 //!
 //! 1. Count by the hour. For the newest or the oldest, count a day, then a month, then the rest,
@@ -15,11 +15,12 @@
 use std::collections::BTreeMap;
 
 use arrow::{
-    array::{AsArray, RecordBatch},
+    array::{Array, AsArray, RecordBatch},
     datatypes::{Int64Type, TimestampNanosecondType},
 };
 use futures::{TryStreamExt, future::try_join_all};
 use itertools::Itertools;
+use stratum_format::Severity;
 use stratum_model::{DAY, HOUR, Nanos, TimeRange};
 use stratum_plan::{
     Comparison, Fixed, Measure, Output, Predicate, Scalar, ScanRequest,
@@ -127,6 +128,7 @@ impl Scan {
         let unknown = |times| Place {
             service: None,
             times,
+            of_errors: None,
             rows: 0,
         };
         let Some((request, plan)) = self.counting(top_k, times, services, width) else {
@@ -139,17 +141,23 @@ impl Scan {
         for states in self.count(request, plan, unsettled.clone()).await? {
             let services = states.column(0).as_string_view();
             let starts = states.column(1).as_primitive::<TimestampNanosecondType>();
+            let severities = states.column(2).as_string_view();
+            let is_error = |row| {
+                severities.is_valid(row)
+                    && Severity::of(severities.value(row).as_bytes()).is_error()
+            };
             let place = |row: usize, rows| Place {
                 service: Some(services.value(row).to_owned()),
                 times: TimeRange::window(starts.value(row), width).intersection(counted),
+                of_errors: Some(is_error(row)),
                 rows,
             };
-            match states.column(2).as_primitive_opt::<Int64Type>() {
+            match states.column(3).as_primitive_opt::<Int64Type>() {
                 Some(counts) => {
                     let counts = counts.values().iter().enumerate();
                     places.extend(counts.map(|(row, &rows)| (place(row, rows as u64), None)));
                 }
-                None => places.extend(counts_of_values(states.column(2)).map(
+                None => places.extend(counts_of_values(states.column(3)).map(
                     |(row, value, rows)| (place(row, rows), Some(bucket_start(value as i64))),
                 )),
             }
@@ -182,7 +190,11 @@ impl Scan {
         };
         let bucket = Scalar::TimeBucket { width, origin: 0 };
         let output = Output::Groups {
-            keys: vec![Fixed::Service.into(), bucket],
+            keys: vec![
+                Fixed::Service.into(),
+                bucket,
+                Fixed::severity(self.request.signal).into(),
+            ],
             measures: vec![measure],
         };
         let request = ScanRequest::new(self.request.signal, times, Predicate::all(tests), output);

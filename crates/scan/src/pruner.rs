@@ -5,7 +5,7 @@ use std::{collections::HashSet, ops::Range, sync::Arc};
 
 use futures::future::{join, join_all, try_join_all};
 use itertools::{Either, Itertools};
-use stratum_format::{Bloom, Footer, KeyClass, Segment};
+use stratum_format::{Bloom, Footer, KeyClass, Segment, Severities};
 use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, TimeRanges};
 use stratum_plan::{
     Postings,
@@ -385,7 +385,8 @@ impl Pruner {
             .filter(|((_, segment), _)| windows.iter().any(|window| window.overlaps(segment.times)))
             .filter(|((_, segment), ranges)| overlaps(ranges, segment.times))
             .filter(|((_, segment), _)| {
-                located.is_none_or(|it| it.may_have(segment.service, segment.times))
+                let of_errors = segment.severities.meets(Severities::ERRORS);
+                located.is_none_or(|it| it.may_have(segment.service, of_errors, segment.times))
             })
             .map(|((group, segment), ranges)| (group, segment, ranges))
             .collect();

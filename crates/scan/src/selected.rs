@@ -109,11 +109,19 @@ impl Selected {
             Some(coded) => {
                 let (codes, texts) = (coded.keys().values(), coded.values().as_string::<i32>());
                 let mut known = vec![None; texts.len()];
-                BooleanBuffer::collect_bool(codes.len(), |row| {
-                    let code = codes[row] as usize;
-                    coded.is_valid(row)
-                        && *known[code].get_or_insert_with(|| judge(texts.value(code)))
-                })
+                if 4 * codes.len() >= texts.len() {
+                    let may_hold = phrase.may_be_in_each(texts.value_data(), texts.value_offsets());
+                    known = Vec::from_iter(may_hold.into_iter().map(|it| (!it).then_some(false)));
+                }
+                if known.iter().all(Option::is_some) {
+                    BooleanBuffer::new_unset(codes.len())
+                } else {
+                    BooleanBuffer::collect_bool(codes.len(), |row| {
+                        let code = codes[row] as usize;
+                        coded.is_valid(row)
+                            && *known[code].get_or_insert_with(|| judge(texts.value(code)))
+                    })
+                }
             }
             None => {
                 let texts = templates.as_string_view().iter();

@@ -60,18 +60,21 @@ impl Runtimes {
             builder
         };
         let query_threads = if flags.has(Role::Query) { cores } else { 1 };
-        let for_queries = |name, niceness| {
-            builder(name, query_threads, niceness)
-                .thread_stack_size(QUERY_STACK_BYTES)
-                .build()
-        };
+        let [mut queries, mut large_queries] = ["query", "large-query"].map(|name| {
+            let mut builder = builder(name, query_threads, niceness);
+            builder.thread_stack_size(QUERY_STACK_BYTES);
+            builder
+        });
+        large_queries.on_thread_start(move || {
+            machine::lower_priority(niceness + NICENESS_OF_LARGE_QUERIES);
+            machine::run_only_when_idle();
+        });
         let has_room = affordable_cores(2 * cores, memory_bytes) == 2 * cores;
-        let large_queries =
-            has_room.then(|| for_queries("large-query", niceness + NICENESS_OF_LARGE_QUERIES));
+        let large_queries = has_room.then(|| large_queries.build());
         Ok(Self {
             // Two at least, so that one long poll cannot hold up a lease.
             io: builder("io", cores.max(2), 0).build()?,
-            queries: for_queries("query", niceness)?,
+            queries: queries.build()?,
             large_queries: large_queries.transpose()?,
             transfers: builder("transfer", (cores / 2).max(2), niceness).build()?,
         })

@@ -46,6 +46,27 @@ pub(super) fn hybrid<T: Copy + Eq + Default + Into<u32>>(
     }
 }
 
+/// The inverse of [`hybrid`], for `count` definition levels of one bit or two.
+pub(super) fn read_levels(mut runs: &[u8], level_max: u8, count: usize) -> Option<Vec<u8>> {
+    let (width, mut levels) = (width_of(level_max.into()) as u8, Vec::with_capacity(count));
+    while levels.len() < count {
+        let header = decode_varint(&mut runs).ok()?;
+        let length = usize::try_from(header >> 1).ok()?;
+        if header & 1 == 0 {
+            levels.resize(
+                count.min(levels.len().saturating_add(length)),
+                *runs.split_off_first()?,
+            );
+            continue;
+        }
+        for byte in runs.split_off(..length.checked_mul(width.into())?)? {
+            let shifts = (0..8).step_by(width.into());
+            levels.extend(shifts.map(|shift| byte >> shift & ((1 << width) - 1)));
+        }
+    }
+    Some(levels)
+}
+
 /// Pads to a multiple of eight numbers.
 fn pack_narrow<T: Copy + Default + Into<u32>>(numbers: &[T], width: u32, out: &mut Vec<u8>) {
     let (eights, last) = numbers.as_chunks::<8>();

@@ -16,6 +16,7 @@ mod cover;
 mod encoding;
 #[cfg(test)]
 mod evolution_tests;
+mod few_texts;
 mod filter;
 mod flush;
 mod footer;

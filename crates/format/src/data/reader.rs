@@ -8,7 +8,7 @@ use arrow::{
         StringArray, StringBuilder, TimestampNanosecondArray, new_null_array,
     },
     buffer::BooleanBuffer,
-    datatypes::{ArrowPrimitiveType, Int32Type, Int64Type, TimestampNanosecondType},
+    datatypes::{ArrowPrimitiveType, DataType, Int32Type, Int64Type, TimestampNanosecondType},
 };
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
@@ -16,6 +16,7 @@ use stratum_model::{Extent, Signal, StoredSpan};
 
 use super::{
     chunk::{Content, Decoder},
+    few_texts,
     footer::{Chunk, Footer, Group},
     layout::{Layout, Leaf},
     times,
@@ -27,6 +28,9 @@ use crate::{
     error::Damage,
     rows::{Cell, Pair, Pairs, Table, Values, id_to_number},
 };
+
+/// Up to one row in this many are copied out of their pages. More are left to point into them.
+const FEW_ROWS_DIVISOR: usize = 4;
 
 pub struct GroupReader {
     footer: Arc<Footer>,
@@ -280,11 +284,16 @@ impl GroupReader {
         is_nullable: bool,
     ) -> Result<ArrayRef, Damage> {
         let decoder = Decoder::of(content, is_nullable, chunk.has_dictionary);
-        decoder.decode(
-            self.supplied(chunk),
-            self.group().rows as usize,
-            self.selection.as_ref(),
-        )
+        let rows = self.group().rows as usize;
+        if decoder.output == DataType::Utf8View
+            && !chunk.has_dictionary
+            && self.rows() * FEW_ROWS_DIVISOR <= rows
+        {
+            let level_max = u8::from(is_nullable) + u8::from(content == Content::Shredded);
+            let (chunk, wanted) = (self.supplied(chunk), self.ranges());
+            return few_texts::decode(decoder, chunk, rows, level_max, &wanted);
+        }
+        decoder.decode(self.supplied(chunk), rows, self.selection.as_ref())
     }
 
     fn supplied(&self, chunk: Chunk) -> &Bytes {

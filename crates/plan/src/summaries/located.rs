@@ -12,6 +12,8 @@ pub struct Place {
     /// `None` for any.
     pub service: Option<String>,
     pub times: TimeRange,
+    /// Whether its rows are errors, which files keep apart. `None` for either.
+    pub of_errors: Option<bool>,
     /// How many it surely has. 0 if summaries could not tell.
     pub rows: u64,
 }
@@ -19,6 +21,12 @@ pub struct Place {
 /// Outside these places, summarized files have no row that is wanted.
 #[derive(Debug, Default)]
 pub struct Located {
+    errors: Times,
+    others: Times,
+}
+
+#[derive(Debug, Default)]
+struct Times {
     /// Each list is in order, and does not overlap itself.
     anywhere: Vec<TimeRange>,
     by_service: BTreeMap<String, Vec<TimeRange>>,
@@ -55,42 +63,51 @@ pub fn keep_first(places: &mut Vec<Place>, rows: usize, newest: bool) -> bool {
 impl FromIterator<Place> for Located {
     fn from_iter<I: IntoIterator<Item = Place>>(places: I) -> Self {
         let mut all = Self::default();
-        for Place { service, times, .. } in places {
-            match service {
-                None => all.anywhere.push(times),
-                Some(service) => all.by_service.entry(service).or_default().push(times),
+        for place in places {
+            for (times, of_errors) in [(&mut all.errors, true), (&mut all.others, false)] {
+                match &place.service {
+                    _ if place.of_errors == Some(!of_errors) => {}
+                    None => times.anywhere.push(place.times),
+                    Some(name) => times
+                        .by_service
+                        .entry(name.clone())
+                        .or_default()
+                        .push(place.times),
+                }
             }
         }
-        all.by_service
-            .values_mut()
-            .chain([&mut all.anywhere])
-            .for_each(join_overlaps);
+        for times in [&mut all.errors, &mut all.others] {
+            let lists = times.by_service.values_mut().chain([&mut times.anywhere]);
+            lists.for_each(join_overlaps);
+        }
         all
     }
 }
 
 impl Located {
-    /// Whether a service's summarized rows in these times may be wanted.
-    pub fn may_have(&self, service: &str, times: TimeRange) -> bool {
-        overlaps(&self.anywhere, times)
-            || self
-                .by_service
-                .get(service)
-                .is_some_and(|its| overlaps(its, times))
+    /// Whether a service's summarized rows in these times may be wanted: its errors, or its others.
+    pub fn may_have(&self, service: &str, of_errors: bool, times: TimeRange) -> bool {
+        let wanted = if of_errors {
+            &self.errors
+        } else {
+            &self.others
+        };
+        let of_service = wanted.by_service.get(service);
+        overlaps(&wanted.anywhere, times) || of_service.is_some_and(|its| overlaps(its, times))
     }
 
     /// Whether any row of a data file may be.
     pub fn may_be_in(&self, file: &Entry) -> bool {
         let meets = |ranges: &[TimeRange]| {
-            file.times
-                .ranges()
-                .iter()
-                .any(|&times| overlaps(ranges, times))
+            let mut of_file = file.times.ranges().iter();
+            of_file.any(|&times| overlaps(ranges, times))
         };
-        let mut services = self.by_service.iter();
-        !file.summarized
-            || meets(&self.anywhere)
-            || services.any(|(name, its)| meets(its) && file.services.may_contain(name))
+        let has_any = |wanted: &Times| {
+            let mut services = wanted.by_service.iter();
+            meets(&wanted.anywhere)
+                || services.any(|(name, its)| meets(its) && file.services.may_contain(name))
+        };
+        !file.summarized || has_any(&self.errors) || has_any(&self.others)
     }
 }
 
@@ -104,6 +121,7 @@ mod tests {
             let place = |(min, max, rows)| Place {
                 service: None,
                 times: TimeRange { min, max },
+                of_errors: None,
                 rows,
             };
             let mut places = [

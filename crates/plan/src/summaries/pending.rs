@@ -131,6 +131,7 @@ impl Pending {
                 numbers.map(move |number| Place {
                     service: service.cloned(),
                     times: tile.times_of(number, number),
+                    of_errors: None,
                     rows: 0,
                 })
             })

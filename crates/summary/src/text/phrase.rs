@@ -1,5 +1,6 @@
 //! A word or a phrase that is searched for, and what terms and templates can tell of it.
 
+use memchr::{memchr2_iter, memmem::Finder};
 use stratum_format::template::{NOT_A_SLOT, SLOT, joins, mask_needle, stamp_of};
 use stratum_model::token::{Needle, is_token_byte};
 
@@ -12,6 +13,9 @@ pub struct Phrase {
     needle: Needle,
     /// Whether a slot could hide part of it.
     may_be_masked: bool,
+    /// A template in lower case that may hold it has this: all of it, or else the longest of its words
+    /// that no slot could hide.
+    unmasked: Finder<'static>,
     term: Option<Term>,
 }
 
@@ -26,7 +30,11 @@ impl Phrase {
         let template = mask_needle(&needle);
         // If it starts with a word, it is masked alike wherever it occurs.
         let may_be_masked = stamp_of(leading_token(text)) != 0 || template != text;
+        let words = text.split(|&byte| !is_token_byte(byte));
+        let unmasked = words.filter(|it| !it.is_empty() && stamp_of(it) == 0);
+        let longest = unmasked.max_by_key(|it| it.len()).unwrap_or(&[]);
         Some(Self {
+            unmasked: Finder::new(if may_be_masked { longest } else { text }).into_owned(),
             term: best_term(text, &template),
             may_be_masked,
             needle,
@@ -51,6 +59,26 @@ impl Phrase {
     /// Whether the rows hold it that have this value in a data file's column of templates.
     pub fn is_in_template(&self, template: &[u8]) -> Truth {
         self.is_in(template, &[])
+    }
+
+    /// For templates that lie end to end, each from one of `offsets` to the next: false for most of
+    /// those that cannot hold it. One search of them all is several times quicker than one of each.
+    pub fn may_be_in_each(&self, templates: &[u8], offsets: &[i32]) -> Vec<bool> {
+        let (templates, length) = (templates.to_ascii_lowercase(), self.unmasked.needle().len());
+        let mut may_hold = vec![length == 0; offsets.len() - 1];
+        let mut next = 0;
+        while length > 0
+            && next < may_hold.len()
+            && let Some(found) = self.unmasked.find(&templates[offsets[next] as usize..])
+        {
+            let at = offsets[next] + found as i32;
+            next += offsets[next + 1..].partition_point(|&end| end <= at);
+            if let Some(it) = may_hold.get_mut(next) {
+                *it = true;
+            }
+            next += 1;
+        }
+        may_hold
     }
 
     /// Whether the rows of a template hold it. A slot without a stamp may hide anything.
@@ -78,11 +106,11 @@ impl Phrase {
         let may_start_at = |at: usize| {
             let stamps = stamps.get(slots..).unwrap_or_default();
             slots += usize::from(template[at] == SLOT);
-            (template[at] == SLOT || template[at] == needle[0])
-                && (at == 0 || !is_token_byte(template[at - 1]))
+            (at == 0 || !is_token_byte(template[at - 1]))
                 && may_start_with(&template[at..], stamps, needle)
         };
-        match self.may_be_masked && (0..template.len()).any(may_start_at) {
+        let may_hide = self.may_be_masked && self.unmasked.find(template).is_some();
+        match may_hide && memchr2_iter(SLOT, needle[0], template).any(may_start_at) {
             true => Truth::TRUE | Truth::FALSE,
             false => Truth::FALSE,
         }
