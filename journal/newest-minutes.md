@@ -31,6 +31,18 @@ for it. Prefetch takes that round trip back for 8% more GETs. It runs only for t
 
 **Not built: ingesters merging their own flushes from memory.** It saves the first merge its GETs, but a query would see as many files.
 
+## The rows that have no summary yet
+
+Summaries come 20 to 40 s after their rows. On `busiest` that is five million rows, which every count scanned.
+
+| | |
+|---|---|
+| Scan them by their templates | Built, and ten times cheaper than bodies. It still left about 0.1 s of CPU a query there |
+| Search an older snapshot | Every snapshot has such rows, unless builds are cut at versions, which they are not |
+| **End a rounded search before them** | **Chosen** (`query/src/newest.rs`). The snapshot stays the newest, so late rows are counted. It applies only above 400,000 rows, and not to ids |
+
+The end is worked out where files are prefetched, so it costs a search no call to the leader.
+
 ## Wrong guess
 
 Prefetch was expected to gain nothing under a crowd, since some query opens each new file within milliseconds anyway. But that query

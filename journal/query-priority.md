@@ -26,7 +26,7 @@ The bucket had only six machines, which also made the load. With the searchers t
 ## Cores: threads of their own
 
 A turn cannot be cut short, and a join's operators take none. A count from rollups takes hundreds of turns in a row, and waited at each.
-Now a query that has 4M rows to read, or has used 400 ms, goes on in a second set of threads with a lower priority. The kernel interrupts those.
+So a query that had 4M rows to read, or had used 400 ms, was made to go on in a second set of threads with a lower priority. The kernel interrupts those.
 That took the median of errors by service from 556 and 908 ms to about 140. It did nothing for queries that wait for the bucket.
 
 A node with under 512 MiB of `--memory` for each core has no second set, since every busy thread keeps pages of its own. With one, a node of 1 GiB reached 957 MiB
@@ -65,6 +65,35 @@ those waited for the room that the opens held. Six cold scans of 700 files all r
 | `--preset heavy`: a trace's p99, ms | 730, 470 | 320, 397 |
 | the same: a substring's p50 and p99 | 717 and 1483; 603 and 1576 | 506 and 1735; 559 and 1713 |
 | `--preset dashboards`: the worst p99, once | 1202 | 695 |
+
+## At true density: one size for every queue
+
+On `dense`, with six cores for two nodes, an id's p99 was 5 s though it used 0.1 s of CPU. The slow-query log now says what a query waited for. With
+that and the code, these were the places where little work waited for much:
+
+| queue | what was wrong | now |
+|---|---|---|
+| CPU permits | All queries under 400 ms had one rank, and went by age. A scan was sized by its rows, whether it read a byte of each or thirty. A permit lasted a morsel, up to 50 ms | The size is CPU time, used or expected from the bytes of the morsels planned. Ranks double from 32 ms. A permit is offered back after each row group |
+| Threads | Only new tasks of a large query went to the back. Its pruning, its summaries and its merging stayed in front | A task moves when its query turns out large |
+| Memory for reading ahead | Two scans took it all. Everybody else then read one morsel a round trip | Each rank leaves more of it to those before. A large query starts with 24 MB, and gains what it has decoded |
+| Peers | Every task ran in the back, with one rank. A peer that refused one scan was left alone by all | A task carries its query's size. A refusal is for that scan |
+| The network's window | A query of 30 MB shared it with those of 3 GB | Smaller ones may go beyond it, up to fourfold |
+| The cache | Scans went through it | Once it is full, it takes nothing from a query that reads a quarter of its size |
+
+A query's first morsel is scheduled as if it were a query of its own, so that a progressive answer starts however busy the node is. Among large queries,
+one that has shown an answer so far counts fourfold. That favours the benchmark, whose everyday searches do not ask for progress; the web UI's all do.
+
+**A wrong guess: that a niceness of 19 makes threads take only what is left.** By its weight the back should have had an eighth of the queries' CPU. It had
+a third, while queries in front waited 25 s for a permit. Probably Linux, finding no idle core, wakes a thread in front beside another of those; that was
+not traced. It counts a core that runs only `SCHED_IDLE` threads as idle. One run each, of one binary, with the policy set from outside:
+
+| p99 on `dense`, s | one term | one service | rows | needles | the back's share of queries' CPU |
+|---|--:|--:|--:|--:|--:|
+| niceness 19 | 15.9 | 17.5 | 14.3 | 0.94 | 32% |
+| **`SCHED_IDLE`** | 12.4 | 7.2 | 2.6 | 0.78 | 21% |
+
+**The price** is that a query of over a second of CPU gets next to nothing while smaller ones fill the cores. In that run two counts that had to scan
+ran out of their 60 s. Scheduling cannot help those: they need less work, or more cores.
 
 ## Three things that profiles found
 

@@ -1,25 +1,49 @@
-# Finding the newest and the slowest rows by their counts
+# Finding the newest and the slowest rows
 
 **The problem.** A newest-first scan reads waves of row groups until it has enough. For a rare word that is every body back to the
-300th match, and for a word that a service never logs, all of them. `ORDER BY duration_ns DESC LIMIT 100` had no shortcut at all. Footers
-know each row group's longest span, but every file must be opened to ask them.
+300th match, and for a word that a service never logs, all of them. `ORDER BY duration_ns DESC LIMIT 100` had no shortcut at all.
 
-**The decision.** Summaries already count any everyday predicate by service and period, so a scan asks them, as an ordinary request for
+## Counts say where
+
+Summaries already count any everyday predicate by service and period, so a scan asks them, as an ordinary request for
 groups, and then reads only the services and periods that have a count, or that summaries could not judge (`scan/src/locate.rs`). Nothing
 new is stored. Counts only narrow the scan, which still tests every row.
 
-| when to ask, for the newest | |
+| when to ask | |
 |---|---|
 | Always, first | Two to four more round trips for every page, though most searches are common enough to end in the first wave |
 | By a guess at how rare the predicate is | There is nothing to guess from but the summaries themselves |
-| **After the first wave, if the next would not finish the job** | **Chosen.** A common search pays nothing. A rare one has wasted one small wave |
+| After the first wave, if the next would not finish the job | Built first. On `dense` it read up to 640 blocks of summaries for a filter that had a match in every period, and so ruled nothing out |
+| **After a wave in which under half of the row groups had a match, if much is left** | **Chosen.** A common search pays nothing, and a wave's yield sizes the next |
 
-Counting a month by ten seconds would read 360 times the periods, so it counts by the hour, a day and then a week at a time, and counts again
-by ten seconds only the hours that it needs. For the slowest it takes the durations' counts, finds the bucket that the 100th lies in, and
-adds its start to the predicate. Footers then narrow each hour to a few row groups, so those hours are not counted again.
-
-In a test with 100 files, the ten newest rows with a rare word are found by reading 10 of them, and the four slowest spans by reading one.
-Neither has been timed at true density.
+A range of up to three hours is counted by ten seconds at once. A longer one is counted by the hour, a day and then a month at a time, and only the
+hours that are needed are counted again. Errors are counted apart, since files keep them apart: on `busiest`, `HTTP/1.1" 503` had a match in every
+period, and 3,814 row groups were read for rows that lay in 59.
 
 **A wrong guess.** I first counted only the times that the first wave had left. The rows that it had already found then counted for nothing,
 and one file too many was read.
+
+## The slowest go by waves too
+
+At first the slowest rows had a path of their own: count all durations, find the 100th, count again by the hour, and scan. Where summaries could not
+judge the filter, that was a scan of whole rows. Now time and duration are two scores for one top-k (`top_k.rs`). A footer has each row group's longest
+span, so without a filter the 100 row groups with the longest hold the answer, and no summary is read. With one, the first wave's 100th
+duration bounds what must be counted, and one count gives both the higher bar and the places.
+
+## Whole rows come last
+
+A whole row costs its row group: 300 to 700 kB, and a request or two. Each morsel used to fetch those for any row that led when it was filtered.
+
+| | |
+|---|---|
+| Fetch as each morsel is filtered | Waves grow sixfold, so up to five in six of those rows are beaten later. One query read 613 row groups whole, 334 MB, for 100 spans |
+| Let a morsel wait, bytes in hand, until its rows are sure | It holds memory that the morsels which would make it sure need. Not built |
+| Fetch after the last wave | A progressive answer shows nothing until the end |
+| **Note the rows, and read a row group again once nothing unread can beat its best** | **Chosen.** No whole row is fetched in vain, and rows appear in order. The filter's columns are read twice, and there is one more round trip, so a small wave is still read whole |
+
+A page of bodies is 8,192 rows, about 2 MB. For a few rows it is decompressed only as far as the last of them (`format/src/data/few_texts.rs`).
+
+## What is left
+
+The rows of a service lie in order of time, so a host's 1,000 newest lines with a rare word may lie in as many row groups. Nothing here can make that
+less than a few hundred megabytes. It would take smaller units of fetching, or a service's rows sorted by stream within a few minutes.
