@@ -24,6 +24,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
 | [summaries.md](summaries.md) | exact counts of words, phrases and fields, without reading rows |
 | [summary-cost.md](summary-cost.md) | the bytes and CPU that summaries take, and the rewrites that were saved to pay for them |
+| [segments.md](segments.md) | any filter within one service, from counts by shape and their projections |
 | [newest-minutes.md](newest-minutes.md) | the files that no index covers yet |
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
 | [query-priority.md](query-priority.md) | keeping large queries out of the way of small ones |
