@@ -7,7 +7,8 @@
 //!    coarsest grain that will do.
 //! 3. The range of times is tiled with whole periods, each as coarse as it can be.
 //!
-//! Otherwise summaries may, likewise ([`crate::summaries`]).
+//! Otherwise summaries may, likewise ([`crate::summaries`]). They also take a chart of thousands of
+//! services, since their periods are longer and they do not count by operation.
 //!
 //! Invariant: each row is counted once. Either answers for the rows that it has within its tiles,
 //! and rows are read for all else: the edges, and the files that it does not have.
@@ -19,6 +20,9 @@ use crate::{Measure, Output, Scalar, ScanRequest, summaries::SummaryPlan};
 
 /// This many cells are less to read than one more request.
 const THIN_CELLS_MAX: f64 = 50_000.0;
+/// A chart of more takes a twentieth of a second.
+const CHART_CELLS_MAX: f64 = 300_000.0;
+const CELLS_PER_MINUTE_CELL: f64 = 12.0;
 /// Errors are seldom more than one cell in this many.
 const CELLS_PER_ERROR: f64 = 20.0;
 
@@ -81,11 +85,14 @@ impl Sources {
         severities: Severities,
         cells_in: impl Fn(TimeRange) -> f64,
     ) -> Self {
-        let rollups = RollupPlan::new(request, severities, cells_in);
-        let summaries = rollups
-            .is_none()
-            .then(|| SummaryPlan::new(request))
-            .flatten();
+        let rollups = RollupPlan::new(request, severities, &cells_in);
+        let summaries = match rollups {
+            None => SummaryPlan::new(request),
+            Some(_) if charts_many_cells(request, cells_in) => SummaryPlan::new(request)
+                .filter(|it| it.counted == request.times && it.fields.is_empty()),
+            Some(_) => None,
+        };
+        let rollups = rollups.filter(|_| summaries.is_none());
         let rows = match (&rollups, &summaries) {
             (Some(plan), _) => Share::Besides(Counter::Rollups, plan.counted),
             (_, Some(plan)) => Share::Besides(Counter::Summaries, plan.counted),
@@ -142,6 +149,15 @@ impl Share {
             Self::All | Self::Besides(Counter::Summaries, _) => [times, TimeRange::EMPTY],
             Self::Instead(_, counted) => [times.intersection(counted), TimeRange::EMPTY],
         }
+    }
+}
+
+/// Whether it needs seconds or minutes throughout, and rollups have very many of those.
+fn charts_many_cells(request: &ScanRequest, cells_in: impl Fn(TimeRange) -> f64) -> bool {
+    match coarsest_grain(request) {
+        Some(Grain::Second) => cells_in(request.times) > CHART_CELLS_MAX,
+        Some(Grain::Minute) => cells_in(request.times) > CHART_CELLS_MAX * CELLS_PER_MINUTE_CELL,
+        _ => false,
     }
 }
 

@@ -15,10 +15,10 @@ const GROWTH: f64 = 0.65;
 /// The most of those for each row of one period. It is met by 2,000 rows of each service.
 const VARIETY_IN_PERIOD_MAX: f64 = 0.07;
 
-/// A scan of more rows than this cannot be waited for, so their summary is kept whatever its size.
-const ROWS_TO_SCAN_MAX: f64 = 20e6;
-/// The seconds of the longest chart that needs each resolution. Hours go by their size alone.
-const CHART_SECONDS: [f64; 4] = [3_600.0, 4.0 * 3_600.0, 86_400.0, 0.0];
+/// Above these rows a second, a chart that needs each resolution has too many rows to scan, so it is
+/// kept whatever its size. A build that leaves one out spoils it for all rows of the same times, and
+/// a few late rows can make the rate seem a tenth of what it is, so the first is low.
+const RATES_TO_KEEP: [f64; 4] = [1_000.0, 1_000.0, 230.0, f64::INFINITY];
 
 /// `rows` give each service's share of the rate. `None` if even an hour has too few rows.
 pub(super) fn finest_resolution(rows: &[usize], rows_per_second: f64) -> Option<Resolution> {
@@ -26,8 +26,7 @@ pub(super) fn finest_resolution(rows: &[usize], rows_per_second: f64) -> Option<
     let is_small = |it: &Resolution| {
         variety(rows, f64::from(it.ticks()) * 10.0 / seconds) <= VARIETY_IN_PERIOD_MAX
     };
-    let is_needed =
-        |it: &Resolution| rows_per_second * CHART_SECONDS[*it as usize] > ROWS_TO_SCAN_MAX;
+    let is_needed = |it: &Resolution| rows_per_second > RATES_TO_KEEP[*it as usize];
     Resolution::ALL
         .into_iter()
         .find(|it| is_small(it) || is_needed(it))
@@ -70,7 +69,7 @@ mod tests {
         check(3_000, 1.5e6, Some(TenSeconds));
         check(4, 9_000.0, Some(TenSeconds));
         check(1, 17.0, Some(FiveMinutes));
-        check(3_000, 20_000.0, Some(TenSeconds));
+        check(3_000, 2_000.0, Some(TenSeconds));
         check(3_000, 700.0, Some(FiveMinutes));
         check(3_000, 130.0, None);
     }

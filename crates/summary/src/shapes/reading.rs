@@ -277,7 +277,12 @@ impl<'a> Reading<'a> {
         all.filter(|it| it.1 != 0).map(move |(mut place, rows)| {
             let mut classes = [0; 4];
             for (class, count) in classes.iter_mut().zip(self.counts).rev() {
-                (*class, place) = ((place % count) as usize, place / count);
+                // Most dimensions have one class, and a division takes as long as all the rest.
+                (*class, place) = match count {
+                    1 => (0, place),
+                    _ if place < count => (place as usize, 0),
+                    _ => ((place % count) as usize, place / count),
+                };
             }
             (classes, rows)
         })
