@@ -53,7 +53,34 @@ its requests' refused records lay, so that places count records and not rows.
 Four planted bugs were each caught, in this many of 100 runs: deleting without a checkpoint half the time, 66; keeping refused files, 81;
 cutting no rows, 99; not opening the recent files that began below the floor, 45.
 
-## Not built
+## The ids
 
-The command that reads the bucket, rewrites the cut files and writes a new catalog. It can take old ids from `ids/`, whose objects
-describe themselves, and the newest from the files.
+A retry must still be recognised after a recovery. Old ids are in segments under `ids/`, whose list is lost with the catalog. But only durable ids are
+ever written to one, so the new list is simply all of them, read from their footers. The newest ids are in the lineage of files that are still there.
+
+Between the two lie ids whose files have been deleted and that are in no segment yet. By default there are none, since ids are archived within five minutes
+and files last fifteen. But lifetimes can be short, and archiving can fail.
+
+| | against it |
+|---|---|
+| delete no file until its ids are archived | A store with short lifetimes would hold its garbage for five minutes, or archive every few seconds |
+| every checkpoint holds all unarchived ids | Up to 16 MB more each time, nearly always for nothing |
+| **it holds them only if some are older than its floor** | |
+
+A commit that adds no row, as for a regrouped retry, has no file. Giving it one would cost a PUT for each such retry in a storm, so its ids can be lost, and
+the guarantees say so.
+
+The simulation checks after each of the same steps, and after each segment is written or deleted, that a rebuild knows every unexpired id that was committed with
+a file, and none whose rows it lacks (`simulation/rebuilding_ids.rs`).
+
+## `stratum recover`
+
+`catalog/src/catalog/recovering.rs` lists its steps. Three choices:
+
+- **It never reads the old catalog,** even if that looks sound. A stale one can look sound too, and one path is easier to trust than two.
+- **Its first write is a checkpoint** of a version 2^30 beyond any in the bucket. That makes nodes refuse the old catalog, whatever is left of it, and is where
+  a second attempt starts. The gap keeps a snapshot's number from ever meaning two things.
+- **A file that is cut is written as a merge** of the original, since a rebuild already ignores merges after its checkpoint.
+
+Not done: the command itself is tested end to end (`accidents::recovery`), but is in neither the simulation nor the checker. It downloads each file of the last quarter
+of an hour whole and holds all their ids in memory, which at 1.9M records a second would be about 80 GB to read and 20 GB to hold (computed). It has not been run at that size.

@@ -37,10 +37,14 @@ impl CatalogError {
         }
     }
 
+    pub(crate) fn no_store() -> Self {
+        Self::Unusable("there is no store there: pass the --store that the nodes have".into())
+    }
+
     pub(crate) fn no_catalog(holding: impl std::fmt::Display) -> Self {
         Self::Unusable(format!(
             "it holds {holding} but no catalog. If it is being copied, wait until that is done. \
-             Otherwise put back the newest copy of catalog/, or use an empty folder or prefix"
+             Otherwise put back the newest copy of catalog/, run `stratum recover`, or use an empty folder or prefix"
         ))
     }
 

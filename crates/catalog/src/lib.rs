@@ -31,7 +31,7 @@
 //! | `election` | who may lead |
 //! | `node` | finds the leader, follows it, stands in when it is gone, and judges its own health |
 //! | `system` | the real world: SlateDB, the store, HTTP |
-//! | `catalog` | the public handle |
+//! | `catalog` | the public handle, and writing a lost catalog anew |
 //! | `simulation` | a world of faults drawn from a seed, which checks the invariants |
 
 mod catalog;
@@ -51,10 +51,13 @@ mod system;
 mod watched;
 mod world;
 
-pub use catalog::{Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Status, SwapOutcome};
+pub use catalog::{
+    Catalog, Claim, Clock, CommitOutcome, Committed, DataFiles, Holder, Progress, Recovery, Status,
+    SwapOutcome, recover,
+};
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use protocol::Node;
-pub use rebuild::{Checkpoint, Recovered, Upload, rebuild, uploads_to_open};
+pub use rebuild::Upload;
 pub use settings::Settings;
 pub use state::{Fingerprint, Snapshot, Totals};

@@ -18,7 +18,7 @@ use itertools::izip;
 use stratum_model::{Nanos, Version};
 use stratum_wire::{Error, convert, message};
 
-use crate::{Id, IdKind, Identity, Receipt, Selection};
+use crate::{Id, IdKind, Identity, Ids, Receipt, Selection};
 
 /// The requests of a flushed file, in the order in which their rows were given to it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,7 +57,9 @@ impl IdRows {
         let (mut steps, mut hashes) = (Vec::with_capacity(3 * ids), Vec::with_capacity(8 * ids));
         for (_, id, rows) in &self.0 {
             let numbers = [id.time, rows.start.into(), rows.end.into()];
-            steps.extend([0, 1, 2].map(|at| numbers[at].wrapping_sub(before[at])));
+            for (number, before) in numbers.into_iter().zip(before) {
+                steps.push(number.wrapping_sub(before));
+            }
             hashes.extend(id.hash.to_le_bytes());
             before = numbers;
         }
@@ -102,6 +104,22 @@ impl FileIds {
             asked_after,
             requests: requests.collect(),
         }
+    }
+
+    /// All that the file's commit stored, or found to be stored.
+    pub fn to_ids(&self) -> Ids {
+        Ids::from_fn(|wanted| {
+            let items = self.requests.iter().flat_map(|request| {
+                let receipt = (wanted == IdKind::Request).then_some(request.receipt);
+                let ids = request
+                    .ids
+                    .0
+                    .iter()
+                    .filter(move |(kind, ..)| *kind == wanted);
+                ids.map(move |(_, id, _)| (*id, receipt))
+            });
+            items.collect()
+        })
     }
 
     /// Whether no row has an id.
@@ -207,7 +225,7 @@ impl HeldRows {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Ids, identity::tests::identity};
+    use crate::identity::tests::identity;
 
     /// Each file is a request, and what was stored when it was flushed. Its repeats are marked `-`.
     fn check(files: &[(&str, &str)], expected: &[&str]) {

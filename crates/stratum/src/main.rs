@@ -7,6 +7,7 @@ mod flags;
 mod key;
 mod machine;
 mod own_traces;
+mod recover;
 mod reload;
 mod retention;
 mod runtimes;
@@ -36,6 +37,8 @@ enum Command {
     Retention(retention::Args),
     /// Checks every live file of a store against the catalog and its checksums.
     Verify(verify::Args),
+    /// Rebuilds a lost, damaged or outdated catalog from the rest of the store.
+    Recover(recover::Args),
     /// Manages the file of --keys.
     #[command(subcommand)]
     Key(key::Command),
@@ -73,6 +76,10 @@ fn main() -> ExitCode {
         Command::Verify(args) => {
             tracing_subscriber::registry().with(logging("error")).init();
             verify::run(args)
+        }
+        Command::Recover(args) => {
+            tracing_subscriber::registry().with(logging("error")).init();
+            recover::run(args)
         }
         Command::Client(command) => return command.run(),
         Command::Completion { shell } => {

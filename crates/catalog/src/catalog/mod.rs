@@ -5,6 +5,7 @@ mod clock;
 mod handle;
 mod health;
 mod holding;
+mod recovering;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -14,5 +15,6 @@ pub use claiming::Claim;
 pub use clock::Clock;
 pub use handle::Catalog;
 pub use holding::Holder;
+pub use recovering::{DataFiles, Progress, Recovery, recover};
 pub use status::Status;
 pub use writing::{CommitOutcome, Committed, SwapOutcome};

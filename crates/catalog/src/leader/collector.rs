@@ -28,7 +28,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use stratum_model::{Kind, ObjectName, Version};
 
-use super::{clocks::Clocks, surroundings::Surroundings};
+use super::{clocks::Clocks, ids::StoredIds, surroundings::Surroundings};
 use crate::{
     error::Result,
     identity,
@@ -40,7 +40,7 @@ use crate::{
 /// As many as the store deletes in one round of requests.
 const DELETE_OBJECTS_MAX: usize = 2000;
 /// The unknown objects, each with the uptime at which it was found. Losing it restarts their wait.
-const UNKNOWN_PATH: &str = "cluster/unknown.json";
+pub const UNKNOWN_PATH: &str = "cluster/unknown.json";
 /// Ten megabytes of that list. Any others begin their wait when these have gone.
 const UNKNOWN_OBJECTS_MAX: usize = 100_000;
 /// Any others count as unknown.
@@ -73,14 +73,24 @@ pub struct Collector {
     around: Surroundings,
     clocks: Arc<Clocks>,
     garbage: Arc<Garbage>,
+    ids: Arc<StoredIds>,
+    /// What a recovery would take for the retention, as far as this leader knows.
+    saved_retention: Duration,
     /// As it is in the bucket. `None` until it has been read.
     unknown: Option<Unknown>,
     has_failed_to_delete: bool,
 }
 
 impl Collector {
-    pub fn new(around: Surroundings, clocks: Arc<Clocks>, garbage: Arc<Garbage>) -> Self {
+    pub fn new(
+        around: Surroundings,
+        clocks: Arc<Clocks>,
+        garbage: Arc<Garbage>,
+        ids: Arc<StoredIds>,
+    ) -> Self {
         Self {
+            ids,
+            saved_retention: around.settings.retention,
             around,
             clocks,
             garbage,
@@ -107,8 +117,10 @@ impl Collector {
             record.removed > Some(collected) && !retained.contains_key(&record.entry.object)
         });
 
-        if !removed.is_empty() {
-            Checkpoint::save(&*self.around.bucket, &state).await?;
+        let retention = state.head().retention;
+        if !removed.is_empty() || retention != self.saved_retention {
+            Checkpoint::save(&*self.around.bucket, &state, self.ids.unarchived(floor)).await?;
+            self.saved_retention = retention;
         }
         let deleted = self.delete_removed(&state, removed).await;
         // Entries must not pile up while the bucket refuses to delete. Their objects become

@@ -88,6 +88,6 @@ fn two_histories(version: Version) -> CatalogError {
     CatalogError::Unusable(format!(
         "catalog/ has two histories at version {version}: two leaders wrote at once while the \
          bucket ignored conditional PUTs, or part of it is of another copy. Nothing has been \
-         deleted. Stop every node, and keep the bucket as it is"
+         deleted. Stop every node, and run `stratum recover`"
     ))
 }

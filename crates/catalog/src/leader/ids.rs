@@ -93,6 +93,11 @@ impl StoredIds {
         Reply::Known(Box::new(Known { stored, held }))
     }
 
+    /// For a checkpoint, since the files that name them are about to be deleted.
+    pub fn unarchived(&self, through: Version) -> Vec<Ids> {
+        self.index.unarchived(through)
+    }
+
     pub fn is_backlogged(&self) -> bool {
         self.index.is_backlogged()
     }

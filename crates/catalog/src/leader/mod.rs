@@ -20,7 +20,10 @@ mod term;
 mod transaction;
 mod watermark;
 
+pub use collector::UNKNOWN_PATH;
 pub use leadership::{Confirmation, Leadership};
+pub use recovery::empty_state;
 pub use service::Leader;
 pub use surroundings::Surroundings;
 pub use term::lead;
+pub use watermark::Mark;

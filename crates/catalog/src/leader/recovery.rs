@@ -65,7 +65,7 @@ pub async fn recover(
     let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
         check_new(bucket, known.version_min).await?;
         return Ok((
-            empty(around, now),
+            empty_state(around, now),
             Epochs::read(ledger, Version(0), epoch).await?,
         ));
     };
@@ -108,14 +108,14 @@ pub async fn recover(
         return Err(CatalogError::Unusable(format!(
             "catalog/ is older than the rest of the store: it ends at version {version}, but \
              {witness} knows of version {newer}. Nothing has been deleted. Stop every node, and \
-             replace the whole of catalog/ with its newest copy"
+             replace the whole of catalog/ with its newest copy, or run `stratum recover`"
         )));
     }
     if state.file_index().totals != head.totals {
         return Err(CatalogError::Unusable(
             "the entries in catalog/ do not add up: part of it is missing or of another copy, or \
              two leaders wrote at once while the bucket ignored conditional PUTs. Nothing has \
-             been deleted. Stop every node, and keep the bucket as it is"
+             been deleted. Stop every node, and run `stratum recover`"
                 .into(),
         ));
     }
@@ -141,7 +141,7 @@ async fn read(ledger: &dyn Ledger, known: Option<State>, head: Arc<Head>) -> Res
 /// A new store has no time of its own to hold the bucket's against, so it asks this machine. If the
 /// two disagree it believes neither, and starts a day before both. It is then in doubt, and keeps
 /// what either would, until the bucket's time has held for the grace period.
-fn empty(around: &Surroundings, now: Nanos) -> State {
+pub fn empty_state(around: &Surroundings, now: Nanos) -> State {
     let own = around.host.wall_clock();
     let is_disputed = now.saturating_sub(own).saturating_abs() > DISAGREEMENT_MIN;
     let start = if is_disputed {

@@ -242,7 +242,7 @@ async fn do_chores(
     garbage: Arc<Garbage>,
     watermark: Arc<Watermark>,
 ) {
-    let collector = Collector::new(around.clone(), clocks.clone(), garbage);
+    let collector = Collector::new(around.clone(), clocks.clone(), garbage, ids.clone());
     tokio::select! {
         biased;
         () = ids.archive(&clocks) => {}

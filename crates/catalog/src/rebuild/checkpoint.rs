@@ -2,13 +2,15 @@
 //!
 //! Invariant: an object that was ever committed is deleted only by a state whose checkpoint is in
 //! the bucket, or has been replaced by a newer one. So all that the newest checkpoint lists, and
-//! all that was committed after it, is still there.
+//! all that was committed after it, is still there. And every id that was committed with a file is
+//! in a segment under `ids/`, in that checkpoint, or in the lineage of a file that is still there.
 //!
 //! A checkpoint is named by its version and never changes, so a deposed leader can only add an old
 //! one, which the next sweep removes.
 
 use std::{sync::Arc, time::Duration};
 
+use stratum_dedup::Ids;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Version, checksum};
 use stratum_wire::{Message, message};
 
@@ -37,6 +39,8 @@ pub struct Checkpoint {
     pub live: Vec<Arc<Entry>>,
     /// The data files that were added after the floor, whether or not they are still live.
     pub recent: Vec<ObjectName>,
+    /// The ids from before the floor that are in no segment yet, if any are.
+    pub ids: Vec<Ids>,
 }
 message!(Checkpoint {
     1 version,
@@ -45,12 +49,13 @@ message!(Checkpoint {
     4 dropped_before,
     5 live,
     6 recent,
+    7 ids,
 });
 
 impl Checkpoint {
     /// `bytes` are those of the last object under `checkpoints/`.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        const WHAT: &str = "the newest checkpoint";
+        const WHAT: &str = "the newest object in checkpoints/, without which `stratum recover` can do if you delete it,";
         let sound = bytes
             .split_last_chunk()
             .filter(|(rest, sum)| checksum(rest).to_le_bytes() == **sum);
@@ -66,7 +71,7 @@ impl Checkpoint {
 
     /// Messages that are put end to end decode as one, with all their lists, and the last one's
     /// other fields.
-    async fn encode(state: &State) -> Vec<u8> {
+    async fn encode(state: &State, ids: Vec<Ids>) -> Vec<u8> {
         let head = state.head();
         let commit_floor = head.timeline.commit_floor;
         let mut bytes = vec![FORMAT];
@@ -89,6 +94,7 @@ impl Checkpoint {
             commit_floor,
             retention: head.retention,
             dropped_before: head.timeline.dropped_before(),
+            ids,
             ..Self::default()
         };
         rest.put_fields(&mut bytes);
@@ -104,14 +110,29 @@ impl Checkpoint {
         Ok(bucket.list(FOLDER).await?.iter().filter_map(version).max())
     }
 
-    /// `state` must be durable.
-    pub(crate) async fn save(bucket: &dyn Bucket, state: &State) -> Result<()> {
-        let path = format!("{FOLDER}/{:020}.checkpoint", state.version().0);
-        let bytes = Self::encode(state).await.into();
+    /// The newest.
+    pub(crate) async fn load(bucket: &dyn Bucket) -> Result<Option<Self>> {
+        let Some(version) = Self::newest_version(bucket).await? else {
+            return Ok(None);
+        };
+        let (bytes, _) = bucket.read(&path(version)).await?.ok_or_else(|| {
+            CatalogError::unavailable("the newest checkpoint was replaced while it was read")
+        })?;
+        Self::decode(&bytes).map(Some)
+    }
+
+    /// `state` must be durable, or about to be that of a recovered catalog.
+    pub(crate) async fn save(bucket: &dyn Bucket, state: &State, ids: Vec<Ids>) -> Result<()> {
+        let path = path(state.version());
+        let bytes = Self::encode(state, ids).await.into();
         bucket.write(&path, bytes, Condition::Always).await?;
         for older in bucket.list(FOLDER).await?.iter().filter(|it| **it < path) {
             bucket.remove(older).await?;
         }
         Ok(())
     }
+}
+
+fn path(version: Version) -> String {
+    format!("{FOLDER}/{:020}.checkpoint", version.0)
 }

@@ -1,4 +1,5 @@
-//! Works out which files are live without `catalog/`, from a checkpoint and the files' lineage.
+//! Works out which files are live, and which ids are stored, without `catalog/`: from a checkpoint
+//! and the files' lineage.
 //!
 //! Files are uploaded before their commit, so the bucket also holds flushes that were refused, and
 //! merges that were cut short or overtaken. No file can say which it is. But none need:
@@ -19,12 +20,16 @@
 //! Two cases leave a doubt, and then a file is kept and marked. An ingester that could not ask the
 //! leader first may have flushed a retry of something older than the checkpoint's floor. And if the
 //! checkpoints are lost too, a merged file whose inputs are gone may have been overtaken.
+//!
+//! The ids are those of the segments under `ids/`, of the checkpoint, and of the flushed files that
+//! were not refused. A commit that added no row left no file, so its ids may be forgotten. Its
+//! records are still known by the ids under which they were stored.
 
 mod checkpoint;
 
 use std::{collections::HashSet, sync::Arc};
 
-use stratum_dedup::{FileIds, HeldRows};
+use stratum_dedup::{FileIds, HeldRows, Ids};
 use stratum_model::{Entry, Lineage, Nanos, ObjectName};
 
 pub use self::checkpoint::Checkpoint;
@@ -140,4 +145,16 @@ pub fn rebuild(
         }
     }
     Ok(recovered)
+}
+
+/// The stored ids that may be in no segment, for the files that [`rebuild`] gives. Some come twice.
+pub fn rebuild_ids(checkpoint: Option<&Checkpoint>, uploads: &[Upload]) -> Result<Vec<Ids>> {
+    let refused: HashSet<_> = uploads.iter().flat_map(|it| &it.lineage.replaces).collect();
+    let mut ids = checkpoint.map(|it| it.ids.clone()).unwrap_or_default();
+    for upload in uploads {
+        if upload.lineage.inputs.is_empty() && !refused.contains(&upload.entry.object) {
+            ids.extend(Some(upload.ids()?.to_ids()).filter(|ids| !ids.is_empty()));
+        }
+    }
+    Ok(ids)
 }

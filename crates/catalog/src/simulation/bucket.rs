@@ -16,6 +16,7 @@ use super::{
     ledger::SimulatedLedger,
     oracle::Row,
     rebuilding,
+    rebuilding_ids::{saw_segments, with_lengths},
     universe::{Place, Universe},
 };
 use crate::{
@@ -220,6 +221,7 @@ impl SegmentStore for SimulatedBucket {
         let put = move |universe: &Universe| {
             let earlier = universe.stored.lock().id_segments.insert(name, bytes);
             assert!(earlier.is_none(), "{name} was used twice");
+            saw_segments(universe, &universe.stored.lock().id_segments);
         };
         self.put(None, put).await.map_err(unavailable)
     }
@@ -238,9 +240,8 @@ impl SegmentStore for SimulatedBucket {
         self.request(get).await.map_err(unavailable)
     }
 
-    async fn list(&self) -> Result<Vec<SegmentName>, Unavailable> {
-        let list =
-            |universe: &Universe| universe.stored.lock().id_segments.keys().copied().collect();
+    async fn list(&self) -> Result<Vec<(SegmentName, u64)>, Unavailable> {
+        let list = |universe: &Universe| with_lengths(&universe.stored.lock().id_segments);
         self.request(list).await.map_err(unavailable)
     }
 
@@ -250,6 +251,7 @@ impl SegmentStore for SimulatedBucket {
             universe.note("deletion of ids");
             let stored = &mut *universe.stored.lock();
             stored.id_segments.retain(|name, _| !names.contains(name));
+            saw_segments(universe, &stored.id_segments);
             if let Some(manifest) = stored
                 .ledger
                 .get(&rows::ID_MANIFEST_KEY)

@@ -21,6 +21,7 @@ mod ledger;
 mod oracle;
 mod process;
 mod rebuilding;
+mod rebuilding_ids;
 mod scenarios;
 mod seeds;
 mod senders;

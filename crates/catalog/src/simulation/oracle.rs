@@ -59,7 +59,7 @@ pub struct Oracle {
     strangers: HashMap<ObjectName, Instant>,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
     pub evidence: Evidence,
-    last_rebuilt: (usize, Option<Version>, usize, Nanos),
+    last_rebuilt: (usize, Option<Version>, usize, Nanos, u64),
     versions: BTreeMap<Version, Truth>,
     /// The time of each event's latest row, and the version that stored it.
     stored: HashMap<u64, (Nanos, Version)>,
@@ -82,12 +82,13 @@ impl Oracle {
     pub fn check_rebuild(&mut self) -> Vec<&'static str> {
         let last = self.versions.values().next_back();
         let dropped_before = last.map_or(Nanos::MIN, |last| last.dropped_before);
-        // Each step adds or deletes one object, changes the checkpoint, or stores or drops more.
+        // Each step adds or deletes one object, changes the checkpoint or the ids, or stores or drops more.
         let now = (
             self.objects.len(),
             self.evidence.newest_version(),
             self.stored.len(),
             dropped_before,
+            self.evidence.ids.changes,
         );
         if std::mem::replace(&mut self.last_rebuilt, now) == now {
             return Vec::new();
@@ -149,6 +150,7 @@ impl Oracle {
             "versions must follow each other"
         );
         self.check_horizons(&head, now);
+        self.evidence.ids.became_durable(batch, &head);
         if self.misdated_through == Some(Version(version.0 - 1))
             && head.clock.time(head.uptime) < now - HOUR
         {

@@ -1,13 +1,16 @@
 //! Loses the catalog at every step: whenever a file or a checkpoint is written or deleted, and
-//! whenever a commit becomes durable, the files are rebuilt from the bucket and checked.
+//! whenever a commit becomes durable, the files and the ids are rebuilt from the bucket and
+//! checked.
 
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use stratum_model::{Nanos, ObjectName, Version};
 
-use super::{oracle::Row, universe::Universe};
-use crate::rebuild::{Checkpoint, FOLDER, Recovered, Upload, rebuild, uploads_to_open};
+use super::{oracle::Row, rebuilding_ids::IdEvidence, universe::Universe};
+use crate::rebuild::{
+    Checkpoint, FOLDER, Recovered, Upload, rebuild, rebuild_ids, uploads_to_open,
+};
 
 /// What a rebuild can read, beside the rows.
 #[derive(Default)]
@@ -15,6 +18,7 @@ pub struct Evidence {
     pub uploads: HashMap<ObjectName, Upload>,
     /// By path.
     checkpoints: BTreeMap<String, Checkpoint>,
+    pub ids: IdEvidence,
 }
 
 /// What it must arrive at.
@@ -47,9 +51,20 @@ impl Evidence {
     /// Returns the hard cases that it met.
     pub fn check(&self, expected: &Expected) -> Vec<&'static str> {
         let checkpoint = self.checkpoints.values().next_back();
-        let files = self.rebuild(checkpoint, expected);
+        let uploads = self.uploads_to_open(checkpoint, expected);
+        let files = rebuild(checkpoint, &uploads, expected.dropped_before).unwrap();
+        let copies = expected.copies(&files);
+        let ids = rebuild_ids(checkpoint, &uploads).unwrap();
+        // A retry is stamped anew, though the row that it repeats may have expired.
+        let has_expired = |event| {
+            let stored = expected.stored.get(&event);
+            stored.is_some_and(|(time, _)| *time < expected.dropped_before)
+        };
+        let is_accounted_for = |event| copies.contains_key(&event) || has_expired(event);
+        self.ids
+            .check(&ids, expected.dropped_before, is_accounted_for);
         let floor = checkpoint.map_or(Version(0), |it| it.commit_floor);
-        for (event, doubts) in expected.copies(&files) {
+        for (event, doubts) in copies {
             // A doubt excuses only a retry of what was stored before the floor.
             let is_old = expected.stored.get(&event).is_some_and(|it| it.1 <= floor);
             let unexcused = doubts
@@ -65,6 +80,10 @@ impl Evidence {
         let seen = [
             (is_cut, "rebuild that cuts a file"),
             (checkpoint.is_some(), "rebuild from a checkpoint"),
+            (
+                checkpoint.is_some_and(|it| !it.ids.is_empty()),
+                "rebuild with ids from a checkpoint",
+            ),
         ];
         seen.into_iter()
             .filter_map(|(was_seen, case)| was_seen.then_some(case))
@@ -73,7 +92,9 @@ impl Evidence {
 
     /// With the checkpoints gone too, nothing is lost, and nothing is doubled without a doubt.
     fn check_without_checkpoints(&self, expected: &Expected) {
-        for (event, doubts) in expected.copies(&self.rebuild(None, expected)) {
+        let uploads = self.uploads_to_open(None, expected);
+        let files = rebuild(None, &uploads, expected.dropped_before).unwrap();
+        for (event, doubts) in expected.copies(&files) {
             let is_sound = doubts.len() == 1 || doubts.contains(&true);
             assert!(
                 is_sound,
@@ -82,12 +103,10 @@ impl Evidence {
         }
     }
 
-    fn rebuild(&self, checkpoint: Option<&Checkpoint>, expected: &Expected) -> Vec<Recovered> {
-        let opened = uploads_to_open(checkpoint, expected.objects.keys().cloned());
-        let uploads: Vec<_> = opened
+    fn uploads_to_open(&self, checkpoint: Option<&Checkpoint>, expected: &Expected) -> Vec<Upload> {
+        uploads_to_open(checkpoint, expected.objects.keys().cloned())
             .filter_map(|object| self.uploads.get(&object).cloned())
-            .collect();
-        rebuild(checkpoint, &uploads, expected.dropped_before).unwrap()
+            .collect()
     }
 }
 

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::{accidents, cluster::simulate, faults::story, sickness, universe::Universe};
 
 /// Each must happen in some run, or the runs prove less than they seem to.
-const EVENTS: [&str; 24] = [
+const EVENTS: [&str; 25] = [
     "commit",
     "commit below the floor",
     "cut block",
@@ -29,6 +29,7 @@ const EVENTS: [&str; 24] = [
     "read of archived ids",
     "rebuild from a checkpoint",
     "rebuild that cuts a file",
+    "rebuild with ids from a checkpoint",
     "rows left out",
     "second read",
     "stale read",

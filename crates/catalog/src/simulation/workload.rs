@@ -136,6 +136,12 @@ impl Worker {
                 .unwrap_or(vec![true; all.len()]);
             rows.extend(all.iter().zip(kept).filter(|it| it.1).map(|it| *it.0));
         }
+        self.universe
+            .oracle
+            .lock()
+            .evidence
+            .ids
+            .will_commit(requests, &ids, !rows.is_empty());
         if rows.is_empty() {
             return Ok((self.catalog.commit_ids(ids).await?, false));
         }

@@ -20,3 +20,4 @@ pub use history::{Head, State};
 pub use record::{Position, Record};
 pub use replica::Replica;
 pub use snapshot::Snapshot;
+pub use timeline::Timeline;

@@ -37,6 +37,17 @@ struct Mark {
 message!(Mark { 1 version, 2 uptime, 3 expired_before });
 
 impl Timeline {
+    /// For a catalog that knows of no version before `version`.
+    pub fn starting_at(version: Version, dropped_before: Nanos) -> Self {
+        Self {
+            marks: Vec::new(),
+            read_floor: version,
+            commit_floor: version,
+            collected: version,
+            dropped_before: Delayed::at(dropped_before),
+        }
+    }
+
     pub fn last_tick(&self) -> Option<Duration> {
         self.marks.last().map(|mark| mark.uptime)
     }

@@ -44,10 +44,11 @@ impl SegmentStore for IdSegments {
         }
     }
 
-    async fn list(&self) -> Result<Vec<SegmentName>, Unavailable> {
+    async fn list(&self) -> Result<Vec<(SegmentName, u64)>, Unavailable> {
         let objects = self.0.list(Some(&SegmentName::FOLDER.into()));
-        let names = objects
-            .try_filter_map(|object| future::ok(SegmentName::parse(object.location.as_ref())));
+        let names = objects.try_filter_map(|object| {
+            future::ok(SegmentName::parse(object.location.as_ref()).zip(Some(object.size)))
+        });
         names.try_collect().await.map_err(unavailable)
     }
 

@@ -34,6 +34,26 @@ pub struct ClusterManifest {
 }
 
 impl ClusterManifest {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            format: FORMAT,
+            id: format!("{:016x}", rand::random::<u64>()),
+            secret: format!("{:032x}", rand::random::<u128>()),
+            settings,
+        }
+    }
+
+    /// Either copy, whatever else is in the store.
+    pub async fn find(bucket: &dyn Bucket) -> Result<Option<Self>> {
+        match (
+            Self::read(bucket, PATH).await?,
+            identity::check_unmixed(bucket).await?,
+        ) {
+            (None, Some(copy)) => Self::read(bucket, &copy).await,
+            (main, _) => Ok(main),
+        }
+    }
+
     /// Creates the store if the place is empty and there are `settings`. Also returns whether it did.
     pub async fn load(bucket: &dyn Bucket, settings: Option<Settings>) -> Result<(Self, bool)> {
         let mut attempts = 0;
@@ -56,17 +76,7 @@ impl ClusterManifest {
             manifest.restore(bucket).await?;
             return Ok((manifest, false));
         }
-        let Some(settings) = settings else {
-            return Err(CatalogError::Unusable(
-                "there is no store there: pass the --store that the nodes have".into(),
-            ));
-        };
-        let manifest = Self {
-            format: FORMAT,
-            id: format!("{:016x}", rand::random::<u64>()),
-            secret: format!("{:032x}", rand::random::<u128>()),
-            settings,
-        };
+        let manifest = Self::new(settings.ok_or_else(CatalogError::no_store)?);
         if !manifest.create(bucket, PATH).await? {
             return Err(CatalogError::unavailable(
                 "another node is creating the store",
@@ -93,7 +103,7 @@ impl ClusterManifest {
             return Err(CatalogError::Unusable(format!(
                 "it has a catalog, but {PATH} is gone, and so is its copy in {}/. If a leader is \
                  running, it writes both again within a minute: start this node again then. \
-                 Otherwise put back either one, from an earlier version or a backup. Then remove \
+                 Otherwise put back either one, from an earlier version or a backup, or run `stratum recover`. Then remove \
                  whatever deleted them, such as a lifecycle rule",
                 identity::FOLDER
             )));

@@ -19,3 +19,4 @@ pub use bucket::StoreBucket;
 pub use host::Process;
 pub use manifest::ClusterManifest;
 pub use peers::routes;
+pub use slate::set_aside as set_ledger_aside;

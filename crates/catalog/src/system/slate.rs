@@ -11,8 +11,12 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
-use object_store::ObjectStore;
+use futures::{
+    TryStreamExt,
+    future::{BoxFuture, try_join_all},
+    stream::BoxStream,
+};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use slatedb::{
     CompactionFilter, CompactionFilterDecision, CompactionFilterError, CompactionFilterSupplier,
@@ -25,7 +29,7 @@ use slatedb::{
     },
 };
 use slatedb_common::clock::{SystemClock, SystemClockTicker};
-use stratum_model::{Nanos, nanos};
+use stratum_model::{Nanos, Version, nanos};
 use stratum_store::Store;
 use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -33,6 +37,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use super::{gated_store::GatedStore, prefetch::Prefetch, table_cache, table_scan};
 use crate::{
     error::{CatalogError, Result},
+    identity,
     leader::rows,
     world::{Batch, Horizon, Ledger, Permit},
 };
@@ -46,6 +51,8 @@ const FLUSH_AFTER: (u32, Duration) = (32, Duration::from_secs(3));
 const COMPACTOR_PAUSE: Duration = Duration::from_secs(1);
 /// Through the opening, the recovery and the first commits.
 const PREFETCH_LIFETIME: Duration = Duration::from_secs(5);
+/// Its largest objects are 32 MiB.
+const MOVES_AT_ONCE_MAX: usize = 32;
 
 pub struct Slate {
     db: Db,
@@ -237,6 +244,35 @@ async fn keep_compacting(compactor: impl Fn() -> Compactor, closing: Cancellatio
         }
         compactor.stop().await.ok();
     }
+}
+
+/// Moves every object of the database to a folder that is named for the `version` that replaces it.
+/// Returns that folder, unless there were none.
+pub async fn set_aside(
+    store: &Store,
+    version: Version,
+    permit: &dyn Permit,
+) -> Result<Option<String>> {
+    let (raw, folder) = (store.raw(), format!("{PATH}-before-{version}"));
+    let paths = raw.list(Some(&PATH.into())).map_ok(|it| it.location);
+    let mut paths: Vec<_> = paths
+        .try_collect()
+        .await
+        .map_err(CatalogError::unavailable)?;
+    paths.retain(|path| !path.prefix_matches(&identity::FOLDER.into()));
+    let move_one = async |path: &Path| {
+        let new = path.as_ref().replacen(PATH, &folder, 1).into();
+        // Not every store can copy an object by itself.
+        let bytes = raw.get(path).await?.bytes().await?;
+        raw.put(&new, bytes.into()).await?;
+        raw.delete(path).await
+    };
+    for paths in paths.chunks(MOVES_AT_ONCE_MAX) {
+        permit.wait().await?;
+        let moved = try_join_all(paths.iter().map(move_one)).await;
+        moved.map_err(CatalogError::unavailable)?;
+    }
+    Ok((!paths.is_empty()).then_some(folder))
 }
 
 /// Without a flush, which would race with the next leader's opening and saves it no time.

@@ -181,6 +181,7 @@ impl Archiver {
             unlisted.extend(
                 found
                     .into_iter()
+                    .map(|(name, _)| name)
                     .filter(|name| name.began < version && !listed.contains(name)),
             );
         }

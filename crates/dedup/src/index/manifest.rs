@@ -130,6 +130,14 @@ impl Manifest {
     }
 }
 
+/// A level that has room for so many full segments.
+pub(super) fn level_for(segments: usize) -> u8 {
+    let levels_of_growth = (segments / FIRST_LEVELS_SEGMENTS)
+        .max(1)
+        .ilog(LEVEL_GROWTH as usize);
+    levels_of_growth as u8 + 2
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -18,6 +18,7 @@ pub struct Memtable {
     sets: [Vec<Arc<IdSet>>; 3],
     /// How many versions added to it.
     pub versions: usize,
+    pub first_version: Version,
     pub last_version: Version,
     /// The uptime at which this leader first had any of them.
     pub since: Option<Duration>,
@@ -26,6 +27,9 @@ pub struct Memtable {
 impl Memtable {
     pub fn add(&mut self, version: Version, ids: Ids) {
         self.insert(ids);
+        if self.versions == 0 {
+            self.first_version = version;
+        }
         self.versions += 1;
         self.last_version = version;
     }

@@ -24,6 +24,7 @@ mod manifest;
 mod memtable;
 mod objects;
 mod reader;
+mod rebuild;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -162,6 +163,22 @@ impl IdIndex {
     /// The newest that is durable.
     pub fn manifest(&self) -> Arc<Manifest> {
         self.tables.lock().manifest.clone()
+    }
+
+    /// At least those ids, of the versions up to `through`, that are in no segment yet. They mostly
+    /// all are, once that version is a few minutes old.
+    pub fn unarchived(&self, through: Version) -> Vec<Ids> {
+        let Tables { active, frozen, .. } = self.tables.lock().clone();
+        let is_needed = |it: &Memtable| it.versions > 0 && it.first_version <= through;
+        let mut unarchived = Vec::new();
+        for memtable in [frozen, active].into_iter().filter(is_needed) {
+            for kind in IdKind::ALL {
+                for set in memtable.sets(kind) {
+                    unarchived.push_mut(Ids::default())[kind] = set.clone();
+                }
+            }
+        }
+        unarchived
     }
 
     /// Whether so many ids wait to be archived that no more should be added.

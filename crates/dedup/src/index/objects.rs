@@ -61,7 +61,8 @@ pub trait SegmentStore: Send + Sync {
     async fn put(&self, name: SegmentName, bytes: Bytes) -> Result<()>;
     /// `None` if there is no such object, and fewer bytes if it ends early.
     async fn get(&self, name: SegmentName, range: Range<u64>) -> Result<Option<Bytes>>;
-    async fn list(&self) -> Result<Vec<SegmentName>>;
+    /// Each with its length in bytes.
+    async fn list(&self) -> Result<Vec<(SegmentName, u64)>>;
     /// Those that are already gone count as deleted.
     async fn delete(&self, names: &[SegmentName]) -> Result<()>;
 }

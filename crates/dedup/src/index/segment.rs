@@ -19,6 +19,8 @@ use crate::{Id, IdKind, IdSet};
 
 /// Of this kind of object.
 const VERSION: u32 = 1;
+/// The footer's length and checksum.
+pub const TRAILER_BYTES: u64 = 8;
 
 /// What the manifest says of a segment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -49,8 +51,32 @@ pub struct Footer {
     version: u32,
     kind: IdKind,
     pub pages: Vec<PageEntry>,
+    ids: u64,
+    newest_row: Option<Nanos>,
 }
-message!(Footer { 1 version, 2 kind, 3 pages });
+message!(Footer { 1 version, 2 kind, 3 pages, 4 ids, 5 newest_row });
+
+impl Footer {
+    /// Its segment, in level 0, unless that has no pages. The footer itself lies at `extent`.
+    pub fn describe(
+        &self,
+        name: SegmentName,
+        extent: Extent,
+        written_at: Duration,
+    ) -> Option<Segment> {
+        Some(Segment {
+            name,
+            kind: self.kind,
+            level: 0,
+            ids: self.ids,
+            first: self.pages.first()?.first,
+            last: self.pages.last()?.last,
+            footer: extent,
+            newest_row: self.newest_row,
+            written_at,
+        })
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct PageEntry {
@@ -111,7 +137,7 @@ impl SegmentWriter {
             footer: Footer {
                 version: VERSION,
                 kind,
-                pages: Vec::new(),
+                ..Footer::default()
             },
             bytes: Vec::new(),
         }
@@ -142,6 +168,7 @@ impl SegmentWriter {
     }
 
     pub fn finish(mut self) -> (Segment, Footer, Bytes) {
+        (self.footer.ids, self.footer.newest_row) = (self.segment.ids, self.segment.newest_row);
         let footer = self.append(&encode(&self.footer));
         self.bytes.extend(
             [footer.length, footer.checksum]

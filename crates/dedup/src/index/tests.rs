@@ -39,8 +39,12 @@ impl SegmentStore for Bucket {
         }
     }
 
-    async fn list(&self) -> Result<Vec<SegmentName>> {
-        Ok(self.objects.lock().keys().copied().collect())
+    async fn list(&self) -> Result<Vec<(SegmentName, u64)>> {
+        let objects = self.objects.lock();
+        Ok(objects
+            .iter()
+            .map(|(name, bytes)| (*name, bytes.len() as u64))
+            .collect())
     }
 
     async fn delete(&self, names: &[SegmentName]) -> Result<()> {
@@ -194,7 +198,7 @@ async fn every_id_is_found_through_merges_and_restarts_with_a_read_for_each_leve
     assert!(levels >= 3 && leader.ledger.packs.len() <= 2);
     assert!(itertools::equal(
         itertools::sorted(manifest.names()),
-        leader.bucket.list().await.unwrap()
+        leader.bucket.objects.lock().keys().copied()
     ));
     for number in [500, 20_001, 20_003, 50_003] {
         leader = leader.restart();
@@ -330,4 +334,34 @@ async fn a_commit_meets_the_ids_of_every_commit_that_was_decided_after_its_look_
     next.add(&ids(20..21));
     let stored = lookups.iter().map(|(it, ids)| it.has_stored(ids, &next));
     assert_eq!(Vec::from_iter(stored), [true, true, true, false]);
+}
+
+#[tokio::test]
+async fn a_lost_manifest_is_rebuilt_from_the_segments_that_are_sound() {
+    let mut leader = Leader::new(16 << 10);
+    for first in (0..3000).step_by(100) {
+        leader.commit(&ids(first..first + 100), 400).await;
+        leader.commit(&Ids::default(), 0).await;
+    }
+    let (wanted, cut_short) = (ids(0..3100), SegmentName::default());
+    let (found, _) = leader.find(&wanted).await;
+    leader
+        .bucket
+        .put(cut_short, vec![7; 20].into())
+        .await
+        .unwrap();
+
+    let rebuilt = Manifest::rebuild(&*leader.bucket, leader.ledger.version).await;
+    let (manifest, damaged) = rebuilt.unwrap();
+    assert_eq!(damaged, [cut_short]);
+    let unarchived = leader.index.unarchived(leader.ledger.version);
+    (leader.ledger.manifest, leader.ledger.packs) = (encode(&manifest), BTreeMap::new());
+    let mut leader = leader.restart();
+    leader
+        .ledger
+        .write(&leader.index, &Vec::from_iter(&unarchived), leader.now);
+    assert_eq!((found[0], leader.find(&wanted).await.0), (3000, found));
+    // Merges assert that no two segments of a level overlap.
+    leader.commit(&ids(3000..3100), 400).await;
+    assert_eq!(leader.find(&wanted).await.0[0], 3100);
 }

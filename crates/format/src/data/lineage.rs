@@ -1,11 +1,13 @@
 //! How a data file holds its [`Lineage`]: in an extent of its own, which no query reads.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use stratum_model::{Entry, Extent, Lineage, ObjectName};
 
-use super::{container, footer::Contents};
+use super::{container, encode_flush, footer::Contents, visit_file};
 use crate::{
-    FormatError,
+    EncodedFile, FormatError,
     encoded::verified,
     error::Damage,
     sealed::{self, Packed},
@@ -47,6 +49,23 @@ pub fn describe(object: &ObjectName, whole: &Bytes) -> Result<Described, FormatE
         lineage,
         positions,
     })
+}
+
+/// A flushed file again, as if merged, less the rows that are `repeats`. Those are in the order in
+/// which the rows were given, and must leave some.
+pub fn without_repeats(
+    entry: &Arc<Entry>,
+    whole: &Bytes,
+    repeats: &[bool],
+) -> Result<EncodedFile, FormatError> {
+    let mut positions = describe(&entry.object, whole)?.positions.into_iter();
+    let mut batches = Vec::new();
+    visit_file(entry, whole, |rows| {
+        let is_kept = |_| positions.next().and_then(|at| repeats.get(at as usize)) != Some(&true);
+        let kept: Vec<_> = (0..rows.len()).map(is_kept).collect();
+        batches.extend(kept.contains(&true).then(|| rows.select(&kept)));
+    })?;
+    encode_flush(&batches, &Lineage::of_merge([entry]), false)
 }
 
 fn open(sealed: &[u8], rows: u64) -> Result<(Lineage, Vec<u32>), Damage> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stratum_model::{Kind, Log, MINUTE, Origin, Signal, Tenant};
+use stratum_model::{Entry, Extent, Kind, Log, MINUTE, Origin, Signal, Tenant};
 use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
@@ -225,6 +225,43 @@ async fn a_lost_index_or_rollup_costs_time_and_is_marked_to_be_derived_again() {
             changes.changed().await.unwrap();
         }
         assert_eq!(fixture.lines(&sql).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_index_or_rollup_of_a_later_release_is_an_error_that_says_to_upgrade() {
+    let by_trace = format!(
+        "SELECT span_id FROM logs WHERE trace_id = '{}'",
+        trace_id(1)
+    );
+    let counts = "SELECT service, count(*) FROM logs GROUP BY 1";
+    for (kind, sql) in [(Kind::Index, &*by_trace), (Kind::Rollup, counts)] {
+        let fixture = covered_logs().await;
+        for old in fixture.entries(Signal::Logs, kind).await {
+            let mut bytes = fixture
+                .store
+                .get(&old.object, old.bytes)
+                .await
+                .unwrap()
+                .to_vec();
+            // A footer begins with its version.
+            let footer = &mut bytes[old.footer.offset as usize..][..old.footer.length as usize];
+            footer[0] += 1;
+            let new = Entry {
+                object: fixture
+                    .catalog
+                    .new_object(&Tenant::default(), kind)
+                    .unwrap(),
+                footer: Extent::of(old.footer.offset, footer),
+                ..Entry::clone(&old)
+            };
+            fixture.store.put(&new.object, bytes.into()).await.unwrap();
+            fixture.catalog.swap(vec![old], vec![new]).await.unwrap();
+        }
+        // Were it taken for damaged, a scan would answer.
+        let error = fixture.sql(sql).await.map(drop).unwrap_err();
+        let says_to_upgrade = error.to_string().contains("upgrade Stratum");
+        assert!(error.is_retryable() && says_to_upgrade, "{error}");
     }
 }
 

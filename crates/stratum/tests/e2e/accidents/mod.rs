@@ -6,6 +6,7 @@ mod copies;
 mod folder;
 mod grace;
 mod lifecycle;
+mod recovery;
 
 use std::{cell::Cell, collections::BTreeMap};
 

@@ -1,7 +1,6 @@
 //! What operators rely on.
 
 mod alerts;
-mod lineage;
 mod logs;
 mod samples;
 pub mod starting;
