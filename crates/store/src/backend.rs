@@ -5,10 +5,12 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    client::SpawnedReqwestConnector,
     local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
 };
+use tokio::runtime::Handle;
 
 use crate::error::{Result, StoreError};
 
@@ -104,7 +106,13 @@ impl Backend {
                 )))
             };
         let builder = builder.with_bucket_name(bucket).with_allow_http(true);
-        let control = client(builder.clone(), 3)?;
+        // A connection is served by the runtime that opened it, and a lease must not meet one of a
+        // busier runtime.
+        let mut control = builder.clone();
+        if let Ok(runtime) = Handle::try_current() {
+            control = control.with_http_connector(SpawnedReqwestConnector::new(runtime));
+        }
+        let control = client(control, 3)?;
         // Data carries its own checksums, and its requests have deadlines that fit their size.
         let builder = builder
             .with_unsigned_payload(true)

@@ -1,4 +1,5 @@
-//! The node's threads, kept apart so that no amount of reading can hold up an ack or a lease.
+//! The node's threads, kept apart so that no amount of reading can hold up an ack, and no amount of
+//! writing a lease or a commit.
 
 use std::io;
 
@@ -26,15 +27,19 @@ pub fn lower_for_large_sql() {
 }
 
 pub struct Runtimes {
-    /// Listeners, writes and the catalog.
+    /// Clients' connections, and writes.
     pub io: Runtime,
+    catalog: Runtime,
     queries: Runtime,
     large_queries: Option<Runtime>,
     transfers: Runtime,
 }
 
-/// Where the work runs that has a lower priority than writes.
+/// Where the work runs that is kept apart from writes. All but the catalog's has a lower priority.
 pub struct Background {
+    /// The catalog, and calls from other nodes. In an overload a task of `io` can wait its turn for
+    /// longer than a lease lasts.
+    pub catalog: Handle,
     pub queries: Handle,
     /// `None` if `--memory` has no room for a second set of threads.
     pub large_queries: Option<Handle>,
@@ -72,8 +77,9 @@ impl Runtimes {
         let has_room = affordable_cores(2 * cores, memory_bytes) == 2 * cores;
         let large_queries = has_room.then(|| large_queries.build());
         Ok(Self {
-            // Two at least, so that one long poll cannot hold up a lease.
+            // Two at least, so that one long poll cannot hold up an ack or a lease.
             io: builder("io", cores.max(2), 0).build()?,
+            catalog: builder("catalog", cores.max(2), 0).build()?,
             queries: queries.build()?,
             large_queries: large_queries.transpose()?,
             transfers: builder("transfer", (cores / 2).max(2), niceness).build()?,
@@ -82,6 +88,7 @@ impl Runtimes {
 
     pub fn background(&self) -> Background {
         Background {
+            catalog: self.catalog.handle().clone(),
             queries: self.queries.handle().clone(),
             large_queries: self
                 .large_queries
@@ -109,10 +116,11 @@ mod tests {
 
     #[test]
     fn abandoning_cancels_no_query_that_a_listener_waits_for() {
-        let [io, queries, transfers] = [(); 3].map(|()| Runtime::new().unwrap());
+        let [io, catalog, queries, transfers] = [(); 4].map(|()| Runtime::new().unwrap());
         let query = queries.spawn(async { sleep(Duration::from_millis(200)).await });
         Runtimes {
             io,
+            catalog,
             queries,
             large_queries: None,
             transfers,

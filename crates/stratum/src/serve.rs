@@ -170,14 +170,7 @@ impl Server {
                 "other machines cannot reach this node at {advertise}: pass --advertise HOST:PORT"
             );
         }
-        let join = || {
-            Catalog::start(
-                store.clone(),
-                self.catalog_config(advertise.clone()),
-                CancellationToken::new(),
-            )
-        };
-        let catalog = outlast_outage(join, CatalogError::is_retryable).await?;
+        let catalog = self.join(advertise.clone()).await?;
         let background_store = self.open_in_background()?;
         let mut peer_routes = catalog.peer_routes();
         let mut queries = None;
@@ -198,7 +191,8 @@ impl Server {
             ));
         }
         // Until the process ends, since a leader that is leaving still has peers to answer.
-        tokio::spawn(catalog.peers().serve(peer, peer_routes));
+        let serve_peers = catalog.peers().serve(peer, peer_routes);
+        self.background.catalog.spawn(serve_peers);
 
         tokio::spawn(vitals::watch(catalog.clone()));
 
@@ -242,6 +236,17 @@ impl Server {
             ingester,
             compaction,
         })
+    }
+
+    /// Starts the catalog on its own threads, and with its own connections.
+    async fn join(&self, advertise: String) -> anyhow::Result<Catalog> {
+        let (url, config) = (self.flags.store.clone(), self.catalog_config(advertise));
+        let join = async move {
+            let store = Store::open(&url)?;
+            let start = || Catalog::start(store.clone(), config.clone(), CancellationToken::new());
+            Ok(outlast_outage(start, CatalogError::is_retryable).await?)
+        };
+        self.background.catalog.spawn(join).await?
     }
 
     /// With connections of its own, since a connection is served by the runtime that opened it.
