@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 /// The whole cluster's budget, in flushes for each flush interval: 11 a second by default. One
 /// client that never pauses makes 7 on S3. Each costs about $25 a month there, with its commit.
-const FLUSHES_PER_INTERVAL: f64 = 5.5;
+const FLUSHES_PER_INTERVAL: f64 = 4.4;
 /// At two thirds of the budget the wait is 4% of the interval. Much steeper, and the rate would
 /// swing, since a node hears of it up to a second late.
 const STEEPNESS: i32 = 8;
@@ -67,7 +67,7 @@ mod tests {
 
     use super::*;
 
-    const INTERVAL: Duration = Duration::from_millis(500);
+    const INTERVAL: Duration = Duration::from_millis(400);
     const STEP: Duration = Duration::from_millis(2);
 
     /// Plays requests that come at random to `nodes` nodes, with two signals each, which hear from
@@ -104,12 +104,12 @@ mod tests {
         // Nodes and requests a second; then the bounds of flushes a second, and of the longest
         // wait.
         for (nodes, requests, flushes, longest) in [
-            (2, 3.0, 2..=3, 5..=5),
+            (2, 3.0, 2..=3, 4..=4),
             (2, 10.0, 7..=9, 20..=250),
             (1, 140.0, 9..=10, 100..=300),
-            (2, 140.0, 9..=10, 300..=450),
+            (2, 140.0, 9..=10, 300..=400),
             // Forty batches are always open, as with a fixed interval.
-            (20, 400.0, 60..=80, 500..=500),
+            (20, 400.0, 75..=100, 400..=400),
         ] {
             let seen = play(nodes, requests).await;
             assert!(

@@ -96,7 +96,7 @@ pub struct Flags {
     )]
     pub shuffle_above: u64,
     /// The longest that a record waits for others to share its file. It waits less while the
-    /// cluster flushes under 5.5 files in that time [default: 500ms, or 100ms on a folder]
+    /// cluster flushes under 4.4 files in that time [default: 400ms, or 80ms on a folder]
     #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration)]
     pub flush_interval: Option<Duration>,
     /// Queries that take this long are logged, with their SQL

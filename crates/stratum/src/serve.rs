@@ -400,7 +400,7 @@ where
 /// On a folder a flush takes a few milliseconds and costs no money, so five times as many are
 /// allowed.
 fn flush_interval_default(store: &Store) -> Duration {
-    Duration::from_millis(if store.folder().is_some() { 100 } else { 500 })
+    Duration::from_millis(if store.folder().is_some() { 80 } else { 400 })
 }
 
 fn listen(flag: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
