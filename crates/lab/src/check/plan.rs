@@ -40,6 +40,7 @@ pub enum FaultKind {
     IgnoredConditions,
     ClusterFolderDeleted,
     OlderCatalog,
+    LostCatalog,
     MistakenRetention,
     StoreThrottles,
     KillWorkers,
@@ -117,8 +118,10 @@ impl FaultKind {
     /// so they kill and pause nodes themselves.
     fn strikes_alone(self) -> bool {
         use FaultKind::*;
-        matches!(self, IgnoredConditions | OlderCatalog | MistakenRetention)
-            || Self::SICKNESSES.contains(&self)
+        matches!(
+            self,
+            IgnoredConditions | OlderCatalog | LostCatalog | MistakenRetention
+        ) || Self::SICKNESSES.contains(&self)
     }
 
     /// Faults of one family would undo each other, so they never overlap.

@@ -101,7 +101,12 @@ fn stops_a_node_or_a_spill(kind: FaultKind) -> bool {
         EmptyCache | OldCache | FullCache | ClockHours | ClockWeeks
     ) || matches!(
         kind,
-        BucketClock | IgnoredConditions | ClusterFolderDeleted | OlderCatalog | MistakenRetention
+        BucketClock
+            | IgnoredConditions
+            | ClusterFolderDeleted
+            | OlderCatalog
+            | LostCatalog
+            | MistakenRetention
     )
 }
 

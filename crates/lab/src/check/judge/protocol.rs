@@ -70,7 +70,14 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
             .flatten();
         let mut earlier = earlier.filter(|earlier| earlier.during.end <= reading.during.start);
         earlier.any(|earlier| {
+            // A recovered catalog knows no earlier snapshot.
+            let was_lost = facts.faults.iter().any(|fault| {
+                fault.kind == FaultKind::LostCatalog
+                    && earlier.during.start < fault.during.end
+                    && fault.during.start < reading.during.end
+            });
             reading.during.end < earlier.during.start + facts.settings.snapshot_lifetime_s
+                && !was_lost
         })
     };
     let first_fault = facts

@@ -129,6 +129,31 @@ impl Strike<'_> {
         ))
     }
 
+    /// Every node dies in the middle of its work, and `stratum recover` has to do without `catalog/`.
+    pub async fn lose_catalog(&mut self) -> anyhow::Result<String> {
+        self.linger().await;
+        let (members, recorder) = (&self.rig.members, &self.load.recorder);
+        members.iter().for_each(|member| member.signal(SIGSTOP));
+        members.iter().for_each(|member| member.kill(recorder));
+        sleep(IN_FLIGHT_S).await;
+        self.rig
+            .bucket
+            .replace("catalog", &Default::default())
+            .await?;
+        let mut recover = tokio::process::Command::from(members[0].command("recover"));
+        let ended = recover.output().await?;
+        let [said, complaint] = [ended.stdout, ended.stderr].map(String::from_utf8);
+        anyhow::ensure!(
+            ended.status.success(),
+            "`stratum recover` failed: {}",
+            complaint?
+        );
+        members
+            .iter()
+            .try_for_each(|member| member.revive(recorder))?;
+        Ok(said?)
+    }
+
     pub async fn mistake_retention(&mut self) -> anyhow::Result<String> {
         let (recorder, short) = (&self.load.recorder, Duration::from_secs(3600));
         let start = recorder.now();

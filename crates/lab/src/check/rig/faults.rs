@@ -129,6 +129,7 @@ impl Strike<'_> {
             IgnoredConditions => self.ignore_conditions().await?,
             ClusterFolderDeleted => self.delete_cluster_folder(any).await?,
             OlderCatalog => self.restore_older_catalog().await?,
+            LostCatalog => self.lose_catalog().await?,
             MistakenRetention => self.mistake_retention().await?,
             StoreThrottles => self.throttle_store().await?,
             KillWorkers => self.kill_workers().await,
