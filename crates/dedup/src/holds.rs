@@ -6,8 +6,8 @@
 //! memory alone, and are never released. One whose batch was committed is outranked by the stored
 //! id, and every one lapses.
 //!
-//! One held id is enough to make a request wait. So of the ids of records, which are the most, only
-//! a sample is held.
+//! One held id is enough to make a request wait. So of a large batch's blocks and records only a
+//! sample is held, chosen by the hash so that every batch chooses alike.
 
 use std::time::Duration;
 
@@ -20,9 +20,10 @@ use crate::{Id, IdKind, IdSet, Ids};
 const PERIOD: Duration = Duration::from_millis(1500);
 /// The longest that a hold lasts.
 pub const HOLD_LIFETIME_MAX: Duration = PERIOD.saturating_mul(2);
-/// One id of a record in this many is held. Two requests that share 100 records then meet in all
-/// but 2 cases of 1,000.
-const RECORD_SAMPLING: u64 = 16;
+/// A sample is one id in this many. Two batches that share 100 ids then meet in all but 2 cases of
+/// 1,000. If they do not, one of them is built twice.
+const SAMPLING: u64 = 16;
+const UNSAMPLED_IDS_MAX: usize = 512;
 
 /// The holder of each id that was asked for lately.
 #[derive(Default)]
@@ -54,8 +55,8 @@ impl Holds {
                     .copied()
                     .unwrap_or_else(|| *current.entry(id).or_insert(holder))
             };
-            let is_sampled =
-                |id: Id| kind != IdKind::Record || id.hash.is_multiple_of(RECORD_SAMPLING);
+            let takes_all = kind == IdKind::Request || ids[kind].len() <= UNSAMPLED_IDS_MAX;
+            let is_sampled = |id: Id| takes_all || id.hash.is_multiple_of(SAMPLING);
             let new = ids[kind]
                 .iter()
                 .filter(|&(id, _)| is_sampled(id) && !stored[kind].contains(id));
@@ -74,15 +75,7 @@ mod tests {
             Ids::from_fn(|_| {
                 hashes
                     .iter()
-                    .map(|&hash| {
-                        (
-                            Id {
-                                time: 0,
-                                hash: hash * RECORD_SAMPLING,
-                            },
-                            None,
-                        )
-                    })
+                    .map(|&hash| (Id { time: 0, hash }, None))
                     .collect()
             })
         };
@@ -103,5 +96,21 @@ mod tests {
         check(2900, 1, &[1, 2, 3], &[3]);
         check(3000, 3, &[1, 2, 3], &[3]);
         check(9000, 4, &[1, 2, 3], &[]);
+    }
+
+    #[test]
+    fn large_batches_hold_all_their_requests_and_a_sample_of_the_rest() {
+        let ids = |hashes: std::ops::Range<u64>| {
+            Ids::from_fn(|_| {
+                hashes
+                    .clone()
+                    .map(|hash| (Id { time: 0, hash }, None))
+                    .collect()
+            })
+        };
+        let (mut holds, none) = (Holds::default(), Ids::default());
+        holds.take(1, &ids(0..1600), &none, Duration::ZERO);
+        let held = holds.take(2, &ids(1440..3000), &none, Duration::ZERO);
+        assert_eq!(IdKind::ALL.map(|kind| held[kind].len()), [160, 10, 10]);
     }
 }
