@@ -31,13 +31,13 @@ The two other rows with a budget were one-line changes to the last, and were nev
 
 ## The rule
 
-    wait = interval × clamp((flushes a second × interval / 5.5)⁸, 0.01, 1)
+    wait = interval × clamp((flushes a second × interval / 4.4)⁸, 0.01, 1)
 
 A token bucket was the obvious design, and we did not build it. Across nodes its balance is known a second late, so they would all flush at once
 for a second, and then all wait. A wait that rises with a moving average needs no shared balance, and settles by itself just under the budget.
 
 - The wait is never longer than the interval, so 500 ingesters or many tenants cost what they did.
-- The budget is stated for each interval, so `--flush-interval` remains the one setting that trades acks against the bill. A folder has 100 ms.
+- The budget is stated for each interval, so `--flush-interval` remains the one setting that trades acks against the bill. A folder has 80 ms.
 - A node also counts its own batches. Commits stop when the bucket stalls, and by the leader's figure alone every node would then flush at once.
 
 ## Measured
@@ -57,9 +57,20 @@ for a second, and then all wait. A wait that rises with a moving average needs n
 
 Each run of `acks` ended with an exact count. On a busy machine, `bench/clients.py` lost none of Python's 2,000 logs a second or the Collector's 5,000, in three runs each.
 
+**The interval then went from 500 ms to 400,** with the same budget of 11 flushes a second. At 400,000 records a second three nodes have six batches open, which is over the budget,
+so each waited the whole interval. The same benchmark, taking turns on two machines:
+
+| longest wait | ack p50, ms | p99, ms |
+|---|---|---|
+| 500 ms | 479 to 567 | 839, 870, 872, 903, 916, **1,057** |
+| **400 ms** | 419 to 453 | 747, 758, 780, 814, 887, 889 |
+
+A cluster within its budget pays nothing for that, and one that is over it up to a quarter more for its flushes. We did not hedge slow PUTs: with the stand-in's latencies a second one that
+starts at the 95th percentile gains about 25 ms at the 99th (computed). Nor did we let the budget grow with the rate, which would cut the files of a large store into many more.
+
 ## Still wrong
 
-- **The budget does not grow with the store.** At 400,000 records a second it is spent, batches wait about 350 ms, and the p99 has little slack.
+- **The budget does not grow with the store.** At 400,000 records a second it is spent, and batches wait the whole interval.
   A large store could afford more PUTs, but they would be more small files for queries of the newest seconds. We left that to the setting.
 - **One busy tenant slows the acks of all**, though never beyond the fixed wait that they had before. On such a cluster an SDK is back to
   about 800 records a second ([docs/collector.md](../docs/collector.md)).

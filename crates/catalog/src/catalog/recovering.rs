@@ -25,7 +25,7 @@ use tokio::time::sleep;
 
 use crate::{
     config::Config,
-    election::{self, Elector, Found},
+    election::{self, Claim, Elector, Found},
     error::{CatalogError, Result},
     leader::{self, Leadership, Mark, Surroundings, UNKNOWN_PATH, rows},
     rebuild::{Checkpoint, Upload, rebuild, rebuild_ids, uploads_to_open},
@@ -108,6 +108,7 @@ pub async fn recover(
     let mut elector = election::elector(&around);
     let leadership = Arc::new(take_the_lead(&around, &mut *elector).await?);
     let work = async {
+        leadership.until_valid().await?;
         let mut rebuilt = Rebuilt::from_bucket(&around, &leadership, files, progress).await?;
         rebuilt.recovery.has_new_settings = manifest.is_none();
         progress(Progress::Writing);
@@ -138,9 +139,9 @@ async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Resu
     let began = around.host.now();
     loop {
         let is_last = around.host.since(began) > LEASE_WAIT;
-        match elector.look(true).await {
+        match elector.look(Claim::Free).await {
             Ok(Found::Won(leadership)) => return Ok(leadership),
-            Ok(Found::Holder(address)) if is_last || around.bucket.folder().is_some() => {
+            Ok(Found::Holder { address, .. }) if is_last || around.bucket.folder().is_some() => {
                 return Err(CatalogError::Unusable(format!(
                     "the node at {address} is running on it: stop every node first"
                 )));

@@ -7,7 +7,7 @@ use stratum_model::{Entry, Extent, Lineage, ObjectName};
 
 use super::{container, encode_flush, footer::Contents, visit_file};
 use crate::{
-    EncodedFile, FormatError,
+    EncodedFile, Fixed, FormatError,
     encoded::verified,
     error::Damage,
     sealed::{self, Packed},
@@ -60,7 +60,7 @@ pub fn without_repeats(
 ) -> Result<EncodedFile, FormatError> {
     let mut positions = describe(&entry.object, whole)?.positions.into_iter();
     let mut batches = Vec::new();
-    visit_file(entry, whole, |rows| {
+    visit_file(entry, whole, Fixed::of(entry.signal), |rows| {
         let is_kept = |_| positions.next().and_then(|at| repeats.get(at as usize)) != Some(&true);
         let kept: Vec<_> = (0..rows.len()).map(is_kept).collect();
         batches.extend(kept.contains(&true).then(|| rows.select(&kept)));
