@@ -33,7 +33,12 @@ A request without an id cannot be matched, so a rebuilt file names the refused o
 
 A refused flush may repeat a request of last week, whose file is long gone. But an ingester asks the leader about its ids before it
 encodes, and the file records a version from before that answer. If that is above the checkpoint's floor, every rival is still in the bucket.
-Otherwise the file is kept and marked as doubtful. That happens only if the leader was silent for a second.
+Otherwise the file is kept and marked as doubtful.
+
+At first an ingester went ahead if the leader was silent for a second, and we took such doubts to be rare. Then the checker killed a leader under load and lost the catalog a few
+seconds later: **300 files were doubtful, and old requests were doubled** (seed 14002). Of course a leader falls silent around an accident. Now nothing is uploaded before the leader
+has answered, and a file's name holds the version from before that answer, so no file that a rebuild opens can have asked too early. A batch that closes during a takeover is acknowledged
+an upload later for that. The simulation's writers still skip the question half the time, to test the commit's own check.
 
 ## How it is tested
 
@@ -71,7 +76,8 @@ A commit that adds no row, as for a regrouped retry, has no file. Giving it one 
 the guarantees say so.
 
 The simulation checks after each of the same steps, and after each segment is written or deleted, that a rebuild knows every unexpired id that was committed with
-a file, and none whose rows it lacks (`simulation/rebuilding_ids.rs`).
+a file, and none whose rows it lacks (`simulation/rebuilding_ids.rs`). It caught three planted bugs: ignoring the checkpoint's ids, ignoring those of its recent files, and taking those of refused files.
+Its first version failed 14 seeds in error, since it expected a retry's row where the row that it repeated had expired.
 
 ## `stratum recover`
 

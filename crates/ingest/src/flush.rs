@@ -7,16 +7,20 @@
 //!    file of the batch that was refused, in case the catalog is ever lost.
 //! 3. Commit the file with the new ids, or the ids alone if no row is left. Then answer.
 //!
-//! Step 1 only saves work, and is skipped if the leader is slow. A commit that names a stored id is
-//! refused whole, and the batch begins again. Each such round leaves fewer new ids, so a storm of
-//! retries cannot starve a batch.
+//! A commit that names a stored id is refused whole, and the batch begins again. Each such round
+//! leaves fewer new ids, so a storm of retries cannot starve a batch.
+//!
+//! So a commit would be right without step 1. But a recovery cannot tell a refused file from a
+//! committed one, and compares it only with the files of the last few minutes. Hence nothing is
+//! uploaded before the leader has answered, and a file is named by a version from before that
+//! answer: whatever it repeats is then newer than its name.
 
 use std::{sync::Arc, time::Duration};
 
 use stratum_catalog::{Catalog, CommitOutcome, Holder};
-use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
+use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
-use stratum_model::{Kind, Lineage, ObjectName, Tenant, Version};
+use stratum_model::{Kind, Lineage, ObjectName, Tenant};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, sleep};
@@ -29,8 +33,6 @@ use crate::{
 /// No round begins later than this: by then clients have given up, and will send their requests
 /// again.
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// Past this the leader is probably changing, and the file may as well be built meanwhile.
-const FIRST_ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 /// Before asking again, when nothing else could be done. A commit takes about as long.
 const ASK_PAUSE: Duration = Duration::from_millis(80);
@@ -57,11 +59,6 @@ struct Flush {
     started: Instant,
     /// The members that have no answer yet. The last group goes next.
     groups: Vec<Vec<Member>>,
-    /// Whether some id is known to be stored or held, so that a file built without asking would be
-    /// wasted.
-    must_ask: bool,
-    /// A version from before the leader last answered. `None` if it failed to.
-    asked_after: Option<Version>,
     /// The files whose commits were refused.
     refused: Vec<ObjectName>,
 }
@@ -84,17 +81,24 @@ impl Flusher {
             holder: self.catalog.new_holder(),
             started: Instant::now(),
             groups: vec![batch],
-            must_ask: false,
-            asked_after: None,
             refused: Vec::new(),
         };
         while let Some(mut members) = flush.groups.pop() {
-            if flush.started.elapsed() > TIMEOUT {
-                refuse(members, WriteError::unavailable("the commit took too long"));
-            } else if let Some(selection) = self.select(&mut flush, &mut members).await {
-                self.store(tenant, &mut flush, members, selection).await;
-            } else if !flush.groups.is_empty() {
-                sleep(ASK_PAUSE).await;
+            let object = if flush.started.elapsed() > TIMEOUT {
+                Err(WriteError::unavailable(
+                    "the catalog's leader took too long",
+                ))
+            } else {
+                let object = self.catalog.new_object(tenant, Kind::Data);
+                object.map_err(WriteError::unavailable)
+            };
+            match object {
+                Err(error) => refuse(members, error),
+                Ok(object) => match self.select(&mut flush, &mut members).await {
+                    Some(selection) => self.store(object, &mut flush, members, selection).await,
+                    None if flush.groups.is_empty() => {}
+                    None => sleep(ASK_PAUSE).await,
+                },
             }
         }
         metrics::histogram!("stratum_ingest_flush_seconds").record(flush.started.elapsed());
@@ -104,29 +108,16 @@ impl Flusher {
     /// there are none.
     async fn select(&self, flush: &mut Flush, members: &mut Vec<Member>) -> Option<Selection> {
         let all = select(members, &Ids::default());
-        let timeout = if flush.must_ask {
-            ASK_TIMEOUT
-        } else {
-            FIRST_ASK_TIMEOUT
-        };
-        let version = self.catalog.version();
         let answer = self
             .catalog
-            .hold(flush.holder, all.ids.clone(), timeout)
-            .await;
-        flush.asked_after = version.filter(|_| answer.is_ok());
-        let known = match answer {
-            Ok(known) => known,
-            Err(_) if !flush.must_ask => Known::default(),
-            Err(_) => {
-                flush.groups.push(std::mem::take(members));
-                return None;
-            }
+            .hold(flush.holder, all.ids.clone(), ASK_TIMEOUT);
+        let Ok(known) = answer.await else {
+            flush.groups.push(std::mem::take(members));
+            return None;
         };
         if known.is_empty() {
             return Some(all);
         }
-        flush.must_ask = true;
         // Others could take the same ids again and again.
         let respects_holds = flush.started.elapsed() < 2 * HOLD_LIFETIME_MAX;
         let mut waiting = Vec::new();
@@ -146,9 +137,10 @@ impl Flusher {
         (!members.is_empty()).then(|| select(members, &known.stored))
     }
 
+    /// `object` was named before the leader was asked.
     async fn store(
         &self,
-        tenant: &Tenant,
+        object: ObjectName,
         flush: &mut Flush,
         mut members: Vec<Member>,
         selection: Selection,
@@ -160,12 +152,12 @@ impl Flusher {
             .flatten()
             .filter(|is_kept| !**is_kept)
             .count();
-        let ids = FileIds::of(&identities(&members), &selection, flush.asked_after);
+        let ids = FileIds::of(&identities(&members), &selection, Some(object.began));
         let outcome = match self
             .encode(&members, selection.kept_rows, ids, flush.refused.clone())
             .await
         {
-            Ok(Some(file)) => self.commit(tenant, flush, file, selection.ids).await,
+            Ok(Some(file)) => self.commit(object, flush, file, selection.ids).await,
             Ok(None) => self
                 .catalog
                 .commit_ids(selection.ids)
@@ -187,9 +179,8 @@ impl Flusher {
                     member.answer(Ok(ack));
                 }
             }
-            Ok(outcome @ (CommitOutcome::AlreadyStored | CommitOutcome::BelowFloor)) => {
-                flush.must_ask |= outcome == CommitOutcome::AlreadyStored;
-                flush.groups.push(members);
+            Ok(CommitOutcome::AlreadyStored | CommitOutcome::BelowFloor) => {
+                flush.groups.push(members)
             }
             Ok(CommitOutcome::Backlogged) => refuse(members, BACKLOGGED),
             Err(error) => refuse(members, error),
@@ -234,15 +225,11 @@ impl Flusher {
 
     async fn commit(
         &self,
-        tenant: &Tenant,
+        object: ObjectName,
         flush: &mut Flush,
         file: EncodedFile,
         ids: Arc<Ids>,
     ) -> Result<CommitOutcome, WriteError> {
-        let object = self
-            .catalog
-            .new_object(tenant, Kind::Data)
-            .map_err(WriteError::unavailable)?;
         let entry = file.entry(object.clone());
         self.store
             .put(&entry.object, file.bytes)

@@ -320,6 +320,24 @@ async fn an_outage_is_a_refusal_that_a_retry_cures() {
     assert_eq!(cluster.stored().await, (1, 1));
 }
 
+/// It might repeat a request of last week, and a recovery could not tell that it was refused.
+#[tokio::test(start_paused = true)]
+async fn no_file_is_uploaded_until_the_leader_has_been_asked() {
+    let cluster = Cluster::new().await;
+    let (member, answer) = cluster.member_at(cluster.catalog.clock().unwrap(), &[cluster.now]);
+    cluster.catalog.shutdown().await;
+    cluster
+        .flusher()
+        .flush(&Tenant::default(), vec![member])
+        .await;
+    assert!(matches!(
+        answer.wait().await,
+        Err(WriteError::Unavailable(_))
+    ));
+    let store = Store::from_object_store(cluster.bucket.clone());
+    assert_eq!(store.list(Kind::Data).count().await, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_file_that_took_too_long_to_be_committed_is_uploaded_again() {
     let brief = Duration::from_secs(1);

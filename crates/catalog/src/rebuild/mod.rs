@@ -17,8 +17,8 @@
 //! So every acknowledged record is kept once. A record that was uploaded and never acknowledged may
 //! be kept too, as its sender was told that it might.
 //!
-//! Two cases leave a doubt, and then a file is kept and marked. An ingester that could not ask the
-//! leader first may have flushed a retry of something older than the checkpoint's floor. And if the
+//! Two cases leave a doubt, and then a file is kept and marked. A writer that did not ask the leader
+//! first, as ingesters do, may have flushed a retry of something older than the floor. And if the
 //! checkpoints are lost too, a merged file whose inputs are gone may have been overtaken.
 //!
 //! The ids are those of the segments under `ids/`, of the checkpoint, and of the flushed files that
