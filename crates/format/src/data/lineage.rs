@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stratum_model::{Entry, Extent, Lineage, ObjectName};
 
-use super::{container, encode_flush, footer::Contents, visit_file};
+use super::{container, encode_flush, footer::Contents, whole_file::WholeFile};
 use crate::{
-    EncodedFile, Fixed, FormatError,
+    EncodedFile, FormatError,
     encoded::verified,
     error::Damage,
     sealed::{self, Packed},
@@ -59,12 +59,13 @@ pub fn without_repeats(
     repeats: &[bool],
 ) -> Result<EncodedFile, FormatError> {
     let mut positions = describe(&entry.object, whole)?.positions.into_iter();
-    let mut batches = Vec::new();
-    visit_file(entry, whole, Fixed::of(entry.signal), |rows| {
+    let (file, mut batches) = (WholeFile::open(entry, whole)?, Vec::new());
+    for group in 0..file.footer.groups().len() {
+        let rows = file.whole_rows(group)?;
         let is_kept = |_| positions.next().and_then(|at| repeats.get(at as usize)) != Some(&true);
         let kept: Vec<_> = (0..rows.len()).map(is_kept).collect();
         batches.extend(kept.contains(&true).then(|| rows.select(&kept)));
-    })?;
+    }
     encode_flush(&batches, &Lineage::of_merge([entry]), false)
 }
 
