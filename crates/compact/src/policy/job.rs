@@ -89,7 +89,7 @@ impl Job {
 
     /// What its summary may take while it is built.
     pub fn summary_memory_bytes(&self) -> u64 {
-        limits::summary_memory(self.rows()) + limits::summary_memory_floor(self.rows())
+        limits::summary_memory(self.rows()) + limits::summary_memory_extra(self.rows())
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -101,8 +101,8 @@ impl Job {
         let of_inputs: u64 = self.inputs.iter().map(|input| memory_of(input)).sum();
         let summarizes =
             matches!(self.step, Step::Summarize | Step::Rederive) && self.wanted().summary;
-        let floor = u64::from(summarizes) * limits::summary_memory_floor(self.rows());
-        limits::row_group_memory(self.rows()) + floor + of_inputs
+        let extra = u64::from(summarizes) * limits::summary_memory_extra(self.rows());
+        limits::row_group_memory(self.rows()) + extra + of_inputs
     }
 }
 

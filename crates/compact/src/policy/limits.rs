@@ -44,8 +44,8 @@ impl Limits {
 
     /// For first merges and summaries, which must find room beside the largest merge.
     pub fn live(self) -> Self {
-        // What the two need whatever their inputs.
-        let fixed = 2 * row_group_memory(u64::MAX) + summary_memory_floor(u64::MAX);
+        // Each of the two also has a row group that it is writing.
+        let fixed = 2 * row_group_memory(u64::MAX);
         let rest = self.job_memory_bytes / 5 * 3;
         Self {
             job_memory_bytes: rest - fixed.min(rest / 4),
@@ -134,9 +134,9 @@ pub(super) fn summary_memory(rows: u64) -> u64 {
     rows * MEMORY_TO_SUMMARIZE_A_ROW
 }
 
-/// Besides that, so that a small job makes one summary.
-pub(super) fn summary_memory_floor(rows: u64) -> u64 {
-    rows.min(32 << 10) * 1024
+/// What a small job gets besides, so that it makes one summary.
+pub(super) fn summary_memory_extra(rows: u64) -> u64 {
+    (rows.min(48 << 10) * 1024).saturating_sub(summary_memory(rows))
 }
 
 /// A decoded row is about 420 bytes. The rest is for sorting it, and for what the allocator holds
