@@ -55,6 +55,9 @@ what a slot hid. That took three changes: templates keep their case, patterns dr
 rule looks at a length in bytes. A property test holds the two together. A pattern also masks to itself, so it stands in for the body, and the
 request's own formulas run on it unchanged. Lower-case templates would have needed a second query, to find a spelling for each pattern.
 
+Errors are the exception. Their patterns among 3,000 services meant masking every template of every service, which ran out of memory, so they are
+read from rows, where they lie apart.
+
 ### Millions of rows
 
 On `dense` a service's two hours, 15M rows, have so many rare texts that grouping them by step took more memory than the node had, from summaries

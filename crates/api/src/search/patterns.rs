@@ -17,7 +17,7 @@ use axum::response::Response;
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use stratum_model::TimeRange;
+use stratum_model::{Signal, TimeRange};
 use stratum_patterns::{Group, overlap};
 use stratum_query::QueryError;
 use stratum_search::{Search, Steps, format_time, spell_pattern};
@@ -100,7 +100,8 @@ impl Route for PatternsRequest {
         context.end_now_unless_told();
         let (times, steps) = (context.times, context.steps(STEPS_MAX));
         let mut table = None;
-        if !has_many_rows(&mut context, steps).await {
+        // The names of spans are few, however many the spans are.
+        if context.search.signal() == Signal::Spans || !has_many_rows(&mut context, steps).await {
             let request =
                 move |it: &Search| it.patterns(times, steps, None).limited_to(GROUPS_MAX + 1);
             table =

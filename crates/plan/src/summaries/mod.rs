@@ -102,7 +102,10 @@ impl SummaryPlan {
             |leaf: &Leaf| Condition::of(&leaf.predicate).names_ids() && !plan.is_exact_phrase(leaf);
         let is_for_index =
             Condition::of(&request.predicate).names_ids() && plan.leaves.iter().any(seeks_id);
-        (!plan.counted.is_empty() && !is_for_index).then_some(plan)
+        // Errors lie apart in data files, and are fewer than all the templates that would be masked.
+        let is_for_rows =
+            plan.outputs_patterns && request.predicate.conjuncts().iter().any(passes_only_errors);
+        (!plan.counted.is_empty() && !is_for_index && !is_for_rows).then_some(plan)
     }
 
     /// They make up `counted` within a day, newest first.
@@ -274,5 +277,16 @@ impl SummaryPlan {
             self.terms.push(term.clone());
         }
         self.terms.iter().position(|it| *it == term)
+    }
+}
+
+fn passes_only_errors(test: &Predicate) -> bool {
+    let is_error = |level: &Literal| matches!(level.as_text(), Some("ERROR" | "FATAL"));
+    match test {
+        Predicate::Compare(value, Comparison::Equal, level) => {
+            value.is(Fixed::Level) && is_error(level)
+        }
+        Predicate::In(value, levels) => value.is(Fixed::Level) && levels.iter().all(is_error),
+        _ => false,
     }
 }

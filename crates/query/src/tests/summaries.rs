@@ -239,7 +239,7 @@ async fn everyday_counts_open_no_data_file() {
         ("host", "logs WHERE service = 'api'"),
         (
             "log_pattern(body)",
-            "logs WHERE service = 'api' AND level = 'ERROR'",
+            "logs WHERE service = 'api' AND level = 'INFO'",
         ),
         (
             bars,

@@ -118,16 +118,22 @@ impl Shapes {
         let attributes = sums.attributes.into_iter();
         let attributes =
             Vec::from_iter(attributes.map(|it| (it.severity, self.values.number(it.values))));
-        let bodies = Vec::from_iter(sums.bodies.into_iter().map(|it| self.bodies.number(it)));
+        // Most patterns of a segment may have no row that matches, so each is kept once it has one.
+        let mut bodies = vec![None; sums.bodies.len().max(1)];
         let mut last = None;
         for ([stream, content, own, period], rows) in sums.rows {
             let bucket = sums.buckets.get(content).copied().unwrap_or_default();
+            let at = if content < bodies.len() { content } else { 0 };
+            let keep = || {
+                self.bodies
+                    .number(sums.bodies.get(at).cloned().unwrap_or_default())
+            };
             let shape = Shape {
                 service: streams[stream].0,
                 time: sums.times[period],
                 severity: attributes[own].0,
                 bucket: bucket.alike,
-                body: bodies.get(content).copied().unwrap_or_default(),
+                body: *bodies[at].get_or_insert_with(keep),
                 values: [attributes[own].1, streams[stream].1],
             };
             let number = match last {
