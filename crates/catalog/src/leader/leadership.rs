@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use stratum_model::Version;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -33,6 +33,7 @@ pub struct Leadership {
     /// When to open the ledger. By then a predecessor that is alive has learnt of this node and
     /// stopped writing, which matters only if the bucket begins to ignore conditions just now.
     pub opens: Instant,
+    won: Instant,
     /// `None` under a lock, which cannot lapse.
     pub confirmation: Watched<Option<Confirmation>>,
     pub ledger_failed: CancellationToken,
@@ -47,6 +48,7 @@ impl Leadership {
         let ended = CancellationToken::new();
         Self {
             opens: host.now(),
+            won: host.now(),
             host,
             holder,
             version_min,
@@ -70,6 +72,15 @@ impl Leadership {
     /// Fails once the leadership has ended.
     pub async fn until_valid(&self) -> Result<()> {
         self.until_it_holds(true).await
+    }
+
+    /// Also waits for the lease to be read again, in case the predecessor has overwritten it.
+    pub async fn until_ledger_may_open(&self) {
+        sleep(self.opens.saturating_duration_since(self.host.now())).await;
+        let is_recent = |it: Confirmation| it.has_begun || it.asked > self.won;
+        self.confirmation
+            .wait_until(|it| it.is_none_or(is_recent))
+            .await;
     }
 
     pub fn is_read_only(&self) -> bool {

@@ -69,12 +69,7 @@ pub async fn lead(
             time: around.bucket.now().await?,
             arrived: around.host.now(),
         };
-        sleep(
-            leadership
-                .opens
-                .saturating_duration_since(around.host.now()),
-        )
-        .await;
+        leadership.until_ledger_may_open().await;
         let ledger = around.bucket.open_ledger(reading.time, leadership.clone());
         Ok((ledger.await?, reading))
     });
