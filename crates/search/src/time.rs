@@ -77,7 +77,8 @@ impl Steps {
     pub fn covering(times: TimeRange, count_max: usize) -> Self {
         let multiples: [(Nanos, &[Nanos]); 5] = [
             (MILLISECOND, &[1, 2, 5, 10, 20, 50, 100, 200, 500]),
-            (SECOND, &[1, 2, 5, 10, 15, 30]),
+            // Not 15, which cuts through the ten seconds that summaries count by.
+            (SECOND, &[1, 2, 5, 10, 20, 30]),
             (MINUTE, &[1, 2, 5, 10, 15, 30]),
             (HOUR, &[1, 2, 3, 6, 12]),
             (DAY, &[1, 2, 7, 30, 365, 3650]),
@@ -195,6 +196,7 @@ mod tests {
         };
         check(0, HOUR - 1, 60, (MINUTE, 60));
         check(1, HOUR, 60, (2 * MINUTE, 31));
+        check(0, 15 * MINUTE - 1, 70, (20 * SECOND, 45));
         check(5, 5, 60, (MILLISECOND, 1));
         check(0, Nanos::MAX, 60, (3650 * DAY, 30));
     }
