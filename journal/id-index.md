@@ -20,7 +20,7 @@ From the prototype (commit 8ffcbfd), for 14 days at Kestrel's size. Sizes were m
 A key maps to services and seconds, never to files, so merging data does not touch the index. A row is indexed once, in its first
 merge. Index objects then merge up to a day, and are cut by key range when they grow past 24M postings.
 
-**What is a key.** A miss must prove absence, so a key may depend only on the tokens that it is made of. There are four rules:
+**What is a key.** A miss must prove absence, so a key may depend only on the tokens that it is made of. There are five rules:
 
 | | example | why |
 |---|---|---|
@@ -28,9 +28,10 @@ merge. Index objects then merge up to a day, and are cut by key range when they 
 | any token of 14 or more | `AbCdEfGhIjKlMn` | One base-62 id in twelve of that length has no digit (computed). |
 | a word, `_` or `-`, and 3 to 5 bytes with a digit | `user_4821` | Neither half says anything alone. |
 | four dotted numbers | `10.2.0.17` | |
+| the one or two tokens before an `@`, and the one after | `ada.king@example` | Its words may all be common. Without this, one such search on `dense` read 350 MB of bodies. |
 
 Attribute names and resource values are keys too, with one rough time range for each service. That finds a rare key among half a
-million, or a pod whose service is not known. A needle with no key, such as `alice@example.com`, is scanned for.
+million, or a pod whose service is not known. A needle with no key, such as `order 482`, is scanned for.
 
 **A key that is everywhere must stay cheap.** It keeps at most 24 time ranges in each service, and the closest are joined. In a
 dense day rare keys are spared that ([index-at-scale.md](index-at-scale.md)).

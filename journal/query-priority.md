@@ -92,7 +92,7 @@ not traced. It counts a core that runs only `SCHED_IDLE` threads as idle. One ru
 | niceness 19 | 15.9 | 17.5 | 14.3 | 0.94 | 32% |
 | **`SCHED_IDLE`** | 12.4 | 7.2 | 2.6 | 0.78 | 21% |
 
-**The price** is that a query of over a second of CPU gets next to nothing while smaller ones fill the cores. In that run two counts that had to scan
+**The price** is that a query of over a second of CPU (since raised to 2.5 s) gets next to nothing while smaller ones fill the cores. In that run two counts that had to scan
 ran out of their 60 s. Scheduling cannot help those: they need less work, or more cores.
 
 ## Three things that profiles found

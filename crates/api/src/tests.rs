@@ -55,6 +55,7 @@ pub fn node_that_queries_on(
         memory_bytes,
         cores: 4,
         large_queries: None,
+        large_query_cpu: stratum_query::LARGE_QUERY_CPU,
         cache_bytes: 0,
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,

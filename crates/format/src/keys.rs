@@ -162,6 +162,9 @@ fn for_each_id_text<'a>(text: &'a [u8], mut visit: impl FnMut(&'a [u8])) {
         {
             visit(&text[prefix..end]);
         }
+        for local_part in local_part_starts(&text[..start]) {
+            visit(&text[local_part..end]);
+        }
         if !token.has_letter
             && let Some(address) = address_start(&text[..end])
         {
@@ -188,6 +191,7 @@ fn may_end_id(window: &Window) -> u64 {
     with_digit & at_least(ID_BYTES_MIN)
         | at_least(ID_WITHOUT_DIGIT_BYTES_MIN)
         | with_digit & at_least(SUFFIX_BYTES_MIN) & after(dashes)
+        | after(window.bytes(b'@'))
         | with_digit & after(next_dots(next_dots(dots)))
 }
 
@@ -203,6 +207,20 @@ fn address_start(mut text: &[u8]) -> Option<usize> {
         text = &text[..text.len() - digits];
     }
     (!text.last().is_some_and(|&byte| is_token_byte(byte))).then_some(text.len())
+}
+
+/// Where `lovelace@` and `ada.lovelace@` start, if `before` ends with them. With the token that follows,
+/// each stands for an e-mail address, whose words may all be common.
+fn local_part_starts(before: &[u8]) -> impl Iterator<Item = usize> {
+    let token_before = move |end: usize, joiners: &[u8]| {
+        let (joiner, rest) = before[..end].split_last()?;
+        let length = rest.iter().rev().take_while(|&&it| is_token_byte(it));
+        let length = joiners.contains(joiner).then(|| length.count())?;
+        (length > 0).then(|| rest.len() - length)
+    };
+    let last = token_before(before.len(), b"@");
+    let second = last.and_then(|last| token_before(last, b"._-+"));
+    last.into_iter().chain(second)
 }
 
 /// Where the `user_` starts that `before` ends with, if it does: a token without digits, and `_` or
@@ -240,6 +258,10 @@ mod tests {
         check("user_4821 on worker-12, order 482", &["user_4821"]);
         check("from 10.2.0.17:5432 v1.2.3", &["10.2.0.17"]);
         check("1.2.3.4.5", &["1.2.3.4", "2.3.4.5"]);
+        check(
+            "to ada.king@example.com, @all",
+            &["king@example", "ada.king@example"],
+        );
         check("ch_AbCdEfGhIjKlMn", &["AbCdEfGhIjKlMn"]);
     }
 
@@ -247,7 +269,7 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
         #[test]
         fn a_text_has_the_keys_of_every_needle_in_it(
-            text in "([aB]{1,15}|[12]{1,4}|[1a]{5,7}|[._ -]{1,2}|[12]\\.[12]\\.|é|É|—|支|\x1b\\[1m|\\\\n){1,10}",
+            text in "([aB]{1,15}|[12]{1,4}|[1a]{5,7}|[._ @-]{1,2}|[12]\\.[12]\\.|é|É|—|支|\x1b\\[1m|\\\\n){1,10}",
             is_json: bool,
             indent in 0..64usize,
             (from, length) in (0..30usize, 1..30usize),

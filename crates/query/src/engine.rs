@@ -42,6 +42,8 @@ const QUERIES_MAX: usize = 4096;
 /// Each running query may hold one fetch that the memory pool could not grant, so their number
 /// follows the memory.
 const BYTES_PER_RUNNING_QUERY: usize = 8 << 20;
+/// A few cores finish a smaller query within a second, if they are given to it.
+pub const LARGE_QUERY_CPU: Duration = Duration::from_millis(2500);
 /// For a request that names none, as those of Jaeger's API cannot.
 pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 
@@ -53,6 +55,8 @@ pub struct Config {
     /// As many threads again, of a lower priority, for large queries. Without them all queries
     /// share the same threads.
     pub large_queries: Option<Handle>,
+    /// A query that needs this much CPU time is large. [`LARGE_QUERY_CPU`] suits a node.
+    pub large_query_cpu: Duration,
     /// For partial results, beside `memory_bytes`. 0 turns their cache off.
     pub cache_bytes: usize,
     pub spill_dir: PathBuf,
@@ -190,7 +194,11 @@ impl Engine {
 
             repairs: Repairs::new(catalog.clone()),
             cluster: peers.clone(),
-            scheduler: CpuScheduler::new(config.cores, config.large_queries),
+            scheduler: CpuScheduler::new(
+                config.cores,
+                config.large_query_cpu,
+                config.large_queries,
+            ),
             operators: Arc::new(TaskContext::default().with_runtime(runtime.clone())),
             cores: config.cores,
         };

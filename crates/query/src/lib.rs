@@ -15,7 +15,9 @@ mod slow_log;
 mod tests;
 mod traces;
 
-pub use engine::{Answer, Config, Engine, QueryOptions, SqlRequest, TIMEOUT_DEFAULT};
+pub use engine::{
+    Answer, Config, Engine, LARGE_QUERY_CPU, QueryOptions, SqlRequest, TIMEOUT_DEFAULT,
+};
 pub use progress::{Progress, Watch};
 pub use session::{Scanner, Table};
 pub use stratum_plan::table::schema as table_schema;

@@ -38,9 +38,6 @@ use crate::Result;
 
 /// Queries below this size have rank 0.
 const FIRST_RANK: Duration = Duration::from_millis(32);
-/// A query of this size or more goes on in the back. A few cores finish a smaller one before anybody
-/// is impatient.
-const LARGE: Duration = Duration::from_secs(1);
 /// Among large queries, one that shows its answer so far counts as this many times its size. Whoever
 /// asked has something to go on, and often moves on before the end. The others show nothing until then.
 const WATCHED_FACTOR: u32 = 4;
@@ -50,6 +47,7 @@ const TIME_SLICE: Duration = Duration::from_micros(500);
 /// A node's queues for its cores.
 pub struct CpuScheduler {
     cores: usize,
+    large: Duration,
     front: Arc<Mutex<Queue>>,
     back: Option<(Handle, Arc<Mutex<Queue>>)>,
     arrivals: AtomicU64,
@@ -88,8 +86,9 @@ pub struct CpuPermit {
 struct Core(Option<Arc<Mutex<Queue>>>);
 
 impl CpuScheduler {
-    /// Without a runtime for the `back`, all queries share the same threads.
-    pub fn new(cores: usize, back: Option<Handle>) -> Arc<Self> {
+    /// A query whose size is `large` goes on in the `back`. Without a runtime for that, all queries
+    /// share the same threads.
+    pub fn new(cores: usize, large: Duration, back: Option<Handle>) -> Arc<Self> {
         let queue = || {
             Arc::new(Mutex::new(Queue {
                 free: cores,
@@ -98,6 +97,7 @@ impl CpuScheduler {
         };
         Arc::new(Self {
             cores,
+            large,
             front: queue(),
             back: back.map(|runtime| (runtime, queue())),
             arrivals: AtomicU64::new(0),
@@ -136,7 +136,7 @@ impl Account {
     pub fn size(&self) -> Duration {
         let expected = Duration::from_nanos(self.expected_nanos.load(Relaxed));
         let size = self.used().max(expected);
-        match size >= LARGE && self.is_watched.load(Relaxed) {
+        match size >= self.scheduler.large && self.is_watched.load(Relaxed) {
             true => WATCHED_FACTOR * size,
             false => size,
         }
@@ -167,7 +167,7 @@ impl Account {
 
     /// Whether it gets only what other queries leave.
     pub fn is_large(&self) -> bool {
-        self.size() >= LARGE
+        self.size() >= self.scheduler.large
     }
 
     fn back(&self) -> Option<&(Handle, Arc<Mutex<Queue>>)> {
@@ -309,7 +309,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_newcomer_passes_a_scan_and_an_abandoned_wait_loses_no_core() {
-        let scheduler = CpuScheduler::new(1, None);
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None);
         let [scan, holder, abandoned, look_up] = [(); 4].map(|()| scheduler.open_account());
         scan.expect_more(FIRST_RANK);
 
@@ -328,7 +328,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_pause_gives_way_to_a_smaller_query_and_not_to_a_larger() {
-        let scheduler = CpuScheduler::new(1, None);
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None);
         let [larger, scan, smaller] = [4, 2, 0].map(|size| {
             let account = scheduler.open_account();
             account.expect_more(size * FIRST_RANK);

@@ -148,10 +148,12 @@ impl<O: Reducer> Planner<O> {
         let drops_rows = filter.tests_more()
             || self.top_k.iter().any(has_bar)
             || candidates.iter().any(|it| it.has_other_severities);
-        // Where the index sent us, the filter will leave rows nearly everywhere, unless that is a
-        // great many row groups: then the id is a long word, or its seconds are dense.
-        let is_look_up =
-            filter.names_ids() && (self.top_k.is_none() || candidates.len() <= LOOK_UP_GROUPS_MAX);
+        // Where the index sent us, the filter will leave rows nearly everywhere. But it takes a long
+        // word for an id too, and may then send us to a great many row groups.
+        let is_look_up = filter.names_ids()
+            && (self.top_k.is_none()
+                || filter.seeks_hidden_ids
+                || candidates.len() <= LOOK_UP_GROUPS_MAX);
         if is_look_up || !drops_rows {
             return false;
         }

@@ -41,7 +41,7 @@ pub(crate) struct Filter {
     other_tests: Vec<Formula>,
     names_ids: bool,
     /// Whether its ids are sought in bodies as something other than plain words.
-    seeks_hidden_ids: bool,
+    pub(crate) seeks_hidden_ids: bool,
 }
 
 impl Filter {

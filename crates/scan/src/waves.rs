@@ -27,7 +27,7 @@ const GROWTH_MAX: usize = 48;
 const FILTERED_WAVES: usize = 8;
 const FILTERED_GROUPS_MIN: usize = 32;
 /// Fewer row groups are read sooner than counted. Counts by duration are the larger.
-const COUNTED_GROUPS_MIN: usize = 48;
+const COUNTED_GROUPS_MIN: usize = 128;
 const COUNTED_SPAN_GROUPS_MIN: usize = 192;
 /// Opening a file and reading its filters costs about as much as this many row groups.
 const GROUPS_PER_OPEN: usize = 4;
@@ -70,30 +70,36 @@ pub(crate) async fn in_waves<O: Reducer>(
     let summarized = unread.files.iter().filter(|file| file.summarized);
     let summarized = summarized.fold(TimeRange::EMPTY, |all, it| all.hull(it.times.hull()));
     let mut size = Size::first(top, &pruner);
-    let (mut groups_read, mut is_rare, mut has_counted) = (0, true, false);
+    // The index has done for an id what bloom filters and counts would.
+    let (mut is_rare, mut has_counted) = (!pruner.scan.filter.names_ids(), false);
     while let Some(promise) = unread.promise() {
         morsels.reread(top_k.take_winners(promise)).await?;
         unread.open(&pruner, size.files).await?;
-        let wave = unread.next_wave(&pruner, size, is_rare).await?;
-        groups_read += wave.len();
+        let (wave, is_mostly_absent) = unread.next_wave(&pruner, size, is_rare).await?;
+        let (groups, found_before) = (wave.len(), top_k.len());
         morsels.start_wave(wave).await?;
-        morsels.finish().await?;
-
-        unread.drop_below(top_k.bar(), &pruner);
-        is_rare = 2 * top_k.len() <= groups_read;
-        size = size.next(top_k.len(), top.rows);
+        // If its filters have shown the word to be rare, it is counted while the wave is read.
+        if !is_mostly_absent {
+            morsels.finish().await?;
+            unread.drop_below(top_k.bar(), &pruner);
+        }
+        is_rare = is_mostly_absent || 2 * (top_k.len() - found_before) <= groups;
+        let mut places = 0;
         if !has_counted && unread.is_worth_counting(is_rare) {
             has_counted = true;
             // What has been read is counted too, since its rows are among the first.
             let times = summarized.intersection(bounds.intersection(top.window(top_k.bar())));
-            if let Some((located, places)) = pruner.scan.locate(top_k, times).await? {
+            if let Some((located, count)) = pruner.scan.locate(top_k, times).await? {
                 pruner.narrow(located, &mut unread.files, &mut unread.groups)?;
-                unread.drop_below(top_k.bar(), &pruner);
-                // What is left is needed, but for the places that summaries could not judge.
-                size.groups = size.groups.max(GROWTH * places);
-                size.files = size.files.max(places);
+                places = count;
             }
         }
+        morsels.finish().await?;
+        unread.drop_below(top_k.bar(), &pruner);
+        size = size.next(top_k.len(), top.rows);
+        // What counts have left is needed, but for the places that they could not judge.
+        size.groups = size.groups.max(GROWTH * places);
+        size.files = size.files.max(places);
     }
     morsels.reread(top_k.take_winners(i64::MIN)).await?;
     morsels.finish().await
@@ -163,15 +169,16 @@ impl Unread {
     }
 
     /// Bloom filters are worth their round trip if the word `is_rare`, or the wave is large: a word
-    /// that is common in one service may never occur in another.
+    /// that is common in one service may never occur in another. Also returns whether they ruled out
+    /// most row groups.
     async fn next_wave(
         &mut self,
         pruner: &Pruner,
         size: Size,
         is_rare: bool,
-    ) -> Result<Vec<Candidate>> {
+    ) -> Result<(Vec<Candidate>, bool)> {
         let name = |it: &Candidate| (it.file.object.unique, it.group);
-        let mut count = size.count(&self.groups);
+        let (mut count, mut is_mostly_absent) = (size.count(&self.groups), false);
         let is_filtered = |it: &Candidate| self.filtered.contains(&name(it));
         if (is_rare || count >= FILTERED_GROUPS_MIN)
             && !self.groups[..count].iter().all(is_filtered)
@@ -182,10 +189,10 @@ impl Unread {
                 .await?;
             passed.sort_by_cached_key(|it| Reverse(self.top.promise_of_group(it)));
             self.filtered.extend(passed.iter().map(name));
-            count = size.count(&passed);
+            (count, is_mostly_absent) = (size.count(&passed), 2 * passed.len() < ahead);
             self.groups.splice(..0, passed);
         }
-        Ok(self.groups.drain(..count).collect())
+        Ok((self.groups.drain(..count).collect(), is_mostly_absent))
     }
 
     fn drop_below(&mut self, bar: i64, pruner: &Pruner) {

@@ -323,6 +323,7 @@ impl Server {
             memory_bytes: shares.query as usize,
             cores: self.cores,
             large_queries: self.background.large_queries.clone(),
+            large_query_cpu: stratum_query::LARGE_QUERY_CPU,
             cache_bytes: results as usize,
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,

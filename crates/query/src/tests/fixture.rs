@@ -74,6 +74,7 @@ pub fn config() -> Config {
         memory_bytes: 4 << 30,
         cores: 4,
         large_queries: None,
+        large_query_cpu: Duration::from_secs(1),
         cache_bytes: 64 << 20,
         spill_dir,
         fan_out_above_bytes: 16 << 20,
