@@ -86,9 +86,13 @@ impl Ingester {
         let (admission, flusher) = (self.find_room(), &self.batcher.flusher);
         // Degraded flushing would not help a node that waits for the bucket or for compaction.
         let is_computing = self.decoding.jobs() + flusher.encoding.jobs() >= self.cores;
+        let is_crowded_out = admission.is_err() && is_computing;
         flusher
             .pressure
-            .count_request(Instant::now(), admission.is_err() && is_computing);
+            .count_request(Instant::now(), is_crowded_out);
+        if is_crowded_out {
+            flusher.catalog.note_overload();
+        }
         admission
     }
 

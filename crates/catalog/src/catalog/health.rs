@@ -24,6 +24,13 @@ impl Catalog {
             .map(|it| it.to_string())
     }
 
+    /// Tells that this node has just refused a write for want of processor. Its leader is then
+    /// likely to be as busy, and is not deposed for being slow to answer.
+    pub fn note_overload(&self) {
+        let now = self.link.around.host.now();
+        self.link.overloaded.update(|it| *it = Some(now));
+    }
+
     /// Fails while a write is known to be hopeless.
     pub fn check_writable(&self) -> Result<()> {
         if self.link.is_read_only() {

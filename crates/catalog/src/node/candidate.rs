@@ -5,7 +5,8 @@
 //!
 //! A node that has lost its leader pings it again, itself and through a few peers, as in SWIM. If
 //! none of them gets an answer it takes the lease at once. If one does, or no peer can be asked,
-//! the fault may be its own, and it waits for the lease to stop changing.
+//! the fault may be its own, and it waits for the lease to stop changing. So it does in an
+//! overload, which makes every ping late and which a takeover would only make worse.
 
 use std::{sync::Arc, time::Duration};
 
@@ -41,6 +42,8 @@ const RESIGNATION_PERIOD: Duration = Duration::from_mins(5);
 const WITNESSES_MAX: usize = 3;
 const WITNESS_TIMEOUT: Duration = PING_TIMEOUT.saturating_add(Duration::from_millis(150));
 const PING_LIFETIME: Duration = Duration::from_secs(1);
+/// Longer than any lull within an overload.
+const OVERLOAD_LIFETIME: Duration = Duration::from_secs(5);
 const GAUGE_PERIOD: Duration = Duration::from_millis(500);
 /// Opening a catalog writes to it, which would get in the way of whoever is restoring it.
 const REST_AFTER_UNUSABLE_CATALOG: Duration = Duration::from_mins(1);
@@ -125,6 +128,12 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
 /// When the bucket returns from an outage, so does the leader, and what was heard before is void.
 async fn may_depose(link: &Link, elector: &mut dyn Elector) -> bool {
     let asked = link.around.host.now();
+    if link
+        .overloaded
+        .read(|it| it.is_some_and(|at| asked < at + OVERLOAD_LIFETIME))
+    {
+        return false;
+    }
     let (is_lost, is_prepared) = join(is_leader_lost(link), elector.prepare()).await;
     is_lost && is_prepared && link.around.host.since(asked) < PING_LIFETIME
 }

@@ -59,6 +59,8 @@ pub struct Link {
     /// When the lease was last seen to have been renewed by another node.
     pub(super) lease_changed: Watched<Option<Instant>>,
     pub health: Watched<Health>,
+    /// When this node last refused a write for want of processor.
+    pub overloaded: Watched<Option<Instant>>,
     pub timer: Timer,
 }
 
@@ -72,6 +74,7 @@ impl Link {
             peers: Watched::default(),
             lease_changed: Watched::default(),
             health: Watched::default(),
+            overloaded: Watched::default(),
             timer: Timer::default(),
         }
     }

@@ -141,6 +141,17 @@ fn a_leader_that_loses_its_peers_or_the_bucket_is_replaced_in_four() {
 }
 
 #[test]
+fn an_overloaded_standby_takes_no_lease_that_is_being_renewed() {
+    check(20, |cluster| async move {
+        cluster.member(STANDBY).worker.catalog.note_overload();
+        let routes = cluster.routes_to_nodes(Place::Node(LEADER));
+        cluster.cut_for(routes, seconds(4)).await;
+        sleep(seconds(5)).await;
+        assert_eq!((cluster.leaders(), terms(&cluster)), (vec![LEADER], 1));
+    });
+}
+
+#[test]
 fn a_standby_that_is_cut_off_deposes_nobody() {
     check(50, |cluster| async move {
         let mut routes = cluster.routes_to_nodes(Place::Node(STANDBY));
