@@ -93,6 +93,11 @@ class Engine:
         connection = self.idle.get()
         try:
             yield connection
+        except Exception:
+            # What a failed query had written would come before the next one's answer.
+            connection.close()
+            connection = self.connect()
+            raise
         finally:
             self.idle.put(connection)
 
