@@ -47,7 +47,8 @@ On `wide`, a node had reached 10.6 GB with `--memory 8GiB`. A summary was charge
 
 So jobs took up to seven times their charge, since the cost goes by the template. The charge is now an allowance, which the job holds itself to by finishing one summary and
 starting another. It first did that between files, which left each summary a few seconds of every service, and so large. Now it does so between services. The largest node of
-`wide --scale 0.12`, with every file summarized, was 2.9 and 2.4 GB in two runs.
+`wide --scale 0.12`, with every file summarized, was 2.9, 2.4 and 2.5 GB in three runs.
+The last had the split by service, and took 66.1 bytes and 15.8 µs a record, against 49.6 and 8.2 without summaries. What the split gains there was not measured by itself.
 
 Those runs also showed summaries waiting for minutes: a long merge always went first, and the two did not fit into memory together. Live jobs are now cut to fit beside the largest merge.
 
@@ -74,8 +75,14 @@ An entry may say for how many days its rows are kept. A first merge sorts rows i
 that is derived from it, in one version. So queries need know nothing of classes, at the price that rows stay visible to the end of their day and through the grace.
 A first merge decodes its inputs once for each class. **No setting gives a compactor rules yet,** so only tests have classes.
 
+## Under faults
+The checker can delete up to 60% of all derived objects for good, while the bucket throttles and compactors stall or die ([docs/checker.md](../docs/checker.md)). Two runs of 15 faults passed.
+Two bugs were planted, for one run each. It caught the last swap dropping the new summaries. It **missed** new summaries being shown before that swap, which is wrong only for moments.
+For rollups, a test in `compact` checks the counts after every job.
+
 ## Known limits
 - **A dense day's oldest objects span the day,** so losing one of those still reads the day, though it rewrites nothing and delays nothing. Only redundancy can
   cure that. Hourly copies would double the index. Parity over each 16 parts would add 6%, and repair any one from the other 15. Neither is built.
+- A thin stream of thousands of services gains little: at 25,000 records a second, `wide`'s summaries were 77 bytes a row as built, before any merge.
 - A second loss among the same day's rollups or summaries starts their replacement again.
 - Sources are not merged until they have been read.
