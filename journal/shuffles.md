@@ -50,6 +50,7 @@ until every participant has confirmed that its worker is alive and its scans wer
 | `count(DISTINCT attributes['user.id'])` | 5.7; 0.7, 0.8, 0.8 | 2.5; 0.6, 0.8, 0.6 | 3.0; 0.7, 0.7, 0.6 | 1.3 and 1.2 |
 
 The aim was 80 s on one node, 2.5 times sooner on four and 4.5 times on eight. One node meets it. Of the six ratios only one does.
+A second run, on a later build, gave 3.9 and 4.9, 3.3 and 4.3, and 1.0 and 1.0. Four and eight nodes took about as long as before. The one node was slower (26.7 s and 23.5 s), so this is no gain.
 Part of the joins' gain is that their hash tables fit, where one node must sort. In one profile of the two joins on four nodes, the coordinator's cores were a quarter idle,
 and the worker's operators took half. We did not find what eight nodes wait for.
 
@@ -62,6 +63,7 @@ With a planted bug, in which a peer's broken stream counts as ended and nobody w
 
 With `--shuffle-above 0`, a third of the [random queries](sql-answers.md) are shuffled. The 300 of the usual tests passed. Of 5,000 more, **12 were wrong**, and the ten that we
 looked at had one cause: `datafusion-proto` leaves out a window's `FILTER`. Our check of the encoding compares the text of two plans, which leaves it out too. Such windows now stay on one node.
+After that, 20,000 had no failure. They include those seeds, and 5,736 were shuffled.
 
 ## Wrong guesses
 

@@ -42,7 +42,7 @@ Four of them failed with a 400 in DataFusion's own words:
 | 1073512 | `CUBE` of one column under two names | Refused by name |
 
 A later 100,000, from seed 2,000,000, had overflows among them. 90,169 agree, 8,612 are refused by name, and DuckDB refuses 640. 483 overflow in both, and 94 only here, where
-DuckDB does not work the value out. Two failed, and are fixed:
+DuckDB does not work the value out. Two failed, and are fixed. We then ran 40,000 again, with both among them, and none failed.
 
 | seed | | cure |
 |---|---|---|

@@ -54,7 +54,7 @@ One run on the same node, with `--memory 4GiB`, 7.9M logs and 2.1M spans. Peaks 
 | 600 endless or exploding statements at once, with a deadline of 15 s | 15.4 at most, as their client saw it | 3,482 |
 
 Beside those 600, 92 trace look-ups took 45 ms at the median and 146 ms at worst. On an empty store, while one tenant held 600
-endless statements, another's ten counts took 4 to 100 ms. An idle node with one worker is 97 MiB.
+endless statements, another's ten counts took 4 to 100 ms. An idle node with one worker is 97 MiB on an empty store. With 5M records and all roles it is 160 MiB, 35 s after a query, against an aim of 150.
 
 ## Wrong guesses
 
