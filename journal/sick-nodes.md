@@ -31,7 +31,7 @@ One run each, at the stand-in's usual latency. The last two shared their machine
 Wrong guesses:
 
 - I had the rival write itself in as the holder at once. The simulation holds that only the node which the lease names ever answers, and failed. A rival now writes itself in as the *successor* first.
-- I opened the ledger right after that write. With conditions ignored at that moment, a live predecessor overwrote the fence in 4 runs of 500. The opening now waits until it must have read the lease again.
+- I opened the ledger right after that write. With conditions ignored at that moment, a live predecessor overwrote the fence in 4 runs of 500. The opening now waits until both must have read the lease again; seed 3633 showed that the predecessor alone was not enough.
 - A confirmation lasted 1.2 s, always. A bucket whose reads took 1.5 s then had no leader at all, and was taken for a silent one. The lease now says when its holder counts on 3 s, and a late reply counts as a sign of life.
 - Then two rivals took the lease from each other for ever, since each waited 3.25 s and had patience for 2.5. That failed 2% of the seeds.
 
@@ -53,3 +53,15 @@ since that is cheap. Readiness waits for two or three, and the lead for five.
 
 Reading the lease is what keeps a leader valid without a write. When its ledger fails it stays on, and serves the last version that it published, until a new object can be written again.
 If it dies meanwhile there is no leader: nobody can prove that a replica is current without fencing. Opening SlateDB read-only was not built.
+
+## No compactor
+
+Every query opens every flushed file, and [making that cheap](small-files.md) only put off the end. Merging a file once is far less work than opening it for every query, so the query nodes now
+stand in for a missing compactor. Two ingesters made 100 files a second, which is three times what 500 make at 30 s flushes; six query cores, 200 engineers, once each:
+
+| minutes without a compactor | 1 | 2 | 3 | 10 |
+|---|---|---|---|---|
+| before: files; worst everyday p99 | 6,229; 8 s | 12,261; 32 s | 18,026; 25 queries failed | not run |
+| with stand-ins | 449; 2.0 s | 592; 1.3 s | 1,302; 2.1 s | 803; 6.1 s |
+
+None of 22,527 queries failed. The worst minute had a p99 of 13.7 s, since the merges take their cores. It was not run with 500 real ingesters, nor at 680 files a second.
