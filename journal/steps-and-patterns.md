@@ -79,7 +79,7 @@ Where both sides are large, the first version refused beyond 250,000 ids and sho
 | Cut by trace id and not by time | Fewer passes where the spans' side is much the smaller, but every pass reads the whole range, and rows come in no order. Not built |
 
 A piece ends after so many rows and not after so much time, so its list has a bound at any rate. Its price is that each looks for spans 15 minutes
-to either side. Counting all 20M spans of 50 s of the whole company by `in_trace:(status:error)` did not end in a minute; one service's took 2.6 s.
+to either side. Counting all 20M spans of 50 s of the whole company by `in_trace:(status:error)` did not end in a minute; one service's took 2.6 to 6 s.
 
 ## Pasted text
 

@@ -89,7 +89,7 @@ show them.
 
 ## Sampling
 
-Reading a share of the traces by a hash of their ids still decodes every page. So beyond 2M rows a side is cut to four windows of time first.
+Reading a share of the traces by a hash of their ids still decodes every page. So a side with too many rows is cut to four windows of time first.
 They are spaced by rows and not by time, since a range may be mostly empty. A span longer than its window, which is a second at the full
 rate, may have unread children. It is measured only if it has its server span or its operation never has children, which covers slow
 networks and slow databases but not the self time of a slow handler. Whole traces kept at write time would cure that,
@@ -104,7 +104,7 @@ With 40M generated records in two minutes, 30 s selected, on one node with 8 cor
 | 2M, and one scan for all windows | 6, or 9 when cold |
 
 A quarter of the rows saved only a third, because a quiet service's pages span all the windows, and each scan decompressed them again. The
-last took about 3 s, and once 27 s when cold. **The aim of 2 s is not shown.** Each variant named the three busiest of the generator's four
+last took about 3 s, and once 27 s when cold. Since then a side is cut to a million rows, and many services to a shortlist. Each variant named the three busiest of the generator's four
 troubled services, and none in a calm window.
 
 ### Among 3,000 services

@@ -56,6 +56,43 @@ Its cells are `stats count() by time(…), bucket(duration)`, so it needed no ro
 2, 3, 5 and 7 times a power of ten. Even steps of a logarithm would look smoother, but these are edges of the summaries' buckets, so the counts
 are exact, and a selection reads as "1 s to 5 s". The colour is logarithmic, because the spans that matter are often a thousandth of the rest.
 
+## What each view costs
+
+`bench/views.py` sends the 65 requests of all the views, one at a time, and holds each to [its class's aims](../docs/benchmarks.md). Two nodes and
+the S3 stand-in shared 8 cores, with 64 MiB of cache each, no crowd and no ingest. `dense` was two hours at its true rate, and `wide` 50 seconds, with
+no past. **Those aims are for a p99 among 200 people, over days, so this can show a miss and cannot show that they are met.** Each request went twice,
+and a cell has the worse time, with the MB and GETs of the first. Neighbouring requests share caches.
+
+| | `dense` | `wide` |
+|---|---|---|
+| histograms, counts by service or level | 153 ms at most | 260 ms at most |
+| one service: rows, values, charts, heat map, its page | 248 ms at most | 177 ms at most |
+| the newest 300 logs, of all services | 375 ms, 9 MB, 49 | 684 ms, **92 MB, 486** |
+| their fields, from the newest 1,000 | 174 ms, 3 MB, 13 | 615 ms, **157 MB, 830** |
+| the oldest 300 | 457 ms, 15 MB, 65 | **1,285 ms, 404 MB, 1,800** |
+| the slowest 300 spans, of all services | 294 ms, **73 MB**, 244 | 339 ms, **51 MB, 312** |
+| the same, of one | 321 ms, **56 MB**, 209 | 253 ms, 16 MB, 86 |
+| every service's p95 | 93 ms, 0.3 MB, 6 | 497 ms, **249 MB, 1,856** |
+| the heat map of all services | 94 ms | 336 ms, **292 MB, 1,783** |
+| a trace; its logs | 207 ms; 194 ms | 169 ms; 380 ms |
+| suspects, of a spike or a region | 0.4 to 0.9 s | 1.1 to 1.6 s, and **2.1 s** once in 20 |
+| fields that differ | 0.7 s | 1.5 s |
+| the service map | 0.6 s | **2.3 s**, 1.3 GB |
+| patterns of all logs: first answer, last | 0.8 s, 5.7 s | 0.6 s, 20 s |
+| patterns of all errors | 0.4 s, 1.2 s | 0.4 s, 5.2 s |
+| all spans `in_trace:(status:error)`, counted | 0.3 s, 20 s | 0.3 s, **out of time at 60 s** |
+
+Bold is a miss. On `wide` the newest and oldest spans, their fields, and the lines of p95s miss by their reads too. Every miss there names no service:
+one moment of 3,000 services lies in hundreds of row groups, and their durations in as many segments. A scan's first answer may have no rows yet.
+Suspects named the generator's troubled services first, all four of them on `wide`.
+
+Listing the requests found four that summaries could not answer, or not cheaply:
+
+- The pinned range lost `round`, so charts and patterns stepped by 15 s, which cuts through the summaries' periods.
+- A service's page asked each version's `min(time)`. Counts by step put the marker on the same bar.
+- The sidebar counted the names of all services' spans at every search. It now does so unasked only for one service.
+- The first page of rows showed nothing until it was whole.
+
 ## Large results
 
 Rows are all one height, and only those in view exist. Scrolling was timed over 300 frames; 16.7 ms is the display's own pace.
@@ -88,6 +125,7 @@ Partial and stale answers are put in by the test between the web UI and the serv
 
 - A relative range stays relative in the address. The link button copies it with the times fixed; an open row or span is always fixed.
 - Only Chromium has been tried, at 1,440, 720 and 390 pixels, and with a mouse: a finger cannot drag a selection.
+- A CSV of rows has those that are loaded, at most 100,000.
 - The side panel has the fields that a search returns. The scope, the observed time and the like are only in SQL.
 
 ## The code that lost
