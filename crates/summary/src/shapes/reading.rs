@@ -212,6 +212,12 @@ impl<'a> Reading<'a> {
         });
     }
 
+    /// The most combinations of classes that can have rows.
+    pub fn sums_max(&self) -> usize {
+        let cells: u64 = self.blocks.iter().map(|it| u64::from(it.0.cells)).sum();
+        cells.min(self.counts.iter().product()) as usize
+    }
+
     /// What is to be read.
     pub fn extents(&self) -> impl ExactSizeIterator<Item = Extent> {
         self.blocks

@@ -45,8 +45,8 @@ pub(crate) struct SummaryScan {
     /// The class of each duration's bucket, and an example of each class.
     buckets: OnceLock<(Vec<u32>, Arc<[BucketClass]>)>,
     services: Option<Vec<String>>,
-    /// Held by the one fetch that may go ahead without memory from the pool.
-    unreserved: tokio::sync::Mutex<()>,
+    /// Held by the one task that may go ahead without memory from the pool.
+    unreserved: Arc<tokio::sync::Mutex<()>>,
     results: mpsc::Sender<RecordBatch>,
     unsettled: Option<Unsettled>,
 }

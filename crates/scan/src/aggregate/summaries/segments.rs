@@ -18,19 +18,24 @@ use stratum_summary::{
     Classes, Label, Reading, Resolution, Segment, SegmentEntry, SegmentName, SummaryFooter,
     UNWANTED,
 };
-use tokio::task::JoinSet;
+use tokio::{sync::OwnedMutexGuard, task::JoinSet};
 
 use super::{
     SummaryScan,
     classes::{BucketClass, Classified, Stream},
     patterns::Content,
 };
-use crate::{QueryError, Result};
+use crate::{Lease, QueryError, Result};
 
 const TASK_BYTES_MAX: usize = 2 << 20;
 const TASKS_AT_ONCE_MAX: usize = 48;
 /// About a millisecond's work.
 const BLOCKS_PER_PERMIT: usize = 8;
+/// While it is added up, and then as a row of [`Sums`].
+const BYTES_PER_SUM: usize = 96;
+
+/// A task's memory, or else its turn to go without.
+type Room = Result<Lease, OwnedMutexGuard<()>>;
 
 /// What one step wants of segments.
 pub(super) struct Asked {
@@ -136,12 +141,12 @@ impl SummaryScan {
             let Some(ended) = running.join_next().await else {
                 return Ok(());
             };
-            let (sums, _permit) = (ended??, self.scan.query.cpu_permit().await);
+            let ((sums, _room), _permit) = (ended??, self.scan.query.cpu_permit().await);
             sums.into_iter().try_for_each(&mut add)?;
         }
     }
 
-    async fn read_task(&self, asked: &Asked, task: &Task) -> Result<Vec<Sums>> {
+    async fn read_task(&self, asked: &Asked, task: &Task) -> Result<(Vec<Sums>, Room)> {
         let (query, (entry, footer)) = (&self.scan.query, &task.object);
         let damaged = |damage: Damage| QueryError::from(footer.damaged(damage));
         let entries = Vec::from_iter(task.segments.iter().map(|it| &it.1));
@@ -208,7 +213,8 @@ impl SummaryScan {
         drop(permit);
 
         let extents = Vec::from_iter(readings.iter().flat_map(|it| it.0.extents()));
-        let _room = self.make_room(&extents).await;
+        let sums = readings.iter().map(|it| it.0.sums_max()).sum();
+        let room = self.make_room(&extents, sums).await;
         let mut blocks = self
             .fetch_extents(entry, &extents)
             .await?
@@ -229,7 +235,7 @@ impl SummaryScan {
                 ..sums
             });
         }
-        Ok(all)
+        Ok((all, room))
     }
 
     /// The classes of its contents, and for spans their examples. `None` if it has too many.
@@ -263,7 +269,7 @@ impl SummaryScan {
             return Ok(Vec::new());
         }
         let judge = async {
-            let (mut truths, _room) = (Vec::new(), self.make_room(&extents).await);
+            let (mut truths, _room) = (Vec::new(), self.make_room(&extents, 0).await);
             for block in self.fetch_extents(&task.object.0, &extents).await? {
                 let _permit = query.cpu_permit().await;
                 let judged = Segment::judge_templates(&block, phrases, &mut truths);
@@ -290,12 +296,17 @@ impl SummaryScan {
             .to_vec())
     }
 
-    /// Sets memory aside for a fetch. If there is none, the scan's fetches go one at a time.
-    async fn make_room(&self, extents: &[Extent]) -> impl Send {
-        let memory = self.scan.query.reserve("segments");
-        match memory.try_grow(extents.iter().map(|it| it.length as usize).sum()) {
-            Ok(()) => (memory, None),
-            Err(_) => (memory, Some(self.unreserved.lock().await)),
+    /// Sets memory aside for a fetch and for so many sums of it. If there is none, the scan's tasks go
+    /// one at a time.
+    async fn make_room(&self, extents: &[Extent], sums: usize) -> Room {
+        let (query, fetched) = (
+            &self.scan.query,
+            extents.iter().map(|it| it.length as usize),
+        );
+        let bytes = fetched.sum::<usize>() + sums * BYTES_PER_SUM;
+        match query.resources.read_ahead.try_lease(&query.account, bytes) {
+            Some(lease) => Ok(lease),
+            None => Err(self.unreserved.clone().lock_owned().await),
         }
     }
 
