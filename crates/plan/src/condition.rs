@@ -121,7 +121,13 @@ impl Condition {
         ) {
             parts.extend(Key::of_needle(needle).map(Self::key));
         }
-        parts.push(Self::not_null(column));
+        // An id says far more than its attribute's name, which may have postings in every service.
+        let has_id =
+            matches!(parts[..], [.., Self::Is(Fact::Key(key))] if key.class() == KeyClass::Id);
+        parts.push(match has_id {
+            true => Self::Is(Fact::NotNull(column)),
+            false => Self::not_null(column),
+        });
         Self::All(parts)
     }
 

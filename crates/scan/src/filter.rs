@@ -141,6 +141,18 @@ impl Filter {
         self.names_ids
     }
 
+    /// Whether the index leads to its rows, as it does for a field that holds an id, be that the row's
+    /// or its resource's. Summaries hide ids, and could add nothing.
+    pub(crate) fn is_for_index(&self) -> bool {
+        let is_id = |key: &Key| key.class() == KeyClass::Id;
+        self.seeks_hidden_ids
+            || self.other_tests.iter().all(|test| test.phrases.is_empty())
+                && self
+                    .condition
+                    .needs_key(|key| key.class() != KeyClass::Word)
+                && self.keys_to_look_up().iter().any(is_id)
+    }
+
     /// Whether rows that pass must have one of some keys, among them keys of this class.
     pub(crate) fn needs_key_of(&self, class: KeyClass) -> bool {
         match class {

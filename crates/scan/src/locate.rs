@@ -43,6 +43,8 @@ const SHORT: Nanos = 3 * HOUR;
 const REFINED_HOURS_MAX: usize = 48;
 /// With more, naming them would save no reads.
 const NAMED_SERVICES_MAX: usize = 100;
+/// With its service's name, and what [`Located`] makes of it.
+const BYTES_PER_PLACE: usize = 160;
 
 /// Some rows of a place. If they are spans that were counted by duration, the least that each lasts.
 type Counted = (Place, Option<i64>);
@@ -64,6 +66,7 @@ impl Scan {
             return Ok(None);
         }
         let (mut places, mut length) = (Vec::new(), DAY);
+        let memory = self.query.reserve("places");
         while !left.is_empty() {
             let (reach, rest) = match top_k.top.first {
                 First::Newest => {
@@ -78,7 +81,12 @@ impl Scan {
             };
             let next = left.intersection(reach);
             places.extend(self.places(top_k, next, None, width).await?);
-            if keep_leading(top_k, &mut places) {
+            let is_enough = keep_leading(top_k, &mut places);
+            // Counts only save work, so a lack of memory for them is no failure.
+            if memory.try_resize(places.len() * BYTES_PER_PLACE).is_err() {
+                return Ok(None);
+            }
+            if is_enough {
                 break;
             }
             (left, length) = (left.without(reach)[rest], length.saturating_mul(GROWTH));

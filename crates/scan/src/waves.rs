@@ -71,7 +71,8 @@ pub(crate) async fn in_waves<O: Reducer>(
     let summarized = summarized.fold(TimeRange::EMPTY, |all, it| all.hull(it.times.hull()));
     let mut size = Size::first(top, &pruner);
     // The index has done for an id what bloom filters and counts would.
-    let (mut is_rare, mut has_counted) = (!pruner.scan.filter.names_ids(), false);
+    let filter = &pruner.scan.filter;
+    let (mut is_rare, mut has_counted) = (!filter.names_ids(), filter.is_for_index());
     while let Some(promise) = unread.promise() {
         morsels.reread(top_k.take_winners(promise)).await?;
         unread.open(&pruner, size.files).await?;

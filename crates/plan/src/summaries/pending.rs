@@ -118,7 +118,7 @@ impl Pending {
             .map_or(self.everywhere, |it| it.with(self.everywhere))
     }
 
-    /// One for each of its services and periods.
+    /// One for each of its services and runs of periods.
     pub fn places(&self, tile: Tile) -> impl Iterator<Item = Place> {
         let services = self
             .by_service
@@ -127,10 +127,15 @@ impl Pending {
         services
             .chain([(None, self.everywhere)])
             .flat_map(move |(service, periods)| {
-                let numbers = (0..PERIODS_MAX).filter(move |&number| periods.contains(number));
-                numbers.map(move |number| Place {
+                let has = move |number: usize| number < PERIODS_MAX && periods.contains(number);
+                let firsts =
+                    (0..PERIODS_MAX).filter(move |&it| has(it) && (it == 0 || !has(it - 1)));
+                firsts.map(move |first| Place {
                     service: service.cloned(),
-                    times: tile.times_of(number, number),
+                    times: tile.times_of(
+                        first,
+                        first + (first + 1..).take_while(|&it| has(it)).count(),
+                    ),
                     of_errors: None,
                     rows: 0,
                 })
