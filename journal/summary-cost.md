@@ -3,7 +3,7 @@
 **The problem.** Summaries may add 10% to the stored bytes and 25% to the CPU of a record, against commit 52141bb. As first built they added 26% and 110% on `dense`.
 
 The tables of steps below are from a program that calls the writers on one thread: ten minutes of `dense` (7M records), and 50 s of `wide` at an eighth of its rate
-(12M). Bytes are exact. Times are from a virtual machine whose runs differ by up to 20%.
+(12M). It is not in the repository. Bytes are exact. Times are from a virtual machine whose runs differ by up to 20%.
 
 ## Where it went
 
@@ -60,7 +60,7 @@ templates of every service that has its first words.
 ## Two trade-offs
 
 **Which numbers are part of a phrase.** A number of up to three digits stays in the template after one of sixteen words, such as `status`. The other way counts every
-pair of a word and such a number, so that `attempt 3` and `len: 752` are terms. It is commit LOSER. Two runs each:
+pair of a word and such a number, so that `attempt 3` and `len: 752` are terms. It is commit e19d67f. Two runs each:
 
 | for each log | `dense`: bytes of terms | µs to build | `wide`: bytes of terms | µs to build |
 |---|--:|--:|--:|--:|
@@ -89,4 +89,19 @@ The guess was that small builds are dear to make. With four services they are no
 
 ## The result
 
-RESULT
+Two nodes load and compact the records, on a virtual machine of eight cores that ran nothing else. Everything stored is counted, as is the hourly merge.
+
+    stratum-lab bench --benchmark dense --records 84M --span 2h --cores 6 --settle-max 6m --duration 2s --engineers 1
+    stratum-lab bench --benchmark wide --scale 0.12 --cores 6 --settle-max 6m --duration 2s --engineers 1
+
+| commit | `dense`: bytes a record | µs a record | `wide`: bytes a record | µs a record |
+|---|--:|--:|--:|--:|
+| 52141bb | 44.8; 44.7 | 7.3; 7.0 | 49.6 | 8.2 |
+| 7686fac, built incrementally | 56.4 | 15.4 | | |
+| **7b7a8e1** | 49.9; 49.9 | 8.4; 8.1 | 66.1 | 14.8 |
+| against 52141bb | **11% more, a miss** | 15% more | **33% more, a miss** | **80% more, a miss** |
+
+Two runs of `wide` on the way gave 61.2 and 62.8 bytes, and 14.7 and 15.7 µs. Durations of all services and finer periods were then added for its queries.
+
+`wide` has five minutes of each service, so it pays in full for spelling out every template and phrase once. A longer run should spread that, since templates grow more slowly
+than rows, but none was made. Its summaries were also written nearly twice over by their merges, and its small services have few row groups that can be copied.
