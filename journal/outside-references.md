@@ -22,6 +22,9 @@ the `\n` of every line from Docker does.
 **It also found** that one late row, hours away, kept a dense minute from being summarized at all: the store's rate was taken as the day's
 rows over the span of their times.
 
+On commit cb06dce, 2,400 more queries all agreed: 1,200 on made-up rows, 600 on TrainTicket's logs and five collections of samples, and 600 on
+OpenStack's. A quarter to a third of them used a summary.
+
 ## The checker
 
 Its `accidents` scenario counts words, phrases and values: by SQL, as values, and as histograms that are plain, rounded or in lines. It
@@ -35,5 +38,5 @@ Three bugs were planted in the server, one at a time, to see whether it notices:
 | its earlier lines count each partial result twice | **caught**, by the new check alone | |
 | where two cells of a term fall into one period, the second is lost | not caught: 6 of a sample of 38 counts used a summary | **caught**: 13 counts wrong, and 25 of 63 used one |
 
-Those runs had 12,000 records a second, and `make test` has 4,000. So the checker guards summaries only in long runs, and in `make test` the
+Without a bug both runs passed. They had 12,000 records a second, and `make test` has 4,000. So the checker guards summaries only in long runs, and in `make test` the
 comparison with DuckDB does.
