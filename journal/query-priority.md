@@ -95,6 +95,20 @@ not traced. It counts a core that runs only `SCHED_IDLE` threads as idle. One ru
 **The price** is that a query of over a second of CPU (since raised to 2.5 s) gets next to nothing while smaller ones fill the cores. In that run two counts that had to scan
 ran out of their 60 s. Scheduling cannot help those: they need less work, or more cores.
 
+**Where it stands.** Two hours of `dense` (84M records), 200 people, six cores for two nodes, a minute a run, on incremental builds. The first row has the same
+summaries, and none of this section, [rows-by-counts.md](rows-by-counts.md)'s late materialization or the scan's use of templates. No checked answer was wrong.
+
+| p99, ms | one term | one service | rows | needles | a scan's first answer |
+|---|--:|--:|--:|--:|--:|
+| before, one run | 4,083 | 5,914 | 12,369 | 5,409 | 836 |
+| large from 1 s of CPU (5fd8df9), one run | 357 | 748 | 4,265 | 799 | 341 |
+| **large from 2.5 s** (65812d1), three runs | 474, 423, 689 | 804, 891, 968 | 1,324, 1,243, 2,589 | 721, 854, 938 | 328, 332, 347 |
+| the aim | 500 | 1,000 | 1,000 | 500 | 1,000 |
+
+A search for 1,000 scattered rows takes 1 to 2 s of CPU. Keeping those in front cut their tail, and cost the lighter classes 50 to 300 ms.
+The last row also indexes e-mail addresses. Where the cores are full of everyday work, as on `busiest` and `wide` with six, the dearest everyday queries
+still wait for tens of seconds.
+
 ## Three things that profiles found
 
 1. **Page faults.** A query node spent up to half its CPU in the kernel, and stalled 44,000 times in twelve minutes to make a huge page: its disk cache had filled the
