@@ -95,6 +95,9 @@ A node of 4 cores and `--memory 4GiB`, on 20M records. Eight clients send every 
 A first run was stopped after ten minutes. Of 20,313 statements, 11 ended over 200 ms late, by up to a second, since writing a large answer as JSON ignored the deadline. And one got
 a 500, for a panic of Arrow's that means "too large". Both are fixed.
 
+The hour then passed, on a build from before the scans' new scheduler (cb06dce). Of 125,418 statements none got a 500, and the latest ended 92 ms after its deadline.
+Memory peaked at 3,531 MiB of 4,096. All 29,441 look-ups were answered, with a p99 of 70 ms and a worst of 1.4 s. The other tenant's worst count, of 10,724, took 549 ms.
+
 ## Honest statements
 
 On 20M records, with 2 cores and `--memory 4GiB`, one run each: six chained CTEs 1.9 s, a `CASE` of 40 patterns 16 s, a list of 10,000 ids 0.8 s, `count(*) OVER ()` 5.3 s,
