@@ -65,3 +65,28 @@ stand in for a missing compactor. Two ingesters made 100 files a second, which i
 | with stand-ins | 449; 2.0 s | 592; 1.3 s | 1,302; 2.1 s | 803; 6.1 s |
 
 None of 22,527 queries failed. The worst minute had a p99 of 13.7 s, since the merges take their cores. It was not run with 500 real ingesters, nor at 680 files a second.
+
+## On real machines
+
+Three query nodes and two ingesters of two cores, two catalog nodes of one, the S3 stand-in and the compactor on machines of their own; 200 engineers asking the everyday kinds of thin data, and
+100,000 records a second. The machines were virtual. Two runs, with one fault after another. A p99 is that of the worst kind in the fault's minute, so about its second slowest query of 170.
+
+| fault | aim | first run | second run |
+|---|---|---|---|
+| a query node loses the bucket: not ready after; p99 | 5 s; 2 s | 2.7; 1.7 | 2.5; 1.6 |
+| its link falls to 100 Mbit/s: p99 | 2 s | **3.5** | **3.7** |
+| it gains 200 ms: p99 | 2 s | **2.1** | 1.9 |
+| the leader is 800 ms from the bucket: the next leads after; no ack for | 15 s | 9.8; 3.9 | 9.7; 3.9 |
+| the leader is killed: no ack for | 2 s | 1.9 | 1.8 |
+| it loses the bucket; its peers | 4 s | 3.3; 2.9 | 3.9; 3.1 |
+| an ingester is cut off: not ready after | 5 s | 3.5 | 2.8 |
+| the bucket is at its quota: queries that failed | 0 | 2, as a query node was killed. It was ready again in a second | 0 |
+
+No query failed in the other rows. A narrow link takes over 4 s to reach its verdict, and the queries of those seconds are probably the tail. While the bucket was silent, queries that needed it failed, and
+writes were refused, 99% within a second. The second run had no wrong answer. The first was not checked, since the stand-in ran out of memory after its last fault.
+
+Still wrong:
+
+- Five of 40,000 refusals in the first run, and one of 14,000 in the second, took over 10 s. The cause is not known.
+- When a silent bucket returns, the standby often replaces the leader that has just recovered, which adds 2 s to the outage.
+- A leader that loses its peers is not ready only after 6.3 s, since it is deposed first.
