@@ -103,10 +103,11 @@ summaries, and none of this section, [rows-by-counts.md](rows-by-counts.md)'s la
 | before, one run | 4,083 | 5,914 | 12,369 | 5,409 | 836 |
 | large from 1 s of CPU (5fd8df9), one run | 357 | 748 | 4,265 | 799 | 341 |
 | **large from 2.5 s** (65812d1), three runs | 474, 423, 689 | 804, 891, 968 | 1,324, 1,243, 2,589 | 721, 854, 938 | 328, 332, 347 |
+| the same, with a field's id left to the index (6a3ec70), one run | 542 | 1,102 | 1,858 | 760 | 344 |
 | the aim | 500 | 1,000 | 1,000 | 500 | 1,000 |
 
 A search for 1,000 scattered rows takes 1 to 2 s of CPU. Keeping those in front cut their tail, and cost the lighter classes 50 to 300 ms.
-The last row also indexes e-mail addresses. Where the cores are full of everyday work, as on `busiest` and `wide` with six, the dearest everyday queries
+From 65812d1 on, e-mail addresses are indexed too. Where the cores are full of everyday work, as on `busiest` and `wide` with six, the dearest everyday queries
 still wait for tens of seconds.
 
 ## Three things that profiles found
