@@ -10,7 +10,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [file-layout.md](file-layout.md) | what is in a data file |
 | [stripes.md](stripes.md) | narrow columns side by side, and what that costs a look-up |
 | [template-column.md](template-column.md) | finding words without reading bodies, and why bodies are not sorted by template |
-| [lineage.md](lineage.md) | finding the live files without the catalog |
+| [lineage.md](lineage.md) | finding the live files and the stored ids without the catalog; `stratum recover` |
 | [encodings.md](encodings.md), [open-files.md](open-files.md) | formats that can grow; times and attributes that other engines read rightly |
 | [query-engine.md](query-engine.md) | DataFusion above, our own scan below |
 | [scan-request.md](scan-request.md) | one typed way into stored data, and what becomes of SQL that it cannot say |

@@ -65,6 +65,8 @@ so each waited the whole interval. The same benchmark, taking turns on two machi
 | 500 ms | 479 to 567 | 839, 870, 872, 903, 916, **1,057** |
 | **400 ms** | 419 to 453 | 747, 758, 780, 814, 887, 889 |
 
+With 400 ms, once each: a lone client 146 / 395 ms, and on a folder 21 / 26; 10 requests a second 231 / 473 and $312; 140 a second 377 / 715 and $363; idle $16.
+
 A cluster within its budget pays nothing for that, and one that is over it up to a quarter more for its flushes. We did not hedge slow PUTs: with the stand-in's latencies a second one that
 starts at the 95th percentile gains about 25 ms at the 99th (computed). Nor did we let the budget grow with the rate, which would cut the files of a large store into many more.
 

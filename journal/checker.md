@@ -351,7 +351,7 @@ No record was lost or doubled and no answer was wrong in any run.
    In the 20 s before each damage, 7 to 84% of all queries were already timing out. The check was not changed, and no later run broke it.
 2. **A file that was repaired was not merged again.** If both compactors met a damaged or lost file, each set it aside, and neither had tried it again minutes later.
    Fixed by 055c8a1. In two later runs both set one file aside, and the backlog still fell to 0.
-3. **Open: acks under overload can fall to under half of their peak.** Eight runs acked 43, 43, 44, 74, 135, 183, 205 and 220% of it, where the 36 of the fourth look had 91% or more.
+3. **Acks under overload could fall to under half of their peak** ([since explained and fixed](overload.md#a-starved-leader)). Eight runs acked 43, 43, 44, 74, 135, 183, 205 and 220% of it, where the 36 of the fourth look had 91% or more.
    The failed ones acked 72,000 to 134,000 records/s, and one machine both passed and failed with one build. The cause is not known. A guess is that the ids of
    records, which are dropped only at higher rates, keep a slow cluster slow.
    A later trial on four other machines supports it. The peak was 358,000 to 523,000 records/s on 52141bb (four runs), 256,000 and 258,000 on 1e98173, and 394,000 and 608,000

@@ -88,7 +88,8 @@ Its first version failed 14 seeds in error, since it expected a retry's row wher
   a second attempt starts. The gap keeps a snapshot's number from ever meaning two things.
 - **A file that is cut is written as a merge** of the original, since a rebuild already ignores merges after its checkpoint.
 
-The command is tested end to end (`accidents::recovery`), and under load by the checker's `lost-catalog`. The simulation has the rebuild, but not the writing.
+The command is tested end to end (`accidents::recovery`), and under load by the checker's `lost-catalog`. Its three seeds, 14001 to 14003, all failed until ingesters always asked first, and then passed.
+The simulation has the rebuild, but not the writing.
 
 Not done: it downloads each file of the last quarter
 of an hour whole and holds all their ids in memory, which at 1.9M records a second would be about 80 GB to read and 20 GB to hold (computed). It has not been run at that size.

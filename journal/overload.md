@@ -171,3 +171,47 @@ Seeds 1001 to 1010, one after another on a virtual machine of 8 cores with nothi
 
 It was another machine, whose peaks were lower, so the runs side by side above are the fair comparison. A share over 100% does not mean that overload makes a node faster:
 it writes cheaper files, and compaction pays later. [checker.md](checker.md) has the runs of later builds.
+
+## A starved leader
+
+With [ids for single records](retries.md), four runs in eight acked only 43 to 74% of their peak. On commit 7686fac three more runs in four failed, at 25, 61 and 77%.
+Our guess was that the ids simply cost too much processor. They took about a fifth of the core, which explains a lower peak and not a fall below it.
+
+The nodes' own counters did. In the run that acked 25%, the leader wrote the catalog **241 times in the first 21 s, and 12 times in the last 35**. Acks took 6 s or more, so the memory for
+writes was full of batches that waited for their commits, and clients timed out and sent again what had been stored.
+
+The leader locked every id of a commit in a hash table, and the one task that writes the catalog released those locks: 3.3% of the core in cache misses, and merging the ids about as much again.
+But that task's thread is one of some thirty that want the core, so it could not get that much. And ids of records stop only above 125,000 *committed* records a second, so a cluster
+that had fallen below that never got rid of them. The runs that passed were those that had crossed it in time.
+
+| option | verdict |
+|---|---|
+| no ids of records while a node is swamped | Not built. A storm of retries after an outage is an overload too, and is what they are for |
+| lock a range of times, not each id | All fresh commits overlap, so one would go into each version |
+| compare each commit with every other in flight | Quadratic: hundreds are in flight with 500 ingesters |
+| **no locks: compare a commit with the packs that were published since its look-up** | Kept (cf514db, `dedup/src/index/validation.rs`). It is a merge of sorted lists |
+
+With it, a large batch holds only a sample of its ids, since a hold is a hint, and an id is a block of AES in place of a BLAKE3 hash (2% of the core, to 0.5%).
+Hash tables went from 7 or 8% of the core in overload to what they were without ids.
+
+**Then one run in six acked 3%.** The leader had lost its lease, and so had its successor. Renewals were tasks on the threads that also read and refuse a thousand requests a second,
+and waited their turn there. Queries had been moved off those threads long ago for the same reason, but nobody had asked whether writes could do it. Now the catalog and the calls between
+nodes have threads and connections of their own (46dba92).
+
+**Then a quicker takeover undid some of that.** Followers had begun to depose a leader that answers no ping in 600 ms. In three runs of eight they deposed one that was only busy. Each successor took 3 s to open
+the catalog, and seed 13004, with two of them, acked 57%. Now a node that has itself refused a write for want of processor in the last 5 s waits for the lease to stop changing, as it used to (fd59c84).
+An idle follower still deposes a leader that is that slow, which moves the lead to where there is room.
+
+On virtual machines of 8 cores whose hosts were shared with a dozen others under load. Rates are thousands of records a second.
+
+| build | seed: peak, acked |
+|---|---|
+| 52141bb | 11040: 306, 395. 11041: 302, 410. 12040: 510, 496. 12070: 329, 447. Under `perf`, **11040: 510, 342** |
+| 7686fac, under `perf` | 11040: 222, 225. **11041: 172, 105. 12040: 150, 116. 12070: 250, 63** |
+| without locks | 11040: 218, 359, and **321, 8**. 11041: 290, 485. 12040: 181, 285, and 281, 327. 12070: 259, 408 |
+| and with threads of its own | 11040: 293, 340, and 355, 530. 11041: 315, 429. 12040: 348, 456. 12070: 275, 428. 13001: 174, 268 |
+| and with pings | 11040: 196, 361. 11041: 199, 316. 12040: 318, 387. 12070: 370, 501. 13002: 356, 447. 13003: 357, 485. **13004: 277, 159**. With a busy loop on the same core, 13010: 213, 266 |
+| **fd59c84** | 11040: 302, 373. 11041: 266, 341. 12040: 311, 398. 12070: 318, 366. 13004: 337, 504. 13005: 314, 376. No leader lost its lease |
+
+A share far above 100% has a second reason now: the peak is measured in the first 30 s, while records still get ids, and they have stopped by the overload.
+No run since the change has stayed below 125,000 records a second, so none shows a whole overload with those ids on. The peak is still below that of 52141bb.

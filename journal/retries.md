@@ -41,7 +41,9 @@ The full rate is up to 200,000 blocks a second, or 720M in the hour for which th
 A lost segment reads as empty, and doubles its retries. Refusing instead would stop every write whose times it covers, for weeks.
 
 **Holds.** In a model of four ingesters in a storm of retries, refusing a commit and rebuilding it built each file 4.6 times. So an ingester asks first, and the leader holds the new ids
-for it. A hold is never released: a stored id outranks it, and it lapses within 3 s.
+for it. A hold is never released: a stored id outranks it, and it lapses within 3 s. A large batch holds only a sample of its ids.
+
+**Commits** at first locked each of their ids. That [brought the leader down under overload](overload.md#a-starved-leader), and they are now validated without locks.
 
 ## What it costs
 
@@ -53,6 +55,17 @@ All of this is from a machine that was busy with other work (a load of 30 to 100
 |---|---|
 | 400,000 records a second: requests and blocks | 3.2% and 3.4% of 3.2 µs a record. The hash of the whole request's bytes is gone |
 | 90,000 a second: pairs and spans too | 7.6% and 8.8%, which is 0.03 cores |
+
+**At the full rate,** later: two ingesters took 1.95M gzipped records and 255,000 blocks a second from `stratum-lab load`, with a leader of its own and no compaction. By `perf` over 40 s,
+as shares of all three, which used 3.3 µs a record:
+
+| | the ingesters' ids | the leader's ids | all of the leader |
+|---|--:|--:|--:|
+| with a hold on every block | 3.1% | about 1.5% | 2.4% |
+| with a sample held | 3.2% | 0.7% | 1.9% |
+
+The aim was 5%. The ids take 4.0%, or 5.2% if all that the leader does is put down to them. That is one run of each, with a minute of ids and not an hour.
+At 90,000 records a second, with pairs and spans and counting the leader, they are still about 9% of the threads that write, which is 3% of a node that also compacts.
 
 **The leader,** by `bench/ids.py`: the S3 stand-in, 200,000 blocks and 10,000 requests a second, 1% of them up to three hours late and 1% up to ten minutes early, and `--memory 12GiB`.
 The hour was written straight into segments (commit 6909d2f), because committing it at five times the rate left 13 GB that SlateDB had not yet collected.
@@ -93,7 +106,7 @@ and merges every few seconds. Bugs were planted, one at a time:
 | no ids for blocks | 685 | doubled |
 | two copies in one batch are both kept | 719 | doubled |
 | a new leader replays no packs | 802 | doubled |
-| no locks on ids between look-up and write | 824 | doubled |
+| no locks on ids between look-up and write, while there were any | 824 | doubled |
 | look-ups miss the memtable that is being archived | 319 | doubled |
 | a merge drops its last ids | 83 | doubled |
 | the sweep deletes a later leader's segments | **0** | only `a_sweep_spares_what_a_later_leader_has_written` covers it |
