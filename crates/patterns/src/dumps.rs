@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 
-use crate::VALUE;
+use crate::{VALUE, mask::is_separator};
 
 /// What follows these says what went wrong.
 const ERROR_NAMES: [&str; 4] = ["Err", "Error", "Exception", "panic"];
@@ -21,7 +21,7 @@ pub(crate) fn hide(text: &str, with_fields: bool) -> Cow<'_, str> {
         let (before, inside) = (&text[..open], &text[from..]);
         let follows_name = text.as_bytes()[open] != b'['
             && before.ends_with(char::is_alphanumeric)
-            && !ERROR_NAMES.iter().any(|name| before.ends_with(name));
+            && !ends_with_error_name(before);
         if !follows_name && !starts_with_key(inside) {
             continue;
         }
@@ -39,6 +39,14 @@ pub(crate) fn hide(text: &str, with_fields: bool) -> Cow<'_, str> {
         0 => text.into(),
         _ => (hidden + &text[copied..]).into(),
     }
+}
+
+/// A token with a digit is no name, since a summary's template hides it whole.
+fn ends_with_error_name(text: &str) -> bool {
+    let rest = text.trim_end_matches(|it: char| it.is_alphanumeric() && !is_separator(it));
+    let token = &text[rest.len()..];
+    ERROR_NAMES.iter().any(|name| token.ends_with(name))
+        && !token.bytes().any(|it| it.is_ascii_digit())
 }
 
 /// Perhaps after one more bracket.

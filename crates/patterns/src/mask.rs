@@ -215,6 +215,7 @@ mod tests {
             "sent it to [{topic=a},{topic=b}] now",
             "sent it to [<*>] now",
         );
+        check("x7Err(、}", "<*>");
         check("INFO {event=paid, cents=12}", "INFO {event=paid, cents=<*>");
         check(
             "got Err(Timeout) in f(no more room",
