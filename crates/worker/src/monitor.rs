@@ -42,6 +42,7 @@ pub(crate) struct Process {
     pub pid: u32,
     child: Mutex<Child>,
     size: Size,
+    has_started: AtomicBool,
     bytes: AtomicUsize,
     verdict: OnceLock<Verdict>,
     is_killed: AtomicBool,
@@ -80,6 +81,7 @@ impl Monitor {
         let process = Arc::new(Process {
             pid: child.id(),
             size: Size::of(&child.id().to_string()),
+            has_started: false.into(),
             child: Mutex::new(child),
             bytes: 0.into(),
             verdict: OnceLock::new(),
@@ -118,7 +120,7 @@ impl Shared {
         // The memory of the dying is as good as free.
         processes.retain(|process| !process.is_killed.load(Relaxed));
         // The pages of the binary are shared with the node, and counted there.
-        let measure = |process: &Arc<Process>| process.size.read().anonymous;
+        let measure = |process: &Arc<Process>| process.own_bytes();
         let mut sizes: Vec<_> = processes.iter().map(measure).collect();
         processes
             .iter()
@@ -186,6 +188,18 @@ impl Size {
 }
 
 impl Process {
+    /// For a moment after it is spawned, a child still has the node's memory and its command line.
+    fn own_bytes(&self) -> usize {
+        if !self.has_started.load(Relaxed) {
+            let command_line = |process: &str| fs::read(format!("/proc/{process}/cmdline")).ok();
+            if command_line(&self.pid.to_string()) == command_line("self") {
+                return 0;
+            }
+            self.has_started.store(true, Relaxed);
+        }
+        self.size.read().anonymous
+    }
+
     pub fn kill(&self) {
         self.is_killed.store(true, Relaxed);
         let _ = self.child.lock().kill();
