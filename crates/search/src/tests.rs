@@ -304,7 +304,9 @@ fn a_bare_trace_id_goes_to_its_trace() {
     check(
         Spans,
         id,
-        &format!("(trace_id = '{id}' OR has_token(values_text(attributes), '{id}'))"),
+        &format!(
+            "(trace_id = '{id}' OR has_token(name, '{id}') OR has_token(exceptions(events), '{id}') OR has_token(values_text(attributes), '{id}'))"
+        ),
     );
     check(
         Logs,

@@ -8,7 +8,13 @@ use std::{
 
 use rayon::prelude::*;
 
-use super::{accidents, cluster::simulate, faults::story, sickness, universe::Universe};
+use super::{
+    accidents,
+    cluster::{Run, simulate},
+    faults::story,
+    sickness,
+    universe::Universe,
+};
 
 /// Each must happen in some run, or the runs prove less than they seem to.
 const EVENTS: [&str; 25] = [
@@ -49,6 +55,8 @@ const ACCIDENTS: [&str; 6] = [
     "unknown object",
 ];
 
+const RUNS_MAX: usize = 8000;
+
 fn seeds() -> Range<u64> {
     let Ok(range) = std::env::var("STRATUM_SIMULATION_SEEDS") else {
         return 0..1000;
@@ -82,10 +90,18 @@ fn check<F: Future<Output = ()> + Send + 'static>(
     story: fn(Arc<Universe>) -> F,
     events: BTreeSet<&str>,
 ) {
-    let runs: Vec<_> = seeds()
-        .into_par_iter()
-        .map(|seed| (seed, simulate(seed, story)))
-        .collect();
+    let run = |seeds: Range<u64>| {
+        seeds
+            .into_par_iter()
+            .map(|seed| (seed, simulate(seed, story)))
+    };
+    let mut runs: Vec<_> = run(seeds()).collect();
+    // The rarest event comes about once in a thousand runs, so it may take more to see them all.
+    let has_seen = |runs: &[(u64, Run)], event| runs.iter().any(|it| it.1.seen.contains(event));
+    while (1000..RUNS_MAX).contains(&runs.len()) && !events.iter().all(|it| has_seen(&runs, it)) {
+        let next = seeds().start + runs.len() as u64;
+        runs.par_extend(run(next..next + 1000));
+    }
     let failures: Vec<_> = runs
         .iter()
         .filter_map(|(seed, run)| Some((seed, run.failure.as_ref()?)))

@@ -245,7 +245,10 @@ impl World {
                 .iter()
                 .map(|job| job.1.memory_bytes())
                 .sum();
-            assert!(memory_bytes <= config.memory_bytes || self.running[compactor].len() == 1);
+            // Any two files may be merged, or a small compactor could never merge some.
+            let is_lone_pair =
+                matches!(&self.running[compactor][..], [(_, job, _)] if job.inputs.len() <= 2);
+            assert!(memory_bytes <= config.memory_bytes || is_lone_pair);
         }
     }
 

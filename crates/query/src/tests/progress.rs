@@ -68,7 +68,12 @@ async fn a_preview_is_the_answer_over_the_rows_searched_so_far() {
         () = previews => {}
     }
     // The scan ends with its query, in a task of its own.
+    let dropped = std::time::Instant::now();
     while progress.is_scanning() {
+        assert!(
+            dropped.elapsed().as_secs() < 10,
+            "the scan outlives its query"
+        );
         tokio::task::yield_now().await;
     }
 }
