@@ -95,7 +95,12 @@ pub(super) fn may_merge(object: &Entry, is_wanted: impl Fn(Kind) -> bool) -> boo
 fn jobs(step: Step, mut files: Files, limits: Limits) -> Vec<Job> {
     files.sort_unstable_by_key(|&file| (file.object.began, file.object.unique));
     let batches = limits.pack(&files, limits.file_bytes, memory_to_derive);
-    batches.iter().map(|batch| Job::new(step, batch)).collect()
+    // A job has costs beside those of its files, which may not fit in a very small compactor.
+    let fitting = batches.into_iter().flat_map(|batch| {
+        let fits = Job::new(step, batch).memory_bytes() <= limits.memory_bytes;
+        batch.chunks(if fits { batch.len() } else { 1 })
+    });
+    fitting.map(|batch| Job::new(step, batch)).collect()
 }
 
 fn rows(files: &Files) -> u64 {

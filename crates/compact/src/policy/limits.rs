@@ -26,6 +26,8 @@ const MEMORY_TO_SUMMARIZE_A_ROW: u64 = 128;
 pub(crate) struct Limits {
     /// The most that one merge reads, and so about the size of the largest file.
     pub file_bytes: u64,
+    /// All of the compactor's.
+    pub memory_bytes: u64,
     job_memory_bytes: u64,
 }
 
@@ -38,6 +40,7 @@ impl Limits {
         let job_memory_bytes = memory_bytes / 8 * 5;
         Self {
             file_bytes: (job_memory_bytes / 4).clamp(1 << 20, FILE_BYTES_MAX),
+            memory_bytes,
             job_memory_bytes,
         }
     }

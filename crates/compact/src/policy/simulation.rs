@@ -248,7 +248,15 @@ impl World {
             // Any two files may be merged, or a small compactor could never merge some.
             let is_lone_pair =
                 matches!(&self.running[compactor][..], [(_, job, _)] if job.inputs.len() <= 2);
-            assert!(memory_bytes <= config.memory_bytes || is_lone_pair);
+            assert!(
+                memory_bytes <= config.memory_bytes || is_lone_pair,
+                "{memory_bytes} of {} bytes, for {:?}",
+                config.memory_bytes,
+                self.running[compactor]
+                    .iter()
+                    .map(|it| (it.1.step, it.1.inputs.len()))
+                    .collect_vec()
+            );
         }
     }
 
