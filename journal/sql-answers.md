@@ -87,5 +87,5 @@ first 1,500 were answered wrongly before the cure. Where DuckDB overflows and we
 ## Not covered
 
 The generator has some 40 scalar functions of DataFusion's 250, and no lists, structs, decimals, time zones or recursion. Arithmetic in the arguments
-of `range` and `generate_series` still wraps around, since DataFusion folds those before we see them. Its tables are small, so plans have one partition; one run of 25,000 was made with a build
+of `range` and `generate_series` is refused unless it plainly fits, since DataFusion folds those before we see them. Its tables are small, so plans have one partition; one run of 25,000 was made with a build
 that used up to eight, and found no wrong answer.

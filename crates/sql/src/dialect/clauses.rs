@@ -21,6 +21,7 @@ const LEAVE_OUT: &str = "leave it out";
 const SAMPLE: &str = "use WHERE random() < 0.01";
 
 pub(crate) fn check_clauses(statement: &Statement, state: &SessionState) -> Result<()> {
+    super::table_arguments::check(statement)?;
     statement
         .visit(&mut Clauses(state))
         .break_value()

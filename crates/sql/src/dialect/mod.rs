@@ -11,6 +11,7 @@
 //! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
 //! | `order_by` | sorts by a column that has the name of the output that was meant | that column is hidden |
 //! | `overflow` | lets integers wrap around | they are checked |
+//! | `table_arguments` | folds them unchecked | what could overflow is refused |
 //! | `distinct_on` | filters before it picks | it becomes a window |
 //! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
 //! | `rules` | moves filters and joins where they mean something else | those rules skip such plans |
@@ -28,6 +29,7 @@ mod rules;
 mod set_operations;
 mod simplifier;
 mod subqueries;
+mod table_arguments;
 
 use std::fmt::Display;
 
