@@ -1,7 +1,7 @@
 # Any filter within one service: segments and their projections
 
 **The problem.** On two hours of `dense`, "any filter within one service" had a p99 of 48 s in the crowd, and 6.7 s among 15 people. The slow-query log showed
-one cause in 23 of the slowest 25: a word together with a host, a pod or a version. The list of shapes that has both templates and streams has nearly a cell for
+one cause in most of the slowest 25: a word together with a host, a pod or a version. The list of shapes that has both templates and streams has nearly a cell for
 each row, so the builder had left it out, and the query scanned 500 to 870 MB of bodies. Shapes were also two thirds of the summaries' bytes: every list was
 written at four resolutions from twenty seconds of rows, and each block repeated its labels' text.
 

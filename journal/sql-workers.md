@@ -121,3 +121,6 @@ and spared statements without a join their round trip for estimates. Neither was
 ## Not built
 
 A bound on the time that the node takes to compile a statement's patterns: each is bounded, but not their number.
+
+**A statement refused for the node's memory.** On a busy machine, two statements that need about 10 MB were told that they needed over 256 MiB. For a moment after it is
+spawned, a child shows its parent's memory, so the monitor now measures a worker only once its command line has changed. That cause was inferred, and no test forces it.

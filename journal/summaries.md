@@ -84,9 +84,8 @@ of those took all of a node's memory for queries, so that light ones got a 429. 
 
 ## Where it stands
 
-[docs/benchmarks.md](../docs/benchmarks.md#with-summaries) has the runs. On `dense`, a count of one term takes a twentieth of the CPU that it did. But the nodes' six cores are
-still full, and every class's p99 is missed. A count that costs 0.1 s alone waits up to 15 s in the crowd, so much of the wait is probably behind
-other people's scans. That has not been profiled.
+[docs/benchmarks.md](../docs/benchmarks.md#with-summaries) has the runs. This page is of the first design. Since then, shapes have moved to [segments](segments.md), terms are
+[written once](summary-cost.md), and summaries are [built by a job of their own](deriving.md).
 
 **A wrong guess: that `wide` gained little because too few of its merges were summarized.** A second merge there has about 5,000 rows of each service, and may be the last.
 Commit ea33b0a let it summarize, and 1e98173 undid that. One run each, on `wide --scale 0.12`:
