@@ -89,6 +89,9 @@ The hour was written straight into segments (commit 6909d2f), because committing
 batches need. With that, an hour costs about what ten minutes did without; it was not measured by itself. What remains to try is a standby that follows the packs and segments, which would not help a cold start.
 These runs were made before a takeover began to probe the bucket's conditional PUTs.
 
+Takeovers have since become [quicker](sick-nodes.md). On commit 4ffaf70, under the same load with 25 minutes of ids, acks stopped for 1.8, 2.0 and 2.1 s when the leader was killed,
+and for 4.8, 5.1 and 5.3 s at a new start. An hour of ids was not run again.
+
 Not measured: more than 36M ids of requests, so no merge beyond the third level outside tests; a leader with less memory than the hour; and clocks on Windows, whose 100 ns digits may pass for finer than they are.
 
 ## Tests
