@@ -1,7 +1,10 @@
 //! What an export is over either transport: admit, read, decode, store, and tell of the records
 //! left out.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::Bytes;
@@ -20,6 +23,7 @@ use super::{
     compression::{Compression, REQUEST_BYTES_MAX, over_the_limit},
     json,
     protobuf::{self, Decoded},
+    skipped,
 };
 use crate::{Node, access::Allowance, failure::Failure};
 
@@ -51,6 +55,22 @@ impl Packing {
         } else {
             20
         }
+    }
+}
+
+/// A request that is stored, but for what [`Self::partial_success`] tells of.
+pub struct Stored {
+    ack: Ack,
+    warning: Option<String>,
+}
+
+impl Stored {
+    /// The number of records that were left out, and why. With none, it is OTLP's form of a warning.
+    pub fn partial_success(self) -> Option<(u32, String)> {
+        let rejections = self.ack.rejections();
+        let reasons = (rejections.total() > 0).then(|| rejections.to_string());
+        let message = Vec::from_iter(reasons.into_iter().chain(self.warning)).join("; ");
+        (!message.is_empty()).then_some((rejections.total(), message))
     }
 }
 
@@ -88,7 +108,7 @@ pub async fn export(
     packing: Result<Packing, Failure>,
     extensions: &Extensions,
     body: Body,
-) -> Result<Ack, Failure> {
+) -> Result<Stored, Failure> {
     let claimed_bytes = body.size_hint().lower();
     let mut body = body.into_data_stream();
     let received = async {
@@ -115,11 +135,17 @@ pub async fn export(
         }
     };
     let signal = envelope.signal;
-    Ok(ingester
+    let warning = Arc::new(OnceLock::new());
+    let found = warning.clone();
+    let ack = ingester
         .write(memory, envelope, move |intake| {
-            decode(signal, packing, bytes, &allowance, intake)
+            let warning = decode(signal, packing, bytes, &allowance, intake)?;
+            found.get_or_init(|| warning);
+            Ok(())
         })
-        .await?)
+        .await?;
+    let warning = warning.get().cloned().flatten();
+    Ok(Stored { ack, warning })
 }
 
 async fn read(
@@ -148,20 +174,23 @@ async fn read(
     Ok(bytes.into())
 }
 
+/// Gives the warning for the sender, if a field was skipped.
 fn decode(
     signal: Signal,
     packing: Packing,
     body: Bytes,
     allowance: &Allowance,
     intake: &mut Intake,
-) -> Result<(), WriteError> {
+) -> Result<Option<String>, WriteError> {
     let body_bytes = body.len();
     let (message, compression) = (packing.unframe)(body, packing.compression)?;
     let mut request = compression.undo(message, |bytes| intake.hold_buffers(body_bytes + bytes))?;
     allowance.charge_write(request.len(), Instant::now());
+    let mut skipped_in_json = None;
     if packing.encoding == Encoding::Json {
         intake.hold_buffers(request.len() + json::protobuf_bytes_max(request.len()))?;
-        request = json::to_protobuf(signal, &request)?.into();
+        let (converted, skipped) = json::to_protobuf(signal, &request)?;
+        (request, skipped_in_json) = (converted.into(), skipped);
     }
     intake.hold_buffers(request.len())?;
     protobuf::decode(signal, &request, |decoded| {
@@ -173,16 +202,19 @@ fn decode(
             Decoded::Rejected(rejection) => intake.reject(rejection),
         }
         Ok(())
-    })
+    })?;
+    skipped::warning(signal, &request, skipped_in_json)
 }
 
 /// The responses for logs and for spans are the same on the wire.
-pub fn protobuf_response(ack: Ack) -> Vec<u8> {
-    let rejections = ack.rejections();
-    let partial_success = (rejections.total() > 0).then(|| ExportLogsPartialSuccess {
-        rejected_log_records: rejections.total().into(),
-        error_message: rejections.to_string(),
-    });
+pub fn protobuf_response(stored: Stored) -> Vec<u8> {
+    let partial_success =
+        stored
+            .partial_success()
+            .map(|(rejected, error_message)| ExportLogsPartialSuccess {
+                rejected_log_records: rejected.into(),
+                error_message,
+            });
     ExportLogsServiceResponse { partial_success }.encode_to_vec()
 }
 

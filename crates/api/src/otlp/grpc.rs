@@ -47,7 +47,7 @@ pub async fn call(
     });
     let envelope = export::envelope(tenant, signal, &head.headers);
     let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
-    let mut response = answer.map_or_else(refuse, |ack| reply(&export::protobuf_response(ack)));
+    let mut response = answer.map_or_else(refuse, |it| reply(&export::protobuf_response(it)));
     response.headers_mut().insert(
         "grpc-accept-encoding",
         HeaderValue::from_static("gzip,zstd,identity"),

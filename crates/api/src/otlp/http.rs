@@ -10,10 +10,9 @@ use prost::Message;
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use stratum_ingest::Ack;
 use stratum_model::Signal;
 
-use super::export::{self, Encoding, Packing};
+use super::export::{self, Encoding, Packing, Stored};
 use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
 
 const PROTOBUF: &str = "application/x-protobuf";
@@ -22,6 +21,7 @@ const PROTOBUF: &str = "application/x-protobuf";
 #[serde(rename_all = "camelCase")]
 struct Exported {
     /// Counts the records that can never be stored, and says why. The others are stored.
+    /// It also names a field that was skipped as unknown.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<Map<String, Value>>")]
     partial_success: Option<Value>,
@@ -84,10 +84,12 @@ pub async fn handle(
     let envelope = export::envelope(tenant, signal, &head.headers);
     let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
     match (answer, encoding.unwrap_or(Encoding::Json)) {
-        (Ok(ack), Encoding::Protobuf) => {
-            ([(CONTENT_TYPE, PROTOBUF)], export::protobuf_response(ack)).into_response()
-        }
-        (Ok(ack), Encoding::Json) => Json(json_response(signal, ack)).into_response(),
+        (Ok(stored), Encoding::Protobuf) => (
+            [(CONTENT_TYPE, PROTOBUF)],
+            export::protobuf_response(stored),
+        )
+            .into_response(),
+        (Ok(stored), Encoding::Json) => Json(json_response(signal, stored)).into_response(),
         (Err(failure), _) => refuse(failure, &head.headers),
     }
 }
@@ -107,15 +109,14 @@ fn encoding(headers: &HeaderMap) -> Result<Encoding, Failure> {
     }
 }
 
-fn json_response(signal: Signal, ack: Ack) -> Exported {
-    let rejections = ack.rejections();
+fn json_response(signal: Signal, stored: Stored) -> Exported {
     let counted = match signal {
         Signal::Logs => "rejectedLogRecords",
         Signal::Spans => "rejectedSpans",
     };
-    let partial = || json!({ counted: rejections.total().to_string(), "errorMessage": rejections.to_string() });
+    let partial = |(rejected, message): (u32, _)| json!({ counted: rejected.to_string(), "errorMessage": message });
     Exported {
-        partial_success: (rejections.total() > 0).then(partial),
+        partial_success: stored.partial_success().map(partial),
     }
 }
 

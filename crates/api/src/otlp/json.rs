@@ -2,7 +2,7 @@
 //! built.
 //!
 //! As OTLP specifies: ids are hex in either case, integers are numbers or strings, enums are
-//! numbers, `null` is absent, and unknown fields are ignored. Beyond it, as the Collector does:
+//! numbers, `null` is absent, and unknown fields are skipped. Beyond it, as the Collector does:
 //! enums may be names, and field names snake_case.
 
 use std::fmt;
@@ -26,25 +26,28 @@ pub fn protobuf_bytes_max(json_bytes: usize) -> usize {
     json_bytes + json_bytes / 16
 }
 
-pub fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Vec<u8>, WriteError> {
-    let mut out = Vec::with_capacity(json.len() / 2);
+/// Also gives the name of the first field that was skipped.
+pub fn to_protobuf(signal: Signal, json: &[u8]) -> Result<(Vec<u8>, Option<String>), WriteError> {
+    let (mut out, mut skipped) = (Vec::with_capacity(json.len() / 2), None);
     let mut parser = serde_json::Deserializer::from_slice(json);
     let request = MessageBody {
         schema: schema::request(signal),
         out: &mut out,
+        skipped: &mut skipped,
     };
     let parsed = parser.deserialize_map(request).and_then(|()| parser.end());
     // The parser quotes the text that it did not expect, however long.
     parsed.map_err(|error| {
         WriteError::Malformed(format!("not OTLP/JSON: {:.300}", error.to_string()))
     })?;
-    Ok(out)
+    Ok((out, skipped))
 }
 
 /// Appends the fields of one JSON object.
 struct MessageBody<'o> {
     schema: &'static Schema,
     out: &'o mut Vec<u8>,
+    skipped: &'o mut Option<String>,
 }
 
 impl<'de> Visitor<'de> for MessageBody<'_> {
@@ -57,23 +60,28 @@ impl<'de> Visitor<'de> for MessageBody<'_> {
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
         while let Some(known) = map.next_key_seed(FieldName(self.schema))? {
             match known {
-                Some((number, kind)) => map.next_value_seed(FieldValue {
+                Ok((number, kind)) => map.next_value_seed(FieldValue {
                     number,
                     kind,
                     out: self.out,
+                    skipped: self.skipped,
                 })?,
-                None => map.next_value::<IgnoredAny>().map(drop)?,
+                Err(name) => {
+                    if map.next_value::<Option<IgnoredAny>>()?.is_some() {
+                        self.skipped.get_or_insert(name);
+                    }
+                }
             }
         }
         Ok(())
     }
 }
 
-/// Looks a key up in a schema.
+/// Looks a key up in a schema, and gives its start back if it is not there.
 struct FieldName(&'static Schema);
 
 impl<'de> DeserializeSeed<'de> for FieldName {
-    type Value = Option<(u32, &'static Type)>;
+    type Value = Result<(u32, &'static Type), String>;
 
     fn deserialize<D: Deserializer<'de>>(self, parser: D) -> Result<Self::Value, D::Error> {
         parser.deserialize_bytes(self)
@@ -81,7 +89,7 @@ impl<'de> DeserializeSeed<'de> for FieldName {
 }
 
 impl Visitor<'_> for FieldName {
-    type Value = Option<(u32, &'static Type)>;
+    type Value = Result<(u32, &'static Type), String>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("a field's name")
@@ -101,7 +109,8 @@ impl Visitor<'_> for FieldName {
         let field = fields().find(|field| field.0.as_bytes() == key);
         Ok(field
             .or_else(|| fields().find(|field| is_in_snake_case(field.0)))
-            .map(|field| (field.1, &field.2)))
+            .map(|field| (field.1, &field.2))
+            .ok_or_else(|| String::from_utf8_lossy(&key[..key.len().min(64)]).into()))
     }
 }
 
@@ -110,6 +119,7 @@ struct FieldValue<'o> {
     number: u32,
     kind: &'static Type,
     out: &'o mut Vec<u8>,
+    skipped: &'o mut Option<String>,
 }
 
 impl FieldValue<'_> {
@@ -251,6 +261,7 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
                 number: self.number,
                 kind,
                 out: self.out,
+                skipped: self.skipped,
             })?
             .is_some()
         {}
@@ -267,6 +278,7 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
         MessageBody {
             schema,
             out: self.out,
+            skipped: self.skipped,
         }
         .visit_map(map)?;
         fill_in_length(self.out, start);

@@ -8,6 +8,7 @@ pub mod http;
 mod json;
 pub mod protobuf;
 mod schema;
+mod skipped;
 pub mod trace_json;
 mod wire;
 

@@ -305,3 +305,60 @@ async fn a_query_too_slow_or_too_large_fails_and_the_node_lives() {
     }
     assert_eq!(bed.count("logs").await, 10_000);
 }
+
+#[tokio::test]
+async fn what_is_not_understood_is_refused_or_named() {
+    let bed = Bed::single().await;
+    let records = json!([{"logRecords": [{"body": {"stringValue": "paid"}}]}]);
+    let (current, old) = (
+        json!({"scopeLogs": records}),
+        json!({"instrumentationLibraryLogs": records}),
+    );
+    let spans = json!({"resourceSpans": [{"scopeSpans": [{"spans": [{"name": "pay"}]}]}]});
+    let as_logs = |request: serde_json::Value| Export::json(Signal::Logs, request.to_string());
+    // A `ResourceLogs` whose field 1000, where OTLP 0.15 to 0.18 kept the old form, has one log.
+    let old_protobuf = [0x0a, 7, 0xc2, 0x3e, 4, 0x12, 2, 0x10, 9];
+
+    for (export, field) in [
+        (as_logs(spans), "resourceSpans"),
+        (as_logs(json!({"streams": [{}]})), "streams"),
+        (as_logs(json!({"resourceLogs": [old]})), "instrumentation"),
+        (
+            Export::protobuf(Signal::Logs, old_protobuf.to_vec()),
+            "1000",
+        ),
+        (
+            Export::json(
+                Signal::Traces,
+                json!({"resourceLogs": [current]}).to_string(),
+            ),
+            "resourceLogs",
+        ),
+    ] {
+        let failure = bed.client(0).send(&export).await.unwrap_err();
+        assert_eq!(failure.status(), Some(400), "{failure}");
+        assert!(failure.to_string().contains(field), "{failure}");
+    }
+    assert_eq!(bed.count("logs").await, 0);
+
+    let misspelt = json!({"scopeLogs": [{"logRecords": [{"message": "paid"}]}]});
+    let good = logs_of("shop", [log(now(), "paid")]).body;
+    for (export, field) in [
+        (
+            as_logs(json!({"resourceLogs": [current, old]})),
+            "instrumentation",
+        ),
+        (as_logs(json!({"resourceLogs": [misspelt]})), "message"),
+        (
+            Export::protobuf(Signal::Logs, [&good[..], &old_protobuf].concat()),
+            "1000",
+        ),
+    ] {
+        let ack = bed.client(0).send(&export).await.unwrap();
+        assert!(ack.rejected == 0 && ack.reason.contains(field), "{ack:?}");
+    }
+    for empty in [json!({}), json!({"resourceLogs": [], "later": null})] {
+        bed.store(&as_logs(empty)).await;
+    }
+    assert_eq!(bed.count("logs").await, 3);
+}

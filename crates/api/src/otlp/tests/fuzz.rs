@@ -232,7 +232,7 @@ fn fuzz_json() {
             ),
             _ => mutate(&mut text, random),
         }
-        json::to_protobuf(signal, &text).is_ok_and(|request| {
+        json::to_protobuf(signal, &text).is_ok_and(|(request, _)| {
             assert!(
                 request.len() <= json::protobuf_bytes_max(text.len()),
                 "it outgrew what was charged"

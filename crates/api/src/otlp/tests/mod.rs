@@ -48,7 +48,7 @@ fn decode(signal: Signal, bytes: &[u8]) -> Result<Vec<String>, WriteError> {
 }
 
 fn decode_json(signal: Signal, text: &[u8]) -> Result<Vec<String>, WriteError> {
-    let bytes = json::to_protobuf(signal, text)?;
+    let (bytes, _) = json::to_protobuf(signal, text)?;
     assert!(bytes.len() <= json::protobuf_bytes_max(text.len()));
     decode(signal, &bytes)
 }
