@@ -1,12 +1,21 @@
 //! The fields of a line of JSON, under the names that the common logging libraries give them.
 
-use serde_json::{Map, Value};
+use std::{
+    collections::{HashMap, HashSet},
+    fmt,
+};
+
+use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
+use serde_json::{Value, value::RawValue};
 use stratum_model::{Level, Nanos, SpanId, TraceId};
 
-use super::text_line::Calendar;
+use super::{source::LINE_BYTES_MAX, text_line::Calendar};
 
 /// Deeper objects stay JSON.
 const DEPTH_MAX: usize = 4;
+/// Flattening repeats an object's key for each of its members. An object stays JSON if that would
+/// bring a line's repetitions beyond this.
+const REPEATED_BYTES_MAX: usize = LINE_BYTES_MAX;
 
 /// What is known of one line.
 #[derive(Debug, Default, PartialEq)]
@@ -18,14 +27,19 @@ pub struct Fields {
     pub host: Option<String>,
     pub trace_id: Option<TraceId>,
     pub span_id: Option<SpanId>,
-    /// All the rest, with nested keys joined by dots.
+    /// All the rest, with nested keys joined by dots. No two have one key.
     pub attributes: Vec<(String, Value)>,
 }
 
 /// `None` unless the line is an object.
 pub fn read(line: &str, calendar: Calendar) -> Option<Fields> {
-    let mut rest = Rest(Vec::new());
-    rest.flatten("", serde_json::from_str(line).ok()?, 1);
+    let (mut rest, mut repeatable_bytes) = (Rest(Vec::new()), REPEATED_BYTES_MAX);
+    rest.flatten(
+        "",
+        serde_json::from_str(line).ok()?,
+        1,
+        &mut repeatable_bytes,
+    );
     let text = |value: &Value| value.as_str().map(str::to_owned);
     let time =
         |value: &Value| calendar.find_time(&text(value).unwrap_or_else(|| value.to_string()));
@@ -63,7 +77,7 @@ pub fn read(line: &str, calendar: Calendar) -> Option<Fields> {
         span_id: rest.take(&["span_id", "spanId", "spanID", "span.id"], |id| {
             SpanId::from_hex(id.as_str()?)
         }),
-        attributes: rest.0,
+        attributes: rest.with_distinct_keys(),
     })
 }
 
@@ -75,19 +89,83 @@ fn level(value: &Value) -> Option<Level> {
     }
 }
 
+/// An object's members as they were written: in order, with repeated keys, and with every digit.
+struct Members<'l>(Vec<(String, &'l RawValue)>);
+
+impl<'l> Deserialize<'l> for Members<'l> {
+    fn deserialize<D: Deserializer<'l>>(parser: D) -> Result<Self, D::Error> {
+        parser.deserialize_map(Members(Vec::new()))
+    }
+}
+
+impl<'l> Visitor<'l> for Members<'l> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'l>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(member) = map.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(self)
+    }
+}
+
+/// A list, an object, and a number that would not be shown as it was written, are their JSON text.
+fn scalar(json: &str) -> Value {
+    let parsed = (!json.starts_with(['[', '{'])).then(|| serde_json::from_str(json).ok());
+    match parsed.flatten() {
+        Some(Value::Number(number)) if number.to_string() != json => json.into(),
+        Some(value) => value,
+        None => json.into(),
+    }
+}
+
 struct Rest(Vec<(String, Value)>);
 
 impl Rest {
-    fn flatten(&mut self, prefix: &str, object: Map<String, Value>, depth: usize) {
-        for (key, value) in object {
-            match value {
-                Value::Object(inner) if depth < DEPTH_MAX => {
-                    self.flatten(&format!("{prefix}{key}."), inner, depth + 1)
-                }
-                Value::Null => {}
-                value => self.0.push((format!("{prefix}{key}"), value)),
+    fn flatten(
+        &mut self,
+        prefix: &str,
+        object: Members,
+        depth: usize,
+        repeatable_bytes: &mut usize,
+    ) {
+        for (key, value) in object.0 {
+            let (key, json) = (format!("{prefix}{key}"), value.get());
+            if depth < DEPTH_MAX
+                && json.starts_with('{')
+                && let Ok(inner) = serde_json::from_str::<Members>(json)
+                && !inner.0.is_empty()
+                && let Some(left) = repeatable_bytes.checked_sub((key.len() + 1) * inner.0.len())
+            {
+                *repeatable_bytes = left;
+                self.flatten(&format!("{key}."), inner, depth + 1, repeatable_bytes);
+            } else if json != "null" {
+                self.0.push((key, scalar(json)));
             }
         }
+    }
+
+    /// The second `user.id` becomes `user.id_2`, since the server keeps one value for a key.
+    fn with_distinct_keys(mut self) -> Vec<(String, Value)> {
+        let mut taken: HashSet<_> = self.0.iter().map(|(key, _)| key.clone()).collect();
+        if taken.len() < self.0.len() {
+            let mut counts = HashMap::new();
+            for (key, _) in &mut self.0 {
+                let count = counts.entry(key.clone()).or_insert(0);
+                *count += 1;
+                if *count > 1 {
+                    while !taken.insert(format!("{key}_{count}")) {
+                        *count += 1;
+                    }
+                    *key = format!("{key}_{count}");
+                }
+            }
+        }
+        self.0
     }
 
     /// A value that cannot be understood stays among the attributes.
@@ -109,7 +187,7 @@ mod tests {
     fn takes_what_it_knows_and_keeps_the_rest() {
         let calendar = Calendar {
             zone: "+00:00".parse().unwrap(),
-            now: Default::default(),
+            written: None,
         };
         let line = r#"{"level":50,"time":1798776000250,"msg":"no","service":{"name":"pay"},"traceId":"?","a":{"b":[1]}}"#;
         let expected = Fields {
@@ -117,7 +195,7 @@ mod tests {
             level: Some(Level::Error),
             message: Some("no".into()),
             service: Some("pay".into()),
-            attributes: vec![("traceId".into(), json!("?")), ("a.b".into(), json!([1]))],
+            attributes: vec![("traceId".into(), json!("?")), ("a.b".into(), json!("[1]"))],
             ..Fields::default()
         };
         assert_eq!(read(line, calendar), Some(expected));

@@ -1,19 +1,22 @@
 //! `stratum ingest`.
 //!
-//! What comes through stdin or a pipe is always new (`pipe`). A named file can be loaded again.
+//! What comes through stdin or a pipe is always new: a job that reports `backup failed` every night
+//! means it every night. Each such request has a random idempotency key, by which the server knows
+//! this run's own retries and takes nothing else for one.
 //!
-//! Invariant: the same file makes the same requests, byte for byte and key for key, and the server
-//! stores such a request once. So nothing is kept of what was acknowledged, and a second run simply
-//! sends everything again. For that, `batches` must cut where it cut before, and `request` may use
-//! nothing but the text and the flags.
+//! A named file can be loaded again. Nothing is kept of what was acknowledged: a second run sends
+//! everything again, and the server knows each line by its uid (`uid`).
+//!
+//! Invariant: a line of a file makes the same record in every run, so `request` may use nothing but
+//! the text up to that line, the flags, and the file's name and time.
 
 mod batches;
-mod cuts;
 mod json_line;
-mod pipe;
 mod request;
+mod rotation;
 mod source;
 mod text_line;
+mod uid;
 
 use std::{
     collections::BTreeSet,
@@ -22,18 +25,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use chrono::{FixedOffset, Utc};
+use chrono::{DateTime, FixedOffset, Utc};
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceResponse;
 use prost::Message;
 use tokio::{sync::mpsc, task::JoinSet};
 
-use self::{batches::Batch, request::Encoder, text_line::Calendar};
+use self::{request::Encoder, text_line::Calendar, uid::Uids};
 use crate::{
     client::{Client, Connection, RETRY_PAUSE},
     failure::{Failure, Result},
-    output::counted,
+    output::{counted, inert},
 };
 
 /// Each waits up to a flush interval for its ack.
@@ -51,7 +54,7 @@ pub struct Args {
     /// - is stdin, whose lines are always new. Of a file, only what is missing is stored
     #[arg(value_name = "FILE", default_value = "-")]
     files: Vec<PathBuf>,
-    /// For lines that name none [default: the file's name, up to its first dot]
+    /// For lines that name none [default: the file's name, up to its first dot or its date]
     #[arg(long)]
     service: Option<String>,
     /// For lines that name none
@@ -65,15 +68,16 @@ pub struct Args {
         allow_hyphen_values = true
     )]
     zone: FixedOffset,
-    /// Where it notes how each file was cut into requests [default: ~/.local/state/stratum]
-    #[arg(long, env = "STRATUM_STATE_DIR", value_name = "DIR")]
-    state_dir: Option<PathBuf>,
+    /// Ignored, so that scripts written for builds that kept notes there still run
+    #[arg(long = "state-dir", hide = true)]
+    _state_dir: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
 
 struct Export {
     compressed: Bytes,
+    /// Empty for none. Under different keys, records with one uid would all be kept.
     idempotency_key: String,
     records: u64,
 }
@@ -89,22 +93,9 @@ pub async fn run(args: Args) -> Result<()> {
     let client = args.connection.open()?;
     // Uploads are patient, but a wrong --url should show at once.
     client.export_logs(compress(&[]), "").await?;
-    let state_dir = args
-        .state_dir
-        .clone()
-        .unwrap_or_else(cuts::state_dir_default);
     let mut totals = Totals::default();
     for path in &args.files {
-        let service = args.service.clone().unwrap_or_else(|| service_of(path));
-        let encoder = Encoder::new(
-            service,
-            args.host.clone(),
-            Calendar {
-                zone: args.zone,
-                now: Utc::now(),
-            },
-        );
-        upload(&client, path, &state_dir, encoder, &mut totals).await?;
+        upload(&client, path, encoder_for(path, &args), &mut totals).await?;
     }
     let may_be_old = args.files.iter().any(|path| is_named_file(path));
     let when = if may_be_old {
@@ -133,25 +124,28 @@ fn is_named_file(path: &Path) -> bool {
     path != "-" && path.is_file()
 }
 
-/// The same for `app.log` once it has become `app.log.1.gz`.
-fn service_of(path: &Path) -> String {
-    if path == "-" {
-        "stdin".into()
-    } else {
-        path.file_prefix()
-            .unwrap_or_default()
-            .to_string_lossy()
-            .into()
-    }
+fn encoder_for(path: &Path, args: &Args) -> Encoder {
+    let name = match path == "-" {
+        true => "stdin".into(),
+        false => rotation::original_name(path),
+    };
+    let service = args.service.clone().unwrap_or_else(|| {
+        let prefix = Path::new(&name).file_prefix().unwrap_or_default();
+        prefix.to_string_lossy().into()
+    });
+    let uids = is_named_file(path).then(|| Uids::new(&name, &service, args.host.as_deref()));
+    // A year that a line leaves out is guessed from this, which stands still once the file is whole.
+    let modified = path.metadata().and_then(|it| it.modified()).ok();
+    let calendar = Calendar {
+        zone: args.zone,
+        written: modified
+            .filter(|_| uids.is_some())
+            .map(DateTime::<Utc>::from),
+    };
+    Encoder::new(service, args.host.clone(), calendar, uids)
 }
 
-async fn upload(
-    client: &Client,
-    path: &Path,
-    state_dir: &Path,
-    mut encoder: Encoder,
-    totals: &mut Totals,
-) -> Result<()> {
+async fn upload(client: &Client, path: &Path, encoder: Encoder, totals: &mut Totals) -> Result<()> {
     let unreadable = |error| Failure::Other(format!("{}: {error}", path.display()));
     let style = ProgressStyle::with_template(
         "{msg} {wide_bar} {decimal_bytes} {decimal_bytes_per_sec} {eta}",
@@ -161,26 +155,24 @@ async fn upload(
     let lines = source::lines(path, progress.clone()).map_err(unreadable)?;
 
     let (sender, mut exports) = mpsc::channel(1);
-    let (state_dir, is_named_file) = (state_dir.to_owned(), is_named_file(path));
+    let is_pipe = !is_named_file(path);
     // Not one of the runtime's threads, which it would wait for at the end: this one may be waiting
     // for stdin.
     std::thread::spawn(move || {
-        let send = |batch: Batch| {
-            let (request, records) = encoder.encode(&batch.lines);
+        let send = |request: Vec<u8>, records| {
             let export = Export {
                 compressed: compress(&request),
-                idempotency_key: batch.idempotency_key,
+                idempotency_key: match is_pipe {
+                    true => format!("{:032x}", rand::random::<u128>()),
+                    false => String::new(),
+                },
                 records,
             };
             sender
                 .blocking_send(Ok(Some(export)))
                 .map_err(|_| std::io::ErrorKind::BrokenPipe.into())
         };
-        let outcome = if is_named_file {
-            batches::cut(&lines, &state_dir, send)
-        } else {
-            pipe::cut(&lines, send)
-        };
+        let outcome = batches::cut(&lines, encoder, is_pipe, send);
         sender.blocking_send(outcome.map(|()| None)).ok();
     });
 
@@ -232,7 +224,8 @@ async fn send(client: Client, export: Export) -> Result<Totals> {
 
 /// Without their counts, which are of one request only.
 fn reasons_in(message: &str) -> BTreeSet<String> {
-    let counted_reasons = message
+    let counted_reasons = inert(message);
+    let counted_reasons = counted_reasons
         .split_once(": ")
         .into_iter()
         .flat_map(|(_, list)| list.split(", "));

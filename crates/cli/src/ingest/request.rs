@@ -1,6 +1,6 @@
-//! A batch of lines as an OTLP request.
+//! Lines as the logs of OTLP requests.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use opentelemetry_proto::tonic::{
     collector::logs::v1::ExportLogsServiceRequest,
@@ -15,7 +15,15 @@ use stratum_model::Nanos;
 use super::{
     json_line::{self, Fields},
     text_line::{Calendar, find_level},
+    uid::{self, Uids},
 };
+
+/// A line of JSON whose fields would make a larger record is stored as text. The server's limit is
+/// 1 MiB.
+const RECORD_BYTES_MAX: usize = 1000 << 10;
+
+/// The service and the host, if a line names them.
+type Origin = (Option<String>, Option<String>);
 
 pub struct Encoder {
     service: String,
@@ -23,39 +31,83 @@ pub struct Encoder {
     calendar: Calendar,
     /// The last time that a line stated, and how many lines have had it since.
     last_time: Option<(Nanos, Nanos)>,
+    uids: Option<Uids>,
+    /// The last piece did not end its line.
+    is_within_line: bool,
+    logs: BTreeMap<Origin, Vec<LogRecord>>,
+    records: u64,
+    bytes: usize,
 }
 
 impl Encoder {
-    pub fn new(service: String, host: Option<String>, calendar: Calendar) -> Self {
+    pub fn new(
+        service: String,
+        host: Option<String>,
+        calendar: Calendar,
+        uids: Option<Uids>,
+    ) -> Self {
         Self {
             service,
             host,
             calendar,
             last_time: None,
+            uids,
+            is_within_line: false,
+            logs: BTreeMap::new(),
+            records: 0,
+            bytes: 0,
         }
     }
 
-    /// Also returns the number of records. A blank line makes none.
-    pub fn encode(&mut self, lines: &[Vec<u8>]) -> (Vec<u8>, u64) {
-        let (mut by_origin, mut count) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        for line in lines
-            .iter()
-            .map(|line| line.trim_ascii_end())
-            .filter(|line| !line.is_empty())
-        {
-            let line = String::from_utf8_lossy(line);
-            let mut fields = json_line::read(&line, self.calendar).unwrap_or_else(|| Fields {
-                time: self.calendar.find_time(&line),
-                level: find_level(&line),
-                ..Fields::default()
-            });
-            let origin = (fields.service.take(), fields.host.take());
-            by_origin
-                .entry(origin)
-                .or_default()
-                .push(self.record(&line, fields));
-            count += 1;
+    /// In the open request.
+    pub fn records(&self) -> u64 {
+        self.records
+    }
+
+    /// Of the open request, at most.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Adds a line, or a piece of a long one, to the open request. A blank line makes no record.
+    pub fn push(&mut self, piece: &[u8]) {
+        let goes_on = mem::replace(&mut self.is_within_line, !piece.ends_with(b"\n"));
+        let line = piece.strip_suffix(b"\n").unwrap_or(piece);
+        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        let uid = self.uids.as_mut().map(|uids| uids.next(line));
+        if line.is_empty() || (line.trim_ascii().is_empty() && !goes_on) {
+            return;
         }
+        let (line, calendar) = (String::from_utf8_lossy(line), self.calendar);
+        let as_text = || Fields {
+            time: calendar.find_time(&line),
+            level: find_level(&line),
+            ..Fields::default()
+        };
+        let mut fields = match goes_on {
+            true => Fields::default(),
+            false => json_line::read(&line, calendar).unwrap_or_else(as_text),
+        };
+        let time = self.time(fields.time);
+        let mut origin = (fields.service.take(), fields.host.take());
+        let mut log = record(&line, fields);
+        if bytes_of(&origin, &log) > RECORD_BYTES_MAX {
+            (origin, log) = (Origin::default(), record(&line, as_text()));
+        }
+        log.time_unix_nano = time.unwrap_or(0) as u64;
+        if !log.attributes.iter().any(|it| it.key == uid::KEY) {
+            log.attributes
+                .extend(uid.map(|uid| attribute(uid::KEY.into(), uid.into())));
+        }
+        self.records += 1;
+        self.bytes += bytes_of(&origin, &log);
+        self.logs.entry(origin).or_default().push(log);
+    }
+
+    /// Closes the open request.
+    pub fn take_request(&mut self) -> Vec<u8> {
+        let by_origin = mem::take(&mut self.logs);
+        (self.records, self.bytes) = (0, 0);
         let resource_logs = by_origin.into_iter().map(|((service, host), log_records)| {
             let service = (
                 "service.name",
@@ -80,33 +132,10 @@ impl Encoder {
                 ..ResourceLogs::default()
             }
         });
-        (
-            ExportLogsServiceRequest {
-                resource_logs: resource_logs.collect(),
-            }
-            .encode_to_vec(),
-            count,
-        )
-    }
-
-    fn record(&mut self, line: &str, fields: Fields) -> LogRecord {
-        let body = fields.message.as_deref().map_or(line, str::trim_end);
-        LogRecord {
-            time_unix_nano: self.time(fields.time).unwrap_or(0) as u64,
-            severity_text: fields
-                .level
-                .map(|level| level.name().to_owned())
-                .unwrap_or_default(),
-            body: Some(any_value(body.into())),
-            attributes: fields
-                .attributes
-                .into_iter()
-                .map(|(key, value)| attribute(key, value))
-                .collect(),
-            trace_id: fields.trace_id.map(|id| id.0.to_vec()).unwrap_or_default(),
-            span_id: fields.span_id.map(|id| id.0.to_vec()).unwrap_or_default(),
-            ..LogRecord::default()
+        ExportLogsServiceRequest {
+            resource_logs: resource_logs.collect(),
         }
+        .encode_to_vec()
     }
 
     /// A line without a time, such as a stack frame, has that of the line before. Lines of one time
@@ -122,6 +151,33 @@ impl Encoder {
         self.last_time
             .map(|(time, repeats)| time.saturating_add(repeats))
     }
+}
+
+/// Without its time.
+fn record(line: &str, fields: Fields) -> LogRecord {
+    // A container's runtime leaves the line break in the message.
+    let message = fields.message.as_deref();
+    let body = message.map_or(line, |it| it.trim_end_matches(['\r', '\n']));
+    LogRecord {
+        severity_text: fields
+            .level
+            .map(|level| level.name().to_owned())
+            .unwrap_or_default(),
+        body: Some(any_value(body.into())),
+        attributes: fields
+            .attributes
+            .into_iter()
+            .map(|(key, value)| attribute(key, value))
+            .collect(),
+        trace_id: fields.trace_id.map(|id| id.0.to_vec()).unwrap_or_default(),
+        span_id: fields.span_id.map(|id| id.0.to_vec()).unwrap_or_default(),
+        ..LogRecord::default()
+    }
+}
+
+fn bytes_of((service, host): &Origin, log: &LogRecord) -> usize {
+    let names = service.iter().chain(host).map(String::len);
+    log.encoded_len() + names.sum::<usize>()
 }
 
 fn attribute(key: String, value: Value) -> KeyValue {

@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read},
+    mem,
     path::Path,
     sync::mpsc::{self, Receiver, SyncSender},
 };
@@ -12,7 +13,7 @@ use indicatif::ProgressBar;
 
 /// A longer line becomes several. Even if every byte must be mended to make UTF-8, a record stays
 /// under 1 MiB.
-const LINE_BYTES_MAX: u64 = 256 << 10;
+pub const LINE_BYTES_MAX: usize = 256 << 10;
 const LINES_AHEAD_MAX: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
@@ -48,19 +49,36 @@ pub fn lines(path: &Path, progress: ProgressBar) -> io::Result<Lines> {
 
 fn read(raw: impl Read + 'static, lines: &SyncSender<io::Result<Vec<u8>>>) -> io::Result<()> {
     let mut text = unpack(BufReader::with_capacity(BUFFER_BYTES, raw))?;
+    let mut rest = Vec::new();
     loop {
-        let mut line = Vec::new();
-        let length = text
-            .by_ref()
-            .take(LINE_BYTES_MAX)
-            .read_until(b'\n', &mut line)? as u64;
+        let mut line = mem::take(&mut rest);
+        text.by_ref()
+            .take((LINE_BYTES_MAX - line.len()) as u64)
+            .read_until(b'\n', &mut line)?;
+        let is_whole = line.ends_with(b"\n");
         // To read on in a file that is being written would divide its lines otherwise than the next
         // run will.
-        let is_last = length < LINE_BYTES_MAX && !line.ends_with(b"\n");
-        if length == 0 || lines.send(Ok(line)).is_err() || is_last {
+        let is_last = line.len() < LINE_BYTES_MAX && !is_whole;
+        if !is_whole && !is_last {
+            rest = line.split_off(start_of_last_character(&line));
+        }
+        if line.is_empty() || lines.send(Ok(line)).is_err() || is_last {
             return Ok(());
         }
     }
+}
+
+/// Of a piece of a long line, whose last character may be cut short.
+fn start_of_last_character(piece: &[u8]) -> usize {
+    let is_continuation = |byte: &&u8| **byte & 0xc0 == 0x80;
+    piece.len()
+        - 1
+        - piece
+            .iter()
+            .rev()
+            .take(3)
+            .take_while(is_continuation)
+            .count()
 }
 
 fn unpack(mut raw: impl BufRead + 'static) -> io::Result<Box<dyn BufRead>> {

@@ -9,6 +9,11 @@ use stratum_model::{Level, Nanos};
 /// A time or a level further in is probably what the line is about.
 const HEAD_BYTES: usize = 128;
 
+/// A time without a year is in the latest year that puts it less than this after the text was
+/// written. A line from a clock that is days ahead is so refused as too new, and stored when its
+/// time has come, rather than first stored as a year old.
+const AHEAD_MAX: TimeDelta = TimeDelta::days(30);
+
 /// ISO 8601 and its relatives, a web server's, syslog's and glog's.
 static TIMES: LazyLock<[Regex; 4]> = LazyLock::new(|| {
     let clock = r"(?<hour>\d\d):(?<minute>\d\d):(?<second>\d\d)(?:[.,](?<fraction>\d{1,9}))?";
@@ -56,7 +61,8 @@ static LEVEL: LazyLock<Regex> = LazyLock::new(|| {
 #[derive(Clone, Copy)]
 pub struct Calendar {
     pub zone: FixedOffset,
-    pub now: DateTime<Utc>,
+    /// When the text was last written to. `None` is now, as for a pipe.
+    pub written: Option<DateTime<Utc>>,
 }
 
 impl Calendar {
@@ -92,11 +98,12 @@ impl Calendar {
                 .single()
         };
         let latest = || {
-            let years = [1, 0, -1].map(|ahead| self.now.year() + ahead);
+            let written = self.written.unwrap_or_else(Utc::now);
+            let years = [1, 0, -1].map(|ahead| written.year() + ahead);
             years
                 .into_iter()
                 .filter_map(in_year)
-                .find(|&time| time < self.now + TimeDelta::days(1))
+                .find(|&time| time < written + AHEAD_MAX)
         };
         number("year")
             .map_or_else(latest, |year| in_year(year as i32))?
@@ -142,7 +149,7 @@ mod tests {
     fn check(line: &str, time: &str, level: &str) {
         let calendar = Calendar {
             zone: "+01:00".parse().unwrap(),
-            now: "2027-01-02T00:00:00Z".parse().unwrap(),
+            written: "2027-01-02T00:00:00Z".parse().ok(),
         };
         let found = calendar
             .find_time(line)

@@ -1,5 +1,8 @@
 //! The command line, as a person and as a script would run it.
 
+mod answers;
+mod files;
+
 use std::fs;
 use std::io::Write;
 use std::ops::Range;
@@ -474,7 +477,6 @@ async fn what_comes_through_a_pipe_is_always_new() {
         assert_eq!((outcome.code, &*outcome.err), (0, "1 line stored\n"));
         assert_eq!(shell.bed.count("logs").await, stored, "{way}");
     }
-    assert!(!shell.folder.path().join(".local").exists(), "no notes");
 }
 
 #[tokio::test]
@@ -549,13 +551,11 @@ async fn ingest_stores_each_line_once_though_it_is_killed_and_its_file_grows() {
 }
 
 #[tokio::test]
-async fn ingest_keeps_equal_lines_and_needs_no_notes_for_a_file_that_has_not_changed() {
+async fn ingest_keeps_equal_lines() {
     let shell = Shell::new().await;
     shell.append("echo.log", "same\n".repeat(45_000));
-    for machine in ["one", "another"] {
-        shell
-            .piped(&["ingest", "echo.log", "--state-dir", machine])
-            .await;
+    for _ in 0..2 {
+        shell.piped(&["ingest", "echo.log"]).await;
         assert_eq!(shell.bed.count("logs").await, 45_000);
     }
 }
