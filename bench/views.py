@@ -114,7 +114,7 @@ def main():
     measure("services", "map", "sample", f"/api/dependencies?endTs={last}&lookback={last - first}&details=true")
     for name, rest in [
         ("latency", f"{ENDPOINTS} | stats p50(duration), p95(duration) by time()"),
-        ("endpoints", f"{ENDPOINTS} | stats count(), p95(duration) by name | limit 15"),
+        ("endpoints", f"{ENDPOINTS} | stats count(), p95(duration) by name | limit 1000"),
         ("failures", f"{ENDPOINTS} status:error | stats count() by name | limit 1000"),
         ("versions", "resource.service.version:* | stats count() by resource.service.version, time()"),
     ]:

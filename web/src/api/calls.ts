@@ -14,13 +14,14 @@ export interface Calls {
   calls: Call[];
   /** Of the traces, if the counts are estimated from a sample. */
   share?: number;
+  stale: boolean;
 }
 
 export async function fetchCalls({ fromMs, toMs }: Interval, signal: AbortSignal): Promise<Calls> {
-  const { text, headers } = await request(
+  const { text, headers, stale } = await request(
     `/api/dependencies?endTs=${toMs}&lookback=${toMs - fromMs}&details=true`,
     signal,
   );
   const calls = (JSON.parse(text).data as Call[]).filter(({ parent, child }) => parent !== child);
-  return { calls, share: Number(headers.get("stratum-sampled")) || undefined };
+  return { calls, stale, share: Number(headers.get("stratum-sampled")) || undefined };
 }

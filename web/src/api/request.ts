@@ -19,6 +19,8 @@ export class ApiError extends Error {
     readonly status: number,
     readonly retryable: boolean,
     readonly at?: Place,
+    /** A 404 can be: what is missing may have been stored since. */
+    readonly stale = false,
   ) {
     super(message);
   }
@@ -55,8 +57,10 @@ export async function request(path: string, signal: AbortSignal, body?: object, 
     signal.throwIfAborted();
     throw new ApiError("The server did not answer.", 0, true);
   }
-  if (status < 300) return { text, headers: response.headers };
-  const error = failure(status, text);
+  // Jaeger's formats have no field for it.
+  const stale = response.headers.has("stratum-stale");
+  if (status < 300) return { text, headers: response.headers, stale };
+  const error = failure(status, text, stale);
   if (error.status === 401) keyRefusal.set(error.message);
   throw error;
 }
@@ -81,10 +85,10 @@ export async function requestJson<T>(path: string, signal: AbortSignal, body?: o
   return JSON.parse((await request(path, signal, body, onPreview)).text) as T;
 }
 
-function failure(status: number, text: string): ApiError {
+function failure(status: number, text: string, stale: boolean): ApiError {
   try {
     const { error, retryable, at } = JSON.parse(text);
-    return new ApiError(String(error ?? text), status, Boolean(retryable), at);
+    return new ApiError(String(error ?? text), status, Boolean(retryable), at, stale);
   } catch {
     return new ApiError(`Something in front of Stratum answered with status ${status}.`, status, status >= 500);
   }

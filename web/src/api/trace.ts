@@ -37,14 +37,14 @@ export interface ResourceSpans {
 
 export async function fetchTrace(id: string, signal: AbortSignal): Promise<Answer & { resources: ResourceSpans[] }> {
   const started = performance.now();
-  const { text, headers } = await request(`/api/v3/traces/${encodeURIComponent(id)}`, signal);
+  const { text, headers, stale } = await request(`/api/v3/traces/${encodeURIComponent(id)}`, signal);
   const elapsed_ms = performance.now() - started;
   const header = (name: string) => Number(headers.get(`stratum-${name}`));
   return {
     resources: JSON.parse(text).result.resourceSpans,
     snapshot: header("snapshot"),
     partial: false,
-    stale: headers.has("stratum-stale"),
+    stale,
     stats: { elapsed_ms, bytes_read: header("bytes-read"), requests: header("requests") },
   };
 }

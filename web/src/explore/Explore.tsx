@@ -144,6 +144,7 @@ export function Explore({ signal }: { signal: Signal }) {
         <div className="panes explore">
           <FieldList
             scope={pinned}
+            isLive={isLive}
             isOfOneService={splitTerms(query).some((term) => /^service:[^(*/]+$/.test(term))}
             fields={results.fields}
             columns={columns}
@@ -193,6 +194,9 @@ export function Explore({ signal }: { signal: Signal }) {
                 <RowTools signal={signal} query={query} rows={rows} isPartial={answers.some((it) => it?.partial)} />
               )}
             </div>
+            {isLive && shown !== "rows" && (
+              <p className="aside">This tab is not live: it is as of when the search began. Press r to count again.</p>
+            )}
             <div className="pane" aria-busy={isReplacing}>
               {rows.length === 0 && !isLive && !searching ? (
                 <NoMatches signal={signal} query={query} range={range}>
@@ -258,7 +262,7 @@ export function Explore({ signal }: { signal: Signal }) {
 }
 
 function StatusBar({ results, isLive, isComparing }: { results: Results; isLive: boolean; isComparing: boolean }) {
-  const { first, rows, counts, tail, answers } = results;
+  const { first, rows, counts, histogram, tail, answers } = results;
   const zone = timeZone.use();
   return (
     <footer className="bar status-bar">
@@ -267,7 +271,9 @@ function StatusBar({ results, isLive, isComparing }: { results: Results; isLive:
         <span className={tail.error ? "bad" : undefined}>
           {tail.error
             ? `Live tail ${tail.error.retryable ? "is reconnecting, and will miss nothing" : "has stopped; press r to restart it"}: ${tail.error.message}`
-            : `${whole(tail.received)} arrived${tail.last?.behind ? ", and more are waiting. Narrow the search, or press r to jump ahead" : ""}`}
+            : histogram.isFetching
+              ? "Live tail starts once the histogram is counted, and will miss nothing"
+              : `${whole(tail.received)} arrived${tail.last?.behind ? ", and more are waiting. Narrow the search, or press r to jump ahead" : ""}`}
         </span>
       )}
       {first?.from && first.to && !isLive && (

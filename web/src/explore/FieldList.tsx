@@ -16,12 +16,13 @@ const OPEN_AT_FIRST = ["service", "level", "status", "name"];
 
 interface Props extends FieldActions {
   scope?: api.Scope;
+  isLive: boolean;
   /** Otherwise the names of spans are not counted unasked, which would read counts of every service. */
   isOfOneService: boolean;
   fields: UseQueryResult<api.Fields>;
 }
 
-export function FieldList({ scope, isOfOneService, fields, ...actions }: Props) {
+export function FieldList({ scope, isLive, isOfOneService, fields, ...actions }: Props) {
   const [filter, setFilter] = useState("");
   const { data, error } = fields;
   const shown =
@@ -48,7 +49,11 @@ export function FieldList({ scope, isOfOneService, fields, ...actions }: Props) 
             {...actions}
           />
         ))}
+        {shown.length > FIELDS_SHOWN_MAX && (
+          <p className="muted">{whole(shown.length - FIELDS_SHOWN_MAX)} more fields. Type a name to find one.</p>
+        )}
       </div>
+      {isLive && <p className="muted">These counts are not live.</p>}
       {data?.sampled && (
         <p className="muted">Fields of the newest {whole(data.rows)} rows. Counts without a ~ are of all.</p>
       )}
@@ -135,6 +140,10 @@ function FieldValues({
           More
         </button>
       )}
+      {isOpen && showsMore && !isEstimate && (exact.data?.more ?? field.distinct > values.length) && (
+        <p className="muted">The {values.length} commonest. The Chart tab counts them all.</p>
+      )}
+      {isOpen && exact.data?.partial && <p className="bad">Partial: these counts are too low.</p>}
     </section>
   );
 }

@@ -15,6 +15,8 @@ const PAGE_ROWS_MAX = 5_000;
 /** What a tab holds comfortably. */
 export const ROWS_MAX = 100_000;
 const BUCKETS = 130;
+/** For a tail whose histogram has failed, and so draws no arrivals. */
+const UNDRAWN_STEP_MS = 60_000;
 
 export type Results = ReturnType<typeof useResults>;
 
@@ -53,7 +55,10 @@ export function useResults(asked: api.Scope, isLive: boolean) {
   });
 
   const counted = histogram.isPlaceholderData ? undefined : histogram.data;
-  const tail = useTail(isLive ? pinned : undefined, counted?.step_ms);
+  const tail = useTail(
+    isLive ? pinned : undefined,
+    counted?.step_ms ?? (histogram.error ? UNDRAWN_STEP_MS : undefined),
+  );
   // The browser's clock may be wrong, so it is trusted only for how much time has passed.
   const nowMs = Date.parse(counted?.to ?? "") + Date.now() - histogram.dataUpdatedAt;
   const preview = histogram.isFetching ? soFar : undefined;

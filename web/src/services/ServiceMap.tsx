@@ -2,6 +2,7 @@
 
 import type { Scope } from "../api/search";
 import { duration } from "../time/format";
+import { Caveats } from "../ui/Cost";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { percent, plural, rate, whole } from "../ui/numbers";
 import { changed, Link } from "../url/navigation";
@@ -20,7 +21,13 @@ export function ServiceMap({ scope, filter }: { scope: Scope; filter: string }) 
   const matching = data.calls.filter(({ parent, child }) =>
     `${parent}\n${child}`.toLowerCase().includes(filter.toLowerCase()),
   );
-  if (matching.length === 0) return <Notice title="No span here has a parent in another service" />;
+  if (matching.length === 0)
+    return (
+      <>
+        <Caveats answers={[data]} />
+        <Notice title="No span here has a parent in another service" />
+      </>
+    );
   const calls = mostTelling(matching, CALLS_MAX);
   const columns = columnsOf(calls);
   const places = new Map(
@@ -33,6 +40,7 @@ export function ServiceMap({ scope, filter }: { scope: Scope; filter: string }) 
   );
   return (
     <div className="scrolls">
+      <Caveats answers={[data]} />
       <p className="aside">
         {calls.length < matching.length &&
           `The ${calls.length} worst or busiest of ${plural(matching.length, "link")}. `}

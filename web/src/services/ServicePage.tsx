@@ -12,14 +12,16 @@ import { duration } from "../time/format";
 import { absolute, rangeOf, type Interval } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
 import { Failure, Loading } from "../ui/Notice";
-import { percent, plural, rate } from "../ui/numbers";
+import { percent, plural, rate, whole } from "../ui/numbers";
 import { changed, Link, navigate, useRoute } from "../url/navigation";
 import type { Route } from "../url/route";
 import { ERROR_SHARE_BAD } from "./health";
 import { useCalls, useOverview } from "./queries";
 import { Estimate } from "./ServiceMap";
 
+/** Of the busiest lines of a table, and again of the others that fail. */
 const LINES_MAX = 15;
+const ENDPOINTS_MAX = 1000;
 const RELEASES_MAX = 20;
 /** Spans that only wait for another service, or are steps within this one, are no endpoints. */
 const ENDPOINTS = "-kind:(client OR producer OR internal)";
@@ -37,8 +39,8 @@ export function ServicePage({ service }: { service: string }) {
   const [range, query] = [rangeOf(params), term("service", service)];
   const { overview, scope } = useOverview({ signal: "spans", query, ...range, allow_partial: Boolean(params.partial) });
   const latency = useTable(scope, `${ENDPOINTS} | stats p50(duration), p95(duration) by time()`);
-  const endpoints = useTable(scope, `${ENDPOINTS} | stats count(), p95(duration) by name | limit ${LINES_MAX}`);
-  const failures = useTable(scope, `${ENDPOINTS} status:error | stats count() by name | limit 1000`);
+  const endpoints = useTable(scope, `${ENDPOINTS} | stats count(), p95(duration) by name | limit ${ENDPOINTS_MAX}`);
+  const failures = useTable(scope, `${ENDPOINTS} status:error | stats count() by name | limit ${ENDPOINTS_MAX}`);
   // Counts by step come from summaries, where the exact first time would read every span.
   const versions = useTable(scope, "resource.service.version:* | stats count() by resource.service.version, time()");
   const { data: links, error: linksError, lengthMs } = useCalls(scope);
@@ -97,7 +99,7 @@ export function ServicePage({ service }: { service: string }) {
         </Link>
         <RangeTools range={range} resolved={scope} />
       </div>
-      <Caveats answers={answers} />
+      <Caveats answers={[...answers, links]} />
       {error ? (
         <Failure error={error} />
       ) : !overview.data ? (
@@ -165,30 +167,36 @@ function Lines({
   lengthMs: number;
 }) {
   if (!lines) return <Loading>{title}</Loading>;
+  const isBad = ({ errors, count }: Pick<Line, "errors" | "count">) => errors / count > ERROR_SHARE_BAD;
+  const byCount = lines.toSorted((a, b) => b.count - a.count);
+  const failing = byCount
+    .slice(LINES_MAX)
+    .filter(isBad)
+    .sort((a, b) => b.errors - a.errors)
+    .slice(0, LINES_MAX);
+  const shown = [...byCount.slice(0, LINES_MAX), ...failing];
+  const cut = `the ${LINES_MAX} busiest${failing.length > 0 ? ` and ${failing.length} failing` : ""} of ${whole(lines.length)}${lines.length === ENDPOINTS_MAX ? " or more" : ""}`;
   return (
     <table aria-label={title}>
       <thead>
         <tr>
-          <th>{lines.length > LINES_MAX ? `${title}: the ${LINES_MAX} busiest of ${lines.length}` : title}</th>
+          <th>{shown.length < lines.length ? `${title}: ${cut}` : title}</th>
           <td>Rate</td>
           <td>Errors</td>
           <td>{measure}</td>
         </tr>
       </thead>
       <tbody>
-        {lines
-          .toSorted((a, b) => b.count - a.count)
-          .slice(0, LINES_MAX)
-          .map(({ name, to, count, errors, nanos }) => (
-            <tr key={name}>
-              <th className="clip" scope="row">
-                <Link to={to}>{name}</Link>
-              </th>
-              <td>{rate(count, lengthMs)}</td>
-              <td className={errors / count > ERROR_SHARE_BAD ? "bad" : undefined}>{percent(errors / count)}</td>
-              <td>{duration(nanos)}</td>
-            </tr>
-          ))}
+        {shown.map(({ name, to, count, errors, nanos }) => (
+          <tr key={name}>
+            <th className="clip" scope="row">
+              <Link to={to}>{name}</Link>
+            </th>
+            <td>{rate(count, lengthMs)}</td>
+            <td className={isBad({ errors, count }) ? "bad" : undefined}>{percent(errors / count)}</td>
+            <td>{duration(nanos)}</td>
+          </tr>
+        ))}
       </tbody>
     </table>
   );

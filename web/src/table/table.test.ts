@@ -57,3 +57,18 @@ test("a count that is left out is drawn as zero", () => {
   const chart = toChart({ columns: ["time", "count"], types: ["timestamp", "integer"], rows });
   expect(chart).toMatchObject({ lines: [{ values: [7, 7, 0, 7] }] });
 });
+
+test("CSV disarms a formula after a semicolon", () => {
+  expect(toCsv({ columns: ["s"], types: ["text"], rows: [["a;=1+1;b"]] })).toBe("s\r\na;'=1+1;b\r\n");
+});
+
+test("a group that is a number is a label, and is not drawn", () => {
+  const [columns, types] = [
+    ["service", "bucket(duration)", "count"],
+    ["text", "integer", "integer"],
+  ];
+  expect(toChart({ columns, types, rows: [["pay", 1000, 7]], groups: 2 })).toMatchObject({
+    measure: "count",
+    bars: [{ name: "pay · 1000", value: 7 }],
+  });
+});

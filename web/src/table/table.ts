@@ -15,7 +15,8 @@ export const cellText = (cell: unknown) =>
 export function toCsv({ columns, types, rows }: Table): string {
   const field = (cell: unknown, type?: string) => {
     // A spreadsheet would run such a text as a formula, and logs hold whatever an attacker sent.
-    const text = cellText(cell).replace(isNumeric(type) ? /(?!)/ : /^[=+\-@\t\r]/, "'$&");
+    // Where the comma is the decimal sign, a semicolon or a line break begins a cell, even within quotes.
+    const text = isNumeric(type) ? cellText(cell) : cellText(cell).replace(/^[\t\r]|(?<=^|[;\r\n]"?)[=+\-@]/g, "'$&");
     return /[",\r\n]/.test(text) || cell === "" ? `"${text.replaceAll('"', '""')}"` : text;
   };
   const lines = [
@@ -30,10 +31,10 @@ export type Chart =
   | { kind: "bars"; measure: string; bars: { name: string; value: number; earlier?: number }[]; omitted: number };
 
 /** Numbers are drawn over the first time column if there is one, and the other columns name the lines or bars. */
-export function toChart({ columns, types, rows }: Table): Chart | undefined {
+export function toChart({ columns, types, rows, groups }: Table & { groups?: number | null }): Chart | undefined {
   const indexes = columns.map((_, index) => index);
   const time = types.findIndex((type) => type === "timestamp" || type === "date");
-  let measures = indexes.filter((index) => isNumeric(types[index]));
+  let measures = indexes.filter((index) => isNumeric(types[index]) && index >= (groups ?? 0));
   if (time < 0) measures = measures.length === columns.length ? measures.slice(-1) : measures.slice(0, 1);
   if (measures[0] === undefined) return undefined;
   const labels = indexes.filter(
@@ -92,7 +93,7 @@ function withEveryStep(times: number[]): number[] {
 export const EARLIER = " a week earlier";
 
 /** `now`, with the measures of `then` for the same groups. The first `groups` columns are those. */
-export function beside(now: Table, then: Table, groups: number, shiftMs: number): Table {
+export function beside<T extends Table>(now: T, then: Table, groups: number, shiftMs: number): T {
   const key = (row: unknown[], shift: number) =>
     JSON.stringify(
       row.slice(0, groups).map((cell, at) => (now.types[at] === "timestamp" ? Date.parse(String(cell)) + shift : cell)),
@@ -100,6 +101,7 @@ export function beside(now: Table, then: Table, groups: number, shiftMs: number)
   const earlier = new Map(then.rows.map((row) => [key(row, shiftMs), row.slice(groups)]));
   const measures = now.columns.slice(groups);
   return {
+    ...now,
     columns: [...now.columns, ...measures.map((name) => name + EARLIER)],
     types: [...now.types, ...now.types.slice(groups)],
     rows: now.rows.map((row) => [...row, ...(earlier.get(key(row, 0)) ?? measures.map(() => null))]),

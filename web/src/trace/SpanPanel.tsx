@@ -138,10 +138,12 @@ function LogLines({
     <>
       <Caveats answers={[logs.data]} />
       {rows.length > 0 ? <Lines rows={rows} showsService={showsService} /> : <p className="span-note muted">{none}</p>}
-      {logs.data?.next && (
+      {logs.data?.next ? (
         <p className="aside">
           These are the first {whole(rows.length)}. <ExploreLink logs={logs} />
         </p>
+      ) : (
+        <p className="aside">Logs within a day of the trace were searched.</p>
       )}
     </>
   );

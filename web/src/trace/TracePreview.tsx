@@ -34,9 +34,12 @@ export function NoTrace({ error }: { error: Error | null }) {
   if (!error) return <Loading>Reading the trace</Loading>;
   if (!(error instanceof ApiError && error.status === 404)) return <Failure error={error} />;
   return (
-    <Notice title="No span of this trace is stored">
-      <p>Spans are sent when they end, so it may still be running. Or it was not sampled, or has expired.</p>
-      <button onClick={refresh}>Look again</button>
-    </Notice>
+    <>
+      <Caveats answers={[error]} />
+      <Notice title={error.stale ? "This node knows no span of this trace" : "No span of this trace is stored"}>
+        <p>Spans are sent when they end, so it may still be running. Or it was not sampled, or has expired.</p>
+        <button onClick={refresh}>Look again</button>
+      </Notice>
+    </>
   );
 }

@@ -56,8 +56,8 @@ function Fetched({ traceId }: { traceId: string }) {
     <>
       <NoTrace error={error} />
       {error && (
-        <Link className="list-end" to={{ view: "logs", params: { q: `trace_id:${traceId}`, from: "now-30d" } }}>
-          Search for logs with this trace id
+        <Link className="list-end" to={{ view: "logs", params: { q: traceId, from: "now-30d" } }}>
+          Search for logs that carry or mention this id
         </Link>
       )}
     </>

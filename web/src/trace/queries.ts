@@ -6,8 +6,8 @@ import { refreshes } from "../url/route";
 import { buildTrace, type Trace } from "./tree";
 
 const LOGS_MAX = 1_000;
-/** Allows for skewed clocks, and for lines written just outside their span. */
-const LOGS_MARGIN_NANOS = 300_000_000_000n;
+/** A day, which allows for skewed clocks, and for work that was queued. The panel says so. */
+const LOGS_MARGIN_NANOS = 86_400_000_000_000n;
 
 export function useTrace(id: string) {
   return useQuery({

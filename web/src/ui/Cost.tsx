@@ -38,7 +38,7 @@ export function SoFar({ preview }: { preview?: { progress: number } }) {
   );
 }
 
-export function Caveats({ answers }: Props) {
+export function Caveats({ answers }: { answers: ({ partial?: boolean; stale?: boolean } | undefined)[] }) {
   return (
     <>
       {answers.some((answer) => answer?.partial) && (
