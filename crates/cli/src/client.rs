@@ -1,15 +1,28 @@
 //! Requests to a node, and its refusals as [`Failure`]s.
+//!
+//! Invariant: every answer passes through [`Client::read`] or [`Client::query`], which warn on stderr
+//! if it is stale. No command has to remember to.
 
-use std::{error::Error, ops::Range, time::Duration};
+use std::{
+    error::Error,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use console::{measure_text_width, style};
+use itertools::Itertools;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 
 use crate::{
     failure::{Failure, Result},
+    output::{inert, warn},
     preview::Preview,
 };
 
@@ -37,6 +50,8 @@ pub struct Client {
     http: reqwest::Client,
     url: String,
     key: Option<String>,
+    /// Whether the last answer was stale, so that a run of them gets one warning.
+    was_stale: Arc<AtomicBool>,
 }
 
 /// What every answer to a query says of itself.
@@ -47,9 +62,11 @@ pub struct Stats {
     pub bytes_total: u64,
 }
 
-/// What tells the lines of a progressive answer apart.
-#[derive(Deserialize)]
+/// What tells the lines of a progressive answer apart, and what any answer may say of itself.
+#[derive(Default, Deserialize)]
 struct Line {
+    #[serde(default)]
+    stale: bool,
     progress: Option<f64>,
     /// Of a failure.
     status: Option<u16>,
@@ -72,6 +89,7 @@ impl Connection {
             http,
             url: format!("{scheme}{}", self.url.trim_end_matches('/')),
             key: self.key.clone(),
+            was_stale: Arc::default(),
         })
     }
 }
@@ -115,7 +133,11 @@ impl Client {
         let request = self
             .request(Method::POST, path, timeout)
             .header("accept", "application/x-ndjson");
-        let mut response = self.start(request.json(body), query).await?;
+        let mut response = self.start(request.json(body)).await?;
+        if !response.status().is_success() {
+            drop(preview);
+            return self.decode(&self.read(response, query).await?);
+        }
         let mut unread = Vec::new();
         while let Some(chunk) = response
             .chunk()
@@ -145,7 +167,11 @@ impl Client {
                         draw(&self.decode(&line)?, &mut text)?;
                         preview.show(&String::from_utf8_lossy(&text), progress)?;
                     }
-                    _ => return self.decode(&line),
+                    Line { stale, .. } => {
+                        drop(preview);
+                        self.note_staleness(stale);
+                        return self.decode(&line);
+                    }
                 }
             }
         }
@@ -174,25 +200,39 @@ impl Client {
     }
 
     async fn send(&self, request: RequestBuilder, query: &str) -> Result<Bytes> {
-        let body = self.start(request, query).await?.bytes().await;
-        body.map_err(|error| self.unreachable(error))
+        self.read(self.start(request).await?, query).await
     }
 
-    /// A success, whose body is still to be read.
-    async fn start(&self, request: RequestBuilder, query: &str) -> Result<Response> {
-        let response = request
+    async fn start(&self, request: RequestBuilder) -> Result<Response> {
+        request
             .send()
             .await
-            .map_err(|error| self.unreachable(error))?;
+            .map_err(|error| self.unreachable(error))
+    }
+
+    /// The body of a success. A 404 can be stale too: the trace may have come since.
+    async fn read(&self, response: Response, query: &str) -> Result<Bytes> {
         let status = response.status();
-        if status.is_success() {
-            return Ok(response);
-        }
+        // Jaeger's formats have no field for it.
+        let has_stale_header = response.headers().contains_key("stratum-stale");
         let body = response
             .bytes()
             .await
             .map_err(|error| self.unreachable(error))?;
-        Err(self.refusal(status, &body, query))
+        if status.is_success() || has_stale_header {
+            let line: Line = serde_json::from_slice(&body).unwrap_or_default();
+            self.note_staleness(has_stale_header || line.stale);
+        }
+        match status.is_success() {
+            true => Ok(body),
+            false => Err(self.refusal(status, &body, query)),
+        }
+    }
+
+    fn note_staleness(&self, is_stale: bool) {
+        if !self.was_stale.swap(is_stale, Relaxed) && is_stale {
+            warn("STALE: this node cannot reach the catalog, so the newest records may be missing");
+        }
     }
 
     fn unreachable(&self, error: reqwest::Error) -> Failure {
@@ -227,6 +267,8 @@ impl Client {
             .or_else(in_protobuf)
             .filter(|message| !message.is_empty());
         let message = message.unwrap_or_else(|| format!("{} answered {status}", self.url));
+        // It may quote a stored value.
+        let message = message.lines().map(inert).join("\n");
         match status.as_u16() {
             400 if let Ok(at) = Range::deserialize(&json["at"]) => {
                 Failure::Mistake(message + &underline(query, at))

@@ -39,13 +39,7 @@ pub fn warn(message: impl std::fmt::Display) {
     );
 }
 
-pub fn warn_if_stale(is_stale: bool) {
-    if is_stale {
-        warn("STALE: this node cannot reach the catalog, so the newest records may be missing");
-    }
-}
-
-/// For a person; a script gets nothing.
+/// For a person; a script gets nothing. So whatever says that an answer is cut goes to [`warn`].
 pub fn footnote(what: &str, stats: &Stats) {
     if is_terminal() {
         let (read, total) = (size(stats.bytes_read), size(stats.bytes_total));

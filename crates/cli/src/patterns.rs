@@ -31,7 +31,6 @@ struct Answer {
     distinct: u64,
     only_commonest: bool,
     patterns: Vec<Box<RawValue>>,
-    stale: bool,
     stats: Stats,
 }
 
@@ -50,7 +49,6 @@ pub async fn run(Args { limit, scope }: Args) -> Result<()> {
     let answer: Answer = client
         .post("/api/v1/search/patterns", &request, *scope.timeout)
         .await?;
-    output::warn_if_stale(answer.stale);
     if answer.total == 0 {
         return Err(Failure::NothingFound("nothing matches".into()));
     }
@@ -84,6 +82,17 @@ pub async fn run(Args { limit, scope }: Args) -> Result<()> {
         output::counted(answer.distinct, "pattern"),
         output::counted(answer.total, "row"),
     );
+    if answer.only_commonest {
+        output::warn(
+            "these patterns were found in a sample, so rare ones may be missing: narrow the search or its range",
+        );
+    }
+    if (answer.patterns.len() as u64) < answer.distinct {
+        let shown = answer.patterns.len();
+        output::warn(format!(
+            "only {shown} of {patterns} are shown: raise --limit, or narrow the search"
+        ));
+    }
     let found = if answer.only_commonest {
         " found in a sample, counted in"
     } else {

@@ -43,19 +43,6 @@ impl Scope {
             "timeout_ms": self.timeout.as_millis() as u64,
         })
     }
-
-    /// Whether the query has one of these steps. Only the node parses it; this looks for a `|` and
-    /// a keyword outside quotes.
-    pub fn has_step(&self, keywords: &[&str]) -> bool {
-        let query = self.query.replace(r"\\", "").replace("\\\"", "");
-        let steps = query
-            .split('"')
-            .step_by(2)
-            .flat_map(|outside| outside.split('|').skip(1));
-        steps
-            .filter_map(|step| step.split_whitespace().next())
-            .any(|word| keywords.contains(&word))
-    }
 }
 
 /// The command that runs a search, as a shell would need it.

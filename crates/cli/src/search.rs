@@ -1,15 +1,12 @@
 //! `stratum search`. Rows are printed oldest first, so the newest are by the prompt and a tail
 //! carries on from them.
 
-use std::{
-    collections::BTreeMap,
-    io::{self, IsTerminal, Write},
-};
+use std::io::{self, IsTerminal, Write};
 
 use console::{Style, style};
 use itertools::Itertools;
 use serde::Deserialize;
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Map, Value, json, value::RawValue};
 
 use crate::{
     client::{Client, RETRY_PAUSE, Stats, TIMEOUT_DEFAULT},
@@ -48,28 +45,16 @@ struct Page {
     rows: Vec<Box<RawValue>>,
     next: Option<String>,
     snapshot: u64,
-    stale: bool,
     stats: Stats,
     sql: String,
     trace_id: Option<String>,
 }
 
-/// A log or a span.
-#[derive(Deserialize)]
-struct Row {
-    time: String,
-    service: String,
-    host: Option<String>,
-    #[serde(alias = "status")]
-    level: Option<String>,
-    #[serde(alias = "name")]
-    body: Option<String>,
-    duration_ns: Option<i64>,
-    trace_id: Option<String>,
-    attributes: BTreeMap<String, Option<String>>,
-    /// The columns that are not printed, and the fields that a `parse` step has named.
-    #[serde(flatten)]
-    others: BTreeMap<String, Value>,
+/// What the node says of the query's steps. Only it parses the query.
+#[derive(Default, Deserialize)]
+struct Steps {
+    tabular: bool,
+    ordered: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -82,12 +67,20 @@ pub async fn run(args: Args) -> Result<()> {
             0
         });
     let mut request = args.scope.request();
-    if args.scope.has_step(&["stats", "fields"]) && !args.follow {
+    let steps: Steps = match args.scope.query.contains('|') {
+        true => {
+            client
+                .post("/api/v1/search/steps", &request, *args.scope.timeout)
+                .await?
+        }
+        false => Steps::default(),
+    };
+    if steps.tabular && !args.follow {
         request["limit"] = json!(args.limit.filter(|&it| it > 0));
         return table(&client, &args, &request).await;
     }
     // The steps then say which rows come first, and the order stays as they left it.
-    let is_ordered = args.scope.has_step(&["sort", "limit"]);
+    let is_ordered = steps.ordered;
     request["order"] = json!(if limit == 0 && !is_ordered {
         "oldest"
     } else {
@@ -121,7 +114,6 @@ pub async fn run(args: Args) -> Result<()> {
         {
             has_trace = draw_if_found(&client, id).await?;
         }
-        output::warn_if_stale(page.stale);
         count += page.rows.len();
         spent = (
             spent.0 + page.stats.elapsed_ms,
@@ -194,6 +186,9 @@ async fn table(client: &Client, args: &Args, request: &Value) -> Result<()> {
     if args.show_sql {
         return Ok(writeln!(io::stdout(), "{}", answer.sql)?);
     }
+    if answer.rows.is_empty() {
+        return Err(Failure::NothingFound("nothing matches".into()));
+    }
     if answer.more {
         output::warn("more rows match: go on with `| limit N`");
     }
@@ -231,16 +226,15 @@ async fn draw_if_found(client: &Client, id: &str) -> Result<bool> {
 /// Outlasts outages, and misses nothing stored during them. If its place has expired meanwhile, it
 /// fails.
 async fn follow(client: &Client, args: &Args, mut request: Value) -> Result<()> {
-    let (mut is_cut_off, mut is_stale) = (false, false);
+    let mut is_cut_off = false;
     loop {
         match client
             .post::<Page>("/api/v1/search/tail", &request, TIMEOUT_DEFAULT)
             .await
         {
             Ok(page) => {
-                output::warn_if_stale(page.stale && !is_stale);
                 args.print(page.rows.iter())?;
-                (request["cursor"], is_cut_off, is_stale) = (json!(page.next), false, page.stale);
+                (request["cursor"], is_cut_off) = (json!(page.next), false);
             }
             Err(Failure::Unavailable(reason)) => {
                 if !std::mem::replace(&mut is_cut_off, true) {
@@ -271,60 +265,85 @@ impl Args {
                 writeln!(
                     out,
                     "{}",
-                    line(&serde_json::from_str(row.get())?, self.verbose, is_terminal)
+                    self.line(serde_json::from_str(row.get())?, is_terminal)
                 )?;
             }
         }
         out.flush()
     }
+
+    /// In a pipe it is always one line. On a terminal a stack trace keeps its shape.
+    ///
+    /// A `parse` step adds keys to the row, and may take any name, so no key is sure of its type.
+    fn line(&self, mut row: Map<String, Value>, is_terminal: bool) -> String {
+        let (line_break, tab) = if is_terminal {
+            ("\n  │ ", "  ")
+        } else {
+            ("\\n", "\t")
+        };
+        let (level, body) = match self.scope.spans {
+            true => ("status", "name"),
+            false => ("level", "body"),
+        };
+        let [time, level, service, body, trace_id, host] =
+            ["time", level, "service", body, "trace_id", "host"]
+                .map(|key| row.shift_remove(key).unwrap_or_default());
+        let text = |value: &Value| inert(value.as_str().unwrap_or("-"));
+        let level = text(&level);
+        let colour = match &*level {
+            "ERROR" | "FATAL" => Style::new().red().bold(),
+            "WARN" => Style::new().yellow(),
+            "INFO" | "OK" => Style::new().green(),
+            _ => Style::new().dim(),
+        };
+        let to_the_millisecond = format!("{:.23}Z", text(&time));
+        let mut words = vec![
+            style(to_the_millisecond).dim().to_string(),
+            format!("{:5}", colour.apply_to(level)),
+            style(text(&service)).cyan().to_string(),
+            body.as_str()
+                .unwrap_or_default()
+                .split('\n')
+                .map(|line| inert(&line.replace('\t', tab)))
+                .join(line_break),
+        ];
+        words.extend(
+            row.get("duration_ns")
+                .and_then(Value::as_i64)
+                .map(output::duration),
+        );
+        let pair =
+            |(key, value): (&str, &Value)| Some(inert(&format!("{key}={}", value.as_str()?)));
+        let unprinted: &[_] = match self.scope.spans {
+            true => &["span_id", "parent_span_id", "kind"],
+            false => &["span_id"],
+        };
+        let parsed = by_key(&row).filter(|(key, _)| !unprinted.contains(key));
+        words.extend(
+            parsed
+                .filter_map(pair)
+                .map(|it| style(it).bold().to_string()),
+        );
+        let mut details = vec![("trace_id", &trace_id)];
+        if self.verbose {
+            details.push(("host", &host));
+            let attributes = row.get("attributes").and_then(Value::as_object);
+            details.extend(attributes.into_iter().flat_map(by_key));
+        }
+        // A span is of little use without its trace.
+        if self.verbose || self.scope.spans {
+            words.extend(
+                details
+                    .into_iter()
+                    .filter_map(pair)
+                    .map(|it| style(it).dim().to_string()),
+            );
+        }
+        words.into_iter().join(" ")
+    }
 }
 
-/// In a pipe it is always one line. On a terminal a stack trace keeps its shape.
-fn line(row: &Row, is_verbose: bool, is_terminal: bool) -> String {
-    let (line_break, tab) = if is_terminal {
-        ("\n  │ ", "  ")
-    } else {
-        ("\\n", "\t")
-    };
-    let level = row.level.as_deref().unwrap_or("-");
-    let colour = match level {
-        "ERROR" | "FATAL" => Style::new().red().bold(),
-        "WARN" => Style::new().yellow(),
-        "INFO" | "OK" => Style::new().green(),
-        _ => Style::new().dim(),
-    };
-    let to_the_millisecond = format!("{:.23}Z", row.time);
-    let mut words = vec![
-        style(to_the_millisecond).dim().to_string(),
-        format!("{:5}", colour.apply_to(level)),
-        style(inert(&row.service)).cyan().to_string(),
-        row.body
-            .as_deref()
-            .unwrap_or_default()
-            .split('\n')
-            .map(|line| inert(&line.replace('\t', tab)))
-            .join(line_break),
-    ];
-    words.extend(row.duration_ns.map(output::duration));
-    let is_parsed = |key: &str| !["span_id", "parent_span_id", "kind", "resource"].contains(&key);
-    let parsed = row.others.iter().filter(|(key, _)| is_parsed(key));
-    let parsed = parsed.filter_map(|(key, value)| Some(format!("{key}={}", value.as_str()?)));
-    words.extend(parsed.map(|pair| style(inert(&pair)).bold().to_string()));
-    let mut details = vec![("trace_id", &row.trace_id)];
-    if is_verbose {
-        details.push(("host", &row.host));
-        details.extend(
-            row.attributes
-                .iter()
-                .map(|(key, value)| (key.as_str(), value)),
-        );
-    }
-    // A span is of little use without its trace.
-    if is_verbose || row.duration_ns.is_some() {
-        let pairs = details
-            .into_iter()
-            .filter_map(|(key, value)| Some(format!("{key}={}", value.as_ref()?)));
-        words.extend(pairs.map(|pair| style(inert(&pair)).dim().to_string()));
-    }
-    words.into_iter().join(" ")
+fn by_key(object: &Map<String, Value>) -> impl Iterator<Item = (&str, &Value)> {
+    let members = object.iter().map(|(key, value)| (key.as_str(), value));
+    members.sorted_by_key(|(key, _)| *key)
 }

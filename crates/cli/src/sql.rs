@@ -33,8 +33,7 @@ pub struct Answer {
     columns: Vec<String>,
     types: Vec<String>,
     /// As the node wrote them, so that no digit is lost.
-    rows: Vec<Vec<Box<RawValue>>>,
-    stale: bool,
+    pub rows: Vec<Vec<Box<RawValue>>>,
     stats: Stats,
     /// These two only of a search's table.
     #[serde(default)]
@@ -90,7 +89,6 @@ pub fn print(answer: &Answer, as_json: bool) -> Result<()> {
         }
     }
     out.flush()?;
-    output::warn_if_stale(answer.stale);
     output::footnote(
         &output::counted(answer.rows.len() as u64, "row"),
         &answer.stats,

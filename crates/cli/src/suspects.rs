@@ -34,7 +34,6 @@ struct Answer {
     sampled: bool,
     from: String,
     to: String,
-    stale: bool,
     stats: Stats,
 }
 
@@ -59,7 +58,6 @@ pub async fn run(args: Args) -> Result<()> {
     let answer: Answer = client
         .post("/api/v1/search/suspects", &request, *args.scope.timeout)
         .await?;
-    output::warn_if_stale(answer.stale);
     let compared = format!(
         "{}{} against {}",
         if answer.sampled { "a sample of " } else { "" },
@@ -96,6 +94,9 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     out.flush()?;
+    if answer.sampled {
+        output::warn(format!("compared only {compared}"));
+    }
     output::footnote(&format!("Compared {compared}"), &answer.stats);
     Ok(())
 }

@@ -1,6 +1,11 @@
 //! The way in: every query is admitted, given one snapshot and a deadline, and accounted for here.
 
-use std::{panic::AssertUnwindSafe, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    panic::AssertUnwindSafe,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use chrono::{DateTime, Utc};
 use datafusion::execution::{
@@ -121,7 +126,11 @@ pub struct Answer<T> {
 
 /// Answers queries. Clones share everything but the person whom they answer.
 #[derive(Clone)]
-pub struct Engine(Arc<Inner>, Arc<str>);
+pub struct Engine(Arc<Inner>, Arc<str>, Option<StaleSnapshot>);
+
+/// The snapshot of one request's answer that was stale. A later query that names a snapshot asks no
+/// leader, and would otherwise pass for fresh.
+type StaleSnapshot = Arc<OnceLock<Version>>;
 
 struct Inner {
     catalog: Catalog,
@@ -229,12 +238,13 @@ impl Engine {
                 running: FairSemaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
             }),
             Arc::default(),
+            None,
         )
     }
 
-    /// The same engine, whose queries take their turns as this person's.
+    /// The same engine for one request, whose queries take their turns as this person's.
     pub fn for_person(&self, person: Arc<str>) -> Self {
-        Self(self.0.clone(), person)
+        Self(self.0.clone(), person, Some(Arc::default()))
     }
 
     /// Takes the advertised addresses of this node and of the other query nodes. A wrong list costs
@@ -556,7 +566,7 @@ impl Engine {
                 snapshot: query.snapshot.version(),
                 partial: query.is_partial(),
                 progress: options.watch.is_some().then_some(1.0),
-                stale: query.snapshot.is_stale(),
+                stale: self.is_stale(&query),
                 stats: query.stats(started.elapsed()),
             })
         };
@@ -582,6 +592,17 @@ impl Engine {
         metrics::histogram!("stratum_query_seconds", "kind" => terms.kind, "outcome" => outcome)
             .record(started.elapsed());
         answer
+    }
+
+    fn is_stale(&self, query: &Execution) -> bool {
+        let (version, is_stale) = (query.snapshot.version(), query.snapshot.is_stale());
+        let Some(earlier) = &self.2 else {
+            return is_stale;
+        };
+        if is_stale {
+            earlier.get_or_init(|| version);
+        }
+        is_stale || earlier.get() == Some(&version)
     }
 
     #[cfg(test)]

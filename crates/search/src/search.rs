@@ -101,6 +101,11 @@ impl Search {
         self.pipeline.stats.as_ref()
     }
 
+    /// Whether a step chooses the columns.
+    pub fn is_tabular(&self) -> bool {
+        self.pipeline.stats.is_some() || self.pipeline.fields.is_some()
+    }
+
     /// Its `limit` step, of rows.
     pub fn limit(&self) -> Option<usize> {
         self.pipeline.limit

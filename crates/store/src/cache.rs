@@ -6,6 +6,7 @@
 
 use std::{
     io::{Read, Write},
+    os::unix::fs::PermissionsExt,
     path::PathBuf,
     sync::{
         Arc,
@@ -111,6 +112,7 @@ impl Cache {
                 std::fs::create_dir_all(&config.dir)?;
                 let dir = tempfile::Builder::new()
                     .prefix("stratum-cache-")
+                    .permissions(PermissionsExt::from_mode(0o700))
                     .tempdir_in(&config.dir)?;
                 let disk = FsDeviceBuilder::new(dir.path())
                     .with_capacity(disk_bytes as usize)

@@ -2,8 +2,9 @@
 //! when the next starts.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -24,6 +25,8 @@ impl Scratch {
         let unnamed = tempfile::Builder::new()
             .prefix("")
             .rand_bytes(12)
+            // It will hold every tenant's data.
+            .permissions(Permissions::from_mode(0o700))
             .tempdir_in(parent)?;
         let lock = File::open(&unnamed)?;
         lock.lock()?;
@@ -64,6 +67,14 @@ fn remove_abandoned(parent: &Path) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_other_user_can_look_inside() {
+        let parent = tempfile::tempdir().unwrap();
+        let scratch = Scratch::create_in(parent.path()).unwrap();
+        let mode = scratch.path().metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o700);
+    }
 
     #[test]
     fn only_abandoned_folders_are_removed() {

@@ -8,6 +8,7 @@ mod patterns;
 mod relations;
 mod rows;
 mod samples;
+mod steps;
 mod suspects;
 mod table;
 
@@ -27,6 +28,7 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
         add::<patterns::PatternsRequest>,
         add::<suspects::SuspectsRequest>,
         add::<hints::HintsRequest>,
+        add::<steps::StepsRequest>,
     ];
     all.into_iter().fold(router, |router, add| add(router))
 }

@@ -1,0 +1,107 @@
+//! In a pipe an answer is whole and in order, or stderr says what it lacks.
+
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use tempfile::TempDir;
+
+use super::Shell;
+use crate::bed::{Bed, eventually, node};
+use crate::records::*;
+
+impl Shell {
+    async fn store_bodies(&self, bodies: impl IntoIterator<Item = String>) {
+        let logs = (now() - SECOND..)
+            .zip(bodies)
+            .map(|(time, it)| log(time, &it));
+        self.bed.store(&logs_of("web", logs)).await;
+    }
+}
+
+#[tokio::test]
+async fn every_command_and_route_says_that_it_is_stale() {
+    let nodes = [node("query"), node("catalog,ingest")].map(|it| it.flag("stale-limit", "10m"));
+    let (bed, folder) = (Bed::start(nodes).await, TempDir::new().unwrap());
+    let mut shell = Shell { bed, folder };
+    shell
+        .bed
+        .store(&spans_of("web", [span(1, 1, "call", now())]))
+        .await;
+    shell.store_bodies(["paid".into()]).await;
+    assert_eq!(shell.bed.count("logs").await, 1);
+    shell.bed.cluster.nodes[1].kill();
+    let ask = async || shell.bed.client(0).sql("SELECT 1").await;
+    eventually("it is cut off", ask, |it| {
+        it.as_ref().is_ok_and(|it| it.stale)
+    })
+    .await
+    .unwrap();
+
+    let (known, unknown) = (trace_id(1), trace_id(2));
+    for arguments in [
+        &["trace", &known][..],
+        &["trace", "--json", &known],
+        &["trace", &unknown],
+        &["search", &known],
+        &["search", "absent | fields body"],
+        &["patterns"],
+        &["suspects"],
+        &["sql", "SELECT 1"],
+    ] {
+        let outcome = shell.run(arguments).await;
+        assert_eq!(
+            outcome.err.matches("STALE").count(),
+            1,
+            "{arguments:?}: {outcome:?}"
+        );
+    }
+    let calls = shell.bed.client(0).get("/api/dependencies").send().await;
+    assert_eq!(calls.unwrap().headers()["stratum-stale"], "true");
+}
+
+#[tokio::test]
+async fn patterns_say_that_they_are_cut() {
+    let shell = Shell::new().await;
+    shell
+        .store_bodies(["paid", "declined", "refunded"].map(String::from))
+        .await;
+    let cut = shell.run(&["patterns", "-n", "2"]).await;
+    assert!(cut.err.contains("only 2 of 3 patterns"), "{cut:?}");
+    assert_eq!(shell.run(&["patterns"]).await.err, "");
+}
+
+#[tokio::test]
+async fn steps_mean_what_the_node_takes_them_to() {
+    let shell = Shell::new().await;
+    let said = |number| format!("said \"hi{number}\" status=200 ok");
+    shell.store_bodies((0..10).map(said)).await;
+
+    let newest = shell.piped(&["search", "/said \"hi/ | limit 1"]).await;
+    assert!(newest.trim_end().ends_with(&said(9)), "{newest}");
+    let all = shell.piped(&["search", "/said|stats x/"]).await;
+    assert_eq!(all.matches("Z ").count(), 10, "{all}");
+    for name in ["status", "name", "kind", "duration_ns"] {
+        let query = format!("| parse \"status=* \" as {name}");
+        let lines = shell.piped(&["search", &query]).await;
+        assert_eq!(
+            lines.matches(&format!("ok {name}=200\n")).count(),
+            10,
+            "{lines}"
+        );
+    }
+    assert_eq!(shell.run(&["search", "absent | fields body"]).await.code, 1);
+}
+
+#[tokio::test]
+async fn stored_text_in_an_error_cannot_command_the_terminal() {
+    let shell = Shell::new().await;
+    let hostile = LogRecord {
+        attributes: attributes(&[("amount", "\x1b]52;c;eA==\x07")]),
+        ..log(now(), "paid")
+    };
+    shell.bed.store(&logs_of("web", [hostile])).await;
+    let sql = "SELECT sum(CAST(attributes['amount'] AS INT)) FROM logs";
+    let outcome = shell.run(&["sql", sql]).await;
+    assert!(
+        outcome.err.contains("]52;") && !outcome.err.contains('\x1b'),
+        "{outcome:?}"
+    );
+}
