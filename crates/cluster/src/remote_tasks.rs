@@ -2,7 +2,6 @@
 
 use std::{
     collections::HashMap,
-    hash::Hash,
     sync::{Arc, Weak},
 };
 
@@ -10,6 +9,7 @@ use axum::{Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, rou
 use foyer::{Cache, CacheBuilder};
 use parking_lot::Mutex;
 use stratum_catalog::Snapshot;
+use stratum_model::{Digest, Tenant};
 use stratum_plan::ScanRequest;
 use stratum_scan::{
     Account, Execution, Interrupt, Lease, QueryError, Resources, Result, Scan, TraceBloom,
@@ -20,7 +20,6 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::wire::{Done, PATH, REPLY_BYTES_MAX, Refusal, RuntimeFilter, Task, TaskReply, Yield};
 
@@ -34,11 +33,12 @@ const RUNTIME_FILTER_OVERHEAD_BYTES: usize = 256;
 /// The route by which peers have this node read for them.
 pub struct RemoteTasks {
     resources: Arc<Resources>,
-
-    /// The scans that have a task here now.
-    present: Mutex<HashMap<u128, Weak<RemoteScan>>>,
-    runtime_filters: Cache<u128, Arc<TraceBloom>>,
+    present: Present<RemoteScan>,
+    runtime_filters: Cache<Digest, Arc<TraceBloom>>,
 }
+
+/// The scans that have a task here now, by their tenant and their request.
+struct Present<T>(Mutex<HashMap<Digest, Weak<T>>>);
 
 /// What the tasks of one scan share.
 struct RemoteScan {
@@ -51,13 +51,13 @@ impl RemoteTasks {
     pub fn new(resources: Arc<Resources>, runtime_filter_bytes: usize) -> Self {
         let runtime_filters = CacheBuilder::new(runtime_filter_bytes).with_shards(1);
         let runtime_filters = runtime_filters
-            .with_weighter(|_: &u128, traces: &Arc<TraceBloom>| {
+            .with_weighter(|_: &Digest, traces: &Arc<TraceBloom>| {
                 RUNTIME_FILTER_OVERHEAD_BYTES + traces.bytes.len()
             })
             .build();
         Self {
             resources,
-            present: Mutex::default(),
+            present: Present(Mutex::default()),
             runtime_filters,
         }
     }
@@ -99,7 +99,12 @@ impl RemoteTasks {
             }
             traces => traces.flatten(),
         };
-        let remote_scan = self.remote_scan(&task);
+        let remote_scan = self
+            .present
+            .join(&task.tenant, &task.request, || RemoteScan {
+                account: self.resources.scheduler.open_account(),
+                compiled: OnceCell::new(),
+            });
         remote_scan.account.expect_in_all(task.query_cpu);
         let Some(_memory) = self.admit(&remote_scan, &task) else {
             return TaskReply::refusing(Refusal::Busy);
@@ -165,10 +170,11 @@ impl RemoteTasks {
         match runtime_filter {
             RuntimeFilter::Named(name) => self
                 .runtime_filters
-                .get(&u128::from_le_bytes(*name))
+                .get(&Digest(*name))
                 .map(|kept| kept.value().clone()),
-            RuntimeFilter::Whole(bytes) => {
-                let traces = Arc::new(TraceBloom::decode(bytes.clone()));
+            RuntimeFilter::Whole { name, bytes } => {
+                let (name, bytes) = (Digest(*name), bytes.clone());
+                let traces = Arc::new(TraceBloom { name, bytes });
                 self.runtime_filters.insert(traces.name, traces.clone());
                 Some(traces)
             }
@@ -182,23 +188,53 @@ impl RemoteTasks {
         let lease = self.resources.read_ahead.try_lease(account, bytes);
         lease.filter(|_| !account.is_crowded_out())
     }
+}
 
-    fn remote_scan(&self, task: &Task) -> Arc<RemoteScan> {
-        let mut hasher = Xxh3::new();
-        (&task.tenant, &task.request).hash(&mut hasher);
-        let mut present = self.present.lock();
+impl<T> Present<T> {
+    fn join(&self, tenant: &Tenant, request: &Bytes, begin: impl FnOnce() -> T) -> Arc<T> {
+        let (key, mut present) = (Digest::of((tenant, request)), self.0.lock());
         present
-            .get(&hasher.digest128())
+            .get(&key)
             .and_then(Weak::upgrade)
             .unwrap_or_else(|| {
-                let account = self.resources.scheduler.open_account();
-                let remote_scan = Arc::new(RemoteScan {
-                    account,
-                    compiled: OnceCell::new(),
-                });
-                present.retain(|_, remote_scan| remote_scan.strong_count() > 0);
-                present.insert(hasher.digest128(), Arc::downgrade(&remote_scan));
-                remote_scan
+                let scan = Arc::new(begin());
+                present.retain(|_, scan| scan.strong_count() > 0);
+                present.insert(key, Arc::downgrade(&scan));
+                scan
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::Hash;
+
+    use xxhash_rust::xxh3::Xxh3;
+
+    use super::*;
+
+    #[test]
+    fn requests_with_one_unkeyed_hash_do_not_share_a_scan() {
+        let tenant = Tenant::default();
+        // A word whose low half cancels XXH3's public secret is only added to a sum, so the high
+        // halves of two such words can change places.
+        let [one, other] = [[1, 2], [2, 1]].map(|[first, second]| {
+            let mut request = vec![0; 512];
+            request[..5].copy_from_slice(&[0xde, 0xd4, 0x6d, 0xe9, first]);
+            request[64..69].copy_from_slice(&[0x72, 0x40, 0xa4, 0xa4, second]);
+            Bytes::from(request)
+        });
+        let hash = |request: &Bytes| {
+            let mut hasher = Xxh3::new();
+            (&tenant, request).hash(&mut hasher);
+            hasher.digest128()
+        };
+        assert_eq!(hash(&one), hash(&other));
+
+        let present = Present(Mutex::default());
+        let first = present.join(&tenant, &one, || 1);
+        assert_eq!(*present.join(&tenant, &other, || 2), 2);
+        assert_eq!(*present.join(&"shop".parse().unwrap(), &one, || 3), 3);
+        assert_eq!(present.join(&tenant, &one, || 4), first);
     }
 }

@@ -331,7 +331,8 @@ impl Shared {
         };
         let traces = self.scan.traces_from_join();
         if let Some(traces) = traces {
-            let whole = || task(Some(RuntimeFilter::Whole(traces.bytes.clone())), Vec::new());
+            let (name, bytes) = (traces.name.0, traces.bytes.clone());
+            let whole = || task(Some(RuntimeFilter::Whole { name, bytes }), Vec::new());
             peer_state
                 .has_runtime_filter
                 .get_or_try_init(async || peers.call(peer, &whole(), memory).await.map(drop))
@@ -345,7 +346,7 @@ impl Shared {
             .call(
                 peer,
                 &task(
-                    traces.map(|traces| RuntimeFilter::Named(traces.name.to_le_bytes())),
+                    traces.map(|traces| RuntimeFilter::Named(traces.name.0)),
                     splits,
                 ),
                 memory,

@@ -32,12 +32,13 @@ pub struct Task {
 message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu });
 
 /// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a task
-/// with no splits, and from then on by their hash.
+/// with no splits, and from then on by their name.
 pub enum RuntimeFilter {
-    Whole(Bytes),
+    Whole { name: [u8; 16], bytes: Bytes },
     Named([u8; 16]),
 }
-oneof!(RuntimeFilter { 1 Whole(bytes), 2 Named(name) });
+// Number 1 was a filter that its reader named.
+oneof!(RuntimeFilter { 2 Named(name), 3 Whole { 1 name, 2 bytes } });
 
 /// It tells what was spent even if that was in vain.
 pub struct TaskReply {

@@ -2,6 +2,7 @@
 //!
 //! Plain data and pure functions. Nothing here knows of Arrow, the bucket or the network.
 
+mod digest;
 mod entry;
 mod ids;
 mod lineage;
@@ -13,6 +14,7 @@ mod time;
 pub mod token;
 mod value;
 
+pub use digest::Digest;
 pub use entry::{Derivatives, Entry, Part, Rederiving, ServiceRange};
 pub use ids::{InvalidTenant, SpanId, Tenant, TraceId, Version};
 pub use lineage::Lineage;

@@ -5,16 +5,16 @@
 //! it, and Parquet's filter, which spreads a key over eight, was then a quarter of a node's work.
 
 use bytes::Bytes;
-use stratum_model::TraceId;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use stratum_model::{Digest, TraceId};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A trace that is not in it then passes about once in 500 times.
 const TRACES_PER_WORD_MAX: usize = 3;
 const WORDS_MAX: usize = 1 << 20;
 
 pub struct TraceBloom {
-    /// A hash of the bytes, so whatever goes by this name passes the same traces.
-    pub name: u128,
+    /// Of the bytes, by the node that made it. Whatever goes by this name passes the same traces.
+    pub name: Digest,
     pub bytes: Bytes,
 }
 
@@ -28,14 +28,9 @@ impl TraceBloom {
             let (word, bits) = place(trace, words.len());
             words[word] |= bits;
         }
-        Self::decode(words.into_iter().flat_map(u64::to_le_bytes).collect())
-    }
-
-    pub fn decode(bytes: Bytes) -> Self {
-        Self {
-            name: xxh3_128(&bytes),
-            bytes,
-        }
+        let bytes: Bytes = words.into_iter().flat_map(u64::to_le_bytes).collect();
+        let name = Digest::of(&bytes);
+        Self { name, bytes }
     }
 
     /// A filter without words rules nothing out.
@@ -63,7 +58,7 @@ mod tests {
     fn passes_every_member_and_few_false_positives() {
         let trace = |number: u32| TraceId(u128::from(number).to_be_bytes());
         for members in [0, 1, 5, 100_000] {
-            let traces = TraceBloom::decode(TraceBloom::of((0..members).map(trace)).bytes);
+            let traces = TraceBloom::of((0..members).map(trace));
             assert!((0..members).all(|number| traces.may_contain(trace(number))));
             let false_positives = (members..members + 100_000)
                 .filter(|&number| traces.may_contain(trace(number)))

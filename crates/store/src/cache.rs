@@ -20,7 +20,7 @@ use foyer::{
     BlockEngineConfig, Code, Device, DeviceBuilder, FsDeviceBuilder, HybridCache,
     HybridCacheBuilder, HybridCachePolicy, RecoverMode, S3FifoConfig,
 };
-use stratum_model::{Extent, ObjectName};
+use stratum_model::{Digest, Extent, ObjectName};
 
 use crate::error::{Result, StoreError};
 
@@ -62,7 +62,7 @@ pub(crate) struct Key(ObjectKey, Extent);
 impl ObjectKey {
     pub fn of(object: &ObjectName) -> Self {
         Self {
-            name: xxhash_rust::xxh3::xxh3_128(object.to_string().as_bytes()),
+            name: u128::from_le_bytes(Digest::of(object).0),
             is_whole: false,
         }
     }

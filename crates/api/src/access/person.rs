@@ -4,14 +4,11 @@
 //! address of the connection, together with the key. A client can claim to be anyone, or many
 //! people, but that only moves it in its own tenant's queue.
 
-use std::{
-    hash::{DefaultHasher, Hash, Hasher},
-    net::IpAddr,
-    sync::Arc,
-};
+use std::{net::IpAddr, sync::Arc};
 
 use axum::extract::Request;
 use http::header::AUTHORIZATION;
+use stratum_model::Digest;
 
 /// The first that is there counts.
 const HEADERS: [&str; 3] = ["x-grafana-user", "x-forwarded-user", "x-forwarded-for"];
@@ -22,11 +19,8 @@ tokio::task_local! {
 }
 
 pub fn person_of(request: &Request) -> Arc<str> {
-    let (headers, mut hasher) = (request.headers(), DefaultHasher::new());
-    match HEADERS.iter().find_map(|name| headers.get(*name)) {
-        Some(named) => named.hash(&mut hasher),
-        None => request.extensions().get::<IpAddr>().hash(&mut hasher),
-    }
-    headers.get(AUTHORIZATION).hash(&mut hasher);
-    format!("{:x}", hasher.finish()).into()
+    let headers = request.headers();
+    let named = HEADERS.iter().find_map(|name| headers.get(*name));
+    let who = named.ok_or_else(|| request.extensions().get::<IpAddr>());
+    hex::encode(&Digest::of((who, headers.get(AUTHORIZATION))).0[..8]).into()
 }

@@ -100,12 +100,40 @@ impl Periods {
 }
 
 impl Pending {
+    /// These periods of every service.
+    pub fn everywhere(periods: Periods) -> Self {
+        Self {
+            everywhere: periods,
+            by_service: BTreeMap::new(),
+        }
+    }
+
+    /// What is in either.
+    pub fn with(mut self, other: &Self) -> Self {
+        self.everywhere = self.everywhere.with(other.everywhere);
+        (other.by_service.iter()).for_each(|(name, periods)| self.add(name, *periods));
+        self
+    }
+
     pub fn add(&mut self, service: &str, periods: Periods) {
         match self.by_service.get_mut(service) {
             _ if periods.count() == 0 => {}
             Some(known) => *known = known.with(periods),
             None => _ = self.by_service.insert(service.to_owned(), periods),
         }
+    }
+
+    /// What it has outside these periods, and what within them.
+    pub fn split(&self, periods: Periods) -> (Self, Self) {
+        let without = |unwanted: Periods| {
+            let mut rest = Self::everywhere(self.everywhere.without(unwanted));
+            (self.by_service.iter()).for_each(|(name, own)| rest.add(name, own.without(unwanted)));
+            rest
+        };
+        (
+            without(periods),
+            without(Periods(periods.0.map(|bits| !bits))),
+        )
     }
 
     pub fn is_empty(&self) -> bool {

@@ -38,6 +38,8 @@ pub struct Fixture {
     pub is_degraded: bool,
     /// Whether merges summarize their rows even if no input is summarized.
     pub summarizes: bool,
+    /// The rate that the next summaries are made for, which decides what gaps they have.
+    pub rows_per_second: Option<f64>,
 }
 
 /// Worker processes that are this test program, running only [`sql_worker`].
@@ -95,6 +97,7 @@ impl Fixture {
             records: Vec::new(),
             is_degraded: false,
             summarizes: false,
+            rows_per_second: None,
             catalog,
             store,
         }
@@ -189,7 +192,8 @@ impl Fixture {
                 summarizer.add_file(entry, bytes).unwrap();
             }
             // At one of the rates that keep different resolutions.
-            outputs.extend(summarizer.finish([1e6, 1e6, 1e3, 20.0][inputs.len() % 4]));
+            let rate = [1e6, 1e6, 1e3, 20.0][inputs.len() % 4];
+            outputs.extend(summarizer.finish(self.rows_per_second.unwrap_or(rate)));
         }
         let mut entries = Vec::new();
         for output in outputs {

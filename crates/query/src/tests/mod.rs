@@ -1,6 +1,7 @@
 //! The engine against a slow, plain one: DataFusion over the same records in memory, with nothing
 //! pruned.
 
+mod collisions;
 mod costs;
 mod failures;
 mod fan_out;

@@ -1,5 +1,6 @@
 //! Counts that summaries answer: that they are right, and what they read.
 
+use itertools::Itertools;
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use stratum_model::{DAY, HOUR, Kind, MINUTE, Nanos, SECOND, Signal};
 
@@ -217,6 +218,59 @@ async fn summaries_answer_as_rows_do() {
             from_summaries > 150,
             "summaries answered only {from_summaries}"
         );
+    }
+}
+
+/// The counts of terms settle it for a service that has only one of the words in a period, and shapes
+/// must for the others.
+fn of_two_words(fixture: &mut Fixture) -> String {
+    let [one, other] = [(); 2].map(|()| pick(&mut fixture.random, &WORDS));
+    format!(
+        "SELECT service, date_bin(INTERVAL '{}', time), count(*) FROM logs
+         WHERE has_token(body, '{one}') OR has_token(body, '{other}') GROUP BY 1, 2 ORDER BY 1, 2",
+        pick(&mut fixture.random, &["10 seconds", "1 minute"])
+    )
+}
+
+/// Thin minutes leave gaps, and a merge joins gaps across the bursts between them. Parts merge at
+/// different times, so no two need have the same gaps.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bursty_day_whose_parts_have_different_gaps_counts_each_row_once() {
+    let seeds = std::env::var("STRATUM_QUERY_SEEDS").map_or(2, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut fixture = Fixture::new(seed).await;
+        fixture.summarizes = true;
+        for (signal, file) in itertools::iproduct!(Signal::ALL, 0..10) {
+            let minute = 35 + 4 * file + fixture.random.random_range(0..3);
+            let (rows, rate) = match file % 2 {
+                0 => (30, *[1.0, 20.0, 300.0].choose(&mut fixture.random).unwrap()),
+                _ => (600, 1e6),
+            };
+            fixture.rows_per_second = Some(rate);
+            let flushed = fixture.flush(signal, rows, minute..minute + 1, 1_000).await;
+            let mut made = fixture.merge(vec![flushed.into()], false).await;
+            made.retain(|entry| entry.object.kind == Kind::Summary);
+            fixture.merge(made, true).await;
+        }
+        let plain = fixture.plain();
+        for round in 0..120 {
+            for signal in Signal::ALL.into_iter().filter(|_| round % 30 == 0) {
+                let summaries = fixture.entries(signal, Kind::Summary).await;
+                for part in summaries.iter().map(|it| it.part).sorted().dedup() {
+                    let mut alike = summaries.clone();
+                    alike.retain(|it| it.part == part && fixture.random.random_bool(0.8));
+                    if alike.len() > 1 && fixture.random.random_bool(0.3) {
+                        fixture.merge(alike, false).await;
+                    }
+                }
+            }
+            let sql = match round % 2 {
+                0 => query(&mut fixture),
+                _ => of_two_words(&mut fixture),
+            };
+            let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+            assert!(fixture.lines(&sql).await == expected, "seed {seed}: {sql}");
+        }
     }
 }
 

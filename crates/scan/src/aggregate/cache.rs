@@ -6,14 +6,13 @@
 
 use std::{
     collections::HashMap,
-    hash::Hash,
     sync::{Arc, Weak},
 };
 
 use arrow::array::{Array, RecordBatch};
 use foyer::{Cache, CacheBuilder, S3FifoConfig};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::Xxh3;
+use stratum_model::Digest;
 
 use crate::error::Result;
 
@@ -21,12 +20,15 @@ use crate::error::Result;
 const OVERHEAD_BYTES: usize = 256;
 const SHARDS: usize = 4;
 
+/// A key, and whether its query is large.
+type Work = (Digest, bool);
+
 pub struct AggregateCache {
-    states: Cache<u128, RecordBatch>,
+    states: Cache<Digest, RecordBatch>,
     /// A larger batch has hardly been aggregated, and would push out many that have.
     batch_bytes_max: usize,
-    /// Held by whoever is working out the states of a key, so that others wait for them.
-    working: Mutex<HashMap<u128, Weak<tokio::sync::Mutex<()>>>>,
+    /// Held by whoever is working out the states of a key, so that others of its size wait for them.
+    working: Mutex<HashMap<Work, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 impl AggregateCache {
@@ -35,7 +37,7 @@ impl AggregateCache {
         let cache = CacheBuilder::new(bytes)
             .with_shards(SHARDS)
             .with_eviction_config(S3FifoConfig::default())
-            .with_weighter(|_: &u128, states: &RecordBatch| {
+            .with_weighter(|_: &Digest, states: &RecordBatch| {
                 OVERHEAD_BYTES + states.get_array_memory_size()
             });
         (bytes > 0).then(|| Self {
@@ -45,17 +47,11 @@ impl AggregateCache {
         })
     }
 
-    pub fn key(&self, plan: u128, rows: impl Hash) -> u128 {
-        let mut hasher = Xxh3::new();
-        (plan, rows).hash(&mut hasher);
-        hasher.digest128()
-    }
-
     /// Also says whether the states were cached. A small query does not wait for one that `is_large`
     /// to work them out, since that may not get the processor for long.
     pub async fn get_or_compute(
         &self,
-        key: u128,
+        key: Digest,
         is_large: bool,
         aggregate: impl Future<Output = Result<RecordBatch>>,
     ) -> Result<(RecordBatch, bool)> {
@@ -66,7 +62,7 @@ impl AggregateCache {
     /// `aggregate` also says whether its states may be kept.
     pub async fn get_or_compute_if(
         &self,
-        key: u128,
+        key: Digest,
         is_large: bool,
         aggregate: impl Future<Output = Result<(RecordBatch, bool)>>,
     ) -> Result<(RecordBatch, bool)> {
@@ -78,7 +74,7 @@ impl AggregateCache {
         if let Some(aggregate_cache) = recall() {
             return Ok(aggregate_cache);
         }
-        let lock = self.lock_of(key ^ u128::from(is_large));
+        let lock = self.lock_of((key, is_large));
         let working = match lock.try_lock() {
             Ok(first) => Some(first),
             Err(_) => {
@@ -98,11 +94,11 @@ impl AggregateCache {
         Ok((states, false))
     }
 
-    pub fn has(&self, key: u128) -> bool {
+    pub fn has(&self, key: Digest) -> bool {
         self.states.contains(&key)
     }
 
-    pub fn insert(&self, key: u128, states: RecordBatch) -> Result<RecordBatch> {
+    pub fn insert(&self, key: Digest, states: RecordBatch) -> Result<RecordBatch> {
         let (schema, mut columns, _) = states.into_parts();
         columns.iter_mut().for_each(Array::shrink_to_fit);
         let states = RecordBatch::try_new(schema, columns)?;
@@ -112,7 +108,7 @@ impl AggregateCache {
         Ok(states)
     }
 
-    fn lock_of(&self, key: u128) -> Arc<tokio::sync::Mutex<()>> {
+    fn lock_of(&self, key: Work) -> Arc<tokio::sync::Mutex<()>> {
         let mut working = self.working.lock();
         if let Some(lock) = working.get(&key).and_then(Weak::upgrade) {
             return lock;

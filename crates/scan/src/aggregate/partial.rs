@@ -12,10 +12,9 @@ use datafusion::{
 };
 use itertools::Itertools;
 use stratum_format::{Column, Fixed};
-use stratum_model::TimeRange;
+use stratum_model::{Digest, TimeRange};
 use stratum_plan::{Measure, Scalar, ScanRequest};
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{AggregateCache, Operators, percentile, weighted::Weighted, widened::weighted_sums};
 use crate::{
@@ -33,7 +32,7 @@ pub(crate) struct Aggregation {
     buckets: Option<Buckets>,
     timeless: Vec<Column>,
     /// The same for any two requests that make the same states of the same rows.
-    pub(super) fingerprint: u128,
+    pub(super) fingerprint: Digest,
 }
 
 impl Aggregation {
@@ -45,7 +44,7 @@ impl Aggregation {
             ..
         } = request.clone();
         let shape = ScanRequest::new(signal, TimeRange::ALL, predicate, output);
-        let fingerprint = xxh3_128(&shape.encode());
+        let fingerprint = Digest::of(shape.encode());
         let operators = Operators::new(&request.output)?;
         let input = Projection::new(&request.output, operators.input.clone(), compiler)?;
         let mut timeless = input.columns.clone();
@@ -156,21 +155,18 @@ impl Aggregation {
     }
 
     /// Where the states of a morsel are cached, if they can be.
-    fn place<'a>(&self, morsel: &'a Morsel) -> Option<(&'a AggregateCache, u128)> {
+    fn place<'a>(&self, morsel: &'a Morsel) -> Option<(&'a AggregateCache, Digest)> {
         Some((
             morsel.scan.query.resources.aggregate_cache.as_ref()?,
             self.key(morsel)?,
         ))
     }
 
-    fn key(&self, morsel: &Morsel) -> Option<u128> {
-        let resources = &morsel.scan.query.resources;
+    fn key(&self, morsel: &Morsel) -> Option<Digest> {
         // What the other side of a join finds depends on the snapshot.
-        let cache = resources
-            .aggregate_cache
-            .as_ref()
-            .filter(|_| morsel.scan.request.joined_to.is_none())?;
-        Some(cache.key(self.fingerprint, morsel.identity()?))
+        let is_lasting = morsel.scan.request.joined_to.is_none();
+        let rows = morsel.identity().filter(|_| is_lasting)?;
+        Some(Digest::of(("morsel", self.fingerprint, rows)))
     }
 
     async fn aggregate(&self, morsel: &Morsel) -> Result<RecordBatch> {

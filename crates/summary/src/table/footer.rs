@@ -42,7 +42,8 @@ pub(super) struct BlockEntry {
 
 /// Times in which some rows were not counted, because that would have cost too much.
 ///
-/// Every part of a summary lists all its gaps, so any look-up learns of them.
+/// Every part of a summary lists all its gaps, so any look-up learns of them. A merge joins near ones,
+/// so one part's gaps may be wider than another's.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Gap {
     /// The counts that lack the rows.

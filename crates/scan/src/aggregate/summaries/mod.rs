@@ -6,7 +6,9 @@
 //! scan is cached under its summaries, so a dashboard that many have open is counted once.
 //!
 //! Invariant: one service's period is settled by one step, whole. So a step that meets damage has
-//! given nothing, and leaves all that it took to the scan.
+//! given nothing, and leaves all that it took to the scan. The parts of a summary merge at different
+//! times, so they need not have the same gaps, and a step applies those that it meets only to what it
+//! took. A [`Ledger`] checks this for every tile.
 
 mod blocks;
 mod classes;
@@ -20,16 +22,16 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::RecordBatch;
 use futures::{TryStreamExt, stream::BoxStream};
 use parking_lot::Mutex;
-use stratum_model::Kind;
+use stratum_model::{Digest, Kind, ObjectName};
 use stratum_plan::{
     Counter, Predicate, ScanRequest, Share,
-    summaries::{LeafKind, Pending, Place, SummaryPlan, Tile},
+    summaries::{LeafKind, Ledger, Pending, Place, SummaryPlan, Tile},
 };
 use tokio::{sync::mpsc, task::JoinSet};
 
 use self::classes::BucketClass;
 use super::Aggregation;
-use crate::{Compiler, Result, Scan, evaluate::Formula, producer::produce};
+use crate::{Compiler, QueryError, Result, Scan, evaluate::Formula, producer::produce};
 
 /// A month of whole days, with the finer tiles at its ends.
 const TILES_AT_ONCE_MAX: usize = 40;
@@ -61,6 +63,12 @@ struct Open {
     undecided: Pending,
     /// Summaries do not have it.
     missing: Pending,
+}
+
+impl Open {
+    fn all(&self) -> Pending {
+        self.undecided.clone().with(&self.missing)
+    }
 }
 
 impl SummaryScan {
@@ -162,10 +170,8 @@ impl SummaryScan {
         {
             None => count.await?.0,
             Some((cache, objects)) => {
-                let key = cache.key(
-                    self.aggregation.fingerprint,
-                    (tile.resolution, tile.times, objects),
-                );
+                let rows = (tile.resolution, tile.times, objects);
+                let key = Digest::of(("tile", self.aggregation.fingerprint, rows));
                 let (states, was_cached) = cache
                     .get_or_compute_if(key, self.scan.query.account.is_large(), count)
                     .await?;
@@ -188,22 +194,22 @@ impl SummaryScan {
     }
 
     /// All the summaries that have rows of a tile, unless they are very many.
-    fn objects_in(&self, tile: Tile) -> Option<Vec<u64>> {
+    fn objects_in(&self, tile: Tile) -> Option<Vec<ObjectName>> {
         let (query, signal) = (&self.scan.query, self.scan.filter.signal);
         let entries = query
             .snapshot
             .entries(&query.tenant, signal, Kind::Summary, tile.times);
-        let objects = Vec::from_iter(entries.take(OBJECTS_IN_KEY_MAX).map(|it| it.object.unique));
+        let objects = Vec::from_iter(entries.take(OBJECTS_IN_KEY_MAX).map(|it| it.object.clone()));
         (objects.len() < OBJECTS_IN_KEY_MAX).then_some(objects)
     }
 
     /// The states of what summaries settle, and what is left.
     async fn count(self: &Arc<Self>, tile: Tile) -> Result<(RecordBatch, Pending)> {
-        let (all, mut open, mut settled) =
-            (tile.periods_in(tile.times), Open::default(), Vec::new());
-        let of_all = self.services.is_none() && self.plan.reads_only_durations();
+        let all = tile.periods_in(tile.times);
+        let (mut open, mut settled, mut ledger) = (Open::default(), Vec::new(), Ledger::default());
         match &self.services {
-            _ if of_all => {}
+            None if self.plan.reads_only_durations() => open.undecided.everywhere = all,
+            // No other service has a row that passes.
             Some(names) if !self.plan.starts_with_terms(true) => {
                 names.iter().for_each(|name| open.undecided.add(name, all))
             }
@@ -212,20 +218,16 @@ impl SummaryScan {
                 Err(error) => open.missing.everywhere = error.excuse_damage().map(|()| all)?,
             },
         }
-        if of_all || !open.undecided.is_empty() {
-            match self.ask_shapes(tile, of_all, &mut open).await {
-                Ok(rows) => settled.push(rows),
-                Err(error) if of_all => {
-                    open.missing.everywhere = error.excuse_damage().map(|()| all)?
-                }
-                Err(error) => error.excuse_damage()?,
+        ledger.record(Pending::everywhere(all), open.all());
+        let missing = match self.ask_shapes(tile, &open, &mut ledger).await {
+            Ok((rows, left)) => {
+                settled.extend(rows);
+                open.missing.with(&left)
             }
-        }
-        let Open {
-            undecided,
-            mut missing,
-        } = open;
-        (undecided.by_service.iter()).for_each(|(name, periods)| missing.add(name, *periods));
+            Err(error) => error.excuse_damage().map(|()| open.all())?,
+        };
+        ledger.record(missing.clone(), Pending::default());
+        (ledger.check(tile)).map_err(|error| QueryError::Internal(error.to_string()))?;
 
         let _permit = self.scan.query.cpu_permit().await;
         settled.retain(|rows| !rows.weights.is_empty());

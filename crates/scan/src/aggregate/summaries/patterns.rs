@@ -16,7 +16,7 @@ use arrow::array::{
 };
 use arrow::datatypes::Int32Type;
 use stratum_format::{Column, Fixed, derived::Damage};
-use stratum_model::Extent;
+use stratum_model::{Digest, Extent};
 use stratum_plan::summaries::LeafKind;
 use stratum_summary::{FieldValue, Segment, Truth, UNWANTED};
 
@@ -62,7 +62,7 @@ impl SummaryScan {
         let Some(cache) = &query.resources.aggregate_cache else {
             return read.await;
         };
-        let key = cache.key(0, ("patterns", &entry.object, extents));
+        let key = Digest::of(("patterns", &entry.object, extents));
         Ok(cache
             .get_or_compute(key, self.scan.query.account.is_large(), read)
             .await?

@@ -12,7 +12,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use stratum_format::derived::Damage;
-use stratum_model::{DAY, Entry, Extent, Nanos, Signal, TimeRange};
+use stratum_model::{DAY, Digest, Entry, Extent, Nanos, Signal, TimeRange};
 use stratum_plan::summaries::{Periods, Tile};
 use stratum_summary::{
     Classes, Label, Reading, Resolution, Segment, SegmentEntry, SegmentName, SummaryFooter,
@@ -282,7 +282,7 @@ impl SummaryScan {
             None => judge.await?,
             Some(cache) => {
                 let texts = Vec::from_iter(phrases.iter().map(|it| it.text()));
-                let key = cache.key(0, (&task.object.0.object, &extents, texts));
+                let key = Digest::of(("phrases", &task.object.0.object, &extents, texts));
                 cache
                     .get_or_compute(key, self.scan.query.account.is_large(), judge)
                     .await?

@@ -9,7 +9,7 @@ use arrow::{
 };
 use stratum_format::{Column, Fixed, Severity};
 use stratum_model::Nanos;
-use stratum_plan::summaries::{LeafKind, Pending, Periods, Tile};
+use stratum_plan::summaries::{LeafKind, Ledger, Pending, Periods, Tile};
 use stratum_summary::{DurationBucket, FieldValue, SegmentName, Truth};
 
 use super::{
@@ -160,38 +160,44 @@ impl Shapes {
     }
 }
 
+/// The segments that count these periods, in the order of their positions.
+fn segment_names(tile: Tile, wanted: &Pending) -> Vec<(SegmentName, Periods)> {
+    let own = wanted.by_service.iter();
+    let mut names = Vec::from_iter(own.map(|(name, it)| (SegmentName::of_service(name), *it)));
+    if wanted.everywhere.count() > 0 {
+        names.push((SegmentName::of_all(tile.resolution), wanted.everywhere));
+    }
+    names.sort_by_cached_key(|it| it.0.position());
+    names
+}
+
 impl SummaryScan {
-    /// Asks the segments of the undecided services or, if `of_all`, those of all services. Leaves
-    /// `open` undecided as it was if it cannot read.
+    /// Asks the segments of the undecided services, or those of all services if all are undecided.
+    /// Returns the rows that they settle, and what they leave to the scan.
     pub(super) async fn ask_shapes(
         self: &Arc<Self>,
         tile: Tile,
-        of_all: bool,
-        open: &mut Open,
-    ) -> Result<Weighted> {
-        let own = |(name, periods): (&String, &Periods)| {
-            (
-                SegmentName::of_service(name),
-                periods.without(open.missing.of(name)),
-            )
-        };
-        let mut names = match of_all {
-            true => vec![(
-                SegmentName::of_all(tile.resolution),
-                tile.periods_in(tile.times),
-            )],
-            false => open.undecided.by_service.iter().map(own).collect(),
-        };
-        names.sort_by_cached_key(|it| it.0.position());
-        let positions = Vec::from_iter(names.iter().map(|it| it.0.position()));
-        let (objects, gaps) = self.open_objects(tile, &positions).await?;
-        // Every part has all the gaps, so earlier steps saw these and have settled nothing there.
-        for gap in gaps.into_iter().filter(|gap| gap.service.is_none()) {
-            open.missing.everywhere = open.missing.everywhere.with(tile.periods_in(gap.times));
+        open: &Open,
+        ledger: &mut Ledger,
+    ) -> Result<(Option<Weighted>, Pending)> {
+        let mut wanted = Pending::everywhere(open.undecided.everywhere);
+        for (name, periods) in &open.undecided.by_service {
+            wanted.add(name, periods.without(open.missing.of(name)));
         }
-        names
-            .iter_mut()
-            .for_each(|it| it.1 = it.1.without(open.missing.everywhere));
+        if wanted.is_empty() {
+            return Ok((None, wanted));
+        }
+        let positions = segment_names(tile, &wanted)
+            .into_iter()
+            .map(|it| it.0.position());
+        let (objects, gaps) = self.open_objects(tile, &Vec::from_iter(positions)).await?;
+        // An earlier step may have settled other services here, from parts whose gaps are narrower.
+        let gaps = gaps.into_iter().filter(|gap| gap.service.is_none());
+        let gaps = gaps.fold(Periods::default(), |all, gap| {
+            all.with(tile.periods_in(gap.times))
+        });
+        let (taken, in_gaps) = wanted.split(gaps);
+        let names = segment_names(tile, &taken);
 
         // Periods that the output does not show make many more rows. They matter only if some rows
         // turn out to be undecided, to narrow what is left to scan.
@@ -217,8 +223,9 @@ impl SummaryScan {
             let _permit = self.scan.query.cpu_permit().await;
             let (passing, undecided) = self.judge_shapes(tile, &shapes)?;
             if by_period || undecided.by_service.is_empty() {
-                open.undecided = undecided;
-                return Ok(passing);
+                let left = in_gaps.with(&undecided);
+                ledger.record(taken, undecided);
+                return Ok((Some(passing), left));
             }
             by_period = true;
         }
