@@ -7,13 +7,45 @@ use serde_json::{Deserializer, Value, value::RawValue};
 /// Each level reads the rest of its text again, so this bounds the work.
 const DEPTH_MAX: usize = 16;
 
-/// The object starts at the first `{`, since lines often have a time before it. A string loses its
-/// quotes, and anything else stays as it was written.
-pub(crate) fn field(text: &str, mut path: &str) -> Option<String> {
-    let mut value: &RawValue = Deserializer::from_str(&text[text.find('{')?..])
-        .into_iter()
-        .next()?
-        .ok()?;
+/// From the first object in the text that has it, since a line may have anything around its JSON,
+/// other braces too. A string loses its quotes, and anything else stays as it was written.
+pub(crate) fn field(mut text: &str, path: &str) -> Option<String> {
+    loop {
+        text = &text[text.find('{')?..];
+        let length = if !text[1..].trim_ascii_start().starts_with('"') {
+            1
+        } else if let Some(Ok(object)) =
+            Deserializer::from_str(text).into_iter::<&RawValue>().next()
+        {
+            if let Some(found) = member(object, path) {
+                return Some(found);
+            }
+            object.get().len()
+        } else {
+            length_of_malformed(text)?
+        };
+        text = &text[length..];
+    }
+}
+
+/// To the brace that closes its first, so that an object within it is not taken for the line's own.
+fn length_of_malformed(object: &str) -> Option<usize> {
+    let (mut depth, mut is_in_string, mut is_escaped) = (0, false, false);
+    let last = object.bytes().position(|byte| {
+        match byte {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = is_in_string,
+            b'"' => is_in_string ^= true,
+            b'{' if !is_in_string => depth += 1,
+            b'}' if !is_in_string => depth -= 1,
+            _ => {}
+        }
+        depth == 0
+    });
+    Some(last? + 1)
+}
+
+fn member(mut value: &RawValue, mut path: &str) -> Option<String> {
     for _ in 0..DEPTH_MAX {
         (value, path) = step(value.get(), path)?;
         if path.is_empty() {

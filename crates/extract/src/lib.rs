@@ -9,6 +9,7 @@
 
 mod json;
 mod logfmt;
+mod number;
 
 use std::{borrow::Cow, sync::Arc};
 
@@ -19,6 +20,8 @@ use arrow::{
 };
 use regex::{Regex, RegexBuilder};
 use stratum_patterns::{LINE_BREAK, PatternList};
+
+pub use self::number::as_number;
 
 /// Of a compiled regular expression.
 const REGEX_BYTES_MAX: usize = 1 << 20;
@@ -220,6 +223,8 @@ mod tests {
         check("json_field", &["no"], line, None);
         check("json_field", &["total"], line, None);
         check("json_field", &["a"], r#"{"a": 1"#, None);
+        let second = r#"GET /{id} {} {"b": {"a": 1}} {"c": NaN, "}": {"a": 2}} { "a": 3}"#;
+        check("json_field", &["a"], second, Some("3"));
     }
 
     #[test]

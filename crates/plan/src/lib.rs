@@ -35,5 +35,5 @@ pub use request::{InvalidRequest, Measure, Output, ScanRequest, SortKey};
 pub use scalar::Scalar;
 pub use slices::TimeCuts;
 pub use sources::{Counter, RollupPlan, Share, Sources};
-pub use stratum_extract::{Extraction, Extractor};
+pub use stratum_extract::{Extraction, Extractor, as_number};
 pub use stratum_format::{AttributeMap, Column, Fixed};

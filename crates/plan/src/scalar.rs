@@ -20,7 +20,7 @@ pub enum Scalar {
     Integer(Box<Scalar>),
     /// A text or an integer as a float. NULL if it is not a number.
     Float(Box<Scalar>),
-    /// As [`Self::Float`], and NULL for NaN too, which SQL would put above every number.
+    /// A text as [`crate::as_number`] reads it: never NaN or infinite.
     Number(Box<Scalar>),
     /// An integer as text.
     Text(Box<Scalar>),

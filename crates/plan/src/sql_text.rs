@@ -48,7 +48,8 @@ impl Display for Scalar {
             Self::Coalesce(choices) => write!(out, "coalesce({})", choices.iter().format(", ")),
             Self::Integer(of) => write!(out, "TRY_CAST({of} AS BIGINT)"),
             Self::Float(of) => write!(out, "TRY_CAST({of} AS DOUBLE)"),
-            Self::Number(of) => write!(out, "nanvl(TRY_CAST({of} AS DOUBLE), NULL)"),
+            Self::Number(of) if of.data_type().is_integer() => Self::Float(of.clone()).fmt(out),
+            Self::Number(of) => write!(out, "as_number({of})"),
             Self::Text(of) => write!(out, "CAST({of} AS VARCHAR)"),
             Self::Lower(of) => write!(out, "lower({of})"),
             Self::TimeBucket { width, origin } => {

@@ -25,6 +25,7 @@ oneof!(Measure {
     7 Average(of),
     8 Percentile(of, rank),
 });
+// Number 9 was a `Number` that could be infinite.
 oneof!(Scalar {
     1 Column(column),
     2 Coalesce(choices),
@@ -34,10 +35,10 @@ oneof!(Scalar {
     6 Lower(of),
     7 TimeBucket { 1 width, 2 origin },
     8 Test(predicate),
-    9 Number(of),
     10 Extract(of, extraction),
     11 Concat(first, second),
     12 RoundedDown(of),
+    13 Number(of),
 });
 oneof!(Predicate {
     1 And(parts),

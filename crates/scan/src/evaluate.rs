@@ -22,7 +22,9 @@ use itertools::Itertools;
 use md5::{Digest, Md5};
 use stratum_format::{AttributeMap, Column, Fixed};
 use stratum_model::token::Needle;
-use stratum_plan::{Comparison, Extraction, Extractor, Literal, Pattern, Predicate, Scalar};
+use stratum_plan::{
+    Comparison, Extraction, Extractor, Literal, Pattern, Predicate, Scalar, as_number,
+};
 use stratum_summary::Phrase;
 
 use crate::{
@@ -145,11 +147,11 @@ impl Compiler {
                     .map(move |values, _| Ok(cast(values, &data_type)?))
             }
             Scalar::Number(of) => self.value(of)?.map(|values, _| {
-                let floats = cast(values, &DataType::Float64)?;
-                let number = |float: f64| (!float.is_nan()).then_some(float);
-                Ok(floats
-                    .as_primitive::<Float64Type>()
-                    .unary_opt::<_, Float64Type>(number))
+                let Some(texts) = values.as_string_view_opt() else {
+                    return Ok(cast(values, &DataType::Float64)?);
+                };
+                let numbers = texts.iter().map(|text| as_number(text?));
+                Ok(Arc::new(Float64Array::from_iter(numbers)) as ArrayRef)
             }),
             Scalar::Lower(of) => self.value(of)?.map(|texts, _| {
                 let lower = texts

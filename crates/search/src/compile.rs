@@ -13,7 +13,8 @@ use stratum_plan::{
 use crate::{
     field::{Field, Names, text_column},
     mistake::{Mistake, Result},
-    quantity,
+    pasted,
+    quantity::{self, Number},
     relation::Relation,
     syntax::{Comparison, Form, Query, Term},
 };
@@ -88,7 +89,7 @@ fn field_or_text(names: &Names, name: &str, term: &Term) -> Result<Predicate> {
         .pasted
         .clone()
         .filter(|_| matches!(field, Field::Either(_)) && names.signal == Signal::Logs);
-    let as_text = pasted.map(|text| Predicate::Matches(Fixed::Body.into(), Pattern::Tokens(text)));
+    let as_text = pasted.map(|text| pasted::is_in(Fixed::Body.into(), &text));
     Ok(Predicate::any([as_field].into_iter().chain(as_text)))
 }
 
@@ -139,10 +140,16 @@ fn free_text(signal: Signal, term: &Term) -> Result<Predicate> {
     }
     // Request ids and MD5 sums look just like trace ids, so the texts are searched as well.
     let as_trace = trace_id.map(|id| Predicate::equals(Fixed::TraceId, id.to_string()));
-    let in_texts = texts
-        .into_iter()
-        .map(|text| Predicate::Matches(text, pattern.clone()));
+    let in_texts = texts.into_iter().map(|text| has_text(text, &pattern));
     Ok(Predicate::any(as_trace.into_iter().chain(in_texts)))
+}
+
+/// Tokens say nothing of the punctuation around them, but in `path=/` that is the value.
+fn has_text(text: Scalar, pattern: &Pattern) -> Predicate {
+    match pattern {
+        Pattern::Tokens(pair) if pair.contains('=') => pasted::is_in(text, pair),
+        _ => Predicate::Matches(text, pattern.clone()),
+    }
 }
 
 /// The rows whose masked text `pattern` matches. Its longest word is looked for first, which is
@@ -255,8 +262,8 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
             "{} is text, and has no order: use a colon",
             column.name()
         ))),
-        Field::Column(Fixed::Body) => Ok(matches(field, text_pattern(term)?)),
-Field::Pattern(column) if is_match && !is_pattern => Ok(has_pattern(column, &term.value)),
+        Field::Column(Fixed::Body) => Ok(has_text(Fixed::Body.into(), &text_pattern(term)?)),
+        Field::Pattern(column) if is_match && !is_pattern => Ok(has_pattern(column, &term.value)),
         Field::Column(Fixed::Status) => one_of(
             Fixed::Status,
             SpanStatus::ALL.iter().map(|status| status.name()),
@@ -291,9 +298,12 @@ Field::Pattern(column) if is_match && !is_pattern => Ok(has_pattern(column, &ter
         }
         _ if term.form == Form::Regex => Ok(matches(field, regex(term)?)),
         _ if is_pattern => Ok(matches(field, Pattern::Like(like(term.value.split('*'))))),
-        _ => Ok(in_any_place(field, |place| {
-            Predicate::equals(place, &*term.value)
-        })),
+        _ => {
+            let as_text = in_any_place(field, |place| Predicate::equals(place, &*term.value));
+            let is_length = quantity::unit_of(field.key()).is_some() || field.key() == "duration";
+            let as_length = lasting(field, term).filter(|_| is_length && term.form == Form::Word);
+            Ok(Predicate::any([as_text].into_iter().chain(as_length)))
+        }
     }
 }
 
@@ -319,36 +329,64 @@ fn one_of(
     Ok(Predicate::equals(column, name))
 }
 
-/// A value that is not a number does not match. Only its key can tell the unit of an attribute, so
-/// `latency>1s` looks at `latency_ms` and its like.
+/// A value that is not a number does not match.
 fn ordered(field: Field, term: &Term) -> Option<Predicate> {
-    let tests = |field: Field, bound: f64| {
-        let comparison = term.comparison.typed();
-        in_any_place(field, |place| {
-            Predicate::Compare(
-                Scalar::Number(place.into()),
-                comparison,
-                Literal::Float(bound),
-            )
-        })
-    };
-    if let Some(bound) = quantity::number(&term.value) {
-        return Some(tests(field, bound));
+    match Number::typed(&term.value) {
+        Some(bound) => Some(compared(field, term.comparison, bound)),
+        None => lasting(field, term),
     }
-    let nanos = quantity::duration(&term.value)? as f64;
+}
+
+/// Only its key can tell the unit of an attribute, so `latency>1s` looks at `latency_ms` and its
+/// like.
+fn lasting(field: Field, term: &Term) -> Option<Predicate> {
+    let nanos = quantity::duration(&term.value)?;
+    let in_unit =
+        |field: Field, unit| compared(field, term.comparison, Number::of_units(nanos, unit));
     let with_unit = |(name, unit)| {
-        Some(tests(
+        Some(in_unit(
             field.with_key(&format!("{}_{name}", field.key()))?,
-            nanos / unit as f64,
+            unit,
         ))
     };
     Some(match quantity::unit_of(field.key()) {
-        Some(unit) => tests(field, nanos / unit as f64),
+        Some(unit) => in_unit(field, unit),
         None => Predicate::any(
             quantity::NAMED_UNITS
                 .into_iter()
                 .map(with_unit)
                 .collect::<Option<Vec<_>>>()?,
         ),
+    })
+}
+
+/// Floats compare all but the integers that are near a large bound.
+fn compared(field: Field, comparison: Comparison, bound: Number) -> Predicate {
+    in_any_place(field, |place| {
+        let compare = |value, literal| Predicate::Compare(value, comparison.typed(), literal);
+        let as_float = compare(
+            Scalar::Number(place.clone().into()),
+            Literal::Float(bound.float),
+        );
+        let (is_exact, exactly) = match bound.large_integer().map(|it| (i64::try_from(it), it)) {
+            Some((Ok(bound), _)) => {
+                let integer = Scalar::Integer(place.into());
+                (
+                    Predicate::Exists(integer.clone()),
+                    compare(integer, bound.into()),
+                )
+            }
+            // Beyond 64 bits, integers of one length are in the order of their texts.
+            Some((Err(_), bound @ 0..)) => {
+                let digits = Pattern::Regex(format!("^[0-9]{{{}}}$", bound.ilog10() + 1));
+                (
+                    Predicate::Matches(place.clone(), digits),
+                    compare(place, bound.to_string().into()),
+                )
+            }
+            _ => return as_float,
+        };
+        let is_not_exact = Predicate::NotTrue(is_exact.clone().into());
+        Predicate::any([[is_exact, exactly], [is_not_exact, as_float]].map(Predicate::all))
     })
 }

@@ -22,6 +22,8 @@ pub enum Order {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cursor {
     pub snapshot: Version,
+    /// The range of the first page, which says where relations look for spans on every page.
+    pub asked: TimeRange,
     /// Those that are left.
     pub times: TimeRange,
     /// Rows of the first of those times.
@@ -70,8 +72,13 @@ impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(
             formatter,
-            "{}_{}_{}_{}",
-            self.snapshot, self.times.min, self.times.max, self.skip
+            "{}_{}_{}_{}_{}_{}",
+            self.snapshot,
+            self.asked.min,
+            self.asked.max,
+            self.times.min,
+            self.times.max,
+            self.skip
         )
     }
 }
@@ -80,13 +87,18 @@ impl FromStr for Cursor {
     type Err = NotACursor;
 
     fn from_str(text: &str) -> Result<Self, NotACursor> {
-        let [snapshot, min, max, skip] = text.split('_').collect_array().ok_or(NotACursor)?;
+        let [snapshot, from, to, min, max, skip] =
+            text.split('_').collect_array().ok_or(NotACursor)?;
         let times = TimeRange {
             min: part(min)?,
             max: part(max)?,
         };
         Ok(Self {
             snapshot: Version(part(snapshot)?),
+            asked: TimeRange {
+                min: part(from)?,
+                max: part(to)?,
+            },
             times,
             skip: part(skip)?,
         })
@@ -131,7 +143,7 @@ mod tests {
             let order = if newest { Order::Newest } else { Order::Oldest };
             let rows = times.into_iter().sorted_by_key(|&time| if newest { -time } else { time }).enumerate();
             let (rows, mut seen) = (rows.collect_vec(), Vec::<(usize, Nanos)>::new());
-            let mut cursor = Cursor { snapshot: Version(1), times: TimeRange { min: 0, max: 5 }, skip: 0 };
+            let mut cursor = Cursor { snapshot: Version(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0 };
             for _ in 0..=rows.len() {
                 let left = rows.iter().filter(|(_, time)| cursor.times.contains(*time));
                 let page = left.skip(cursor.skip as usize).take(limit).collect_vec();

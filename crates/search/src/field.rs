@@ -2,10 +2,10 @@
 
 use schemars::JsonSchema;
 use serde::Serialize;
-use stratum_model::Signal;
+use stratum_model::{Nanos, Signal};
 use stratum_plan::{AttributeMap, Extraction, Fixed, Scalar};
 
-use crate::{parser::is_plain_name, spell::quote};
+use crate::{parser::is_plain_name, quantity, spell::quote};
 
 /// Where a row keeps a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, JsonSchema)]
@@ -66,6 +66,15 @@ impl Names {
         if !self.formats.contains(&format) {
             self.formats.push(format);
         }
+    }
+
+    pub fn is_parsed(&self, name: &str) -> bool {
+        self.parsed.iter().any(|(parsed, _)| parsed == name)
+    }
+
+    /// The length of the unit that a field's numbers are in, if that is known.
+    pub fn unit(&self, name: &str) -> Option<Nanos> {
+        quantity::unit_of(self.field(name).key())
     }
 
     pub fn field<'a>(&'a self, name: &'a str) -> Field<'a> {
@@ -129,8 +138,6 @@ impl<'a> Field<'a> {
     pub fn named(signal: Signal, name: &'a str) -> Self {
         let column = match (signal, name) {
             (_, "pattern") => return Self::Pattern(text_column(signal)),
-            (_, "service.name") => "service",
-            (_, "host.name") => "host",
             (Signal::Spans, "duration") => "duration_ns",
             // So that `level:error` still means failures when the same query is turned on spans.
             (Signal::Spans, "level") => "status",
@@ -151,6 +158,7 @@ impl<'a> Field<'a> {
         match self {
             Self::Column(column) => vec![column.into()],
             Self::Attribute(key) => vec![Scalar::attribute(AttributeMap::Attributes, key)],
+            Self::Resource("service.name") => vec![Fixed::Service.into()],
             Self::Resource(key) => vec![Scalar::attribute(AttributeMap::Resource, key)],
             Self::Either(key) => [Self::Attribute(key), Self::Resource(key)]
                 .map(Self::places)

@@ -11,6 +11,7 @@ mod hints;
 mod mistake;
 mod parsed;
 mod parser;
+mod pasted;
 mod pipeline;
 mod quantity;
 mod relation;

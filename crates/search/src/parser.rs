@@ -10,6 +10,7 @@
 //!
 //! People paste from their logs, so what looks like a URL, a path or `std::io` is a word.
 
+mod ambiguous;
 mod steps;
 
 use crate::{
@@ -110,6 +111,9 @@ impl Parser<'_> {
     }
 
     fn all(&mut self, scope: Scope) -> Result<Query> {
+        if let Some(number) = self.negative_number(scope)? {
+            return Ok(number);
+        }
         let mut parts = vec![self.unary(scope)?];
         while self.skip_spaces().is_some_and(|next| next != ')')
             && !self.sees_keyword("OR")
@@ -271,7 +275,7 @@ impl Parser<'_> {
         }
         let (form, value) = if self.sees("\"") {
             (Form::Quoted, self.quoted()?)
-        } else if let Some(pattern) = self.regex() {
+        } else if let Some(pattern) = self.regex_term(scope)? {
             (Form::Regex, pattern)
         } else {
             while self.peek(0).is_some_and(|next| !ends_word(next)) && !self.sees_pipe() {

@@ -17,6 +17,7 @@ use crate::{
     parser::parse,
     pipeline::Pipeline,
     relation::Relation,
+    spell::identifier,
     stats::Stats,
     syntax::{Form, Query, Statement, StepKind, Term},
     time::Steps,
@@ -154,10 +155,60 @@ impl Search {
         ScanRequest::new(self.signal, times, predicate, output)
     }
 
-    /// The search as a person would write it in SQL.
-    pub fn plain_sql(&self, times: TimeRange) -> String {
+    /// The search, with all its steps, as a person would write it in SQL. Without a `limit`, it has
+    /// the first 100 rows. `steps` are as for [`Self::groups`].
+    pub fn sql(&self, times: TimeRange, steps: Steps) -> String {
         let matches = self.request(times, Output::Rows(Vec::new())).table_sql();
-        format!("SELECT * FROM {matches} ORDER BY time DESC LIMIT 100")
+        let Pipeline {
+            names,
+            order,
+            limit,
+            fields,
+            stats,
+            ..
+        } = &self.pipeline;
+        if let Some(stats) = stats {
+            return stats.sql(&matches, steps);
+        }
+        let named = |(name, value): (String, Scalar)| match value.to_string() {
+            column if column == name => column,
+            // Under the column's name, it would stand for the column in `ORDER BY`.
+            value if name == "time" || field::is_column(&name) && names.is_parsed(&name) => {
+                format!("{value} AS {}", identifier(&format!("parsed_{name}")))
+            }
+            value => format!("{value} AS {}", identifier(&name)),
+        };
+        let columns = match fields.is_none() && names.parsed.is_empty() {
+            true => "*".to_owned(),
+            false => self.shown().into_iter().map(named).unique().join(", "),
+        };
+        let keys = order.iter().flat_map(|(value, descends)| {
+            let direction = if *descends { " DESC" } else { "" };
+            let forms = sorted_forms(value).into_iter();
+            forms.map(move |form| format!("{form}{direction} NULLS LAST, "))
+        });
+        let (keys, limit) = (String::from_iter(keys), limit.unwrap_or(100));
+        format!("SELECT {columns} FROM {matches} ORDER BY {keys}time DESC LIMIT {limit}")
+    }
+
+    /// The time of the newest row that may match.
+    pub fn newest_time(&self, times: TimeRange) -> ScanRequest {
+        self.request(times, Output::Rows(vec![Fixed::Time.into()]))
+            .ordered_by([SortKey::descending(0)])
+            .limited_to(1)
+    }
+
+    /// A matching row, if there is one, that gives one of the [`Stats::rounded`] columns a number
+    /// that is no 64-bit integer.
+    pub fn any_fraction(&self, stats: &Stats, column: usize, times: TimeRange) -> ScanRequest {
+        let mut request = self.newest_time(times);
+        request.predicate = Predicate::all([request.predicate, stats.is_fraction(column)]);
+        request
+    }
+
+    /// For a `stats` step that [measures integers](Stats::measure_integers).
+    pub fn replace_stats(&mut self, stats: Stats) {
+        self.pipeline.stats = Some(stats);
     }
 
     /// The groups of its [`Self::stats`]. `steps` are for a `time()` that names no length.
@@ -173,16 +224,7 @@ impl Search {
         order: Order,
         limit: usize,
     ) -> (ScanRequest, Vec<(String, usize)>) {
-        let shown = self.pipeline.fields.clone().unwrap_or_else(|| {
-            let mut shown: Vec<_> = self
-                .columns()
-                .into_iter()
-                .map(|it| (it.to_string(), it))
-                .collect();
-            let parsed = &self.pipeline.names.parsed;
-            shown.retain(|(name, _)| !parsed.iter().any(|(other, _)| other == name));
-            [shown, parsed.clone()].concat()
-        });
+        let shown = self.shown();
         let mut columns = vec![Scalar::from(Fixed::Time)];
         let mut place_of = |value: Scalar| {
             columns
@@ -334,6 +376,16 @@ impl Search {
         .limited_to(limit)
     }
 
+    /// The name and the value of each column that a row shows after its steps.
+    fn shown(&self) -> Vec<(String, Scalar)> {
+        self.pipeline.fields.clone().unwrap_or_else(|| {
+            let names = &self.pipeline.names;
+            let stored = self.columns().into_iter().map(|it| (it.to_string(), it));
+            let stored = stored.filter(|(name, _)| !names.is_parsed(name));
+            stored.chain(names.parsed.clone()).collect()
+        })
+    }
+
     /// Of a row that is shown: `time`, the main columns, and the two maps.
     fn columns(&self) -> Vec<Scalar> {
         let main = [&[Fixed::Time], field::columns(self.signal)]
@@ -345,17 +397,24 @@ impl Search {
     }
 }
 
-/// An attribute is text, so it is sorted as a number first: 9 before 10. Rows without a value come
-/// last in either direction.
+/// Rows without a value come last in either direction.
 fn sort_keys(value: &Scalar, descends: bool) -> Vec<(Scalar, bool)> {
     if value.is(Fixed::Time) || value.is(Fixed::Duration) {
         return vec![(value.clone(), descends)];
     }
     let is_there = |value: &Scalar| Scalar::Test(Predicate::Exists(value.clone()).into());
-    let forms = [Scalar::Number(value.clone().into()), value.clone()];
-    let is_column = matches!(value.as_column(), Some(Column::Fixed(_)));
-    let forms = forms.into_iter().skip(usize::from(is_column));
+    let forms = sorted_forms(value).into_iter();
     forms
         .flat_map(|form| [(is_there(&form), true), (form, descends)])
         .collect()
+}
+
+/// An attribute is text, so it is sorted as a number first: 9 before 10. Then come the integers that
+/// are too large for floats to tell apart.
+fn sorted_forms(value: &Scalar) -> Vec<Scalar> {
+    let of = || Box::new(value.clone());
+    match value.as_column() {
+        Some(Column::Fixed(_)) => vec![value.clone()],
+        _ => vec![Scalar::Number(of()), Scalar::Integer(of()), value.clone()],
+    }
 }

@@ -8,6 +8,11 @@ pub(crate) fn quote(text: &str) -> String {
     format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\""))
 }
 
+/// A column's name as SQL has it.
+pub(crate) fn identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 /// In quotes, unless it is a plain word that needs none.
 pub fn spell_value(value: &str) -> String {
     let is_plain = value.starts_with(|it: char| it.is_ascii_alphanumeric())

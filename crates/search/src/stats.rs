@@ -4,18 +4,20 @@
 //! sorts and cuts them in memory. The common `sort -count | limit 10` goes into the scan as well,
 //! and so works however many groups there are.
 
+mod sql;
+
 use std::cmp::Ordering;
 
 use itertools::Itertools;
 use regex::Regex;
 use stratum_model::{Nanos, SECOND};
-use stratum_plan::{Fixed, Measure, Output, Scalar, ScanRequest, SortKey};
+use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 
 use crate::{
     compile,
     field::Names,
     mistake::{Mistake, Result},
-    quantity,
+    quantity::{self, EXACT_FLOAT_MAX, Number},
     syntax::{Call, Comparison, Form, Name, Query, Step, StepKind, Term},
     time::Steps,
 };
@@ -42,6 +44,8 @@ pub struct Stats {
     measures: Vec<Measure>,
     /// Of the keys, then of the measures.
     names: Vec<String>,
+    /// Likewise: the length of its unit, if a column has lengths of time in a known one.
+    units: Vec<Option<Nanos>>,
     /// Which of those are left to be shown.
     shown: Vec<usize>,
     steps: Vec<GroupStep>,
@@ -67,7 +71,7 @@ enum Test {
     All(Vec<Test>),
     Any(Vec<Test>),
     Not(Box<Test>),
-    Number(usize, Comparison, f64),
+    Number(usize, Comparison, Number),
     Text(usize, Regex),
 }
 
@@ -80,7 +84,13 @@ impl Stats {
             }
             (None, _) => call.name.text.clone(),
         };
+        let unit = |call: &Call| match (call.name.text.as_str(), &call.argument) {
+            ("count" | "distinct" | "time", _) => None,
+            (_, Some(of)) => names.unit(&of.text),
+            (name, None) => names.unit(name),
+        };
         Ok(Self {
+            units: groups.iter().chain(measures).map(unit).collect(),
             keys: groups.iter().map(|call| key(names, call)).try_collect()?,
             measures: measures
                 .iter()
@@ -177,6 +187,44 @@ impl Stats {
         }
     }
 
+    /// The columns of the scan's answer in which floats may have rounded integers of 64 bits.
+    pub fn rounded(&self, columns: &[Vec<Cell>]) -> Vec<usize> {
+        let size = |cell: &Cell| cell.number().map_or(0.0, |it| it.float.abs());
+        let is_rounded = |&column: &usize| {
+            let largest = columns[column].iter().map(size).fold(0.0, f64::max);
+            let fits = match self.measures[column - self.keys.len()] {
+                // A sum that overflowed would fail, and that of the floats is only near it.
+                Measure::Sum(Scalar::Number(_)) => largest < 0.999 * i64::MAX as f64,
+                Measure::Min(Scalar::Number(_)) | Measure::Max(Scalar::Number(_)) => true,
+                _ => false,
+            };
+            fits && largest >= EXACT_FLOAT_MAX
+        };
+        (self.keys.len()..columns.len())
+            .filter(is_rounded)
+            .collect()
+    }
+
+    /// Passes the rows that give such a column a number that is no 64-bit integer.
+    pub(crate) fn is_fraction(&self, column: usize) -> Predicate {
+        let Some(Scalar::Number(of)) = self.measures[column - self.keys.len()].argument() else {
+            return Predicate::FALSE;
+        };
+        let [number, integer] =
+            [Scalar::Number, Scalar::Integer].map(|it| Predicate::Exists(it(of.clone())));
+        Predicate::all([number, Predicate::Not(integer.into())])
+    }
+
+    /// Makes such a column exact. It then ignores all values but integers.
+    pub fn measure_integers(&mut self, column: usize) {
+        if let Measure::Sum(value) | Measure::Min(value) | Measure::Max(value) =
+            &mut self.measures[column - self.keys.len()]
+            && let Scalar::Number(of) = value
+        {
+            *value = Scalar::Integer(of.clone());
+        }
+    }
+
     /// The groups that are left after the steps, in their order. `columns` are the scan's answer.
     pub fn finish(&self, columns: &[Vec<Cell>]) -> Vec<usize> {
         let mut rows = (0..columns[0].len()).collect_vec();
@@ -192,11 +240,11 @@ impl Stats {
                     .unwrap_or(Ordering::Equal)
             });
         };
-        let ties = (0..self.keys.len()).map(SortKey::ascending);
-        sort(
-            &mut rows,
-            &self.default_order().into_iter().chain(ties).collect_vec(),
-        );
+        // Ties are in the order in which a scan with a limit breaks them.
+        let keys = &columns[..self.keys.len()];
+        let key_of = |row: usize| keys.iter().map(move |column| column[row].as_stored());
+        rows.sort_by(|&a, &b| key_of(a).cmp(key_of(b)));
+        sort(&mut rows, &self.default_order());
         for step in &self.steps {
             match step {
                 GroupStep::Where(test) => rows.retain(|&row| test.passes(columns, row)),
@@ -247,19 +295,26 @@ impl Stats {
                     text: name.clone(),
                     at: term.whole(),
                 })?;
-                let number = quantity::number(&term.value);
-                let number = number.or_else(|| Some(quantity::duration(&term.value)? as f64));
+                let length = quantity::duration(&term.value);
+                let in_unit = length
+                    .zip(self.units[column])
+                    .map(|(nanos, unit)| Number::of_units(nanos, unit));
                 let is_text = column < self.keys.len() && term.comparison == Comparison::Is;
-                match number.filter(|_| !is_text) {
-                    Some(number) => Test::Number(column, term.comparison, number),
-                    None if is_text => Test::Text(column, self.text_regex(column, term)?),
-                    None => {
-                        return Err(Mistake::new(
-                            term.at.clone(),
-                            "expected a number or a duration",
-                        ));
-                    }
+                let compared = |number| Test::Number(column, term.comparison, number);
+                if is_text {
+                    let as_text = Test::Text(column, self.text_regex(column, term)?);
+                    let as_length = in_unit.filter(|_| term.form == Form::Word).map(compared);
+                    return Ok(Test::Any([as_text].into_iter().chain(as_length).collect()));
                 }
+                let message = match length {
+                    Some(_) => format!(
+                        "{} has no known unit of time: compare it with a number, or use a field whose name ends in a unit such as _ms",
+                        self.names[column]
+                    ),
+                    None => "expected a number or a duration".to_owned(),
+                };
+                let number = Number::typed(&term.value).or(in_unit);
+                compared(number.ok_or_else(|| Mistake::new(term.at.clone(), message))?)
             }
             _ => {
                 let message = "after `stats`, a filter names a column, as in `where count>10`";
@@ -335,7 +390,6 @@ fn measure(names: &Names, call: &Call) -> Result<Measure> {
     let is_time = value.is(Fixed::Time);
     let float = match value.is(Fixed::Duration) {
         true => Scalar::Float(value.clone().into()),
-        // A text that reads as NaN would spoil a sum.
         false => Scalar::Number(value.clone().into()),
     };
     let number = if is_time || value.is(Fixed::Duration) {
@@ -363,9 +417,7 @@ impl Test {
             Self::Any(parts) => parts.iter().any(|it| it.passes(columns, row)),
             Self::Not(part) => !part.passes(columns, row),
             Self::Number(column, comparison, bound) => {
-                let ordering = columns[*column][row]
-                    .number()
-                    .and_then(|it| it.partial_cmp(bound));
+                let ordering = columns[*column][row].number().map(|it| it.order(*bound));
                 ordering.is_some_and(|it| comparison.typed().holds(it))
             }
             Self::Text(column, regex) => match columns[*column][row] {
@@ -378,12 +430,21 @@ impl Test {
 }
 
 impl Cell<'_> {
-    fn number(&self) -> Option<f64> {
+    fn number(&self) -> Option<Number> {
         match *self {
             Self::Null => None,
-            Self::Text(text) => quantity::number(text),
-            Self::Integer(number) => Some(number as f64),
-            Self::Float(number) => Some(number),
+            Self::Text(text) => Number::stored(text),
+            Self::Integer(number) => Some(number.into()),
+            Self::Float(number) => Some(number.into()),
+        }
+    }
+
+    /// Of a key: texts by their bytes, and NULL last.
+    fn as_stored(&self) -> (bool, i64, &str) {
+        match *self {
+            Self::Text(text) => (false, 0, text),
+            Self::Integer(number) => (false, number, ""),
+            Self::Null | Self::Float(_) => (true, 0, ""),
         }
     }
 
@@ -395,7 +456,7 @@ impl Cell<'_> {
             }
             (Self::Integer(a), Self::Integer(b)) => a.cmp(b),
             _ => match (self.number(), other.number(), self, other) {
-                (Some(a), Some(b), ..) => a.total_cmp(&b),
+                (Some(a), Some(b), ..) => a.order(b).then(self.as_stored().cmp(&other.as_stored())),
                 (None, None, Self::Text(a), Self::Text(b)) => a.cmp(b),
                 (a, b, ..) => a.is_none().cmp(&b.is_none()),
             },

@@ -163,6 +163,64 @@ fn mistakes_in_steps() {
 }
 
 #[test]
+fn what_has_two_readings_is_told_by_its_surroundings() {
+    let same = |query: &str, plain: &str| {
+        check(
+            Logs,
+            query,
+            &Search::compile(Logs, plain)
+                .unwrap()
+                .predicate()
+                .to_string(),
+        );
+    };
+    same("r:(/login OR /)", r#"r:("/login" OR "/")"#);
+    same("r:(/login OR api/)", r#"r:("/login" OR "api/")"#);
+    same("r:/login OR s:/", r#"r:"/login" OR s:"/""#);
+    same("(r:/login) OR (s:/)", r#"r:"/login" OR s:"/""#);
+    same("r:/login -s:/", r#"r:"/login" -s:"/""#);
+    same(
+        "r:/ code:200 http.referer:/",
+        r#"r:"/" code:200 http.referer:"/""#,
+    );
+    same(
+        "r=/login s=/",
+        r#"(r:"/login" OR "r=/login") (s:"/" OR "s=/")"#,
+    );
+    same("r:/login | where s:/", r#"r:"/login" s:"/""#);
+    same("/login OR /", r#""/login" OR "/""#);
+    for regex in [
+        "404 NOT FOUND",
+        "connection error:",
+        "a | b",
+        r"\d+ OR ",
+        "failed ",
+    ] {
+        check(
+            Logs,
+            &format!("/{regex}/"),
+            &format!("regexp_like(body, '{regex}')"),
+        );
+    }
+    check(
+        Logs,
+        "host:/failed with code=5/",
+        "regexp_like(host, 'failed with code=5')",
+    );
+    check_mistake(Logs, "r:«/login s:/»", "in quotes");
+
+    same("code:(-1 OR -2.5)", "code:-1 OR code:-2.5");
+    same("code:(0 OR -1)", "code:0 OR code:-1");
+    same("code>(-1)", "code>-1");
+    same("code:(5* -503)", "code:5* -code:503");
+    same("code:(-200 -404)", "-code:200 -code:404");
+    check_mistake(Logs, "code:(«-1»)", "code:-1 for that number");
+
+    check_mistake(Logs, "| stats count() | where count>«1m»", "no known unit");
+    check_mistake(Logs, "| stats p99(took) | where p99>«1s»", "no known unit");
+}
+
+#[test]
 fn narrowing_keeps_the_steps_that_choose_rows() {
     let check = |query, expected| {
         assert_eq!(
@@ -204,7 +262,7 @@ fn fields() {
     check(
         Logs,
         "service:cart host.name=web-1",
-        "service = 'cart' AND host = 'web-1'",
+        "service = 'cart' AND (attributes['host.name'] = 'web-1' OR host = 'web-1' OR has_token(body, 'host.name=web-1'))",
     );
     check(Logs, "host:web-*", "host LIKE 'web-%'");
     check(Logs, "host:*", "host IS NOT NULL");
@@ -240,12 +298,12 @@ fn comparisons() {
     check(
         Logs,
         "attributes.code:>=500",
-        "nanvl(TRY_CAST(attributes['code'] AS DOUBLE), NULL) >= 500.0",
+        "as_number(attributes['code']) >= 500.0",
     );
     check(
         Logs,
         "attributes.took_ms<1.5s",
-        "nanvl(TRY_CAST(attributes['took_ms'] AS DOUBLE), NULL) < 1500.0",
+        "as_number(attributes['took_ms']) < 1500.0",
     );
     check(
         Spans,
@@ -257,7 +315,7 @@ fn comparisons() {
         on_logs
             .predicate()
             .to_string()
-            .starts_with("(nanvl(TRY_CAST(attributes['duration_ms'] AS DOUBLE), NULL) > 200.0 OR ")
+            .starts_with("(as_number(attributes['duration_ms']) > 200.0 OR ")
     );
 }
 
@@ -360,7 +418,7 @@ proptest! {
     fn no_input_escapes_its_literal(query in hostile_text(), field in hostile_text(), is_logs: bool) {
         static LITERAL: std::sync::LazyLock<Regex> = std::sync::LazyLock::new(|| Regex::new("'[^']*'").unwrap());
         const OUR_WORDS: &str = "SELECT FROM WHERE GROUP ORDER BY DESC LIMIT AND OR IS NOT NULL TRUE IN LIKE ILIKE CAST \
-            TRY_CAST AS DOUBLE VARCHAR true false count coalesce nanvl exceptions events values_text log_pattern \
+            TRY_CAST AS DOUBLE BIGINT VARCHAR true false count coalesce as_number exceptions events values_text log_pattern \
             json_field logfmt_field regexp_match has_token regexp_like logs spans attributes resource \
             service host level body name kind status duration_ns trace_id span_id parent_span_id";
         match Search::compile(if is_logs { Logs } else { Spans }, &query) {

@@ -1,11 +1,17 @@
 //! `log_pattern`, `json_field` and the other functions by which a search's SQL says what its scan
 //! takes out of a text.
 
-use arrow::datatypes::DataType;
+use std::sync::Arc;
+
+use arrow::{
+    array::{AsArray, Float64Array},
+    datatypes::DataType,
+};
 use datafusion::{
     common::{Result, plan_datafusion_err},
     logical_expr::{
         ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+        create_udf,
     },
 };
 use stratum_plan::{AttributeMap, Column, Extraction, Extractor, Scalar};
@@ -16,19 +22,43 @@ struct Extract {
     signature: Signature,
 }
 
-/// One for each of [`Extraction::FUNCTIONS`].
+/// One for each of [`Extraction::FUNCTIONS`], and `as_number`.
 pub fn functions() -> impl Iterator<Item = ScalarUDF> {
-    Extraction::FUNCTIONS.into_iter().map(|(name, constants)| {
-        let types = match name == Extraction::Values.name() {
-            true => vec![Scalar::Column(Column::Whole(AttributeMap::Attributes)).data_type()],
-            false => vec![DataType::Utf8View; 1 + constants],
-        };
-        Extract {
-            name,
-            signature: Signature::exact(types, Volatility::Immutable),
-        }
-        .into()
-    })
+    Extraction::FUNCTIONS
+        .into_iter()
+        .map(|(name, constants)| {
+            let types = match name == Extraction::Values.name() {
+                true => vec![Scalar::Column(Column::Whole(AttributeMap::Attributes)).data_type()],
+                false => vec![DataType::Utf8View; 1 + constants],
+            };
+            Extract {
+                name,
+                signature: Signature::exact(types, Volatility::Immutable),
+            }
+            .into()
+        })
+        .chain([as_number()])
+}
+
+fn as_number() -> ScalarUDF {
+    let read = |arguments: &[ColumnarValue]| {
+        let texts = ColumnarValue::values_to_arrays(arguments)?;
+        let numbers = texts[0]
+            .as_string_view()
+            .iter()
+            .map(|text| stratum_plan::as_number(text?));
+        Ok(ColumnarValue::Array(Arc::new(Float64Array::from_iter(
+            numbers,
+        ))))
+    };
+    let (takes, gives) = (vec![DataType::Utf8View], DataType::Float64);
+    create_udf(
+        "as_number",
+        takes,
+        gives,
+        Volatility::Immutable,
+        Arc::new(read),
+    )
 }
 
 impl ScalarUDFImpl for Extract {

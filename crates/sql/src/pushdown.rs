@@ -76,14 +76,9 @@ pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
             let text = scalar(signal, &call.args[0]).filter(|it| it.data_type().is_string())?;
             Some(text.extract(Extraction::Pattern))
         }
-        Expr::ScalarFunction(call) if call.name() == "nanvl" => {
-            let Scalar::Float(of) = scalar(signal, &call.args[0])? else {
-                return None;
-            };
-            call.args[1]
-                .as_literal()?
-                .is_null()
-                .then_some(Scalar::Number(of))
+        Expr::ScalarFunction(call) if call.name() == "as_number" => {
+            let text = scalar(signal, &call.args[0]).filter(|it| it.data_type().is_string())?;
+            Some(Scalar::Number(text.into()))
         }
         Expr::Literal(..) => None,
         test => predicate(signal, test).map(|test| Scalar::Test(test.into())),

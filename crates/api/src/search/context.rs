@@ -6,9 +6,9 @@
 use std::{sync::Arc, time::Duration};
 
 use arrow::{
-    array::{ArrayRef, RecordBatch},
+    array::{ArrayRef, AsArray, RecordBatch},
     compute::{cast, concat_batches},
-    datatypes::DataType,
+    datatypes::{DataType, TimestampNanosecondType},
     error::ArrowError,
 };
 use axum::{Json, extract::State, response::Response};
@@ -117,6 +117,8 @@ pub struct SearchContext {
     pub deadline: Instant,
     pub catalog: Catalog,
     pub now: Nanos,
+    /// Where relations look for spans.
+    reach: TimeRange,
     queries: Queries,
     tenant: Tenant,
     started: Instant,
@@ -198,6 +200,7 @@ async fn handle<T: Route>(
             is_preliminary: false,
             deadline: started + timeout,
             catalog,
+            reach: relations::reach(times),
             queries,
             tenant,
             now,
@@ -267,6 +270,20 @@ impl SearchContext {
         self.times = ending_now_unless_told(self.times, self.now);
     }
 
+    /// The same for an exact count, which must agree with the rows of the range. A sender whose clock
+    /// is fast stamps rows ahead of now, so the range then ends after the newest of those.
+    pub async fn end_after_matches_unless_told(&mut self) -> Result<(), Failure> {
+        let asked = self.times;
+        self.end_now_unless_told();
+        if self.times != asked {
+            let ahead = TimeRange::since(self.times.max + 1);
+            let newest = Scans::scan(self, self.search.newest_time(ahead)).await?;
+            let newest = newest.column(0).as_primitive::<TimestampNanosecondType>();
+            self.times.max = newest.values().first().map_or(self.times.max, |&it| it);
+        }
+        Ok(())
+    }
+
     /// Divides the range, as if it ended now if it has no end. With round bounds, the steps are
     /// whole periods of the summaries.
     pub fn steps(&self, count_max: usize) -> Steps {
@@ -303,10 +320,21 @@ impl SearchContext {
 
     /// Resolves the search's relations for the rows of `times`, as far as they have a rare side.
     pub async fn resolve(&mut self, times: TimeRange) -> Result<(), Failure> {
+        self.resolve_part(times, times).await
+    }
+
+    /// The same for only some `times` of the range that was `asked`.
+    pub async fn resolve_part(
+        &mut self,
+        asked: TimeRange,
+        times: TimeRange,
+    ) -> Result<(), Failure> {
+        self.reach = relations::reach(asked);
         if self.search.unresolved().is_some() {
             let mut piece = Piece {
                 search: self.search.clone(),
                 times,
+                reach: self.reach,
             };
             piece.resolve(self).await?;
             self.search = piece.search;
@@ -346,6 +374,7 @@ impl SearchContext {
         let whole = Piece {
             search: self.search.clone(),
             times: request.times,
+            reach: self.reach,
         };
         let is_newest_first = request.first_by_time().is_none_or(|it| it.1);
         let pieces =
@@ -428,13 +457,7 @@ impl SearchContext {
                 true => "/* This search's relations concern too many traces to list. */".to_owned(),
                 false => sql,
             };
-        let sql = match self.search.stats() {
-            Some(stats) => self
-                .search
-                .groups(stats, self.times, self.steps(TIME_STEPS_MAX))
-                .to_string(),
-            None => self.search.plain_sql(self.times),
-        };
+        let sql = self.search.sql(self.times, self.steps(TIME_STEPS_MAX));
         self.queries.replies.respond(&SearchReply {
             particulars,
             snapshot: self.snapshot,

@@ -61,7 +61,7 @@ impl Route for HistogramRequest {
     const EXAMPLE: &str = r#"{"from": "now-15m"}"#;
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
-        context.end_now_unless_told();
+        context.end_after_matches_unless_told().await?;
         let times = context.times;
         let steps = context.steps(self.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
         let buckets = count_by_step(&mut context, times, steps).await?;

@@ -97,7 +97,7 @@ impl Route for PatternsRequest {
     const EXAMPLE: &str = r#"{"from": "now-15m"}"#;
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
-        context.end_now_unless_told();
+        context.end_after_matches_unless_told().await?;
         let (times, steps) = (context.times, context.steps(STEPS_MAX));
         let mut table = None;
         // The names of spans are few, however many the spans are.

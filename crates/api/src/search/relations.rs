@@ -7,6 +7,9 @@
 //! 3. If both sides are large, do that for one piece of the range after another. A piece ends where
 //!    the rest of the search has matched as many rows as a list may have. The pieces' partial results
 //!    add up to the answer, so it is progressive, and a page of rows stops at the first few.
+//!
+//! Invariant: spans are looked for in the [`reach`] of the range that was asked, whichever page or
+//! piece a row is in. So how the work is divided does not change which rows match.
 
 use std::sync::Arc;
 
@@ -58,6 +61,16 @@ impl Scans for Scanner {
 pub struct Piece {
     pub search: Search,
     pub times: TimeRange,
+    /// Where the spans are looked for.
+    pub reach: TimeRange,
+}
+
+/// The times of the spans that the relations of a search of `asked` look at.
+pub fn reach(asked: TimeRange) -> TimeRange {
+    TimeRange {
+        min: asked.min.saturating_sub(REACH),
+        max: asked.max.saturating_add(REACH),
+    }
 }
 
 /// How large a list of ids may be, and what to do about a larger one.
@@ -137,11 +150,7 @@ impl Piece {
     }
 
     fn spans(&self, predicate: Predicate, output: Output) -> ScanRequest {
-        let reach = TimeRange {
-            min: self.times.min.saturating_sub(REACH),
-            max: self.times.max.saturating_add(REACH),
-        };
-        ScanRequest::new(Signal::Spans, reach, predicate, output)
+        ScanRequest::new(Signal::Spans, self.reach, predicate, output)
     }
 
     /// It may leave out the traces in which the search can match nothing.

@@ -176,6 +176,7 @@ pub(super) async fn read_page(
             "`limit` is from 1 to {ROWS_MAX}; follow `next` for more"
         )));
     }
+    let asked = cursor.map_or(context.times, |cursor| cursor.asked);
     if let Some(cursor) = cursor {
         (context.snapshot, context.times) = (Some(cursor.snapshot), cursor.times);
     }
@@ -186,7 +187,7 @@ pub(super) async fn read_page(
             format!("a search with `sort` or `limit` gives its first {SORTED_ROWS_MAX} rows only");
         return Err(Failure::invalid(message));
     }
-    context.resolve(times).await?;
+    context.resolve_part(asked, times).await?;
     let wanted = (skip as usize + limit + 1).min(context.search.limit().unwrap_or(usize::MAX));
     let (_, columns) = context.search.page(times, order, wanted);
     let found = context
@@ -202,6 +203,7 @@ pub(super) async fn read_page(
             let (cursor, times) = (
                 Cursor {
                     snapshot,
+                    asked,
                     times,
                     skip,
                 },

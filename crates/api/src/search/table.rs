@@ -9,7 +9,7 @@ use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use stratum_search::{Cell, GROUPS_MAX, Order, Stats, TIME_STEPS_MAX};
+use stratum_search::{Cell, GROUPS_MAX, Order, Search, Stats, TIME_STEPS_MAX};
 
 use super::{
     context::{Route, SearchContext, cast_to, unreadable},
@@ -70,6 +70,35 @@ impl Route for TableRequest {
 }
 
 async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatch, Failure> {
+    let (mut stats, times) = (stats.clone(), context.times);
+    let (mut table, mut columns) = scan_groups(context, &stats).await?;
+    // Few measures are too large for a float, so only those cost these further scans.
+    let mut is_rounded = false;
+    for column in stats.rounded(&Vec::from_iter(columns.iter().map(cells))) {
+        let asked = stats.clone();
+        let fraction = move |it: &Search| it.any_fraction(&asked, column, times);
+        if !context.is_preview() && context.scan_matches(fraction).await?.num_rows() == 0 {
+            stats.measure_integers(column);
+            is_rounded = true;
+        }
+    }
+    if is_rounded {
+        (table, columns) = scan_groups(context, &stats).await?;
+        context.search.replace_stats(stats.clone());
+    }
+    let rows = stats.finish(&columns.iter().map(cells).collect::<Vec<_>>());
+    let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
+    shown(
+        &take_record_batch(&table, &rows).map_err(unreadable)?,
+        stats.columns(),
+    )
+}
+
+/// The scan's answer, and its columns again with times as integers.
+async fn scan_groups(
+    context: &mut SearchContext,
+    stats: &Stats,
+) -> Result<(RecordBatch, Vec<ArrayRef>), Failure> {
     let (times, steps, asked) = (context.times, context.steps(TIME_STEPS_MAX), stats.clone());
     let table = context
         .scan_matches(move |it| it.groups(&asked, times, steps))
@@ -88,12 +117,7 @@ async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatc
         .iter()
         .map(plain)
         .collect::<Result<Vec<_>, _>>()?;
-    let rows = stats.finish(&columns.iter().map(cells).collect::<Vec<_>>());
-    let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
-    shown(
-        &take_record_batch(&table, &rows).map_err(unreadable)?,
-        stats.columns(),
-    )
+    Ok((table, columns))
 }
 
 fn cells(column: &ArrayRef) -> Vec<Cell<'_>> {

@@ -32,6 +32,7 @@ mod retention;
 mod retries;
 mod sdks;
 mod search;
+mod search_corners;
 mod sickness;
 mod sql;
 mod throttling;

@@ -1,0 +1,160 @@
+//! A `stats` step and those after it as one statement, for people to read and to run.
+//!
+//! Invariant: it gives the rows of [`Stats::finish`], in their order.
+
+use itertools::Itertools;
+use stratum_plan::{Literal, Measure, Scalar, SortKey};
+
+use super::{GroupStep, Stats, Test};
+use crate::{spell::identifier, time::Steps};
+
+/// A column of the groups.
+struct Named {
+    /// In quotes.
+    name: String,
+    is_text: bool,
+    is_time: bool,
+}
+
+/// One `SELECT` from the groups.
+struct Select {
+    from: String,
+    tests: Vec<String>,
+    order: Vec<String>,
+    limit: Option<usize>,
+}
+
+impl Stats {
+    /// `matches` is a table and its `WHERE`.
+    pub(crate) fn sql(&self, matches: &str, steps: Steps) -> String {
+        let output = self.output(steps);
+        let (keys, measures) = output.parts();
+        let values = keys
+            .iter()
+            .map(Scalar::to_string)
+            .chain(measures.iter().map(Measure::to_string));
+        let types = keys
+            .iter()
+            .map(Scalar::data_type)
+            .chain(measures.iter().map(Measure::data_type));
+        let columns = Vec::from_iter(types.enumerate().map(|(column, data_type)| {
+            let name = &self.names[column];
+            Named {
+                name: match self.names[..column].contains(name) {
+                    true => identifier(&format!("{name} {}", column + 1)),
+                    false => identifier(name),
+                },
+                is_text: data_type.is_string(),
+                is_time: data_type.is_temporal(),
+            }
+        }));
+        let values = values
+            .zip(&columns)
+            .map(|(value, it)| format!("{value} AS {}", it.name));
+        let mut from = format!("SELECT {} FROM {matches}", values.format(", "));
+        if !keys.is_empty() {
+            from += &format!(" GROUP BY {}", (1..=keys.len()).format(", "));
+        }
+        let sorted = |keys: &[SortKey]| {
+            keys.iter()
+                .map(|it| columns[it.column].sorted(it.descending))
+                .collect_vec()
+        };
+        let ties = columns[..keys.len()].iter().map(|it| it.name.clone());
+        let mut select = Select {
+            from,
+            tests: Vec::new(),
+            order: sorted(&self.default_order())
+                .into_iter()
+                .chain(ties)
+                .collect(),
+            limit: None,
+        };
+        for step in &self.steps {
+            if select.limit.is_some() {
+                select.from = select.sql("*");
+                (select.tests, select.limit) = (Vec::new(), None);
+            }
+            match step {
+                GroupStep::Where(test) => select.tests.push(test.sql(&columns)),
+                GroupStep::Sort(keys) => select.order = [sorted(keys), select.order].concat(),
+                GroupStep::Limit(limit) => select.limit = Some(*limit),
+            }
+        }
+        select.sql(
+            &self
+                .shown
+                .iter()
+                .unique()
+                .map(|&it| &columns[it].name)
+                .join(", "),
+        )
+    }
+}
+
+impl Select {
+    fn sql(&self, columns: &str) -> String {
+        let mut sql = format!("SELECT {columns} FROM ({})", self.from);
+        if !self.tests.is_empty() {
+            sql += &format!(" WHERE {}", self.tests.join(" AND "));
+        }
+        sql += &format!(" ORDER BY {}", self.order.iter().unique().format(", "));
+        sql.extend(self.limit.map(|limit| format!(" LIMIT {limit}")));
+        sql
+    }
+}
+
+impl Named {
+    /// As `Cell::order` has it.
+    fn sorted(&self, descending: bool) -> String {
+        let name = &self.name;
+        match (self.is_text, descending) {
+            (false, false) => name.clone(),
+            (false, true) => format!("{name} DESC NULLS LAST"),
+            (true, false) => format!("as_number({name}), {name}"),
+            (true, true) => format!("{name} IS NULL, as_number({name}) DESC, {name} DESC"),
+        }
+    }
+
+    /// A time is its nanoseconds.
+    fn value(&self) -> String {
+        match self.is_time {
+            true => format!("CAST({} AS BIGINT)", self.name),
+            false => self.name.clone(),
+        }
+    }
+}
+
+impl Test {
+    fn sql(&self, columns: &[Named]) -> String {
+        let joined = |parts: &[Self], by| match parts {
+            [only] => only.sql(columns),
+            _ => format!("({})", parts.iter().map(|it| it.sql(columns)).format(by)),
+        };
+        match self {
+            Self::All(parts) => joined(parts, " AND "),
+            Self::Any(parts) => joined(parts, " OR "),
+            Self::Not(part) => format!("({}) IS NOT TRUE", part.sql(columns)),
+            Self::Number(column, comparison, bound) => {
+                let (value, test) = (
+                    columns[*column].value(),
+                    format!("{} {bound}", comparison.symbol()),
+                );
+                match (columns[*column].is_text, bound.large_integer()) {
+                    (false, _) => format!("{value} {test}"),
+                    (true, None) => format!("as_number({value}) {test}"),
+                    (true, Some(_)) => format!(
+                        "coalesce(TRY_CAST({value} AS BIGINT) {test}, as_number({value}) {test})"
+                    ),
+                }
+            }
+            Self::Text(column, regex) => {
+                let (value, regex) = (columns[*column].value(), Literal::from(regex.as_str()));
+                match columns[*column].is_text {
+                    true => format!("regexp_like({value}, {regex})"),
+                    false => format!("regexp_like(CAST({value} AS VARCHAR), {regex})"),
+                }
+            }
+        }
+    }
+}

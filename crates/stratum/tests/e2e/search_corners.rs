@@ -1,0 +1,265 @@
+//! Searches at the corners of the language: what is pasted, units, large numbers, long traces, and
+//! the SQL that is shown for them.
+
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use opentelemetry_proto::tonic::trace::v1::{Span, Status};
+use serde_json::{Value, json};
+
+use crate::bed::Bed;
+use crate::records::*;
+use crate::search::{ask, cells, line};
+
+const MINUTE: u64 = 60 * SECOND;
+const BIG: i64 = 1_234_567_890_123_456_700;
+
+/// Each has a body, and at most one attribute.
+async fn bed_with(logs: &[(&str, &str, &str)]) -> Bed {
+    let (bed, time) = (Bed::single().await, now() - MINUTE);
+    let logs = logs.iter().zip(0..).map(|(&(body, key, value), number)| {
+        line(
+            time + number,
+            "",
+            body,
+            &[(key, value)][..usize::from(!key.is_empty())],
+        )
+    });
+    bed.store(&logs_of("app", logs)).await;
+    bed
+}
+
+async fn check_bodies(bed: &Bed, query: &str, expected: &[&str]) {
+    let answer = ask(bed, "", json!({ "query": query, "order": "oldest" })).await;
+    assert_eq!(cells(&answer, "/body"), expected, "{query}");
+    let by_sql = bed.rows(answer["sql"].as_str().unwrap()).await;
+    assert_eq!(by_sql.as_array().unwrap().len(), expected.len(), "{query}");
+}
+
+/// Its SQL must give the same table.
+async fn table(bed: &Bed, signal: &str, query: &str) -> Value {
+    let mut answer = ask(bed, "/table", json!({ "query": query, "signal": signal })).await;
+    let sql = answer["sql"].as_str().unwrap();
+    assert_eq!(bed.rows(sql).await, answer["rows"], "{query}: {sql}");
+    answer["rows"].take()
+}
+
+#[tokio::test]
+async fn what_is_pasted_keeps_its_punctuation() {
+    let (in_json, coloured) = (
+        r#"{"log":"ok error=\"\""}"#,
+        "\x1b[2merror\x1b[0m\x1b[2m=\x1b[0m\"\"",
+    );
+    let failed = r#"ledger lasterror="" error="\"x\" failed""#;
+    let (paid, also_paid) = (
+        r#"GET /users/{id} {"state":"paid"}"#,
+        r#"{} {"a":1} {"state":"paid"}"#,
+    );
+    let bed = bed_with(&[
+        ("GET path=/", "", ""),
+        ("no path to host", "", ""),
+        (r#"done error="""#, "", ""),
+        (in_json, "", ""),
+        (coloured, "", ""),
+        (failed, "", ""),
+        (r#"user="bob""#, "", ""),
+        (r#"user="bob smith""#, "", ""),
+        ("login", "http.route", "/login"),
+        ("home", "http.route", "/"),
+        ("syslog", "host.name", "db-1"),
+        ("postgres", "service.name", "postgres"),
+        ("minus one", "code", "-1"),
+        ("seven", "code", "7"),
+        (paid, "", ""),
+        (also_paid, "", ""),
+    ])
+    .await;
+    for (query, expected) in [
+        ("path=/", &["GET path=/"][..]),
+        (r#""path=/""#, &["GET path=/"]),
+        (r#"error="""#, &[r#"done error="""#, in_json, coloured]),
+        (r#"ledger -error="""#, &[failed]),
+        (r#"user="bob""#, &[r#"user="bob""#]),
+        ("http.route:(/login OR /)", &["login", "home"]),
+        ("host.name:db-1", &["syslog"]),
+        ("service.name:postgres", &["postgres"]),
+        ("service.name:app seven", &["seven"]),
+        ("code:(-1 OR -2)", &["minus one"]),
+        ("| parse json | where state:paid", &[paid, also_paid]),
+    ] {
+        check_bodies(&bed, query, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn numbers_have_units_and_stay_exact() {
+    let ids = [0, 1, 2].map(|more| (BIG + more).to_string());
+    let bed = bed_with(&[
+        ("slow", "duration_ms", "5000"),
+        ("fast", "duration_ms", "20"),
+        ("long", "waitSeconds", "1.5"),
+        ("b", "id", &ids[1]),
+        ("a", "id", &ids[0]),
+        ("c", "id", &ids[2]),
+        ("hash", "hash", "18446744073709551615"),
+        ("other hash", "hash", "18446744073709551614"),
+        ("five", "size", "5"),
+        ("six", "size", "0.6e1"),
+        ("commit", "size", "12e45678"),
+        ("other commit", "size", "12345e12"),
+        ("level", "size", "inf"),
+    ])
+    .await;
+    for (query, expected) in [
+        ("duration_ms:5s", &["slow"][..]),
+        ("waitSeconds>1200ms", &["long"]),
+        (&format!("id>{BIG}"), &["b", "c"]),
+        (&format!("id>={}", BIG + 2), &["c"]),
+        ("hash>18446744073709551614", &["hash"]),
+        ("size>5", &["six"]),
+    ] {
+        check_bodies(&bed, query, expected).await;
+    }
+    for (query, expected) in [
+        (
+            "| stats max(duration_ms) by body | where max>1s | fields body",
+            json!([["slow"]]),
+        ),
+        (
+            "| stats min(duration_ms) as m by body | where m<1s | fields body",
+            json!([["fast"]]),
+        ),
+        (
+            "| stats count() by duration_ms | where duration_ms:5s",
+            json!([["5000", 1]]),
+        ),
+        (
+            "| stats max(id), min(id), sum(id)",
+            json!([[BIG + 2, BIG, 3 * BIG + 3]]),
+        ),
+        (
+            "id:* | stats count() by id | sort -id | limit 1",
+            json!([[ids[2], 1]]),
+        ),
+        (
+            &format!("| stats count() by id | where id<{}", BIG + 1),
+            json!([[ids[0], 1]]),
+        ),
+        (
+            "| sort -id | limit 3 | fields body",
+            json!([["c"], ["b"], ["a"]]),
+        ),
+        ("| stats sum(size)", json!([[11.0]])),
+    ] {
+        assert_eq!(table(&bed, "logs", query).await, expected, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn the_sql_that_is_shown_has_every_step() {
+    let (bed, time) = (Bed::single().await, now() - MINUTE);
+    for (service, numbers) in [
+        ("cart", 1..5),
+        ("pay", 5..13),
+        ("9", 13..25),
+        ("10", 25..37),
+    ] {
+        let spans = numbers.map(|number: u64| Span {
+            end_time_unix_nano: time + SECOND - number * 1000,
+            ..span(
+                number.into(),
+                number,
+                &format!("op {}", number % 11),
+                time + number,
+            )
+        });
+        bed.store(&spans_of(service, spans)).await;
+    }
+    for query in [
+        "| sort -duration | limit 3 | fields name, duration",
+        "| limit 3 | fields time, name",
+        r#"| parse "op *" as n | sort -n, service | fields n, span_id"#,
+        r#"| parse "op *" as name | sort name | limit 5 | fields name"#,
+        "| stats count() by service",
+        "| stats count() by service | limit 1",
+        "| stats count() by service | where count>4 -service:1*",
+        "| stats max(duration) by service | sort -max | limit 2 | sort service | limit 1",
+        "| stats count(), max(duration) by service | sort -service | fields service, count",
+        "| stats count() as n, count() by time(1h), bucket(duration) | where bucket:700ms",
+        "| stats count(), count(), p50(duration), max(time) by host | where p50>1ms",
+    ] {
+        assert_ne!(table(&bed, "spans", query).await, json!([]), "{query}");
+    }
+}
+
+#[tokio::test]
+async fn counts_without_an_end_have_the_rows_of_a_fast_clock() {
+    let (bed, time) = (Bed::single().await, now());
+    let logs = [log(time - MINUTE, "tick"), log(time + HOUR, "tock")];
+    bed.store(&logs_of("ahead", logs)).await;
+    let page = ask(&bed, "", json!({})).await;
+    assert_eq!(cells(&page, "/body"), ["tock", "tick"]);
+    let same = json!({ "from": page["from"], "to": page["to"], "snapshot": page["snapshot"] });
+    for route in ["/histogram", "/patterns"] {
+        assert_eq!(ask(&bed, route, same.clone()).await["total"], 2, "{route}");
+    }
+}
+
+fn failed_step(trace: u128, start: u64) -> Span {
+    Span {
+        parent_span_id: 1u64.to_be_bytes().into(),
+        status: Some(Status {
+            code: 2,
+            ..Status::default()
+        }),
+        ..span(trace, 2, "step", start)
+    }
+}
+
+#[tokio::test]
+async fn relations_reach_as_far_on_every_page_and_in_every_piece() {
+    let (bed, start) = (Bed::single().await, now() - 55 * MINUTE);
+    let job = [
+        span(1, 1, "job", start),
+        failed_step(1, start + 50 * MINUTE),
+    ];
+    bed.store(&spans_of("job", job)).await;
+    let logs = (0..50).map(|minute| LogRecord {
+        trace_id: 1u128.to_be_bytes().into(),
+        span_id: 1u64.to_be_bytes().into(),
+        ..log(start + minute * MINUTE, "batch")
+    });
+    bed.store(&logs_of("job", logs)).await;
+    for (query, order, expected) in [
+        ("in_trace:(status:error)", "newest", 50),
+        ("under:(name:job)", "oldest", 50),
+    ] {
+        let mut request = json!({ "query": query, "order": order, "limit": 10, "from": "now-2h" });
+        let mut rows = 0;
+        loop {
+            let mut page = ask(&bed, "", request.clone()).await;
+            rows += cells(&page, "/body").len();
+            request["cursor"] = page["next"].take();
+            if request["cursor"].is_null() {
+                break;
+            }
+        }
+        assert_eq!(rows, expected, "{query}");
+    }
+
+    // Neither side is rare, so the range is taken in pieces.
+    let orders = (2..21_002).map(|trace: u64| (u128::from(trace), start + trace * SECOND / 50));
+    let placed = orders
+        .clone()
+        .map(|(trace, time)| span(trace, 1, "order", time));
+    bed.store(&spans_of("orders", placed)).await;
+    let settled = orders.map(|(trace, time)| failed_step(trace, time + 30 * MINUTE));
+    bed.store(&spans_of("settle", settled)).await;
+    for (relation, expected) in [("in_trace", 21_000), ("-in_trace", 0)] {
+        let query = format!("service:orders {relation}:(service:settle)");
+        let request = json!({ "query": query, "signal": "spans", "from": "now-2h" });
+        assert_eq!(
+            ask(&bed, "/histogram", request).await["total"],
+            expected,
+            "{query}"
+        );
+    }
+}
