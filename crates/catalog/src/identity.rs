@@ -14,10 +14,20 @@ pub const FOLDER: &str = "catalog/store";
 /// The path of the manifest's copy, if there is one.
 pub async fn check_unmixed(bucket: &dyn Bucket) -> Result<Option<String>> {
     let mut paths = bucket.list(FOLDER).await?;
+    paths.retain(|path| is_copy(path));
     match &paths[..] {
         [first, second, ..] => Err(mixed(first, second)),
         _ => Ok(paths.pop()),
     }
+}
+
+/// Anything else in the folder is somebody else's.
+fn is_copy(path: &str) -> bool {
+    let name = path
+        .strip_prefix(FOLDER)
+        .and_then(|it| it.strip_prefix('/'));
+    let id = name.and_then(|it| it.strip_suffix(".json"));
+    id.is_some_and(|id| id.len() == 16 && id.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 pub fn mixed(first: &str, second: &str) -> CatalogError {

@@ -52,12 +52,12 @@ mod watched;
 mod world;
 
 pub use catalog::{
-    Catalog, Claim, Clock, CommitOutcome, Committed, DataFiles, Holder, Progress, Recovery, Status,
-    SwapOutcome, recover,
+    Catalog, Claim, Clock, CommitOutcome, Committed, DataFiles, Holder, InDoubt, Opened, Progress,
+    Recovery, Status, SwapOutcome, recover,
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use protocol::Node;
-pub use rebuild::Upload;
+pub use rebuild::{Doubt, Upload};
 pub use settings::Settings;
 pub use state::{Fingerprint, Snapshot, Totals};

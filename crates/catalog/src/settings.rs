@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stratum_wire::message;
 
 /// Kept in the store, so that all nodes agree on them. Only the retention can change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub struct Settings {
     /// How long a node that has lost the leader goes on answering.
     pub stale_limit: Duration,
 }
+message!(Settings { 1 retention, 2 grace, 3 snapshot_lifetime, 4 query_timeout_max, 5 stale_limit });
 
 impl Default for Settings {
     fn default() -> Self {

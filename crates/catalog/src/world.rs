@@ -56,6 +56,11 @@ pub trait Bucket: Send + Sync {
     /// Deletes a control object, if it is there.
     async fn remove(&self, path: &str) -> Result<()>;
     async fn delete(&self, objects: &[ObjectName]) -> Result<()>;
+    /// Deletes what writers that were killed at least `age` ago have left, where a PUT leaves
+    /// anything.
+    async fn remove_unfinished(&self, _age: Duration) -> Result<()> {
+        Ok(())
+    }
     async fn has_ledger(&self) -> Result<bool>;
     /// Fences every ledger that was opened before: what they wrote is visible in this one, or never
     /// will be anywhere.

@@ -101,15 +101,20 @@ impl Packed {
     }
 
     pub fn unpack(&self) -> Result<Vec<u64>, Damage> {
-        self.unpack_as()
+        self.unpack_as(Self::NUMBERS_MAX)
     }
 
     /// For numbers that had at most 32 bits.
     pub fn unpack_narrow(&self) -> Result<Vec<u32>, Damage> {
-        self.unpack_as()
+        self.unpack_as(Self::NUMBERS_MAX)
     }
 
-    fn unpack_as<T>(&self) -> Result<Vec<T>, Damage>
+    /// For a number for each of so many `rows`, however many those are.
+    pub(crate) fn unpack_by_row(&self, rows: u64) -> Result<Vec<u64>, Damage> {
+        self.unpack_as(rows)
+    }
+
+    fn unpack_as<T>(&self, numbers_max: u64) -> Result<Vec<T>, Damage>
     where
         T: Copy + From<u8> + Shl<usize, Output = T> + BitOrAssign,
     {
@@ -119,7 +124,7 @@ impl Packed {
         )?;
         let mut numbers = Vec::new();
         for (byte, plane) in self.planes.iter().enumerate() {
-            let plane = compression::decompress(plane, Self::NUMBERS_MAX)?;
+            let plane = compression::decompress(plane, numbers_max)?;
             Damage::check(
                 byte == 0 || plane.len() == numbers.len(),
                 "the bytes of some numbers are missing",

@@ -63,6 +63,19 @@ struct Flush {
     refused: Vec<ObjectName>,
 }
 
+impl Flush {
+    /// A recovery may have kept a file whose commit was refused. Rows without an id would then be
+    /// doubled by building them again, as the `next` file, so the outcome counts as unknown.
+    fn check_refusals_stand(&self, next: ObjectName) -> Result<ObjectName, WriteError> {
+        match self.refused.first() {
+            Some(first) if next.began.may_be_recovered_since(first.began) => Err(
+                WriteError::unavailable("the catalog was recovered while this request was stored"),
+            ),
+            _ => Ok(next),
+        }
+    }
+}
+
 impl Flusher {
     /// Why a request that came now would only be refused later, if it would.
     pub fn check_room(&self) -> Result<(), WriteError> {
@@ -90,7 +103,8 @@ impl Flusher {
                 ))
             } else {
                 let object = self.catalog.new_object(tenant, Kind::Data);
-                object.map_err(WriteError::unavailable)
+                let object = object.map_err(WriteError::unavailable);
+                object.and_then(|object| flush.check_refusals_stand(object))
             };
             match object {
                 Err(error) => refuse(members, error),

@@ -73,6 +73,17 @@ impl fmt::Display for Tenant {
 pub struct Version(pub u64);
 newtype!(Version(u64));
 
+impl Version {
+    /// How far a recovery skips ahead. The lost catalog's last versions may have left no trace in
+    /// the bucket, though clients have seen them. This is years of versions.
+    pub const RECOVERY_GAP: u64 = 1 << 30;
+
+    /// Whether the catalog may have been recovered between `earlier` and this version.
+    pub fn may_be_recovered_since(self, earlier: Self) -> bool {
+        self.0.saturating_sub(earlier.0) >= Self::RECOVERY_GAP
+    }
+}
+
 impl fmt::Display for Version {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(formatter)

@@ -18,14 +18,18 @@ pub struct Lineage {
     /// For a flushed file: the ids of its requests and blocks, and the rows under each. It is an
     /// encoded `stratum_dedup::FileIds`.
     pub ids: Bytes,
+    /// For a merged file: how many rows the inputs had. Early files say 0.
+    pub input_rows: u64,
 }
-message!(Lineage { 1 inputs, 2 replaces, 3 ids });
+message!(Lineage { 1 inputs, 2 replaces, 3 ids, 20 input_rows });
 
 impl Lineage {
     pub fn of_merge<'a>(inputs: impl IntoIterator<Item = &'a Arc<Entry>>) -> Self {
-        Self {
-            inputs: inputs.into_iter().map(|it| it.object.clone()).collect(),
-            ..Self::default()
+        let mut lineage = Self::default();
+        for input in inputs {
+            lineage.inputs.push(input.object.clone());
+            lineage.input_rows += input.rows;
         }
+        lineage
     }
 }

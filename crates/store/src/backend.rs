@@ -5,14 +5,18 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    client::SpawnedReqwestConnector,
+    client::{ReqwestConnector, SpawnedReqwestConnector},
     local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
 };
 use tokio::runtime::Handle;
 
-use crate::error::{Result, StoreError};
+use crate::{
+    error::{Result, StoreError},
+    folder_listing::FolderListing,
+    foreign::SkipForeignKeys,
+};
 
 pub(crate) struct Backend {
     pub name: String,
@@ -68,6 +72,10 @@ impl Backend {
         std::fs::create_dir_all(folder)?;
         let folder = std::fs::canonicalize(folder)?;
         let files = LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true);
+        let files = FolderListing {
+            files: Arc::new(files),
+            root: folder.clone(),
+        };
         Ok(Self {
             name: folder.display().to_string(),
             folder: Some(folder),
@@ -108,9 +116,11 @@ impl Backend {
         let builder = builder.with_bucket_name(bucket).with_allow_http(true);
         // A connection is served by the runtime that opened it, and a lease must not meet one of a
         // busier runtime.
-        let mut control = builder.clone();
+        let listings = SkipForeignKeys(ReqwestConnector::default());
+        let mut control = builder.clone().with_http_connector(listings);
         if let Ok(runtime) = Handle::try_current() {
-            control = control.with_http_connector(SpawnedReqwestConnector::new(runtime));
+            let listings = SkipForeignKeys(SpawnedReqwestConnector::new(runtime));
+            control = control.with_http_connector(listings);
         }
         let control = client(control, 3)?;
         // Data carries its own checksums, and its requests have deadlines that fit their size.

@@ -13,6 +13,8 @@ mod budget;
 mod cache;
 mod error;
 pub mod faulty;
+mod folder_listing;
+mod foreign;
 mod hedge;
 mod join;
 mod probe;
@@ -22,7 +24,7 @@ mod retry;
 mod throttle;
 mod wait_clock;
 
-use std::{fmt, path::Path, sync::Arc};
+use std::{fmt, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -208,6 +210,20 @@ impl Store {
     /// are left out.
     pub fn list(&self, kind: Kind) -> BoxStream<'static, Result<ObjectName>> {
         self.bucket.list(kind)
+    }
+
+    /// In a folder, deletes what killed writers left under `prefix` at least `age` ago, if the path
+    /// that they were writing `is_own`. In a bucket they leave nothing.
+    pub async fn remove_unfinished(
+        &self,
+        prefix: &str,
+        age: Duration,
+        is_own: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let Some(root) = self.folder() else {
+            return Ok(());
+        };
+        Ok(folder_listing::remove_unfinished(root.into(), prefix.into(), age, is_own).await?)
     }
 }
 

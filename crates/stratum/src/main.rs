@@ -79,7 +79,7 @@ fn main() -> ExitCode {
         }
         Command::Recover(args) => {
             tracing_subscriber::registry().with(logging("error")).init();
-            recover::run(args)
+            return recover::run(args).unwrap_or_else(report);
         }
         Command::Client(command) => return command.run(),
         Command::Completion { shell } => {

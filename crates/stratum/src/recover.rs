@@ -1,32 +1,40 @@
 //! `stratum recover`: the catalog does the work, and this reads data files for it and reports.
 
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{fmt::Display, process::ExitCode, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
-use stratum_catalog::{CatalogError, DataFiles, Progress, Recovery, Result, Upload};
+use stratum_catalog::{
+    CatalogError, DataFiles, InDoubt, Opened, Progress, Recovery, Result, Upload,
+};
 use stratum_format::FormatError;
 use stratum_model::{Entry, Kind, ObjectName};
 use stratum_store::{Store, without_echo};
 use tokio::time::Instant;
 
-use crate::flags::STORE_DEFAULT;
+use crate::{flags::STORE_DEFAULT, verify::check_object};
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 /// Bytes can be damaged on their way, too.
 const ATTEMPTS: usize = 3;
+/// The store can be served, but may lack records or hold some twice.
+const EXIT_IN_DOUBT: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The store. No node may be running on it
     #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
     store: String,
+    /// Goes on even if data files or checkpoints are lost too, and keeps every record that any sound
+    /// file holds. Some may then be there twice, in which case it exits with 3
+    #[arg(long)]
+    keep_all: bool,
 }
 
 #[tokio::main]
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (store, shown) = (Store::open(&args.store)?, Mutex::new(Instant::now()));
     let show = |progress| match progress {
         Progress::Listing => eprintln!("Listing the bucket."),
@@ -39,8 +47,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Progress::Writing => eprintln!("Writing the catalog."),
     };
-    report(&stratum_catalog::recover(store.clone(), &Files(store), &show).await?);
-    Ok(())
+    let in_doubt = match args.keep_all {
+        true => InDoubt::KeepAll,
+        false => InDoubt::Stop,
+    };
+    let recovery = stratum_catalog::recover(store.clone(), &Files(store), in_doubt, &show).await?;
+    report(&recovery);
+    Ok(match recovery.doubts.is_empty() {
+        true => ExitCode::SUCCESS,
+        false => ExitCode::from(EXIT_IN_DOUBT),
+    })
 }
 
 fn report(recovery: &Recovery) {
@@ -51,7 +67,7 @@ fn report(recovery: &Recovery) {
     let (files, rows) = data.fold((0, 0), |(files, rows), it| (files + 1, rows + it.rows));
     let source = match recovery.checkpoint {
         Some(version) => format!("the checkpoint of snapshot {version} and the uploads since"),
-        None => "the data files alone, as there is no checkpoint".into(),
+        None => "the data files alone".into(),
     };
     println!(
         "Snapshot {}: {rows} records in {files} data files, from {source}.",
@@ -63,10 +79,14 @@ fn report(recovery: &Recovery) {
             recovery.repeats
         );
     }
-    println!(
-        "The retention is {}. If it was changed in the last minutes, set it again with `stratum retention`.",
-        humantime::format_duration(recovery.retention)
-    );
+    let retention = humantime::format_duration(recovery.retention);
+    if recovery.is_retention_known {
+        println!("The retention is {retention}.");
+    } else {
+        println!(
+            "The retention is {retention}, which hides nothing, because commits/ does not say what it last was. Set it with `stratum retention`."
+        );
+    }
     if recovery.has_new_settings {
         println!(
             "The store's settings were lost too. The grace and the lifetimes are now the defaults."
@@ -76,16 +96,24 @@ fn report(recovery: &Recovery) {
         println!("The old catalog is in {folder}/. Delete that once you are satisfied.");
     }
     list(
+        "The store may lack records, or hold some twice, because:",
+        &recovery.doubts,
+    );
+    list(
         "These files are kept, but may hold records that others hold too:",
         &recovery.doubtful,
     );
     list(
-        "These are damaged, and left out. A data file's records are lost, and a file of ids lets retries be stored twice:",
-        &recovery.damaged,
+        "These files are missing or damaged, and queries of their times will fail until they are put back:",
+        &recovery.unreadable,
     );
     list(
-        "These files are missing, and queries of their times will fail. If checkpoints/ came from an older copy, delete it and run this again:",
-        &recovery.missing,
+        "These are copies of damaged data files that are left out. Stratum will never delete them:",
+        &recovery.saved,
+    );
+    list(
+        "These are damaged, and were passed over. A damaged file of ids lets retries be stored twice:",
+        &recovery.damaged,
     );
     println!("The store can be served.");
 }
@@ -118,18 +146,25 @@ impl Files {
 
 #[async_trait]
 impl DataFiles for Files {
-    async fn describe(&self, file: &ObjectName) -> Result<Option<Upload>> {
+    async fn open(&self, file: &ObjectName) -> Result<Opened> {
+        let mut upload = None;
         for _ in 0..ATTEMPTS {
-            match stratum_format::describe(file, &self.download(file).await?) {
-                Ok(described) => {
-                    let (entry, lineage) = (Arc::new(described.entry), described.lineage);
-                    return Ok(Some(Upload { entry, lineage }));
+            let whole = self.download(file).await?;
+            let checked = stratum_format::describe(file, &whole).and_then(|described| {
+                let (entry, lineage) = (Arc::new(described.entry), described.lineage);
+                check_object(&upload.insert(Upload { entry, lineage }).entry, &whole)
+            });
+            match checked {
+                Ok(()) => {
+                    let is_damaged = false;
+                    return Ok(Opened { upload, is_damaged });
                 }
                 Err(FormatError::Damaged { .. }) => {}
                 Err(error) => return Err(unusable(error)),
             }
         }
-        Ok(None)
+        let is_damaged = true;
+        Ok(Opened { upload, is_damaged })
     }
 
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {

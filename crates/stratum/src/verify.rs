@@ -234,7 +234,7 @@ async fn check_round(
 
 /// Every byte that Stratum reads is under a checksum. Parquet's footer, which is there for other
 /// readers, is not.
-fn check_object(entry: &Entry, whole: &bytes::Bytes) -> Result<(), FormatError> {
+pub fn check_object(entry: &Entry, whole: &bytes::Bytes) -> Result<(), FormatError> {
     let footer = verified(&entry.object, whole, entry.footer)?;
     let extents: Vec<_> = match entry.object.kind {
         Kind::Data => Footer::decode(entry, &footer)?.all_extents().collect(),

@@ -15,6 +15,6 @@ pub use claiming::Claim;
 pub use clock::Clock;
 pub use handle::Catalog;
 pub use holding::Holder;
-pub use recovering::{DataFiles, Progress, Recovery, recover};
+pub use recovering::{DataFiles, InDoubt, Opened, Progress, Recovery, recover};
 pub use status::Status;
 pub use writing::{CommitOutcome, Committed, SwapOutcome};

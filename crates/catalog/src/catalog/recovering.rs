@@ -3,11 +3,13 @@
 //!
 //! 1. Take the lead, as a node would, and hold it to the end.
 //! 2. Work out the live files and the stored ids, from the newest checkpoint and the uploads since
-//!    (`rebuild`). Files that repeat some rows of another are written again without them.
-//! 3. Save the outcome as a checkpoint, of a version far beyond any in the bucket. From here on
-//!    nodes refuse the old catalog as out of date, and a second attempt starts from this outcome.
-//! 4. Move the old catalog aside, and write the new one, its head last. Nodes refuse a catalog
-//!    without a head too.
+//!    (`rebuild`). If that leaves a doubt, stop, unless told to go on. Nothing has changed so far.
+//! 3. Files that repeat some rows of another are written again without them.
+//! 4. Save the outcome as a commit's copy and a checkpoint, of a version far beyond any in the
+//!    bucket. From here on nodes refuse the old catalog as out of date, and a second attempt starts
+//!    from this outcome.
+//! 5. Move the old catalog aside, and write the new one under a path of its own, its head last.
+//!    Nodes refuse a catalog without a head too.
 //!
 //! So it can be killed at any step and run again. It deletes no data file: those that it leaves out
 //! are unknown to the new catalog, and wait out the grace.
@@ -18,7 +20,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use stratum_dedup::{Ids, Manifest, Pack};
-use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, Version};
+use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, Version, nanos};
 use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::time::sleep;
@@ -27,17 +29,19 @@ use crate::{
     config::Config,
     election::{self, Claim, Elector, Found},
     error::{CatalogError, Result},
-    leader::{self, Leadership, Mark, Surroundings, UNKNOWN_PATH, rows},
-    rebuild::{Checkpoint, Upload, rebuild, rebuild_ids, uploads_to_open},
+    leader::{self, CommitCopy, CopyName, Leadership, Mark, Surroundings, UNKNOWN_PATH, rows},
+    rebuild::{Checkpoint, Doubt, Survey, Upload, files_to_open, files_to_search, rebuild},
     settings::Settings,
     state::{Head, Position, Record, State, Timeline},
-    system::{ClusterManifest, Process, StoreBucket, set_ledger_aside},
-    world::Batch,
+    system::{ClusterManifest, Process, StoreBucket, replace_ledger},
+    world::{Batch, Bucket, Condition},
 };
 
-/// The lost catalog's last versions may have left no trace in the bucket, though clients have seen
-/// them. This is years of versions.
-const VERSION_GAP: u64 = 1 << 30;
+/// Ten years. It stands in for a retention that is not known, and so must hide nothing, now or later.
+const RETENTION_IF_UNKNOWN: Duration = Duration::from_hours(87_660);
+/// Where damaged data files are copied, since what the catalog does not list is deleted in the end.
+const DAMAGED_FOLDER: &str = "damaged";
+const DOUBTS_SHOWN_MAX: usize = 20;
 /// A lease that is still held after this long is being renewed.
 const LEASE_WAIT: Duration = Duration::from_secs(8);
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
@@ -47,11 +51,28 @@ const RECORDS_PER_WRITE: usize = 50_000;
 /// What a recovery needs done to data files, of whose insides the catalog knows nothing.
 #[async_trait]
 pub trait DataFiles: Send + Sync {
-    /// `None` if the file is damaged.
-    async fn describe(&self, file: &ObjectName) -> Result<Option<Upload>>;
+    /// Reads all of the file.
+    async fn open(&self, file: &ObjectName) -> Result<Opened>;
     /// Uploads as `output` the rows of `input` that are not `repeats`. Its lineage must be that of
     /// a merge.
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry>;
+}
+
+/// What reading a data file showed.
+pub struct Opened {
+    /// `None` if its footer or its lineage is damaged.
+    pub upload: Option<Upload>,
+    /// Whether any part of it fails its checksum.
+    pub is_damaged: bool,
+}
+
+/// What a recovery does if it cannot be sure of having every acknowledged record once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InDoubt {
+    /// It fails, and has changed nothing.
+    Stop,
+    /// It keeps every record that any sound file holds, perhaps twice.
+    KeepAll,
 }
 
 /// How far a recovery has come.
@@ -69,18 +90,24 @@ pub struct Recovery {
     /// The version of the checkpoint that it started from.
     pub checkpoint: Option<Version>,
     pub retention: Duration,
+    /// Otherwise `retention` is one that hides nothing.
+    pub is_retention_known: bool,
     pub live: Vec<Arc<Entry>>,
-    /// Rows that were uploaded twice, and cut out of one file.
-    pub repeats: usize,
+    /// Rows that were uploaded twice, and are kept once.
+    pub repeats: u64,
+    /// If there are none, the store has every acknowledged record once.
+    pub doubts: Vec<Doubt>,
     /// Live files that may repeat rows of others.
     pub doubtful: Vec<ObjectName>,
-    /// Live data files that are not in the bucket.
-    pub missing: Vec<ObjectName>,
-    /// The paths of uploads and segments of ids that could not be read, and were left out.
+    /// Live data files that are damaged, or not in the bucket.
+    pub unreadable: Vec<ObjectName>,
+    /// The copies that were made of damaged data files that are left out.
+    pub saved: Vec<String>,
+    /// The paths of checkpoints and segments of ids that could not be read, and were passed over.
     pub damaged: Vec<String>,
     /// The folder to which the old catalog was moved, if there was one.
     pub set_aside: Option<String>,
-    /// Whether the cluster manifest was lost too, so that the settings are the defaults.
+    /// Whether every copy of the settings was lost too, so that they are the defaults.
     pub has_new_settings: bool,
 }
 
@@ -88,18 +115,20 @@ pub struct Recovery {
 pub async fn recover(
     store: Store,
     files: &dyn DataFiles,
+    in_doubt: InDoubt,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Recovery> {
     let bucket = Arc::new(StoreBucket {
         store: store.clone(),
     });
     let manifest = ClusterManifest::find(&*bucket).await?;
+    let known_settings = manifest.as_ref().map(|it| it.settings);
     let around = Surroundings {
         host: Arc::new(Process::new(Peers::new(""))),
         bucket,
         replica: Arc::default(),
         config: Arc::new(Config::default()),
-        settings: manifest.as_ref().map(|it| it.settings).unwrap_or_default(),
+        settings: known_settings.unwrap_or_default(),
         is_new_store: false,
     };
     if manifest.is_none() && around.bucket.objects().try_next().await?.is_none() {
@@ -108,19 +137,30 @@ pub async fn recover(
     let mut elector = election::elector(&around);
     let leadership = Arc::new(take_the_lead(&around, &mut *elector).await?);
     let work = async {
+        let bucket = &*around.bucket;
         leadership.until_valid().await?;
-        let mut rebuilt = Rebuilt::from_bucket(&around, &leadership, files, progress).await?;
-        rebuilt.recovery.has_new_settings = manifest.is_none();
+        progress(Progress::Listing);
+        let mut remains = Remains::find(bucket, leadership.version_min).await?;
+        remains.open_files(files, in_doubt, progress).await?;
+        let mut rebuilt = Rebuilt::from(&remains, &around, files, in_doubt).await?;
+        let settings = known_settings.or(remains.settings());
+        rebuilt.recovery.has_new_settings = settings.is_none();
+        let settings = settings.unwrap_or_default();
+
         progress(Progress::Writing);
-        let now = around.bucket.now().await?;
-        let state = rebuilt.state(&around, now);
-        Checkpoint::save(&*around.bucket, &state, rebuilt.ids.clone()).await?;
-        rebuilt.recovery.set_aside =
-            set_ledger_aside(&store, state.version(), &*leadership).await?;
-        let manifest = manifest.unwrap_or_else(|| ClusterManifest::new(Settings::default()));
-        manifest.restore(&*around.bucket).await?;
+        let now = bucket.now().await?;
+        let state = rebuilt.state(&remains, &around, settings, now);
+        drop(remains);
+        let (version, epoch) = (state.version(), around.host.random());
+        leadership.until_valid().await?;
+        let copy = CommitCopy::of(state.head(), settings, now);
+        CopyName { version, epoch }.write(bucket, &copy).await?;
+        Checkpoint::save(bucket, &state, rebuilt.ids.clone(), settings).await?;
+        rebuilt.recovery.set_aside = replace_ledger(&store, version, &*leadership).await?;
+        let manifest = manifest.unwrap_or_else(|| ClusterManifest::new(settings));
+        manifest.restore(bucket).await?;
         // Its times are in the lost catalog's uptime.
-        around.bucket.remove(UNKNOWN_PATH).await?;
+        bucket.remove(UNKNOWN_PATH).await?;
         rebuilt.write(&around, &leadership, &state, now).await
     };
     let outcome = tokio::select! {
@@ -152,113 +192,206 @@ async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Resu
     }
 }
 
+/// What the bucket holds outside `catalog/`.
+struct Remains {
+    checkpoint: Option<Checkpoint>,
+    survey: Survey,
+    segments: Manifest,
+    /// See [`Recovery::damaged`].
+    damaged: Vec<String>,
+    /// The highest version of which there is any trace.
+    newest: Version,
+    /// The sound copies of the highest commit. Only a deposed leader's attempt makes a second.
+    last_commits: Vec<CommitCopy>,
+    /// Whether those tell of the last version that anybody has seen.
+    is_current: bool,
+}
+
+impl Remains {
+    /// The lease knows of `version_min`.
+    async fn find(bucket: &dyn Bucket, version_min: Version) -> Result<Self> {
+        let id_segments = bucket.id_segments();
+        let ((checkpoint, mut damaged), objects, marks, copies, (segments, damaged_segments)) = futures::try_join!(
+            Checkpoint::load(bucket),
+            bucket.objects().try_collect::<HashSet<_>>(),
+            Mark::list(bucket),
+            CopyName::list(bucket),
+            async {
+                let rebuilt = Manifest::rebuild(&*id_segments, Version(0)).await;
+                rebuilt.map_err(CatalogError::unavailable)
+            },
+        )?;
+        damaged.extend(damaged_segments.iter().map(ToString::to_string));
+        let versions = objects.iter().map(|object| object.began);
+        let versions = versions.chain(marks.iter().map(|mark| mark.version));
+        let last_copied = copies.last().map(|it| it.version);
+        let newest = versions
+            .chain(last_copied)
+            .chain(Checkpoint::newest_version(bucket).await?)
+            .fold(version_min, Ord::max);
+        let (mut last_commits, mut is_current) = (Vec::new(), last_copied == Some(newest));
+        for name in copies.iter().filter(|it| Some(it.version) == last_copied) {
+            let copy = name.read(bucket).await?;
+            is_current &= copy.is_some();
+            last_commits.extend(copy);
+        }
+        let present = objects.into_iter().filter(|it| it.kind == Kind::Data);
+        Ok(Self {
+            checkpoint,
+            survey: Survey {
+                present: present.collect(),
+                ..Survey::default()
+            },
+            segments,
+            damaged,
+            newest,
+            last_commits,
+            is_current,
+        })
+    }
+
+    async fn open_files(
+        &mut self,
+        files: &dyn DataFiles,
+        in_doubt: InDoubt,
+        progress: &(dyn Fn(Progress) + Sync),
+    ) -> Result<()> {
+        let (checkpoint, mut done) = (self.checkpoint.as_ref(), 0);
+        loop {
+            let mut to_open = files_to_open(checkpoint, &self.survey);
+            if to_open.is_empty() && in_doubt == InDoubt::KeepAll {
+                to_open = files_to_search(checkpoint, &self.survey, self.dropped_before())?;
+            }
+            if to_open.is_empty() {
+                return Ok(());
+            }
+            let of = done + to_open.len();
+            let mut opened = stream::iter(to_open)
+                .map(async |file| files.open(&file).await.map(|opened| (file, opened)))
+                .buffered(FILES_AT_ONCE_MAX);
+            while let Some((file, Opened { upload, is_damaged })) = opened.try_next().await? {
+                if is_damaged || upload.is_none() {
+                    self.survey.damaged.insert(file);
+                }
+                self.survey.uploads.extend(upload);
+                done += 1;
+                progress(Progress::Reading { files: done, of });
+            }
+        }
+    }
+
+    /// It only grows, so an old checkpoint's is safe.
+    fn dropped_before(&self) -> Nanos {
+        let copied = self.last_commits.iter().map(|it| it.dropped_before).min();
+        let saved = self.checkpoint.iter().map(|it| it.dropped_before);
+        saved
+            .chain(copied.filter(|_| self.is_current))
+            .fold(Nanos::MIN, Ord::max)
+    }
+
+    /// They never change.
+    fn settings(&self) -> Option<Settings> {
+        let copied = self.last_commits.first().map(|it| it.settings);
+        copied.or(self.checkpoint.as_ref().and_then(|it| it.settings))
+    }
+}
+
 /// All that goes into the new catalog.
 struct Rebuilt {
     recovery: Recovery,
-    checkpoint: Option<Checkpoint>,
     segments: Manifest,
     /// Those that may not be in the segments.
     ids: Vec<Ids>,
 }
 
 impl Rebuilt {
-    async fn from_bucket(
+    async fn from(
+        remains: &Remains,
         around: &Surroundings,
-        leadership: &Leadership,
         files: &dyn DataFiles,
-        progress: &(dyn Fn(Progress) + Sync),
+        in_doubt: InDoubt,
     ) -> Result<Self> {
-        progress(Progress::Listing);
-        let (bucket, id_segments) = (&*around.bucket, around.bucket.id_segments());
-        let (checkpoint, objects, marks, (segments, damaged)) = futures::try_join!(
-            Checkpoint::load(bucket),
-            bucket.objects().try_collect::<HashSet<_>>(),
-            Mark::list(bucket),
-            async {
-                let rebuilt = Manifest::rebuild(&*id_segments, Version(0)).await;
-                rebuilt.map_err(CatalogError::unavailable)
-            },
-        )?;
-        let mut recovery = Recovery {
-            checkpoint: checkpoint.as_ref().map(|it| it.version),
-            damaged: damaged.iter().map(ToString::to_string).collect(),
-            ..Recovery::default()
-        };
-        let versions = objects.iter().map(|object| object.began);
-        let versions = versions.chain(marks.iter().map(|mark| mark.version));
-        let newest = versions
-            .chain(recovery.checkpoint)
-            .fold(leadership.version_min, Ord::max);
-        recovery.version = Version(newest.0.saturating_add(VERSION_GAP));
-
-        let data_files = objects.iter().filter(|it| it.kind == Kind::Data).cloned();
-        let to_open = uploads_to_open(checkpoint.as_ref(), data_files).collect_vec();
-        let mut described = stream::iter(&to_open)
-            .map(async |file| (file, files.describe(file).await))
-            .buffer_unordered(FILES_AT_ONCE_MAX)
-            .enumerate();
-        let mut uploads = Vec::new();
-        while let Some((before, (file, upload))) = described.next().await {
-            match upload? {
-                Some(upload) => uploads.push(upload),
-                None => recovery.damaged.push(file.to_string()),
-            }
-            progress(Progress::Reading {
-                files: before + 1,
-                of: to_open.len(),
-            });
+        let (checkpoint, survey) = (remains.checkpoint.as_ref(), &remains.survey);
+        let mut plan = rebuild(checkpoint, survey, remains.dropped_before())?;
+        // A flushed file that is lost before its merge leaves no other trace.
+        let expected = remains.last_commits.iter().map(|it| it.rows).min();
+        if let Some(expected) = expected.filter(|_| remains.is_current && plan.doubts.is_empty()) {
+            let found = plan.rows_found();
+            plan.doubts
+                .extend((found < expected).then_some(Doubt::Shortfall { expected, found }));
+        }
+        if in_doubt == InDoubt::Stop && !plan.doubts.is_empty() {
+            return Err(refusal(&plan.doubts));
         }
 
-        let dropped_before = checkpoint
-            .as_ref()
-            .map_or(Nanos::MIN, |it| it.dropped_before);
-        for file in rebuild(checkpoint.as_ref(), &uploads, dropped_before)? {
+        let ids = plan.ids(checkpoint)?;
+        let checkpoint = checkpoint.filter(|_| !plan.ignores_checkpoint);
+        let mut recovery = Recovery {
+            version: Version(remains.newest.0.saturating_add(Version::RECOVERY_GAP)),
+            checkpoint: checkpoint.map(|it| it.version),
+            repeats: plan.repeats,
+            doubts: plan.doubts,
+            damaged: remains.damaged.clone(),
+            ..Recovery::default()
+        };
+        for file in plan.files {
             let mut entry = file.entry;
-            if entry.object.kind == Kind::Data && !objects.contains(&entry.object) {
-                recovery.missing.push(entry.object.clone());
+            if entry.object.kind == Kind::Data && !survey.is_sound(&entry.object) {
+                recovery.unreadable.push(entry.object.clone());
             }
             if !file.repeats.is_empty() {
                 // Below the new floor, so that no later recovery opens it.
                 let output = ObjectName {
-                    began: newest,
+                    began: remains.newest,
                     unique: around.host.random(),
                     ..entry.object.clone()
                 };
                 entry = Arc::new(files.cut(&entry, &file.repeats, output).await?);
-                recovery.repeats += file.repeats.iter().filter(|it| **it).count();
             }
             recovery
                 .doubtful
                 .extend(file.is_doubtful.then(|| entry.object.clone()));
             recovery.live.push(entry);
         }
+        for doubt in &recovery.doubts {
+            if let Doubt::Damaged(file) = doubt
+                && !recovery.unreadable.contains(file)
+                && let Some((bytes, _)) = around.bucket.read(&file.to_string()).await?
+            {
+                let copy = format!("{DAMAGED_FOLDER}/{file}");
+                around.bucket.write(&copy, bytes, Condition::Always).await?;
+                recovery.saved.push(copy);
+            }
+        }
         Ok(Self {
-            ids: rebuild_ids(checkpoint.as_ref(), &uploads)?,
+            ids,
             recovery,
-            checkpoint,
-            segments,
+            segments: remains.segments.clone(),
         })
     }
 
     /// `now` is the bucket's time.
-    fn state(&mut self, around: &Surroundings, now: Nanos) -> State {
+    fn state(
+        &mut self,
+        remains: &Remains,
+        around: &Surroundings,
+        settings: Settings,
+        now: Nanos,
+    ) -> State {
         let Recovery {
             version, ref live, ..
         } = self.recovery;
-        let (retention, dropped_before) = match &self.checkpoint {
-            Some(checkpoint) => (checkpoint.retention, checkpoint.dropped_before),
-            // The retention is unknown, so it must hide nothing.
-            None if self.recovery.has_new_settings => {
-                let oldest = live
-                    .iter()
-                    .map(|it| it.times.hull().min)
-                    .fold(now, Ord::min);
-                let days = now.saturating_sub(oldest) / DAY + 2;
-                let enough = Duration::from_hours(24 * days as u64);
-                (around.settings.retention.max(enough), Nanos::MIN)
-            }
-            None => (around.settings.retention, Nanos::MIN),
-        };
+        let copied = remains.last_commits.iter().map(|it| it.retention);
+        let mut retention = copied.max().unwrap_or_default();
+        if !remains.is_current {
+            let oldest = live.iter().map(|it| it.times.hull().min);
+            let days = now.saturating_sub(oldest.fold(now, Ord::min)) / DAY + 366;
+            let saved = remains.checkpoint.iter().map(|it| it.retention);
+            let enough = Duration::from_hours(24 * days as u64);
+            retention = saved
+                .chain([settings.retention, enough, RETENTION_IF_UNKNOWN])
+                .fold(retention, Ord::max);
+        }
         let mut state = leader::empty_state(around, now);
         for (entry, id) in live.iter().zip(0..) {
             state.apply(Record {
@@ -268,15 +401,21 @@ impl Rebuilt {
                 entry: entry.clone(),
             });
         }
+        // The version can be read as a snapshot, and must then hide what has expired.
+        let mut timeline = Timeline::starting_at(version, remains.dropped_before());
+        let time = state.head().clock.time(Duration::ZERO).min(now);
+        let expire_before = time.saturating_sub(nanos(retention));
+        timeline.tick(version, Duration::ZERO, expire_before, &settings);
         state.seal(Arc::new(Head {
             version,
             next_entry: live.len() as u64,
             retention,
-            timeline: Timeline::starting_at(version, dropped_before),
+            timeline,
             totals: state.file_index().totals,
             ..Head::clone(state.head())
         }));
         self.recovery.retention = retention;
+        self.recovery.is_retention_known = remains.is_current;
         state
     }
 
@@ -313,4 +452,18 @@ impl Rebuilt {
         ledger.close().await;
         Ok(self.recovery)
     }
+}
+
+fn refusal(doubts: &[Doubt]) -> CatalogError {
+    let mut lines = Vec::from_iter(doubts.iter().take(DOUBTS_SHOWN_MAX).map(Doubt::to_string));
+    if doubts.len() > lines.len() {
+        lines.push(format!("and {} more", doubts.len() - lines.len()));
+    }
+    CatalogError::Unusable(format!(
+        "more than its catalog is lost, so a recovery could lack records or hold some twice:\n  {}\n\
+         Nothing has been changed. If the bucket keeps versions, or there is a backup, put back \
+         those files and the newest object of checkpoints/, and run this again. Otherwise run it \
+         with --keep-all, which keeps every record that any sound file holds, even if twice",
+        lines.join("\n  ")
+    ))
 }

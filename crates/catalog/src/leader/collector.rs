@@ -74,8 +74,6 @@ pub struct Collector {
     clocks: Arc<Clocks>,
     garbage: Arc<Garbage>,
     ids: Arc<StoredIds>,
-    /// What a recovery would take for the retention, as far as this leader knows.
-    saved_retention: Duration,
     /// As it is in the bucket. `None` until it has been read.
     unknown: Option<Unknown>,
     has_failed_to_delete: bool,
@@ -90,7 +88,6 @@ impl Collector {
     ) -> Self {
         Self {
             ids,
-            saved_retention: around.settings.retention,
             around,
             clocks,
             garbage,
@@ -117,10 +114,9 @@ impl Collector {
             record.removed > Some(collected) && !retained.contains_key(&record.entry.object)
         });
 
-        let retention = state.head().retention;
-        if !removed.is_empty() || retention != self.saved_retention {
-            Checkpoint::save(&*self.around.bucket, &state, self.ids.unarchived(floor)).await?;
-            self.saved_retention = retention;
+        if !removed.is_empty() {
+            let (ids, settings) = (self.ids.unarchived(floor), self.around.settings);
+            Checkpoint::save(&*self.around.bucket, &state, ids, settings).await?;
         }
         let deleted = self.delete_removed(&state, removed).await;
         // Entries must not pile up while the bucket refuses to delete. Their objects become
@@ -163,7 +159,9 @@ impl Collector {
             .refused
             .lock()
             .retain(|object| object.began >= floor);
-        self.collect_unknown(unknown, missing, uptime).await
+        self.collect_unknown(unknown, missing, uptime).await?;
+        let (bucket, grace) = (&self.around.bucket, self.around.settings.grace);
+        bucket.remove_unfinished(grace).await
     }
 
     async fn delete_removed(&self, state: &State, removed: Vec<Record>) -> Result<()> {

@@ -24,13 +24,23 @@ const OPERATIONS_IN_FLIGHT_MAX: usize = 4096;
 /// caller that gives up.
 pub struct Prepared {
     pub operation: Arc<Operation>,
-    /// `None` unless it is a commit.
+    /// `None` unless it is a commit whose ids must be checked.
     lookup: Option<Lookup>,
     pub outcome: oneshot::Sender<Outcome>,
-    _held: (OperationLock, OwnedSemaphorePermit),
+    _held: Option<(OperationLock, OwnedSemaphorePermit)>,
 }
 
 impl Prepared {
+    /// One that an earlier leader applied to the same state, for this leader's first version.
+    pub fn again(operation: Arc<Operation>) -> Self {
+        Self {
+            operation,
+            lookup: None,
+            outcome: oneshot::channel().0,
+            _held: None,
+        }
+    }
+
     /// Whether it has an id that is stored, or is to be with the `next` version.
     pub fn has_stored_id(&self, next: &NextPack) -> bool {
         match (&self.operation.change, &self.lookup) {
@@ -91,7 +101,7 @@ impl Intake {
                 operation,
                 lookup,
                 outcome,
-                _held: (locked, permit),
+                _held: Some((locked, permit)),
             })
             .await
             .ok();

@@ -4,6 +4,7 @@
 mod claims;
 mod clocks;
 mod collector;
+mod commit_copy;
 mod epochs;
 mod ids;
 mod intake;
@@ -21,6 +22,7 @@ mod transaction;
 mod watermark;
 
 pub use collector::UNKNOWN_PATH;
+pub use commit_copy::{CommitCopy, CopyName};
 pub use leadership::{Confirmation, Leadership};
 pub use recovery::empty_state;
 pub use service::Leader;

@@ -4,7 +4,7 @@
 //! A catalog that was replaced with an older copy would answer without the newer records, and take
 //! their files for garbage. These things outside `catalog/` give it away:
 //! - the version in the lease;
-//! - the high-water mark and the newest checkpoint, should the lease have been put back too;
+//! - the high-water mark, the last commit's copy and the newest checkpoint, should the lease have been put back too;
 //! - this node's own replica, if it has one;
 //! - the names of the data files, each of which holds a version that its writer had seen. They are
 //!   listed unless this node was following a moment ago.
@@ -18,7 +18,9 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use stratum_model::{DAY, Nanos, Version};
 
-use super::{epochs::Epochs, rows, surroundings::Surroundings, watermark::Mark};
+use super::{
+    commit_copy::CopyName, epochs::Epochs, rows, surroundings::Surroundings, watermark::Mark,
+};
 use crate::{
     error::{CatalogError, Result},
     identity,
@@ -54,19 +56,21 @@ pub struct Known {
     pub version_min: Version,
 }
 
-/// `now` is the bucket's time.
+/// `now` is the bucket's time. Also lists the copies of commits, none of which is more than one
+/// version ahead of the ledger.
 pub async fn recover(
     around: &Surroundings,
     ledger: &dyn Ledger,
     known: Known,
     now: Nanos,
-) -> Result<(State, Epochs)> {
+) -> Result<(State, Epochs, Vec<CopyName>)> {
     let (bucket, epoch) = (&*around.bucket, around.host.random());
     let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
         check_new(bucket, known.version_min).await?;
         return Ok((
             empty_state(around, now),
             Epochs::read(ledger, Version(0), epoch).await?,
+            Vec::new(),
         ));
     };
     let head: Arc<Head> = Arc::new(rows::decode(&head)?);
@@ -78,9 +82,10 @@ pub async fn recover(
             bucket.newest_data_file().await
         }
     };
-    let (epochs, marks, checkpoint, file, _, state) = futures::try_join!(
+    let (epochs, marks, copies, checkpoint, file, _, state) = futures::try_join!(
         Epochs::read(ledger, version, epoch),
         Mark::list(bucket),
+        CopyName::list(bucket),
         Checkpoint::newest_version(bucket),
         newest_file,
         identity::check_unmixed(bucket),
@@ -96,6 +101,7 @@ pub async fn recover(
         Some((known.version_min, "the lease".to_owned())),
         replica.map(|version| (version, "this node".to_owned())),
         marks.last().map(|mark| (mark.version, mark.path())),
+        (copies.last()).map(|it| (Version(it.version.0.saturating_sub(1)), it.path())),
         checkpoint.map(|version| (version, "a checkpoint".to_owned())),
         file.map(|file| {
             (
@@ -119,7 +125,7 @@ pub async fn recover(
                 .into(),
         ));
     }
-    Ok((state, epochs))
+    Ok((state, epochs, copies))
 }
 
 async fn read(ledger: &dyn Ledger, known: Option<State>, head: Arc<Head>) -> Result<State> {

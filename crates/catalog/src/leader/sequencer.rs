@@ -1,8 +1,8 @@
 //! The only writer of the ledger. Whatever arrives during one write goes into the next, as one
 //! version.
 //!
-//! Invariant: a version is durable before it is published, and published before any of its outcomes
-//! is told.
+//! Invariant: a version is durable, in the ledger and in its copy, before it is published, and
+//! published before any of its outcomes is told.
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,6 +13,7 @@ use tokio::{sync::mpsc, time::timeout};
 use super::{
     clocks::Clocks,
     collector::Garbage,
+    commit_copy::CommitCopies,
     ids::StoredIds,
     intake::Prepared,
     leadership::Leadership,
@@ -40,6 +41,7 @@ pub struct Sequencer {
     pub leadership: Arc<Leadership>,
     pub garbage: Arc<Garbage>,
     pub watermark: Arc<Watermark>,
+    pub copies: Arc<CommitCopies>,
     pub settings: Settings,
     pub has_more_to_expire: bool,
     /// Whether the next step must write a version, though nothing has changed.
@@ -83,9 +85,11 @@ impl Sequencer {
         self.leadership.until_valid().await?;
         let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
         let (mut outcomes, mut pack) = (Vec::new(), NextPack::default());
+        let mut applied = Vec::new();
         for it in &group {
             let outcome = transaction.decide(&it.operation, it.has_stored_id(&pack));
             if matches!(outcome, Outcome::Applied(_)) {
+                applied.push(it.operation.clone());
                 self.ids
                     .add(&mut pack, &it.operation.change, self.clocks.uptime());
             }
@@ -106,16 +110,14 @@ impl Sequencer {
         let refused = std::mem::take(&mut transaction.refused);
         if let Some((state, mut batch)) = transaction.finish() {
             batch.extend(self.watermark.epochs.rows(state.version()));
-            within(
-                WRITE_TIMEOUT,
-                "writing the catalog",
-                self.ledger.write(batch),
-            )
-            .await?;
+            let copy = self.copies.write(state.head(), applied);
+            let write = futures::future::try_join(self.ledger.write(batch), copy);
+            within(WRITE_TIMEOUT, "writing the catalog", write).await?;
             log_retention(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
             self.leadership.until_valid().await?;
             self.garbage.add_refused(refused);
+            self.copies.supersede_before(state.head());
             self.state = state;
             if !group.is_empty() {
                 self.watermark.raise(self.state.version());

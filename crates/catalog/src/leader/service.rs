@@ -15,7 +15,7 @@ use super::{
     membership::Membership, surroundings::Surroundings, transaction,
 };
 use crate::{
-    protocol::{Change, FOLLOW_HOLD, Heartbeat, Reply, Request, least_merge_memory},
+    protocol::{Change, FOLLOW_HOLD, Heartbeat, Outcome, Reply, Request, least_merge_memory},
     state::{Cursor, Page, State},
 };
 
@@ -94,11 +94,20 @@ impl Leader {
                 if let Change::Commit { .. } = operation.change {
                     self.commits.lock().count(self.clocks.uptime());
                 }
-                self.intake.apply(operation).await.unwrap_or_else(|error| {
-                    tracing::warn!(%error, "could not read the catalog");
-                    self.leadership.ledger_failed.cancel();
-                    Reply::NotLeader
-                })
+                match self.intake.apply(operation).await {
+                    // It was found in the ledger, but its version could not be copied.
+                    Ok(Reply::Outcome(Outcome::Applied(version)))
+                        if version > self.state().version() =>
+                    {
+                        Reply::NotLeader
+                    }
+                    Ok(reply) => reply,
+                    Err(error) => {
+                        tracing::warn!(%error, "could not read the catalog");
+                        self.leadership.ledger_failed.cancel();
+                        Reply::NotLeader
+                    }
+                }
             }
             Request::Hold { holder, ids } => self.ids.hold(holder, &ids, &self.clocks).await,
             Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),

@@ -13,8 +13,9 @@ use tokio::time::sleep;
 use super::{
     clocks::{Clocks, Reading},
     collector::{Collector, Garbage},
+    commit_copy::CommitCopies,
     ids::StoredIds,
-    intake::Intake,
+    intake::{Intake, Prepared},
     leadership::Leadership,
     recovery::{Known, check_not_lost, recover},
     sequencer::Sequencer,
@@ -86,8 +87,12 @@ pub async fn lead(
     let serve = async {
         let recovery = recover(&around, &*ledger, known, reading.time);
         let recovery = futures::future::try_join(recovery, ids.recover(&*ledger));
-        let ((state, epochs), ()) =
+        let ((state, epochs, copies), ()) =
             within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
+        let copies = CommitCopies::new(around.clone(), epochs.own_id, reading.time, &copies);
+        let copies = Arc::new(copies);
+        let again = copies.to_apply_again(state.version());
+        let again = within(OPEN_TIMEOUT, "reading the last commit", again).await?;
         leadership.until_valid().await?;
         let watermark = Arc::new(Watermark::new(around.clone(), epochs));
         last_watermark = Some(watermark.clone());
@@ -98,6 +103,7 @@ pub async fn lead(
             state.head().uptime,
             reading,
         ));
+        let is_copied = copies.end_at(state.version());
         let mut sequencer = Sequencer {
             state,
             ledger: ledger.clone(),
@@ -107,13 +113,15 @@ pub async fn lead(
             leadership: leadership.clone(),
             garbage: garbage.clone(),
             watermark: watermark.clone(),
+            copies: copies.clone(),
             settings: around.settings,
             has_more_to_expire: false,
             // So that every file from now on is newer than a copy made while no node ran.
-            must_write: is_cold,
+            must_write: is_cold || !is_copied,
         };
         // Publishes the state.
-        sequencer.step(Vec::new()).await?;
+        let again = again.into_iter().map(Prepared::again);
+        sequencer.step(again.collect()).await?;
 
         let (intake, queue) = Intake::new(ledger.clone(), ids.clone());
         announce(Arc::new(Leader::new(
@@ -123,7 +131,7 @@ pub async fn lead(
             ids.clone(),
             intake,
         )));
-        let chores = do_chores(around.clone(), ids, clocks, garbage, watermark);
+        let chores = do_chores(around.clone(), ids, clocks, garbage, watermark, copies);
         let failed = leadership.ledger_failed.clone();
         let ended = leadership.ended.clone();
         around.host.spawn(Box::pin(async move {
@@ -213,7 +221,12 @@ async fn keep_time(around: &Surroundings, clocks: &Clocks) {
 }
 
 /// Returns if another leader has written beside this one. The next to open the ledger judges that.
-async fn collect(around: &Surroundings, mut collector: Collector, watermark: &Watermark) {
+async fn collect(
+    around: &Surroundings,
+    mut collector: Collector,
+    watermark: &Watermark,
+    copies: &CommitCopies,
+) {
     // The first sweep comes soon, or leaders that each last less than a period would never collect.
     sleep(around.settings.sweep_period() / 8).await;
     while let Some(state) = around.replica.get() {
@@ -222,7 +235,7 @@ async fn collect(around: &Surroundings, mut collector: Collector, watermark: &Wa
             Err(error) if error.is_retryable() => Err(error),
             Err(_) => return tracing::warn!("another node has led since this one began to"),
         };
-        if let Err(error) = swept {
+        if let Err(error) = swept.and(copies.sweep().await) {
             tracing::warn!(%error, "could not delete unused objects; the next sweep will try");
         }
         sleep(around.settings.sweep_period()).await;
@@ -236,6 +249,7 @@ async fn do_chores(
     clocks: Arc<Clocks>,
     garbage: Arc<Garbage>,
     watermark: Arc<Watermark>,
+    copies: Arc<CommitCopies>,
 ) {
     let collector = Collector::new(around.clone(), clocks.clone(), garbage, ids.clone());
     tokio::select! {
@@ -243,6 +257,7 @@ async fn do_chores(
         () = ids.archive(&clocks) => {}
         () = keep_time(&around, &clocks) => {}
         () = watermark.keep_writing() => {}
-        () = collect(&around, collector, &watermark) => {}
+        () = copies.keep_tidying() => {}
+        () = collect(&around, collector, &watermark, &copies) => {}
     }
 }

@@ -6,8 +6,9 @@
 //! `watermark/<version>-<epoch>` and removes its previous one. A mark that is not in the ledger's
 //! history stops every later leader, and is never removed.
 //!
-//! No ack waits for it. After a quiet spell it is written at once; otherwise when operations pause,
-//! every few seconds while they do not, and when the term ends.
+//! No ack waits for it, since `commit_copy` covers the time until it is written. After a quiet spell
+//! that is at once; otherwise when operations pause, every few seconds while they do not, and when
+//! the term ends.
 
 use std::time::Duration;
 
@@ -42,12 +43,13 @@ impl Mark {
         Ok(paths.iter().filter_map(|path| Self::parse(path)).collect())
     }
 
-    fn parse(path: &str) -> Option<Self> {
+    pub fn parse(path: &str) -> Option<Self> {
         let (version, epoch) = path.rsplit_once('/')?.1.split_once('-')?;
-        Some(Self {
+        let mark = Self {
             version: Version(version.parse().ok()?),
             epoch: u64::from_str_radix(epoch, 16).ok()?,
-        })
+        };
+        (mark.path() == path).then_some(mark)
     }
 
     pub fn path(self) -> String {

@@ -6,23 +6,29 @@
 //! in a segment under `ids/`, in that checkpoint, or in the lineage of a file that is still there.
 //!
 //! A checkpoint is named by its version and never changes, so a deposed leader can only add an old
-//! one, which the next sweep removes.
+//! one, which the next sweep removes. It is kept in two folders, since without it nothing tells a
+//! merged file that was committed from one that was not.
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use stratum_dedup::Ids;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Version, checksum};
 use stratum_wire::{Message, message};
 
 use crate::{
     error::{CatalogError, Result},
+    settings::Settings,
     state::{Position, State},
     world::{Bucket, Condition},
 };
 
-pub(crate) const FOLDER: &str = "checkpoints";
+pub(crate) const FOLDERS: [&str; 2] = ["checkpoints", "spare"];
 /// Its first byte.
 const FORMAT: u8 = 1;
+/// Bytes can be damaged on their way, too.
+const READS_MAX: usize = 3;
 /// Encoded between two yields, since the lease is renewed on the same threads.
 const RECORDS_PER_STEP: usize = 1024;
 
@@ -32,6 +38,7 @@ pub struct Checkpoint {
     pub version: Version,
     /// An object that began before this version, and is not listed here, can never be committed.
     pub commit_floor: Version,
+    /// It may have been changed since.
     pub retention: Duration,
     /// Rows before this time are gone for good.
     pub dropped_before: Nanos,
@@ -41,6 +48,8 @@ pub struct Checkpoint {
     pub recent: Vec<ObjectName>,
     /// The ids from before the floor that are in no segment yet, if any are.
     pub ids: Vec<Ids>,
+    /// In case the cluster manifest is lost. Early checkpoints lack them.
+    pub settings: Option<Settings>,
 }
 message!(Checkpoint {
     1 version,
@@ -50,28 +59,26 @@ message!(Checkpoint {
     5 live,
     6 recent,
     7 ids,
+    20 settings,
 });
 
 impl Checkpoint {
-    /// `bytes` are those of the last object under `checkpoints/`.
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        const WHAT: &str = "the newest object in checkpoints/, without which `stratum recover` can do if you delete it,";
+    pub fn decode(bytes: &[u8]) -> stratum_wire::Result<Self> {
         let sound = bytes
             .split_last_chunk()
             .filter(|(rest, sum)| checksum(rest).to_le_bytes() == **sum);
-        let decoded = match sound.and_then(|(rest, _)| rest.split_first()) {
+        match sound.and_then(|(rest, _)| rest.split_first()) {
             Some((&FORMAT, message)) => stratum_wire::decode(message),
             Some(_) => Err(stratum_wire::Error::TooNew("format")),
             None => Err(stratum_wire::Error::Malformed(
                 "its checksum does not match",
             )),
-        };
-        decoded.map_err(|error| CatalogError::undecodable(WHAT, error))
+        }
     }
 
     /// Messages that are put end to end decode as one, with all their lists, and the last one's
     /// other fields.
-    async fn encode(state: &State, ids: Vec<Ids>) -> Vec<u8> {
+    async fn encode(state: &State, ids: Vec<Ids>, settings: Settings) -> Vec<u8> {
         let head = state.head();
         let commit_floor = head.timeline.commit_floor;
         let mut bytes = vec![FORMAT];
@@ -95,6 +102,7 @@ impl Checkpoint {
             retention: head.retention,
             dropped_before: head.timeline.dropped_before(),
             ids,
+            settings: Some(settings),
             ..Self::default()
         };
         rest.put_fields(&mut bytes);
@@ -102,37 +110,66 @@ impl Checkpoint {
         bytes
     }
 
-    pub(crate) async fn newest_version(bucket: &dyn Bucket) -> Result<Option<Version>> {
-        let version = |path: &String| {
-            let name = path.rsplit_once('/')?.1.strip_suffix(".checkpoint")?;
-            name.parse().ok().map(Version)
-        };
-        Ok(bucket.list(FOLDER).await?.iter().filter_map(version).max())
+    /// `None` for a path that is not a checkpoint's.
+    pub(crate) fn version_at(found: &str) -> Option<Version> {
+        let (folder, name) = found.split_once('/')?;
+        let version = Version(name.strip_suffix(".checkpoint")?.parse().ok()?);
+        (FOLDERS.contains(&folder) && found == path(folder, version)).then_some(version)
     }
 
-    /// The newest.
-    pub(crate) async fn load(bucket: &dyn Bucket) -> Result<Option<Self>> {
-        let Some(version) = Self::newest_version(bucket).await? else {
-            return Ok(None);
-        };
-        let (bytes, _) = bucket.read(&path(version)).await?.ok_or_else(|| {
-            CatalogError::unavailable("the newest checkpoint was replaced while it was read")
-        })?;
-        Self::decode(&bytes).map(Some)
+    pub(crate) async fn newest_version(bucket: &dyn Bucket) -> Result<Option<Version>> {
+        Ok(list(bucket).await?.pop().map(|(version, _)| version))
+    }
+
+    /// The newest that is sound, and the paths of the damaged ones that were passed over.
+    pub(crate) async fn load(bucket: &dyn Bucket) -> Result<(Option<Self>, Vec<String>)> {
+        let mut damaged = Vec::new();
+        for (_, path) in list(bucket).await?.into_iter().rev() {
+            for _ in 0..READS_MAX {
+                let (bytes, _) = bucket.read(&path).await?.ok_or_else(|| {
+                    CatalogError::unavailable("a checkpoint was replaced while it was read")
+                })?;
+                match Self::decode(&bytes) {
+                    Ok(checkpoint) => return Ok((Some(checkpoint), damaged)),
+                    Err(stratum_wire::Error::Malformed(_)) => {}
+                    Err(error) => return Err(CatalogError::undecodable(&path, error)),
+                }
+            }
+            damaged.push(path);
+        }
+        Ok((None, damaged))
     }
 
     /// `state` must be durable, or about to be that of a recovered catalog.
-    pub(crate) async fn save(bucket: &dyn Bucket, state: &State, ids: Vec<Ids>) -> Result<()> {
-        let path = path(state.version());
-        let bytes = Self::encode(state, ids).await.into();
-        bucket.write(&path, bytes, Condition::Always).await?;
-        for older in bucket.list(FOLDER).await?.iter().filter(|it| **it < path) {
-            bucket.remove(older).await?;
+    pub(crate) async fn save(
+        bucket: &dyn Bucket,
+        state: &State,
+        ids: Vec<Ids>,
+        settings: Settings,
+    ) -> Result<()> {
+        let bytes = Bytes::from(Self::encode(state, ids, settings).await);
+        let paths = FOLDERS.map(|folder| path(folder, state.version()));
+        for path in &paths {
+            bucket.write(path, bytes.clone(), Condition::Always).await?;
+        }
+        for (version, path) in list(bucket).await? {
+            if version < state.version() {
+                bucket.remove(&path).await?;
+            }
         }
         Ok(())
     }
 }
 
-fn path(version: Version) -> String {
-    format!("{FOLDER}/{:020}.checkpoint", version.0)
+fn path(folder: &str, version: Version) -> String {
+    format!("{folder}/{:020}.checkpoint", version.0)
+}
+
+/// Oldest first. Whatever else is in the folders is somebody else's.
+async fn list(bucket: &dyn Bucket) -> Result<Vec<(Version, String)>> {
+    let parse = |found: String| Some((Checkpoint::version_at(&found)?, found));
+    let listings = try_join_all(FOLDERS.map(|folder| bucket.list(folder))).await?;
+    let mut found: Vec<_> = listings.into_iter().flatten().filter_map(parse).collect();
+    found.sort();
+    Ok(found)
 }

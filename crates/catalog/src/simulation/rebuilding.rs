@@ -1,6 +1,7 @@
 //! Loses the catalog at every step: whenever a file or a checkpoint is written or deleted, and
 //! whenever a commit becomes durable, the files and the ids are rebuilt from the bucket and
-//! checked.
+//! checked. So they are as if the checkpoints were lost too, and every few steps as if the checkpoint
+//! were an old one, or a file that has been merged were lost or damaged.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -9,8 +10,11 @@ use stratum_model::{Nanos, ObjectName, Version};
 
 use super::{oracle::Row, rebuilding_ids::IdEvidence, universe::Universe};
 use crate::rebuild::{
-    Checkpoint, FOLDER, Recovered, Upload, rebuild, rebuild_ids, uploads_to_open,
+    Checkpoint, Doubt, FOLDERS, Recovered, Survey, Upload, files_to_open, files_to_search, rebuild,
 };
+
+/// One step in so many is also checked with more lost than the catalog.
+const HARM_PERIOD: usize = 5;
 
 /// What a rebuild can read, beside the rows.
 #[derive(Default)]
@@ -18,6 +22,8 @@ pub struct Evidence {
     pub uploads: HashMap<ObjectName, Upload>,
     /// By path.
     checkpoints: BTreeMap<String, Checkpoint>,
+    /// Every one that was ever saved.
+    history: Vec<Checkpoint>,
     pub ids: IdEvidence,
 }
 
@@ -31,12 +37,15 @@ pub struct Expected<'a> {
 
 /// It was written, or with `None` removed.
 pub fn saw_control_object(universe: &Universe, path: &str, bytes: Option<&Bytes>) {
-    if path.starts_with(FOLDER) && universe.is_judged() {
+    if FOLDERS.iter().any(|it| path.starts_with(it)) && universe.is_judged() {
         let mut oracle = universe.oracle.lock();
-        let checkpoints = &mut oracle.evidence.checkpoints;
-        match bytes {
-            Some(bytes) => checkpoints.insert(path.into(), Checkpoint::decode(bytes).unwrap()),
-            None => checkpoints.remove(path),
+        let evidence = &mut oracle.evidence;
+        match bytes.map(|it| Checkpoint::decode(it).unwrap()) {
+            Some(checkpoint) => {
+                evidence.history.push(checkpoint.clone());
+                evidence.checkpoints.insert(path.into(), checkpoint)
+            }
+            None => evidence.checkpoints.remove(path),
         };
         drop(oracle);
         universe.check_rebuild();
@@ -45,16 +54,22 @@ pub fn saw_control_object(universe: &Universe, path: &str, bytes: Option<&Bytes>
 
 impl Evidence {
     pub fn newest_version(&self) -> Option<Version> {
-        self.checkpoints.values().next_back().map(|it| it.version)
+        self.newest().map(|it| it.version)
+    }
+
+    fn newest(&self) -> Option<&Checkpoint> {
+        self.checkpoints.values().max_by_key(|it| it.version)
     }
 
     /// Returns the hard cases that it met.
     pub fn check(&self, expected: &Expected) -> Vec<&'static str> {
-        let checkpoint = self.checkpoints.values().next_back();
-        let uploads = self.uploads_to_open(checkpoint, expected);
-        let files = rebuild(checkpoint, &uploads, expected.dropped_before).unwrap();
-        let copies = expected.copies(&files);
-        let ids = rebuild_ids(checkpoint, &uploads).unwrap();
+        let checkpoint = self.newest();
+        let survey = self.survey(checkpoint, expected, Harm::None);
+        let plan = rebuild(checkpoint, &survey, expected.dropped_before).unwrap();
+        let is_excused = |it: &Doubt| matches!(it, Doubt::Unasked(_));
+        assert!(plan.doubts.iter().all(is_excused), "{:?}", plan.doubts);
+        let (files, ids) = (&plan.files, plan.ids(checkpoint).unwrap());
+        let copies = expected.copies(files);
         // A retry is stamped anew, though the row that it repeats may have expired.
         let has_expired = |event| {
             let stored = expected.stored.get(&event);
@@ -76,6 +91,7 @@ impl Evidence {
         if checkpoint.is_some() {
             self.check_without_checkpoints(expected);
         }
+        self.check_with_more_lost(expected);
         let is_cut = files.iter().any(|file| !file.repeats.is_empty());
         let seen = [
             (is_cut, "rebuild that cuts a file"),
@@ -92,10 +108,10 @@ impl Evidence {
 
     /// With the checkpoints gone too, nothing is lost, and nothing is doubled without a doubt.
     fn check_without_checkpoints(&self, expected: &Expected) {
-        let uploads = self.uploads_to_open(None, expected);
-        let files = rebuild(None, &uploads, expected.dropped_before).unwrap();
-        for (event, doubts) in expected.copies(&files) {
-            let is_sound = doubts.len() == 1 || doubts.contains(&true);
+        let survey = self.survey(None, expected, Harm::None);
+        let plan = rebuild(None, &survey, expected.dropped_before).unwrap();
+        for (event, doubts) in expected.copies(&plan.files) {
+            let is_sound = doubts.len() == 1 || doubts.contains(&true) && !plan.doubts.is_empty();
             assert!(
                 is_sound,
                 "a rebuild with no checkpoint would hold event {event} twice"
@@ -103,11 +119,79 @@ impl Evidence {
         }
     }
 
-    fn uploads_to_open(&self, checkpoint: Option<&Checkpoint>, expected: &Expected) -> Vec<Upload> {
-        uploads_to_open(checkpoint, expected.objects.keys().cloned())
-            .filter_map(|object| self.uploads.get(&object).cloned())
-            .collect()
+    /// With any checkpoint or none, and one file lost or damaged whose rows others have, nothing is
+    /// lost, and nothing is doubled without a doubt.
+    fn check_with_more_lost(&self, expected: &Expected) {
+        // Not drawn from the seed, so that the run is the same with and without this check.
+        let step = self.uploads.len() + expected.objects.len() + expected.stored.len();
+        if !step.is_multiple_of(HARM_PERIOD) {
+            return;
+        }
+        let pick = |salt: usize, count: usize| (step / HARM_PERIOD / salt) % count;
+        let checkpoint = match pick(1, 3) {
+            0 => self.newest(),
+            _ => self.history.get(pick(3, self.history.len() + 1)),
+        };
+        let present = expected
+            .objects
+            .keys()
+            .filter_map(|it| self.uploads.get(it));
+        let inputs = present.flat_map(|it| &it.lineage.inputs);
+        let inputs = Vec::from_iter(inputs.filter(|it| expected.objects.contains_key(it)));
+        let harm = match inputs.get(pick(1, inputs.len() + 1)) {
+            None => Harm::None,
+            Some(file) if pick(2, 2) == 0 => Harm::Lost(file),
+            Some(file) => Harm::Damaged(file),
+        };
+        let survey = self.survey(checkpoint, expected, harm);
+        let mut plan = rebuild(checkpoint, &survey, expected.dropped_before).unwrap();
+        let listed = plan.files.len();
+        plan.files.retain(|it| survey.is_sound(&it.entry.object));
+        assert!(
+            plan.files.len() == listed || !plan.doubts.is_empty(),
+            "a rebuild would list a lost file without a doubt"
+        );
+        for (event, copies) in expected.copies(&plan.files) {
+            assert!(
+                copies.len() == 1 || !plan.doubts.is_empty(),
+                "a rebuild would hold event {event} twice without a doubt"
+            );
+        }
     }
+
+    /// Opens the files that a recovery would.
+    fn survey(&self, checkpoint: Option<&Checkpoint>, expected: &Expected, harm: Harm) -> Survey {
+        let is_there = |it: &&ObjectName| self.uploads.contains_key(it) && harm != Harm::Lost(it);
+        let mut survey = Survey {
+            present: expected.objects.keys().filter(is_there).cloned().collect(),
+            ..Survey::default()
+        };
+        let is_intact = harm == Harm::None
+            && checkpoint.is_none_or(|it| Some(it.version) == self.newest_version());
+        loop {
+            let mut files = files_to_open(checkpoint, &survey);
+            if files.is_empty() && !is_intact {
+                files = files_to_search(checkpoint, &survey, expected.dropped_before).unwrap();
+            }
+            if files.is_empty() {
+                return survey;
+            }
+            for file in files {
+                survey.uploads.push(self.uploads[&file].clone());
+                survey
+                    .damaged
+                    .extend((harm == Harm::Damaged(&file)).then_some(file));
+            }
+        }
+    }
+}
+
+/// What has befallen a data file, beside the catalog.
+#[derive(Clone, Copy, PartialEq)]
+enum Harm<'a> {
+    None,
+    Lost(&'a ObjectName),
+    Damaged(&'a ObjectName),
 }
 
 impl Expected<'_> {

@@ -1,11 +1,11 @@
 //! How soon service returns after one fault. The times are simulated ones, so they repeat exactly
 //! on any machine.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use rayon::prelude::*;
-use stratum_model::{Kind, ObjectName, Signal, Tenant, TimeRange};
+use stratum_model::{Kind, Lineage, ObjectName, Signal, Tenant, TimeRange};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -13,10 +13,11 @@ use super::{
     accidents::LEASE,
     cluster::{Cluster, Role, Run, simulate},
     faults::put_to_work,
+    oracle::Row,
     universe::Place,
 };
 use crate::{
-    Settings,
+    CommitOutcome, Settings,
     protocol::{Reply, Request},
 };
 
@@ -311,6 +312,44 @@ fn an_older_catalog_is_not_served_though_no_file_is_newer() {
             refusal.to_string().contains("catalog/ is older"),
             "{refusal}"
         );
+    });
+}
+
+/// Every node dies at the moment of an ack, and the write behind it is lost.
+#[test]
+fn a_catalog_that_lacks_only_its_last_commit_gets_it_back() {
+    check(20, |cluster| async move {
+        let (universe, worker) = (&cluster.universe, cluster.member(INGEST).worker);
+        // So that the high-water mark is not written at once.
+        while worker.ingest().await != Ok(true) {}
+        sleep(Duration::from_millis(200)).await;
+        let control = universe.stored.lock().control.clone();
+        let catalog = cluster.member(LEADER).worker.catalog;
+        let before = catalog.snapshot(None).await.unwrap().totals_of_all();
+        let time = worker.catalog.clock().unwrap().now;
+        let upload = worker.upload(vec![Row { event: 0, time }], Lineage::default());
+        let file = upload.await.unwrap();
+        let CommitOutcome::Committed(_) =
+            worker.catalog.commit(file, Arc::default()).await.unwrap()
+        else {
+            panic!("it was refused");
+        };
+        for node in cluster.nodes() {
+            cluster.member(node).process.kill();
+        }
+        // The oracle allows no version to be written twice.
+        universe.garbling.set(0.0).unwrap();
+        {
+            let stored = &mut *universe.stored.lock();
+            stored.ledger = stored.log.pop().unwrap().0;
+            stored
+                .control
+                .extend(control.into_iter().filter(|it| it.0 == LEASE));
+        }
+        let catalog = cluster.start(LEADER, Role::All).worker.catalog;
+        catalog.ready_or_unusable().await.unwrap();
+        let after = catalog.snapshot(None).await.unwrap().totals_of_all();
+        assert_eq!(after.rows, before.rows + 1);
     });
 }
 

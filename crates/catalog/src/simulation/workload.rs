@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use stratum_dedup::{FileIds, Identity, Ids, Known, Selection};
 use stratum_model::{
-    Entry, Kind, Lineage, ObjectName, Part, Signal, Tenant, TimeRange, TimeRanges, Version,
+    Entry, Extent, Kind, Lineage, ObjectName, Part, Signal, Tenant, TimeRange, TimeRanges, Version,
 };
 use tokio::time::{Instant, sleep};
 
@@ -294,7 +294,7 @@ impl Worker {
             summarized: false,
             retention_days: None,
             rederiving: None,
-            footer: Default::default(),
+            footer: Extent::of(0, format!("{rows:?}").as_bytes()),
         };
         self.dawdle().await;
         let upload = Upload {

@@ -1,6 +1,6 @@
 //! The store, as the catalog's bucket.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -9,15 +9,29 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
-use stratum_dedup::SegmentStore;
+use stratum_dedup::{SegmentName, SegmentStore};
 use stratum_model::{Kind, Nanos, ObjectName};
 use stratum_store::Store;
 
-use super::{id_segments::IdSegments, slate::Slate};
+use super::{generation, id_segments::IdSegments, slate::Slate};
 use crate::{
     error::{CatalogError, Result},
+    leader::{CopyName, Mark, UNKNOWN_PATH},
+    rebuild::Checkpoint,
     world::{Bucket, Condition, Ledger, Permit, Tag},
 };
+
+const CONTROL_FOLDERS: [&str; 7] = [
+    "catalog",
+    "checkpoints",
+    "cluster",
+    "commits",
+    "ids",
+    "spare",
+    "watermark",
+];
+/// The control objects of a folder that are written again and again.
+const FIXED_PATHS: [&str; 2] = [UNKNOWN_PATH, "ids/manifest"];
 
 pub struct StoreBucket {
     pub store: Store,
@@ -90,6 +104,23 @@ impl Bucket for StoreBucket {
         let mut paths: Vec<_> = paths.await.map_err(CatalogError::unavailable)?;
         paths.sort();
         Ok(paths)
+    }
+
+    async fn remove_unfinished(&self, age: Duration) -> Result<()> {
+        let is_own = |path: &str| {
+            ObjectName::parse(path).is_some()
+                || SegmentName::parse(path).is_some()
+                || Checkpoint::version_at(path).is_some()
+                || CopyName::parse(path).is_some()
+                || Mark::parse(path).is_some()
+                || generation::is_of_ledger(path)
+                || FIXED_PATHS.contains(&path)
+        };
+        for folder in Kind::ALL.map(Kind::folder).iter().chain(&CONTROL_FOLDERS) {
+            let removal = self.store.remove_unfinished(folder, age, is_own);
+            removal.await.map_err(CatalogError::unavailable)?;
+        }
+        Ok(())
     }
 
     async fn has_ledger(&self) -> Result<bool> {

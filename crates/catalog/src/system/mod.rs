@@ -6,6 +6,7 @@
 
 mod bucket;
 mod gated_store;
+mod generation;
 mod host;
 mod id_segments;
 mod manifest;
@@ -16,7 +17,7 @@ mod table_cache;
 mod table_scan;
 
 pub use bucket::StoreBucket;
+pub use generation::replace_ledger;
 pub use host::Process;
 pub use manifest::ClusterManifest;
 pub use peers::routes;
-pub use slate::set_aside as set_ledger_aside;

@@ -11,12 +11,8 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::{
-    TryStreamExt,
-    future::{BoxFuture, try_join_all},
-    stream::BoxStream,
-};
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
+use object_store::ObjectStore;
 use parking_lot::Mutex;
 use slatedb::{
     CompactionFilter, CompactionFilterDecision, CompactionFilterError, CompactionFilterSupplier,
@@ -29,20 +25,18 @@ use slatedb::{
     },
 };
 use slatedb_common::clock::{SystemClock, SystemClockTicker};
-use stratum_model::{Nanos, Version, nanos};
+use stratum_model::{Nanos, nanos};
 use stratum_store::Store;
 use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use super::{gated_store::GatedStore, prefetch::Prefetch, table_cache, table_scan};
+use super::{gated_store::GatedStore, generation, prefetch::Prefetch, table_cache, table_scan};
 use crate::{
     error::{CatalogError, Result},
-    identity,
     leader::rows,
     world::{Batch, Horizon, Ledger, Permit},
 };
 
-const PATH: &str = "catalog";
 /// Its default is for ever, which would keep an abandoned database alive through an outage.
 const STORE_RETRIES_MAX: Option<u32> = Some(6);
 /// The next leader replays every write since the last flush of the memtable, one object each.
@@ -51,8 +45,6 @@ const FLUSH_AFTER: (u32, Duration) = (32, Duration::from_secs(3));
 const COMPACTOR_PAUSE: Duration = Duration::from_secs(1);
 /// Through the opening, the recovery and the first commits.
 const PREFETCH_LIFETIME: Duration = Duration::from_secs(5);
-/// Its largest objects are 32 MiB.
-const MOVES_AT_ONCE_MAX: usize = 32;
 
 pub struct Slate {
     db: Db,
@@ -71,7 +63,8 @@ struct Unflushed {
 
 impl Slate {
     pub async fn exists(store: &Store) -> Result<bool> {
-        let mut manifests = store.raw().list(Some(&format!("{PATH}/manifest").into()));
+        let path = generation::current_path(store).await?;
+        let mut manifests = store.raw().list(Some(&path.join("manifest")));
         let first = manifests
             .try_next()
             .await
@@ -80,7 +73,8 @@ impl Slate {
     }
 
     pub async fn open(store: Store, permit: Arc<dyn Permit>, now: Nanos) -> Result<Self> {
-        let prefetch = Arc::new(Prefetch::new(store.raw(), PATH.into()));
+        let path = generation::current_path(&store).await?;
+        let prefetch = Arc::new(Prefetch::new(store.raw(), path.clone()));
         let objects: Arc<dyn ObjectStore> = Arc::new(GatedStore {
             objects: store.raw(),
             permit,
@@ -102,15 +96,16 @@ impl Slate {
         let obsolete = ObsoleteRows::default();
         let compactor = {
             let (objects, clock, obsolete) = (objects.clone(), clock.clone(), obsolete.clone());
+            let path = path.clone();
             move || {
-                CompactorBuilder::new(PATH, objects.clone())
+                CompactorBuilder::new(path.clone(), objects.clone())
                     .with_options(compactor_options())
                     .with_system_clock(clock.clone())
                     .with_compaction_filter_supplier(Arc::new(obsolete.clone()))
                     .build()
             }
         };
-        let db = Db::builder(PATH, objects)
+        let db = Db::builder(path, objects)
             .with_settings(settings(store.folder().is_some()))
             .with_system_clock(clock.clone())
             .with_segment_extractor(Arc::new(FirstByte))
@@ -244,35 +239,6 @@ async fn keep_compacting(compactor: impl Fn() -> Compactor, closing: Cancellatio
         }
         compactor.stop().await.ok();
     }
-}
-
-/// Moves every object of the database to a folder that is named for the `version` that replaces it.
-/// Returns that folder, unless there were none.
-pub async fn set_aside(
-    store: &Store,
-    version: Version,
-    permit: &dyn Permit,
-) -> Result<Option<String>> {
-    let (raw, folder) = (store.raw(), format!("{PATH}-before-{version}"));
-    let paths = raw.list(Some(&PATH.into())).map_ok(|it| it.location);
-    let mut paths: Vec<_> = paths
-        .try_collect()
-        .await
-        .map_err(CatalogError::unavailable)?;
-    paths.retain(|path| !path.prefix_matches(&identity::FOLDER.into()));
-    let move_one = async |path: &Path| {
-        let new = path.as_ref().replacen(PATH, &folder, 1).into();
-        // Not every store can copy an object by itself.
-        let bytes = raw.get(path).await?.bytes().await?;
-        raw.put(&new, bytes.into()).await?;
-        raw.delete(path).await
-    };
-    for paths in paths.chunks(MOVES_AT_ONCE_MAX) {
-        permit.wait().await?;
-        let moved = try_join_all(paths.iter().map(move_one)).await;
-        moved.map_err(CatalogError::unavailable)?;
-    }
-    Ok((!paths.is_empty()).then_some(folder))
 }
 
 /// Without a flush, which would race with the next leader's opening and saves it no time.

@@ -72,9 +72,23 @@ pub fn without_repeats(
 fn open(sealed: &[u8], rows: u64) -> Result<(Lineage, Vec<u32>), Damage> {
     let (lineage, steps): (Bytes, Packed) = sealed::decode(sealed)?;
     let mut position = 0u32;
-    let positions = steps.unpack()?.into_iter().map(|step| {
+    let positions = steps.unpack_by_row(rows)?.into_iter().map(|step| {
         position = position.wrapping_add((step >> 1 ^ (step & 1).wrapping_neg()) as u32);
         position
     });
     Ok((sealed::decompress(&lineage, rows)?, positions.collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flush_of_any_number_of_rows_can_be_described() {
+        let rows = (8 << 20) + 1;
+        let sealed = seal(&Lineage::default(), 0..rows);
+        let (_, positions) = open(&sealed, rows.into()).ok().expect("it is sound");
+        assert!(positions.into_iter().eq(0..rows));
+        assert!(open(&sealed, 100).is_err());
+    }
 }

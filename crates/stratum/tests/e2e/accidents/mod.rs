@@ -7,6 +7,7 @@ mod folder;
 mod grace;
 mod lifecycle;
 mod recovery;
+mod salvage;
 
 use std::{cell::Cell, collections::BTreeMap};
 

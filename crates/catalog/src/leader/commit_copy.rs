@@ -1,0 +1,231 @@
+//! A second copy of the ledger's last write, outside `catalog/`: `commits/<version>-<epoch>`.
+//!
+//! The high-water mark follows an ack, so for a moment nothing but the ledger knows of a commit. Were
+//! that write lost while every node died, the store would look just as if they had died before it.
+//! Waiting for the mark would double the time of a commit. So instead the version's operations are
+//! written here *beside* the ledger's write, and nothing is published until both are durable.
+//!
+//! A copy proves that the version before its own was durable. Its own may never have been, so a new
+//! leader whose ledger ends there cannot tell a lost write from one that a crash cut short. It need
+//! not: it applies the operations again. If they were not acknowledged, their senders were told that
+//! they may yet be applied.
+//!
+//! Invariant: every version that anybody has seen has a copy, or a later one has. So the highest copy
+//! is out of date if any object's name holds a later version. Otherwise it tells `stratum recover`
+//! the retention, and how many records there must be.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use stratum_model::{Nanos, Version, checksum};
+use stratum_wire::message;
+use tokio::time::sleep;
+
+use super::surroundings::Surroundings;
+use crate::{
+    error::{CatalogError, Result},
+    protocol::Operation,
+    settings::Settings,
+    state::Head,
+    watched::Watched,
+    world::{Bucket, Condition, within},
+};
+
+const FOLDER: &str = "commits";
+/// Of the first attempt. Each further one may take that much longer.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const WRITES_MAX: u32 = 6;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Bytes can be damaged on their way, too.
+const READS_MAX: usize = 3;
+/// Superseded copies that wait for their removal. Any others are left to the next sweep.
+const SUPERSEDED_MAX: usize = 32;
+
+/// One version, as its leader proposed it.
+#[derive(Clone, Debug)]
+pub struct CommitCopy {
+    /// Those that it applied, in order.
+    pub operations: Vec<Arc<Operation>>,
+    /// The bucket's time when that leader opened the ledger.
+    pub opened: Nanos,
+    /// As the store was created.
+    pub settings: Settings,
+    pub retention: Duration,
+    pub dropped_before: Nanos,
+    /// Of the live data files.
+    pub rows: u64,
+}
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows });
+
+impl CommitCopy {
+    /// With no operations.
+    pub fn of(head: &Head, settings: Settings, opened: Nanos) -> Self {
+        Self {
+            operations: Vec::new(),
+            opened,
+            settings,
+            retention: head.retention,
+            dropped_before: head.timeline.dropped_before(),
+            rows: head.totals.rows,
+        }
+    }
+}
+
+/// Where a copy is. A deposed leader may have proposed the same version as its successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CopyName {
+    pub version: Version,
+    pub epoch: u64,
+}
+
+impl CopyName {
+    /// Lowest first.
+    pub async fn list(bucket: &dyn Bucket) -> Result<Vec<Self>> {
+        let paths = bucket.list(FOLDER).await?;
+        Ok(paths.iter().filter_map(|path| Self::parse(path)).collect())
+    }
+
+    pub fn parse(path: &str) -> Option<Self> {
+        let (version, epoch) = path.split_once('/')?.1.split_once('-')?;
+        let name = Self {
+            version: Version(version.parse().ok()?),
+            epoch: u64::from_str_radix(epoch, 16).ok()?,
+        };
+        (name.path() == path).then_some(name)
+    }
+
+    pub fn path(self) -> String {
+        format!("{FOLDER}/{:020}-{:016x}", self.version.0, self.epoch)
+    }
+
+    pub async fn write(self, bucket: &dyn Bucket, copy: &CommitCopy) -> Result<()> {
+        let (path, mut bytes) = (self.path(), stratum_wire::encode(copy));
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        let (bytes, mut attempt) = (bytes::Bytes::from(bytes), 1);
+        loop {
+            let write = bucket.write(&path, bytes.clone(), Condition::Always);
+            match within(REQUEST_TIMEOUT * attempt, "copying a commit", write).await {
+                Err(_) if attempt < WRITES_MAX => sleep(RETRY_PAUSE * attempt).await,
+                written => return written.map(drop),
+            }
+            attempt += 1;
+        }
+    }
+
+    /// `None` if it is damaged.
+    pub async fn read(self, bucket: &dyn Bucket) -> Result<Option<CommitCopy>> {
+        let path = self.path();
+        for _ in 0..READS_MAX {
+            let gone = || CatalogError::unavailable(format!("{path} was replaced meanwhile"));
+            let (bytes, _) = bucket.read(&path).await?.ok_or_else(gone)?;
+            let parts = bytes.split_last_chunk();
+            if let Some((rest, _)) = parts.filter(|it| checksum(it.0).to_le_bytes() == *it.1) {
+                let copy = stratum_wire::decode(rest);
+                return copy
+                    .map_err(|it| CatalogError::undecodable(&path, it))
+                    .map(Some);
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// One leader's copies.
+pub struct CommitCopies {
+    around: Surroundings,
+    epoch: u64,
+    opened: Nanos,
+    /// Lowest first. All but the last are superseded.
+    stored: Watched<Vec<CopyName>>,
+}
+
+impl CommitCopies {
+    /// `found` are those in the bucket, lowest first.
+    pub fn new(around: Surroundings, epoch: u64, opened: Nanos, found: &[CopyName]) -> Self {
+        let stored = Watched::<Vec<_>>::default();
+        stored.update(|it| it.extend(found.rchunks(SUPERSEDED_MAX).next().unwrap_or_default()));
+        Self {
+            around,
+            epoch,
+            opened,
+            stored,
+        }
+    }
+
+    /// Whether the last version of the ledger has a copy, and no later one has.
+    pub fn end_at(&self, version: Version) -> bool {
+        self.stored.read(|it| it.last().map(|it| it.version)) == Some(version)
+    }
+
+    /// The operations of the version after the ledger's `last`, if that has a copy. They were decided
+    /// on the same state, so they need no second look. Of several leaders only the latest can have
+    /// had its write acknowledged.
+    pub async fn to_apply_again(&self, last: Version) -> Result<Vec<Arc<Operation>>> {
+        let mut copies = Vec::new();
+        for name in self.stored.read(Clone::clone) {
+            if name.version > last {
+                copies.push(name.read(&*self.around.bucket).await?.ok_or_else(|| {
+                    CatalogError::Unusable(format!(
+                        "catalog/ lacks the version of {}, which is damaged. Nothing has been \
+                         deleted. Stop every node, and run `stratum recover`",
+                        name.path()
+                    ))
+                })?);
+            }
+        }
+        let latest = copies.into_iter().max_by_key(|it| it.opened);
+        Ok(latest.map(|it| it.operations).unwrap_or_default())
+    }
+
+    pub async fn write(&self, head: &Head, operations: Vec<Arc<Operation>>) -> Result<()> {
+        let copy = CommitCopy {
+            operations,
+            ..CommitCopy::of(head, self.around.settings, self.opened)
+        };
+        self.name(head).write(&*self.around.bucket, &copy).await
+    }
+
+    /// Once the version of `head` is durable too.
+    pub fn supersede_before(&self, head: &Head) {
+        self.stored.update(|stored| {
+            stored.truncate(SUPERSEDED_MAX);
+            stored.push(self.name(head));
+        });
+    }
+
+    fn name(&self, head: &Head) -> CopyName {
+        let (version, epoch) = (head.version, self.epoch);
+        CopyName { version, epoch }
+    }
+
+    /// Removes superseded copies, so that no ack waits for that. To be started once the leader has
+    /// published a version.
+    pub async fn keep_tidying(&self) {
+        let superseded = |stored: &mut Vec<_>| {
+            let count = stored.len().saturating_sub(1);
+            (count > 0).then(|| Vec::from_iter(stored.drain(..count)))
+        };
+        loop {
+            let names = self.stored.wait(superseded).await;
+            join_all(names.into_iter().map(|name| self.remove(name))).await;
+        }
+    }
+
+    /// Removes those that [`Self::keep_tidying`] has missed, or that deposed leaders have left.
+    pub async fn sweep(&self) -> Result<()> {
+        let last = self.stored.read(|it| it.last().map(|it| it.version));
+        let mut names = CopyName::list(&*self.around.bucket).await?;
+        names.retain(|name| Some(name.version) < last);
+        for names in names.chunks(SUPERSEDED_MAX) {
+            let removals = join_all(names.iter().map(|name| self.remove(*name))).await;
+            removals.into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
+    }
+
+    async fn remove(&self, name: CopyName) -> Result<()> {
+        let path = name.path();
+        let removal = self.around.bucket.remove(&path);
+        within(REQUEST_TIMEOUT, "removing a commit's copy", removal).await
+    }
+}

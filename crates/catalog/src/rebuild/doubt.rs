@@ -1,0 +1,24 @@
+//! Why a rebuild cannot vouch for having every acknowledged record once.
+
+use stratum_model::ObjectName;
+
+/// A reason why a recovered store may lack records, or hold some twice.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Doubt {
+    #[error("{0} is damaged")]
+    Damaged(ObjectName),
+    #[error("{0} is in the checkpoint, but not in the bucket")]
+    Missing(ObjectName),
+    #[error("{output} is in no checkpoint, and was merged from {input}, which is gone or damaged")]
+    InputLost {
+        output: ObjectName,
+        input: ObjectName,
+    },
+    #[error("{0} is gone or damaged, so a second upload of its requests cannot be recognised")]
+    Incomparable(ObjectName),
+    /// Ingesters do ask first.
+    #[error("{0} was written without asking which of its requests were stored")]
+    Unasked(ObjectName),
+    #[error("the store had {expected} records, and its files have only {found}: some file is gone")]
+    Shortfall { expected: u64, found: u64 },
+}

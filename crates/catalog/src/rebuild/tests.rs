@@ -1,0 +1,151 @@
+//! Buckets from which more than the catalog is lost. The simulation has the ordinary ones.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use itertools::Itertools;
+use stratum_model::{
+    Entry, Extent, Kind, Lineage, Nanos, ObjectName, Part, Signal, Tenant, TimeRange, Version,
+};
+
+use super::*;
+
+/// A file is written `7:ab`: it began at version 7, and has the rows `a` and `b`. A capital letter
+/// at the end tells it from another try, and is no row.
+fn entry(file: &str) -> Arc<Entry> {
+    let (began, rows) = file.split_once(':').unwrap();
+    let unique = rows.bytes().fold(0, |all, it| all << 8 | u64::from(it));
+    let rows = rows.trim_end_matches(char::is_uppercase).as_bytes();
+    Arc::new(Entry {
+        object: ObjectName {
+            tenant: Tenant::default(),
+            kind: Kind::Data,
+            began: Version(began.parse().unwrap()),
+            unique,
+        },
+        signal: Signal::Logs,
+        bytes: 1,
+        rows: rows.len() as u64,
+        times: TimeRange {
+            min: rows[0].into(),
+            max: rows[rows.len() - 1].into(),
+        }
+        .into(),
+        services: Default::default(),
+        part: Part::WHOLE,
+        merges: 0,
+        covered: false,
+        summarized: false,
+        retention_days: None,
+        rederiving: None,
+        footer: Extent::of(0, rows),
+    })
+}
+
+/// Of these live files, with its floor just after them.
+fn checkpoint(live: &[&str]) -> Checkpoint {
+    let live = live.iter().map(|it| entry(it)).collect_vec();
+    let floor = live.iter().map(|it| it.object.began.0 + 1).max();
+    Checkpoint {
+        commit_floor: Version(floor.unwrap_or(0)),
+        live,
+        ..Checkpoint::default()
+    }
+}
+
+/// A merged file is followed by its inputs, and a damaged one begins with `!`.
+fn plan_for<T>(checkpoint: Option<&Checkpoint>, bucket: &[&str], read: impl Fn(Plan) -> T) -> T {
+    let (mut survey, mut uploads) = (Survey::default(), Vec::new());
+    for line in bucket {
+        let mut files = line.trim_start_matches('!').split(' ').map(entry);
+        let (entry, inputs) = (files.next().unwrap(), files.collect_vec());
+        survey.present.insert(entry.object.clone());
+        let lineage = Lineage::of_merge(&inputs);
+        uploads.push((Upload { entry, lineage }, line.starts_with('!')));
+    }
+    loop {
+        let mut files = files_to_open(checkpoint, &survey);
+        if files.is_empty() {
+            files = files_to_search(checkpoint, &survey, Nanos::MIN).unwrap();
+        }
+        if files.is_empty() {
+            return read(rebuild(checkpoint, &survey, Nanos::MIN).unwrap());
+        }
+        for (upload, is_damaged) in uploads.extract_if(.., |it| files.contains(&it.0.entry.object))
+        {
+            let file = upload.entry.object.clone();
+            survey.damaged.extend(is_damaged.then_some(file));
+            survey.uploads.push(upload);
+        }
+    }
+}
+
+#[track_caller]
+fn check(live: Option<&[&str]>, bucket: &[&str], kept: &[&str], is_sure: bool) {
+    let (files, doubts) = plan_for(live.map(checkpoint).as_ref(), bucket, |plan| {
+        let files = plan.files.iter().map(|it| it.entry.object.clone());
+        (BTreeSet::from_iter(files), plan.doubts)
+    });
+    let kept = kept.iter().map(|it| entry(it).object.clone()).collect();
+    assert_eq!((files, doubts.is_empty()), (kept, is_sure), "{doubts:?}");
+}
+
+#[test]
+fn a_merged_file_is_passed_over_only_if_its_inputs_are_sound() {
+    let (old, merged) = (Some(&["1:a"][..]), "4:bc 2:b 3:c");
+    let flushed = ["1:a", "2:b", "3:c"];
+    check(old, &["1:a", "2:b", "3:c", merged], &flushed, true);
+    check(old, &["1:a", "2:b", "3:c", "!4:bc 2:b 3:c"], &flushed, true);
+    check(old, &["1:a", merged], &["1:a", "4:bc"], false);
+    check(old, &["1:a", "2:b", merged], &["1:a", "4:bc"], false);
+    check(
+        old,
+        &["1:a", "2:b", "!3:c", merged],
+        &["1:a", "4:bc"],
+        false,
+    );
+    check(old, &["!1:a", "2:b", "3:ab 1:a 2:b"], &["3:ab"], false);
+}
+
+#[test]
+fn a_merge_replaces_the_inputs_that_remain_only_if_it_is_complete() {
+    let (first, second) = ("3:a 1:ab 2:c", "3:bc 1:ab 2:c");
+    check(None, &["2:c", first, second], &["3:a", "3:bc"], false);
+    check(None, &["2:c", first], &["2:c", "3:a"], false);
+    let bucket = ["1:ab", "2:c", first, second, "5:ad 3:a 4:d"];
+    check(None, &bucket, &["3:bc", "5:ad"], false);
+}
+
+#[test]
+fn of_two_tries_of_a_merge_one_is_kept() {
+    check(None, &["3:abX 1:a 2:b", "3:abY 1:a 2:b"], &["3:abX"], false);
+    let bucket = ["3:ab 1:a 2:b", "4:abc 1:a 2:b 3:c"];
+    check(None, &bucket, &["4:abc"], false);
+}
+
+#[test]
+fn a_merge_that_the_checkpoint_knows_to_be_overtaken_is_no_doubt() {
+    let bucket = ["3:ab 1:a 2:b", "5:abX 1:a 2:b"];
+    check(Some(&["3:ab"]), &bucket, &["3:ab"], true);
+}
+
+#[test]
+fn a_lost_file_of_the_checkpoint_stays_listed_unless_others_may_have_its_rows() {
+    let live = Some(&["3:ab", "3:x"][..]);
+    check(live, &["3:x", "4:z"], &["3:ab", "3:x", "4:z"], false);
+    // Its inputs are still there, or it has been merged twice more.
+    check(live, &["1:a", "2:b", "3:x"], &["1:a", "2:b", "3:x"], false);
+    check(live, &["3:x", "7:abc 5:ab 6:c"], &["3:x", "7:abc"], false);
+}
+
+#[test]
+fn nothing_derived_outlasts_a_covered_file_that_is_replaced() {
+    let mut old = checkpoint(&["1:a", "1:x", "1:i"]);
+    old.live
+        .iter_mut()
+        .for_each(|it| Arc::make_mut(it).covered = true);
+    Arc::make_mut(&mut old.live[2]).object.kind = Kind::Rollup;
+    let kept = plan_for(Some(&old), &["1:a", "1:x", "3:ab 1:a 2:b"], |plan| {
+        plan.files.into_iter().map(|it| it.entry).collect_vec()
+    });
+    assert_eq!(kept, [entry("1:x"), entry("3:ab")]);
+}

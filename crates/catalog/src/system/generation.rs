@@ -1,0 +1,93 @@
+//! Where the ledger is: in `catalog/` itself, or after a recovery in a folder of its own below that.
+//!
+//! SlateDB numbers its objects from 1. A PUT of the old ledger's may land after the recovery, and in
+//! the same place the new ledger would one day read it as its own. So no path is used twice. The
+//! empty object `catalog/generations/<version>` says that the ledger is in
+//! `catalog/recovered-<version>/`, and the highest counts.
+
+use bytes::Bytes;
+use futures::{TryStreamExt, future::try_join_all};
+use object_store::{Error, ObjectStoreExt, path::Path};
+use stratum_model::Version;
+use stratum_store::Store;
+
+use crate::{
+    error::{CatalogError, Result},
+    world::Permit,
+};
+
+const ROOT: &str = "catalog";
+const POINTERS: &str = "catalog/generations";
+const RECOVERED: &str = "recovered-";
+/// The folders that SlateDB makes, and that of the pointers.
+const OWN_FOLDERS: [&str; 6] = [
+    "wal",
+    "manifest",
+    "compacted",
+    "compactions",
+    "gc",
+    "generations",
+];
+/// Its largest objects are 32 MiB.
+const MOVES_AT_ONCE_MAX: usize = 32;
+
+pub async fn current_path(store: &Store) -> Result<Path> {
+    let version = |path: &Path| {
+        let version = Version(path.filename()?.parse().ok()?);
+        (*path == pointer(version)).then_some(version)
+    };
+    let newest = list(store, POINTERS)
+        .await?
+        .iter()
+        .filter_map(version)
+        .max();
+    Ok(newest.map_or(ROOT.into(), |it| format!("{ROOT}/{RECOVERED}{it}").into()))
+}
+
+/// Moves every object of the ledger to a folder that is named for the `version` that replaces it,
+/// and gives that version an empty place. Returns the folder, unless there were no objects.
+pub async fn replace_ledger(
+    store: &Store,
+    version: Version,
+    permit: &dyn Permit,
+) -> Result<Option<String>> {
+    let (raw, folder) = (store.raw(), format!("{ROOT}-before-{version}"));
+    let mut paths = list(store, ROOT).await?;
+    paths.retain(|path| is_of_ledger(path.as_ref()));
+    let move_one = async |path: &Path| {
+        let new = path.as_ref().replacen(ROOT, &folder, 1).into();
+        // Not every store can copy an object by itself.
+        let bytes = match raw.get(path).await {
+            Err(Error::NotFound { .. }) => return Ok(()),
+            found => found?.bytes().await?,
+        };
+        raw.put(&new, bytes.into()).await?;
+        raw.delete(path).await
+    };
+    for paths in paths.chunks(MOVES_AT_ONCE_MAX) {
+        permit.wait().await?;
+        let moved = try_join_all(paths.iter().map(move_one)).await;
+        moved.map_err(CatalogError::unavailable)?;
+    }
+    permit.wait().await?;
+    let pointed = raw.put(&pointer(version), Bytes::new().into()).await;
+    pointed.map_err(CatalogError::unavailable)?;
+    Ok((!paths.is_empty()).then_some(folder))
+}
+
+/// Of any generation.
+pub fn is_of_ledger(path: &str) -> bool {
+    let mut parts = path.split('/');
+    let is_own = |it: &str| OWN_FOLDERS.contains(&it) || it.starts_with(RECOVERED);
+    parts.next() == Some(ROOT) && parts.next().is_some_and(is_own)
+}
+
+fn pointer(version: Version) -> Path {
+    format!("{POINTERS}/{:020}", version.0).into()
+}
+
+async fn list(store: &Store, folder: &str) -> Result<Vec<Path>> {
+    let listing = store.raw().list(Some(&folder.into()));
+    let paths = listing.map_ok(|it| it.location).try_collect();
+    paths.await.map_err(CatalogError::unavailable)
+}

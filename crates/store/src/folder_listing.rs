@@ -1,0 +1,179 @@
+//! Lists a folder in place of `LocalFileSystem`, whose listings fall short in two ways:
+//!
+//! - they end with an error at the first name that is no valid path, such as macOS's `Icon\r`. Stratum
+//!   writes no such names, so here they are passed over;
+//! - they hide `NAME#1`, the file to which a PUT writes before it renames it. A node that is killed
+//!   leaves that behind, and [`remove_unfinished`] finds it.
+
+use std::{
+    fmt, fs, io,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use async_trait::async_trait;
+use futures::{
+    StreamExt, TryStreamExt, future,
+    stream::{self, BoxStream},
+};
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, path::Path,
+};
+
+#[derive(Debug)]
+pub(crate) struct FolderListing {
+    pub files: Arc<dyn ObjectStore>,
+    pub root: PathBuf,
+}
+
+/// Deletes what PUTs left under `prefix` at least `age` ago, if the object that they were writing
+/// `is_own`. None of those was acknowledged, and a PUT that is still under way would only fail.
+pub(crate) async fn remove_unfinished(
+    root: PathBuf,
+    prefix: Path,
+    age: Duration,
+    is_own: impl Fn(&str) -> bool,
+) -> Result<()> {
+    let mut files = walk(root.clone(), prefix);
+    while let Some(file) = files.try_next().await? {
+        let is_old = || {
+            SystemTime::from(file.last_modified)
+                .elapsed()
+                .is_ok_and(|it| it >= age)
+        };
+        if target_of(&file.location).is_some_and(&is_own) && is_old() {
+            tracing::warn!(path = %file.location, "deleting what an unfinished write has left");
+            let path = root.join(file.location.as_ref());
+            blocking(move || unless_gone(fs::remove_file(path))).await?;
+        }
+    }
+    Ok(())
+}
+
+/// The object that was being written, if this is a staging file.
+fn target_of(path: &Path) -> Option<&str> {
+    let (target, number) = path.as_ref().rsplit_once('#')?;
+    (!number.is_empty() && number.bytes().all(|it| it.is_ascii_digit())).then_some(target)
+}
+
+/// Staging files included.
+fn walk(root: PathBuf, prefix: Path) -> BoxStream<'static, Result<ObjectMeta>> {
+    let step = move |mut folders: Vec<Path>| {
+        let root = root.clone();
+        async move {
+            let Some(folder) = folders.pop() else {
+                return Ok::<_, Error>(None);
+            };
+            let found = read_folder(root, folder).await?;
+            folders.extend(found.common_prefixes);
+            Ok(Some((stream::iter(found.objects).map(Ok), folders)))
+        }
+    };
+    stream::try_unfold(vec![prefix], step).try_flatten().boxed()
+}
+
+async fn read_folder(root: PathBuf, folder: Path) -> Result<ListResult> {
+    blocking(move || {
+        let mut found = ListResult {
+            common_prefixes: Vec::new(),
+            objects: Vec::new(),
+            extensions: Default::default(),
+        };
+        let entries = unless_gone(fs::read_dir(root.join(folder.as_ref())))?;
+        for entry in entries.into_iter().flatten() {
+            let entry = entry?;
+            let parse = |name| Path::parse(format!("{folder}/{name}")).ok();
+            let Some(location) = entry.file_name().into_string().ok().and_then(parse) else {
+                continue;
+            };
+            // It follows links, and one that leads nowhere is gone.
+            match unless_gone(fs::metadata(entry.path()))? {
+                Some(it) if it.is_dir() => found.common_prefixes.push(location),
+                Some(it) if it.is_file() => found.objects.push(ObjectMeta {
+                    location,
+                    last_modified: it.modified()?.into(),
+                    size: it.len(),
+                    e_tag: None,
+                    version: None,
+                }),
+                _ => {}
+            }
+        }
+        found.common_prefixes.sort();
+        Ok(found)
+    })
+    .await
+}
+
+fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match outcome {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T> {
+    let outcome = tokio::task::spawn_blocking(work).await?;
+    outcome.map_err(|error| Error::Generic {
+        store: "folder",
+        source: error.into(),
+    })
+}
+
+#[async_trait]
+impl ObjectStore for FolderListing {
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        walk(self.root.clone(), prefix.cloned().unwrap_or_default())
+            .try_filter(|file| future::ready(target_of(&file.location).is_none()))
+            .boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let mut found = read_folder(self.root.clone(), prefix.cloned().unwrap_or_default()).await?;
+        found.objects.retain(|it| target_of(&it.location).is_none());
+        Ok(found)
+    }
+
+    async fn put_opts(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        self.files.put_opts(path, payload, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.files.put_multipart_opts(path, options).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.files.get_opts(path, options).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.files.delete_stream(paths)
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.files.copy_opts(from, to, options).await
+    }
+}
+
+impl fmt::Display for FolderListing {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(&self.files, formatter)
+    }
+}

@@ -1,0 +1,275 @@
+//! `stratum recover` where more than the catalog is lost, old or damaged. It exits with 0 only if the
+//! store then has every acknowledged record once.
+
+use serde_json::{Value, json};
+use stratum_lab::{cluster::{Cluster, NodeSpec, Store}, s3::Faults};
+
+use super::{Objects, copy_of, data_files, node_with_grace, put_all, stop, store_batch};
+use crate::bed::{BINARY, Bed, eventually, node};
+use crate::records::{CENSUS, DAY, SECOND, census_of, log, logs_of, now};
+
+const UNMERGING: &str = "ingest,query,catalog";
+
+/// The exit code of a command, and what it said.
+async fn run(bed: &Bed, command: &str, args: &[&str]) -> (i32, String) {
+    let mut command = tokio::process::Command::from(bed.cluster.nodes[0].command(command));
+    let output = command.args(args).output().await.unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat());
+    (output.status.code().unwrap(), said.unwrap())
+}
+
+async fn recover(bed: &Bed) -> String {
+    let (code, said) = run(bed, "recover", &[]).await;
+    assert_eq!(code, 0, "{said}");
+    said
+}
+
+/// It refuses with these `words`, and changes nothing but the lease. Then it is told to go on.
+async fn recover_in_doubt(bed: &Bed, words: &str) -> String {
+    let store = async || without(&copy_of(bed, "").await, &["cluster/lease", "probe/"]);
+    let before = store().await;
+    let (code, said) = run(bed, "recover", &[]).await;
+    assert!(code == 1 && said.contains(words), "{code} {said}");
+    assert!(said.contains("--keep-all") && before == store().await);
+    let (code, said) = run(bed, "recover", &["--keep-all"]).await;
+    assert!(code == 3 && said.contains(words), "{code} {said}");
+    said
+}
+
+fn without(objects: &Objects, prefixes: &[&str]) -> Objects {
+    let mut objects = objects.clone();
+    objects.retain(|path, _| !prefixes.iter().any(|it| path.starts_with(it)));
+    objects
+}
+
+/// Another store, with no node running.
+async fn holding(objects: &Objects) -> Bed {
+    let bed = Bed::stopped([node(UNMERGING)]);
+    put_all(&bed, &without(objects, &["cluster/lease"])).await;
+    bed
+}
+
+async fn census(mut bed: Bed) -> Value {
+    bed.cluster.start_stopped().await.unwrap();
+    bed.rows(CENSUS).await
+}
+
+async fn add_compactor(bed: &mut Bed, spec: NodeSpec) {
+    bed.cluster.add(spec).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+}
+
+#[tokio::test]
+async fn the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing() {
+    let spec = node_with_grace(UNMERGING, "77h").flag("retention", "7d");
+    let mut bed = Bed::start([spec]).await;
+    let set = async |bed: &Bed, retention| {
+        let (code, said) = run(bed, "retention", &[retention]).await;
+        assert_eq!(code, 0, "{said}");
+    };
+    stop(&mut bed).await;
+    let older = copy_of(&bed, "commits/").await;
+    bed.cluster.start_stopped().await.unwrap();
+    set(&bed, "90d").await;
+    for (number, days) in [(0, 10), (1, 80)] {
+        let old = log(now() - days * DAY, &number.to_string());
+        bed.store(&logs_of("shop", [old])).await;
+    }
+    set(&bed, "20d").await;
+    bed.cluster.nodes[0].kill();
+    let store = without(&copy_of(&bed, "").await, &["catalog/", "cluster/"]);
+
+    let known = async {
+        let mut bed = holding(&store).await;
+        let said = recover(&bed).await;
+        assert!(said.contains("The retention is 20days."), "{said}");
+        let manifest = &copy_of(&bed, "cluster/charter.json").await["cluster/charter.json"];
+        let manifest: Value = serde_json::from_slice(manifest).unwrap();
+        assert_eq!(manifest["settings"]["grace"]["secs"], 77 * 3600);
+
+        // The version that it prints hides what has expired, as any other does.
+        let snapshot = said.split([' ', ':']).nth(1).unwrap();
+        bed.cluster.start_stopped().await.unwrap();
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        let request = json!({ "sql": CENSUS, "snapshot": snapshot.parse::<u64>().unwrap() });
+        let url = format!("{}/api/v1/sql", bed.client(0).url());
+        let answer = client.build().unwrap().post(url).json(&request).send();
+        let answer: Value = answer.await.unwrap().json().await.unwrap();
+        assert_eq!(answer["rows"], census_of(1), "{answer}");
+    };
+    let unknown = async |commits: Objects| {
+        let mut store = without(&store, &["commits/"]);
+        store.extend(commits);
+        let bed = holding(&store).await;
+        let said = recover(&bed).await;
+        assert!(said.contains("10years, which hides nothing"), "{said}");
+        assert_eq!(census(bed).await, census_of(2));
+    };
+    tokio::join!(known, unknown(Objects::new()), unknown(older));
+}
+
+#[tokio::test]
+async fn a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    store_batch(&bed, 1).await;
+    let unmerged = without(&copy_of(&bed, "").await, &["catalog/"]);
+    let input = copy_of(&bed, "data/").await.pop_first().unwrap().0;
+    add_compactor(&mut bed, node("compact")).await;
+    let is_merged = async || !copy_of(&bed, "summary/").await.is_empty();
+    eventually("they are merged", is_merged, |it| *it).await;
+    stop(&mut bed).await;
+    let merged = without(&copy_of(&bed, "").await, &["catalog/"]);
+
+    let harmed = async |harm: fn(&mut Vec<u8>)| {
+        let mut store = merged.clone();
+        harm(store.get_mut(&input).unwrap());
+        store.retain(|path, bytes| *path != input || !bytes.is_empty());
+        let bed = holding(&store).await;
+        recover_in_doubt(&bed, &input).await;
+        let saved = copy_of(&bed, "damaged/").await.into_values();
+        assert!(saved.eq(store.get(&input).cloned()));
+        assert_eq!(census(bed).await, census_of(20));
+    };
+    let only_copy = async {
+        let bed = holding(&without(&unmerged, &[&input])).await;
+        recover_in_doubt(&bed, "had 20 records, and its files have only 10").await;
+    };
+    tokio::join!(
+        harmed(Vec::clear),
+        harmed(|bytes| bytes.fill(7)),
+        // Its footer and its lineage stay sound.
+        harmed(|bytes| bytes[10] ^= 1),
+        only_copy
+    );
+}
+
+#[tokio::test]
+async fn a_merge_that_was_never_committed_is_not_kept_without_a_word() {
+    let spec = |roles| node_with_grace(roles, "1h").flag("query-timeout-max", "5s");
+    let mut bed = Bed::start([spec("all")]).await;
+    let foreign = [
+        "checkpoints/00000000000000000001.checkpoint.keep",
+        "checkpoints/0/model.pt",
+        "checkpoints/1.checkpoint",
+        "watermark/1-a",
+        "commits/1-a",
+    ];
+    let foreign = Objects::from(foreign.map(|path| (path.to_owned(), vec![1])));
+    put_all(&bed, &foreign).await;
+    store_batch(&bed, 0).await;
+    let flushed = data_files(&bed).await.remove(0);
+    let files = async || data_files(&bed).await;
+    eventually("it is deleted", files, |it| !it.contains(&flushed)).await;
+    stop(&mut bed).await;
+    let mut store = without(&copy_of(&bed, "").await, &["catalog/"]);
+    assert!(foreign.keys().all(|path| store.contains_key(path)));
+    // What a compactor leaves that dies after its upload.
+    let (path, bytes) = copy_of(&bed, "data/").await.pop_first().unwrap();
+    let (folder, name) = path.rsplit_once('-').unwrap();
+    store.insert(format!("{folder}-00000000{}", &name[8..]), bytes);
+
+    let with_one_copy = async |store: Objects| {
+        let bed = holding(&store).await;
+        recover(&bed).await;
+        assert_eq!(census(bed).await, census_of(10));
+    };
+    let with_none = async {
+        let bed = holding(&without(&store, &["checkpoints/", "spare/"])).await;
+        recover_in_doubt(&bed, "is in no checkpoint").await;
+        assert_eq!(census(bed).await, census_of(10));
+    };
+    let mut damaged = store.clone();
+    let spares = damaged.iter_mut().filter(|it| it.0.starts_with("spare/"));
+    spares.for_each(|(_, bytes)| bytes.fill(7));
+    tokio::join!(
+        with_one_copy(without(&store, &["checkpoints/"])),
+        with_one_copy(damaged),
+        with_none
+    );
+}
+
+#[tokio::test]
+async fn writes_of_the_old_log_that_land_after_a_recovery_are_never_read() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    for round in 0..2 {
+        store_batch(&bed, 2 * round).await;
+        store_batch(&bed, 2 * round + 1).await;
+        stop(&mut bed).await;
+        let mut late = copy_of(&bed, "catalog/").await;
+        late.retain(|path, _| path.contains("/wal/"));
+        recover(&bed).await;
+        put_all(&bed, &late).await;
+        bed.cluster.start_stopped().await.unwrap();
+    }
+    store_batch(&bed, 4).await;
+    stop(&mut bed).await;
+    assert_eq!(census(bed).await, census_of(50));
+}
+
+/// The ingester was overlooked. It is paused between an upload and its commit, and the recovery keeps
+/// that file. Its records have no identity.
+#[tokio::test]
+async fn an_ingester_that_outlives_a_recovery_does_not_store_its_batch_again() {
+    let mut bed = Bed::start([node("query,catalog"), node("ingest")]).await;
+    let slow_uploads = Faults {
+        hangs: 1.0,
+        hang_ms: 2000,
+        path_contains: "/data/".into(),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&slow_uploads).await.unwrap();
+    let coarse = now() / SECOND * SECOND;
+    let export = logs_of("shop", ["0", "1"].map(|body| log(coarse, body)));
+    let client = bed.client(1).clone();
+    let reply = tokio::spawn(async move { client.send(&export).await });
+    let files = async || data_files(&bed).await;
+    eventually("it is uploaded", files, |it| !it.is_empty()).await;
+    bed.cluster.nodes[1].pause();
+    bed.bucket.set_faults(&Faults::default()).await.unwrap();
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    recover(&bed).await;
+    bed.cluster.nodes[0].start().unwrap();
+    assert_eq!(bed.rows(CENSUS).await, census_of(2));
+    bed.cluster.nodes[1].resume();
+    reply.await.unwrap().ok();
+    assert_eq!(bed.rows(CENSUS).await, census_of(2));
+}
+
+#[tokio::test]
+async fn stray_objects_in_a_bucket_stop_neither_a_start_nor_a_recovery() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    stop(&mut bed).await;
+    let strays = "catalog/ catalog/store/ catalog/store/.DS_Store catalog/wal/ catalog/manifest/ \
+        catalog/manifest/.DS_Store catalog/wal/notes.txt catalog/compactions/notes.txt \
+        data/00//notes.txt data//notes.txt index//notes.txt ids/a%0Db checkpoints//a commits/";
+    for stray in strays.split(' ') {
+        bed.put(stray, Vec::new()).await;
+    }
+    bed.cluster.start_stopped().await.unwrap();
+    store_batch(&bed, 1).await;
+    stop(&mut bed).await;
+    recover(&bed).await;
+    assert_eq!(census(bed).await, census_of(20));
+}
+
+#[tokio::test]
+async fn in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let strays = ["data/00/Icon\r", "data/Icon\r", "catalog/store/.DS_Store", "data/model.pt#1"];
+    let halves = [
+        "data/3c/default/1-0000000000000abc.parquet#1",
+        "checkpoints/00000000000000000001.checkpoint#2",
+    ];
+    for path in strays.iter().chain(&halves).map(|it| dir.path().join(it)) {
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, "").unwrap();
+    }
+    let nodes = [node_with_grace(UNMERGING, "1s")];
+    let cluster = Cluster::start(BINARY, Store::folder(dir.path()), nodes).await;
+    let _cluster = cluster.unwrap();
+    let count = |paths: &[&str]| paths.iter().filter(|it| dir.path().join(it).exists()).count();
+    eventually("they are deleted", async || count(&halves), |it| *it == 0).await;
+    assert_eq!(count(&strays), strays.len());
+}
