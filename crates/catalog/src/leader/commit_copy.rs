@@ -14,7 +14,13 @@
 //! is out of date if any object's name holds a later version. Otherwise it tells `stratum recover`
 //! the retention, and how many records there must be.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::join_all;
 use stratum_model::{Nanos, Version, checksum};
@@ -137,6 +143,8 @@ pub struct CommitCopies {
     opened: Nanos,
     /// Lowest first. All but the last are superseded.
     stored: Watched<Vec<CopyName>>,
+    /// Whether the bucket may hold others, which only a listing will find.
+    has_leftovers: AtomicBool,
 }
 
 impl CommitCopies {
@@ -149,6 +157,7 @@ impl CommitCopies {
             epoch,
             opened,
             stored,
+            has_leftovers: (found.len() > SUPERSEDED_MAX).into(),
         }
     }
 
@@ -188,6 +197,8 @@ impl CommitCopies {
     /// Once the version of `head` is durable too.
     pub fn supersede_before(&self, head: &Head) {
         self.stored.update(|stored| {
+            self.has_leftovers
+                .fetch_or(stored.len() > SUPERSEDED_MAX, Relaxed);
             stored.truncate(SUPERSEDED_MAX);
             stored.push(self.name(head));
         });
@@ -211,10 +222,14 @@ impl CommitCopies {
         }
     }
 
-    /// Removes those that [`Self::keep_tidying`] has missed, or that deposed leaders have left.
+    /// Removes those that [`Self::keep_tidying`] has missed.
     pub async fn sweep(&self) -> Result<()> {
+        if !self.has_leftovers.load(Relaxed) {
+            return Ok(());
+        }
         let last = self.stored.read(|it| it.last().map(|it| it.version));
         let mut names = CopyName::list(&*self.around.bucket).await?;
+        self.has_leftovers.store(false, Relaxed);
         names.retain(|name| Some(name.version) < last);
         for names in names.chunks(SUPERSEDED_MAX) {
             let removals = join_all(names.iter().map(|name| self.remove(*name))).await;
@@ -226,6 +241,7 @@ impl CommitCopies {
     async fn remove(&self, name: CopyName) -> Result<()> {
         let path = name.path();
         let removal = self.around.bucket.remove(&path);
-        within(REQUEST_TIMEOUT, "removing a commit's copy", removal).await
+        let removed = within(REQUEST_TIMEOUT, "removing a commit's copy", removal).await;
+        removed.inspect_err(|_| self.has_leftovers.store(true, Relaxed))
     }
 }

@@ -2,7 +2,10 @@
 //! store then has every acknowledged record once.
 
 use serde_json::{Value, json};
-use stratum_lab::{cluster::{Cluster, NodeSpec, Store}, s3::Faults};
+use stratum_lab::{
+    cluster::{Cluster, Store},
+    s3::Faults,
+};
 
 use super::{Objects, copy_of, data_files, node_with_grace, put_all, stop, store_batch};
 use crate::bed::{BINARY, Bed, eventually, node};
@@ -52,11 +55,6 @@ async fn holding(objects: &Objects) -> Bed {
 async fn census(mut bed: Bed) -> Value {
     bed.cluster.start_stopped().await.unwrap();
     bed.rows(CENSUS).await
-}
-
-async fn add_compactor(bed: &mut Bed, spec: NodeSpec) {
-    bed.cluster.add(spec).unwrap();
-    bed.cluster.start_stopped().await.unwrap();
 }
 
 #[tokio::test]
@@ -115,9 +113,10 @@ async fn a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged() {
     store_batch(&bed, 1).await;
     let unmerged = without(&copy_of(&bed, "").await, &["catalog/"]);
     let input = copy_of(&bed, "data/").await.pop_first().unwrap().0;
-    add_compactor(&mut bed, node("compact")).await;
-    let is_merged = async || !copy_of(&bed, "summary/").await.is_empty();
-    eventually("they are merged", is_merged, |it| *it).await;
+    bed.cluster.add(node("compact")).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let files = async || data_files(&bed).await.len();
+    eventually("they are merged", files, |it| *it > 2).await;
     stop(&mut bed).await;
     let merged = without(&copy_of(&bed, "").await, &["catalog/"]);
 
@@ -146,8 +145,11 @@ async fn a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged() {
 
 #[tokio::test]
 async fn a_merge_that_was_never_committed_is_not_kept_without_a_word() {
-    let spec = |roles| node_with_grace(roles, "1h").flag("query-timeout-max", "5s");
-    let mut bed = Bed::start([spec("all")]).await;
+    let spec = node("all").env("STRATUM_GRACE", "1h");
+    let spec = spec
+        .flag("snapshot-lifetime", "1s")
+        .flag("stale-limit", "3s");
+    let mut bed = Bed::start([spec.flag("query-timeout-max", "5s")]).await;
     let foreign = [
         "checkpoints/00000000000000000001.checkpoint.keep",
         "checkpoints/0/model.pt",
@@ -257,7 +259,12 @@ async fn stray_objects_in_a_bucket_stop_neither_a_start_nor_a_recovery() {
 #[tokio::test]
 async fn in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted() {
     let dir = tempfile::tempdir().unwrap();
-    let strays = ["data/00/Icon\r", "data/Icon\r", "catalog/store/.DS_Store", "data/model.pt#1"];
+    let strays = [
+        "data/00/Icon\r",
+        "data/Icon\r",
+        "catalog/store/.DS_Store",
+        "data/model.pt#1",
+    ];
     let halves = [
         "data/3c/default/1-0000000000000abc.parquet#1",
         "checkpoints/00000000000000000001.checkpoint#2",
@@ -269,7 +276,12 @@ async fn in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted() 
     let nodes = [node_with_grace(UNMERGING, "1s")];
     let cluster = Cluster::start(BINARY, Store::folder(dir.path()), nodes).await;
     let _cluster = cluster.unwrap();
-    let count = |paths: &[&str]| paths.iter().filter(|it| dir.path().join(it).exists()).count();
+    let count = |paths: &[&str]| {
+        paths
+            .iter()
+            .filter(|it| dir.path().join(it).exists())
+            .count()
+    };
     eventually("they are deleted", async || count(&halves), |it| *it == 0).await;
     assert_eq!(count(&strays), strays.len());
 }
