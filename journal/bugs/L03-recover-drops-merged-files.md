@@ -1,0 +1,30 @@
+# L03: `recover` leaves out a merged file whose inputs are gone
+
+- **State:** fixed
+- **Test:** `accidents::salvage::a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged`, `rebuild::tests::`, and `check_with_more_lost` in every run of the simulation
+
+## How it showed
+
+With a checkpoint from a backup, or with one already merged flush lost or damaged, `stratum recover` exited with 0. The merged file, which held the only copy of the records, was deleted after the grace.
+
+## Cause
+
+The rebuild passes over every merge since the checkpoint, because its inputs must still be there. It never looked whether they were.
+
+## Fix
+
+The premise is checked, and each breach is a *doubt* (`catalog/src/rebuild/`):
+
+- every input of a merge that is passed over is downloaded, and all its checksums are verified;
+- every data file of the checkpoint must be in the bucket;
+- the files must have at least as many records as the last commit says, which finds a flush that was lost before its merge.
+
+With any doubt, `recover` changes nothing, names the files and exits with 1. `--keep-all` is the way forward, and exits with 3. It keeps each merged file that has a lost input. The inputs that remain are dropped only if the merge's outputs
+add up to the rows of its inputs, which a merged file's lineage now records. If a file of the checkpoint is lost and others may hold its rows, the checkpoint is not used. Damaged files that are left out are copied to `damaged/`.
+
+The simulation rebuilds at every fifth step with an older checkpoint or none, and with a merged input lost or damaged. Nothing may be lost, nor doubled without a doubt. It failed the first version of this fix,
+which took a damaged merged file for replaceable though its own inputs were gone.
+
+## Cost
+
+One more field in a merged file's lineage. A recovery also reads the older inputs of the last minutes' merges. One that used to exit with 0 and name a damaged or missing file now needs `--keep-all`.
