@@ -87,7 +87,7 @@ mod tests {
     fn a_flush_of_any_number_of_rows_can_be_described() {
         let rows = (8 << 20) + 1;
         let sealed = seal(&Lineage::default(), 0..rows);
-        let (_, positions) = open(&sealed, rows.into()).ok().expect("it is sound");
+        let (_, positions) = open(&sealed, rows.into()).unwrap();
         assert!(positions.into_iter().eq(0..rows));
         assert!(open(&sealed, 100).is_err());
     }
