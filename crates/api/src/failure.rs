@@ -12,11 +12,8 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_catalog::CatalogError;
 use stratum_ingest::WriteError;
+use stratum_net::RETRY_AFTER_SECONDS;
 use stratum_query::QueryError;
-
-/// The shortest that `Retry-After` can say. An SDK drops its batch if told to wait past its own
-/// deadline.
-pub const RETRY_AFTER_SECONDS: u16 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Failure {

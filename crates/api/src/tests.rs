@@ -317,7 +317,7 @@ async fn a_node_that_cannot_serve_asks_for_a_retry() {
             let reply = send(&node, line, &[JSON], r#"{"sql": "SELECT 1"}"#).await;
             assert_eq!(
                 (reply.status, &reply.headers["retry-after"]),
-                (503, &1.into()),
+                (503, &2.into()),
                 "{line}"
             );
         }

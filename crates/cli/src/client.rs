@@ -32,7 +32,7 @@ const GRACE: Duration = Duration::from_secs(15);
 /// What a node allows a query that names no timeout.
 pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 /// As every retryable refusal asks.
-pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
+pub const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]

@@ -34,10 +34,16 @@ use tokio::{
     time::timeout,
 };
 
+use crate::standing::Standing;
+
 const TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Takes the extensions of the body's request.
 pub async fn discard(extensions: &Extensions, mut body: BodyDataStream) {
+    // HTTP/2 can reset one stream and still deliver its reply, so nothing is held for just anyone.
+    if (extensions.get::<Arc<Standing>>()).is_some_and(|it| it.is_anonymous_http2()) {
+        return;
+    }
     let unwanted = ClearedOnDrop(extensions.get().cloned().unwrap_or_default());
     let drain = async {
         while let Some(Ok(_)) = body.next().await {

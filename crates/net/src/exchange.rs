@@ -1,13 +1,17 @@
 //! The requests under way on one connection, from their headers until the last byte of their
 //! replies has been taken.
 //!
-//! A reply holds memory until then, so each large piece of one has a deadline. It is watched here
-//! and not on the socket, because an HTTP/2 client can keep a socket lively while it takes nothing.
+//! A reply holds memory until then, so it has a deadline whenever it waits for its client. That is watched
+//! here and not on the socket, because an HTTP/2 client can keep a socket lively while it takes nothing.
 
 use std::{
+    collections::HashMap,
     convert::Infallible,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::{Context, Poll},
     time::Duration,
 };
@@ -15,17 +19,22 @@ use std::{
 use axum::{body::Body, response::Response};
 use bytes::Bytes;
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
-use tokio::{select, sync::watch, time::sleep};
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use parking_lot::Mutex;
+use tokio::{
+    select,
+    sync::watch,
+    time::{Instant, sleep_until},
+};
 
-/// Smaller pieces hold no more than the connection's own buffers do.
+/// Once the protocol has taken them, smaller pieces hold no more than the connection's own buffers do.
 const WATCHED_BYTES_MIN: usize = 64 << 10;
 /// On top of the timeout. The largest reply then has about six minutes.
 const BYTES_PER_SECOND_MIN: f64 = (1 << 20) as f64;
 
 pub struct Exchanges {
     under_way: watch::Sender<usize>,
-    overdue: CancellationToken,
+    deadlines: Mutex<HashMap<u64, Instant>>,
+    next_deadline: AtomicU64,
     timeout: Duration,
 }
 
@@ -33,7 +42,8 @@ impl Exchanges {
     pub fn new(timeout: Duration) -> Arc<Self> {
         Arc::new(Self {
             under_way: watch::Sender::new(0),
-            overdue: CancellationToken::new(),
+            deadlines: Mutex::default(),
+            next_deadline: AtomicU64::new(0),
             timeout,
         })
     }
@@ -46,12 +56,33 @@ impl Exchanges {
         F: Future<Output = Result<Response, Infallible>>,
     {
         let exchange = Exchange::begin(self);
-        async move { Ok(answer.await?.map(|body| Reply { body, exchange })) }
+        async move {
+            Ok(answer.await?.map(|body| Reply {
+                body,
+                next_poll: Some(exchange.deadline(0)),
+                exchange,
+            }))
+        }
+    }
+
+    pub fn under_way(&self) -> usize {
+        *self.under_way.borrow()
     }
 
     /// Ends when the client has been too slow to take a reply.
     pub async fn overdue(&self) {
-        self.overdue.cancelled().await;
+        loop {
+            let (now, earliest) = (
+                Instant::now(),
+                self.deadlines.lock().values().min().copied(),
+            );
+            if earliest.is_some_and(|it| it <= now) {
+                return;
+            }
+            // No deadline that is set from now on can come sooner than this.
+            let horizon = now + self.timeout;
+            sleep_until(earliest.map_or(horizon, |it| it.min(horizon))).await;
+        }
     }
 
     /// Starts `wait` anew each time that the connection falls idle, and ends when it ends before
@@ -77,23 +108,36 @@ impl Exchange {
         Self(exchanges.clone())
     }
 
+    /// For the client to take so many bytes.
+    fn deadline(&self, bytes: usize) -> Deadline {
+        let allowed = self.0.timeout + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let key = self.0.next_deadline.fetch_add(1, Relaxed);
+        self.0
+            .deadlines
+            .lock()
+            .insert(key, Instant::now() + allowed);
+        Deadline(self.0.clone(), key)
+    }
+
     /// The same bytes, which the protocol drops once it has written them all.
     fn with_deadline(&self, bytes: Bytes) -> Bytes {
         if bytes.len() < WATCHED_BYTES_MIN {
             return bytes;
         }
-        let allowed =
-            self.0.timeout + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND_MIN);
-        let exchange = Self::begin(&self.0);
-        let alarm = tokio::spawn(async move {
-            sleep(allowed).await;
-            exchange.0.overdue.cancel();
-            drop(exchange);
-        });
         Bytes::from_owner(Unsent {
+            _deadline: self.deadline(bytes.len()),
+            _exchange: Self::begin(&self.0),
             bytes,
-            _alarm: AbortOnDropHandle::new(alarm),
         })
+    }
+}
+
+/// Holds until it is dropped.
+struct Deadline(Arc<Exchanges>, u64);
+
+impl Drop for Deadline {
+    fn drop(&mut self) {
+        self.0.deadlines.lock().remove(&self.1);
     }
 }
 
@@ -105,7 +149,8 @@ impl Drop for Exchange {
 
 struct Unsent {
     bytes: Bytes,
-    _alarm: AbortOnDropHandle<()>,
+    _deadline: Deadline,
+    _exchange: Exchange,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -116,6 +161,8 @@ impl AsRef<[u8]> for Unsent {
 
 pub struct Reply {
     body: Body,
+    /// The protocol asks for more only once the client has room for it.
+    next_poll: Option<Deadline>,
     exchange: Exchange,
 }
 
@@ -128,6 +175,13 @@ impl HttpBody for Reply {
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let frame = Pin::new(&mut self.body).poll_frame(context);
+        self.next_poll = match &frame {
+            Poll::Ready(Some(Ok(frame))) => Some(
+                self.exchange
+                    .deadline(frame.data_ref().map_or(0, Bytes::len)),
+            ),
+            _ => None,
+        };
         frame.map_ok(|frame| frame.map_data(|bytes| self.exchange.with_deadline(bytes)))
     }
 

@@ -3,13 +3,18 @@
 
 mod certificate;
 mod discard;
+mod eviction;
 mod exchange;
 mod listen;
 mod peers;
+mod request_budget;
+mod standing;
 mod tunnel;
 
 pub use certificate::{Certificate, InvalidCertificate};
 pub use discard::discard;
 pub use listen::Listening;
 pub use peers::Peers;
+pub use request_budget::{RETRY_AFTER_SECONDS, RequestBudget};
+pub use standing::authenticate;
 pub use tunnel::{Duplex, Tunnel, accept_tunnel};

@@ -1,10 +1,10 @@
 //! Serves HTTP/1 and HTTP/2 on a port, with or without TLS.
 //!
-//! Invariant: a connection with no request under way keeps nobody else out. It is closed after a
-//! while, and at once if its place is needed. One whose handshake or first headers are still
-//! trickling in counts as such.
+//! Invariant: only a connection that has shown a credential and has a request under way can keep
+//! another out. An idle one is closed after a while, and at once if its place is needed. An
+//! [anonymous](crate::standing) one goes before that, whatever it is doing.
 
-use std::{net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{future::poll_fn, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
 use hyper::service::{Service, service_fn};
@@ -18,21 +18,28 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     select,
-    sync::{Notify, Semaphore},
-    time::sleep,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     discard::{BareSocket, Unwanted},
+    eviction::Evictable,
     exchange::Exchanges,
+    request_budget::{self, RequestBudget},
+    standing::{Paced, Standing},
 };
 
 /// For the handshake, and again for the first request's headers.
 const OPENING_TIME_MAX: Duration = Duration::from_secs(20);
 /// For a client to take note of a GOAWAY, or to get a request in that it had already sent.
 const CLOSING_TIME_MAX: Duration = Duration::from_secs(1);
+/// How long a new connection is taken to be on its way to authenticating, while few others are.
+const NEW_TIME_MAX: Duration = Duration::from_secs(1);
+/// Between looks for a connection to evict, while none can be.
+const EVICTION_PAUSE: Duration = Duration::from_millis(100);
 /// Bytes that a connection buffers before any handler has asked for them, outside every budget.
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 const HTTP2_WINDOW_BYTES: u32 = 2 << 20;
@@ -44,17 +51,27 @@ const HTTP2_STREAMS_MAX: u32 = 2048;
 #[derive(Clone)]
 pub struct Listening {
     pub tls: Option<Arc<ServerConfig>>,
+    /// The handshake demands the client's credential.
+    pub handshake_authenticates: bool,
     pub idle_timeout: Duration,
-    /// If all of them have a request under way, newcomers wait in the kernel's queue.
+    /// If all of them are authenticated and have a request under way, newcomers wait in the kernel's
+    /// queue.
     pub connections_max: usize,
+    /// Of the anonymous connections that have sent anything, and so hold buffers. Each newcomer
+    /// beyond it closes the oldest.
+    pub anonymous_max: usize,
+    pub requests: Arc<RequestBudget>,
 }
 
 impl Default for Listening {
     fn default() -> Self {
         Self {
             tls: None,
+            handshake_authenticates: false,
             idle_timeout: Duration::from_secs(120),
             connections_max: 16_384,
+            anonymous_max: 1024,
+            requests: RequestBudget::new(usize::MAX / 2),
         }
     }
 }
@@ -70,16 +87,15 @@ impl Listening {
         let port = Arc::new(Port {
             listening: self,
             routes,
-            crowded: Notify::new(),
+            anonymous: Evictable::default(),
+            buffering: Evictable::default(),
+            idle: Evictable::default(),
             stop: stop.clone(),
         });
         let accept = async {
             loop {
                 let (stream, port) = (accept(&listener).await, port.clone());
-                if places.available_permits() == 0 {
-                    port.crowded.notify_one();
-                }
-                let place = places.clone().acquire_owned().await;
+                let place = port.make_room(&places).await;
                 connections.spawn(async move {
                     port.open(stream).await;
                     drop(place);
@@ -111,92 +127,158 @@ async fn accept(listener: &TcpListener) -> TcpStream {
 struct Port {
     listening: Listening,
     routes: Router,
-    /// Wakes the connection that has been idle for longest.
-    crowded: Notify,
+    anonymous: Evictable,
+    /// Those of the anonymous that have sent anything.
+    buffering: Evictable,
+    idle: Evictable,
     stop: CancellationToken,
 }
 
 impl Port {
+    async fn make_room(&self, places: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+        loop {
+            if let Ok(place) = places.clone().try_acquire_owned() {
+                return place;
+            }
+            let are_many = self.anonymous.len() > self.listening.connections_max.div_ceil(4);
+            match are_many || self.anonymous.age_max() > NEW_TIME_MAX {
+                true => self.anonymous.evict_oldest(),
+                false => self.idle.evict_oldest(),
+            }
+            if let Ok(Ok(place)) = timeout(EVICTION_PAUSE, places.clone().acquire_owned()).await {
+                return place;
+            }
+        }
+    }
+
     async fn open(&self, stream: TcpStream) {
+        let standing = Arc::<Standing>::default();
+        let talk = async {
+            select! {
+                biased;
+                _ = async { stream.peek(&mut [0]).await } => {}
+                () = sleep(self.opening_time_max()) => return count_closed(IDLE),
+                () = self.stop.cancelled() => return,
+            }
+            let buffer = async {
+                if self.buffering.len() >= self.listening.anonymous_max {
+                    self.buffering.evict_oldest();
+                }
+                self.buffering.eviction().await;
+            };
+            select! {
+                biased;
+                () = self.shake_hands(stream, &standing) => {}
+                Some(()) = standing.while_anonymous(buffer) => count_closed(CROWDED),
+            }
+        };
+        select! {
+            biased;
+            () = talk => {}
+            Some(()) = standing.while_anonymous(self.anonymous.eviction()) => count_closed(CROWDED),
+        }
+    }
+
+    async fn shake_hands(&self, stream: TcpStream, standing: &Arc<Standing>) {
         let (unwanted, client) = (
             Unwanted::default(),
             stream.peer_addr().ok().map(|it| it.ip()),
         );
         let Some(tls) = &self.listening.tls else {
-            return self
-                .converse(
-                    BareSocket {
-                        stream,
-                        unwanted: unwanted.clone(),
-                    },
-                    unwanted,
-                    client,
-                )
-                .await;
+            let stream = BareSocket {
+                stream,
+                unwanted: unwanted.clone(),
+            };
+            return self.converse(stream, standing, unwanted, client).await;
         };
-        select! {
+        let shaken = select! {
             biased;
-            shaken = TlsAcceptor::from(tls.clone()).accept(stream) => match shaken {
-                Ok(stream) => self.converse(stream, unwanted, client).await,
-                Err(error) => {
-                    count_closed("handshake");
-                    tracing::debug!(%error, "a TLS handshake failed");
+            shaken = TlsAcceptor::from(tls.clone()).accept(stream) => shaken,
+            () = sleep(self.opening_time_max()) => return count_closed(IDLE),
+            () = self.stop.cancelled() => return,
+        };
+        match shaken {
+            Ok(stream) => {
+                if self.listening.handshake_authenticates {
+                    standing.authenticate();
                 }
-            },
-            reason = self.outstayed(self.opening_time_max()) => count_closed(reason),
-            () = self.stop.cancelled() => {}
+                self.converse(stream, standing, unwanted, client).await;
+            }
+            Err(error) => {
+                count_closed("handshake");
+                tracing::debug!(%error, "a TLS handshake failed");
+            }
         }
     }
 
     async fn converse(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        standing: &Arc<Standing>,
         unwanted: Unwanted,
         client: Option<IpAddr>,
     ) {
         let exchanges = Exchanges::new(self.listening.idle_timeout);
-        let (routes, answering) = (
-            TowerToHyperService::new(self.routes.clone()),
-            exchanges.clone(),
-        );
-        let service = service_fn(move |request| {
+        let routes = TowerToHyperService::new(self.routes.clone());
+        let service = service_fn(|request| {
             let mut request = unwanted.attach_to(request);
+            standing.count_request(request.version());
+            request.extensions_mut().insert(standing.clone());
             if let Some(address) = client {
                 request.extensions_mut().insert(address);
             }
-            answering.watch(routes.call(request))
-        });
-        let protocols = self.protocols();
-        let mut connection =
-            pin!(protocols.serve_connection_with_upgrades(TokioIo::new(stream), service));
-
-        let timeout = |is_new| {
-            self.outstayed(if is_new {
-                self.opening_time_max()
-            } else {
-                self.listening.idle_timeout
+            let charge = (self.listening.requests).admit(&request, exchanges.under_way());
+            let admitted = charge.map(|charge| (charge, routes.call(request)));
+            exchanges.watch(async move {
+                match admitted {
+                    Some((_charge, answer)) => answer.await,
+                    None => Ok(request_budget::refusal()),
+                }
             })
+        });
+        let (protocols, standing) = (self.protocols(), standing.clone());
+        let stream = TokioIo::new(Paced {
+            stream,
+            standing: standing.clone(),
+        });
+        let mut connection = pin!(protocols.serve_connection_with_upgrades(stream, service));
+
+        let outstayed = async |is_new| {
+            let time = match is_new {
+                true => self.opening_time_max(),
+                false => self.listening.idle_timeout,
+            };
+            select! {
+                () = sleep(time) => IDLE,
+                // One that has yet to make its first request is not idle, but anonymous.
+                () = self.idle.eviction(), if !is_new || !standing.is_anonymous() => CROWDED,
+            }
         };
-        let mut is_evicted = false;
+        // One of its requests may still turn out to have a key.
+        let asked_in_vain = async {
+            standing.has_asked_much().await;
+            timeout(NEW_TIME_MAX * 5, exchanges.while_idle(|_| async {}))
+                .await
+                .ok();
+        };
+        let mut grace = CLOSING_TIME_MAX;
         select! {
             biased;
-            _ = connection.as_mut() => return,
+            _ = paced(&standing, connection.as_mut()) => return,
             () = exchanges.overdue() => return count_closed("slow_reader"),
-            reason = exchanges.while_idle(timeout) => {
+            Some(()) = standing.while_anonymous(asked_in_vain) => count_closed("anonymous"),
+            reason = exchanges.while_idle(outstayed) => {
                 count_closed(reason);
-                is_evicted = reason == CROWDED;
+                if reason == CROWDED {
+                    grace = Duration::ZERO;
+                }
             }
             () = self.stop.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();
-        let grace = if is_evicted {
-            Duration::ZERO
-        } else {
-            CLOSING_TIME_MAX
-        };
         select! {
             biased;
-            _ = connection => {}
+            _ = paced(&standing, connection) => {}
             () = exchanges.overdue() => count_closed("slow_reader"),
             () = exchanges.while_idle(|_| sleep(grace)) => {}
         }
@@ -217,17 +299,19 @@ impl Port {
     fn opening_time_max(&self) -> Duration {
         OPENING_TIME_MAX.min(self.listening.idle_timeout)
     }
+}
 
-    /// Ends, with the reason, when a connection that is idle from now on has to go.
-    async fn outstayed(&self, timeout: Duration) -> &'static str {
-        select! {
-            () = sleep(timeout) => "idle",
-            () = self.crowded.notified() => CROWDED,
-        }
-    }
+async fn paced<F: Future>(standing: &Standing, connection: F) -> F::Output {
+    let mut connection = pin!(connection);
+    poll_fn(|context| {
+        standing.renew_quota();
+        connection.as_mut().poll(context)
+    })
+    .await
 }
 
 const CROWDED: &str = "crowded";
+const IDLE: &str = "idle";
 
 fn count_closed(reason: &'static str) {
     metrics::counter!("stratum_connections_closed_total", "reason" => reason).increment(1);

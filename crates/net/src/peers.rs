@@ -47,6 +47,7 @@ pub struct Peers {
     client: reqwest::Client,
     calling: ClientConfig,
     server: Arc<ServerConfig>,
+    handshakes_max: usize,
 }
 
 impl Peers {
@@ -71,6 +72,15 @@ impl Peers {
             client: client.build().expect("these settings are valid"),
             calling,
             server,
+            handshakes_max: Listening::default().anonymous_max,
+        }
+    }
+
+    /// [`Self::serve`] closes the oldest unfinished handshake beyond so many.
+    pub fn with_handshakes_max(self, handshakes_max: usize) -> Self {
+        Self {
+            handshakes_max,
+            ..self
         }
     }
 
@@ -88,6 +98,8 @@ impl Peers {
     pub async fn serve(self, listener: TcpListener, routes: Router) {
         let listening = Listening {
             tls: Some(self.server),
+            handshake_authenticates: true,
+            anonymous_max: self.handshakes_max,
             ..Listening::default()
         };
         listening

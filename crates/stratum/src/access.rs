@@ -4,12 +4,19 @@ use std::{num::NonZero, sync::Arc};
 
 use anyhow::anyhow;
 use stratum_api::{Gate, Keys};
-use stratum_net::{Certificate, Listening};
+use stratum_net::{Certificate, Listening, RequestBudget};
 
 use crate::{flags::Flags, machine, reload};
 
 /// Four times what a connection buffers at most, and few do so at once.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 256 << 10;
+
+/// Six times what an anonymous connection can hold, since a node has three ports.
+const MEMORY_BYTES_PER_ANONYMOUS_CONNECTION: u64 = 2 << 20;
+
+pub fn anonymous_connections_max(memory_bytes: u64) -> usize {
+    (memory_bytes / MEMORY_BYTES_PER_ANONYMOUS_CONNECTION) as usize
+}
 
 pub fn gate(flags: &Flags) -> anyhow::Result<Gate> {
     let Some(path) = &flags.keys else {
@@ -61,6 +68,9 @@ pub fn listening(flags: &Flags, memory_bytes: u64) -> anyhow::Result<Listening> 
     let connections_max = flags.connections_max.map_or(affordable, NonZero::get);
     Ok(Listening {
         tls,
+        handshake_authenticates: false,
+        anonymous_max: anonymous_connections_max(memory_bytes),
+        requests: RequestBudget::new(memory_bytes as usize / 8),
         idle_timeout: flags.idle_timeout,
         connections_max,
     })

@@ -191,7 +191,9 @@ impl Server {
             ));
         }
         // Until the process ends, since a leader that is leaving still has peers to answer.
-        let serve_peers = catalog.peers().serve(peer, peer_routes);
+        let handshakes_max = access::anonymous_connections_max(self.memory_bytes);
+        let peers = catalog.peers().with_handshakes_max(handshakes_max);
+        let serve_peers = peers.serve(peer, peer_routes);
         self.background.catalog.spawn(serve_peers);
 
         tokio::spawn(vitals::watch(catalog.clone()));

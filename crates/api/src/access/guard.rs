@@ -11,7 +11,7 @@ use http::{
     header::{AUTHORIZATION, WWW_AUTHENTICATE},
 };
 use http_body_util::BodyExt;
-use stratum_net::discard;
+use stratum_net::{authenticate, discard};
 
 use super::{
     gate::Gate,
@@ -64,6 +64,7 @@ fn admit(gate: &Gate, route: &str, request: &mut Request) -> Result<Option<Runni
         Some(Forwarded(grant)) if need == Need::Query => grant.clone(),
         _ => gate.admit(request.headers(), need.scopes())?,
     };
+    authenticate(request.extensions());
     let query = (need == Need::Query)
         .then(|| grant.allowance.admit_query())
         .transpose()?;

@@ -18,17 +18,14 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use stratum_ingest::WriteError;
 use stratum_model::Signal;
+use stratum_net::RETRY_AFTER_SECONDS;
 use tonic_types::{ErrorDetails, StatusExt};
 
 use super::{
     compression::Compression,
     export::{self, Encoding, Packing},
 };
-use crate::{
-    Node,
-    access::Grant,
-    failure::{Failure, RETRY_AFTER_SECONDS},
-};
+use crate::{Node, access::Grant, failure::Failure};
 
 pub async fn call(
     State(node): State<Node>,

@@ -2,6 +2,7 @@
 
 mod browsers;
 mod connections;
+mod floods;
 mod keys;
 mod limits;
 mod tenants;

@@ -1,0 +1,139 @@
+//! A client without a key can neither exhaust a node nor keep others out.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::KeyFile;
+use crate::bed::{Bed, eventually, node};
+use crate::records::{now, numbered};
+
+const MEMORY_BYTES: u64 = 512 << 20;
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Opens HTTP/2 such that no byte of a reply's body may be sent.
+fn preface() -> Vec<u8> {
+    let settings = frame(4, 0, 0, b"\0\x04\0\0\0\0");
+    [
+        &b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..],
+        &settings,
+        &frame(4, 1, 0, b""),
+    ]
+    .concat()
+}
+
+fn head(method: &str, path: &str) -> Vec<u8> {
+    let headers = [
+        (":method", method),
+        (":scheme", "http"),
+        (":path", path),
+        (":authority", "localhost"),
+    ];
+    let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
+    let literal = |(name, value)| [vec![0], text(name), text(value)].concat();
+    headers.map(literal).concat()
+}
+
+/// 2,000 exports whose bodies never come. Each repeats one header 440 times, at a byte each.
+fn unfinished_exports() -> Vec<u8> {
+    let export = |stream: u32| {
+        let first: &[u8] = if stream == 1 { b"\x40\x01a\x01b" } else { b"" };
+        frame(
+            1,
+            4,
+            stream,
+            &[&head("POST", "/v1/logs")[..], first, &[0xbe; 440]].concat(),
+        )
+    };
+    let exports = (1..4000).step_by(2).flat_map(export);
+    preface().into_iter().chain(exports).collect()
+}
+
+/// The node may stop reading, or hang up.
+async fn open(address: SocketAddr, bytes: &[u8]) -> TcpStream {
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    timeout(Duration::from_secs(1), stream.write_all(bytes))
+        .await
+        .ok();
+    stream
+}
+
+async fn until_closed(stream: &mut TcpStream) {
+    let mut ignored = Vec::new();
+    let closed = timeout(Duration::from_secs(200), stream.read_to_end(&mut ignored));
+    assert!(closed.await.is_ok(), "it is still open");
+}
+
+#[tokio::test]
+async fn streams_that_never_end_stay_within_the_memory_with_or_without_a_key() {
+    let keys = KeyFile::new();
+    keys.add("acme", "write");
+    for spec in [keys.node("ingest,catalog"), node("ingest,catalog")] {
+        let spec = spec.flag("memory", MEMORY_BYTES).flag("idle-timeout", "2s");
+        let bed = Bed::start([spec]).await;
+        let (node, exports) = (&bed.cluster.nodes[0], unfinished_exports());
+        let flood = (0..12).map(async |_| {
+            let mut stream = open(node.http(), &exports).await;
+            // A refusal, or the end of the connection, shows that the node has had its fill.
+            timeout(Duration::from_secs(3), until_closed(&mut stream))
+                .await
+                .ok();
+        });
+        futures::future::join_all(flood).await;
+        let peak = node.usage().peak_rss_bytes;
+        assert!(peak < MEMORY_BYTES, "{} MiB", peak >> 20);
+    }
+}
+
+#[tokio::test]
+async fn busy_connections_without_a_key_make_room_for_one_with() {
+    let keys = KeyFile::new();
+    let key = keys.add("acme", "write");
+    let spec = keys
+        .node("all")
+        .flag("connections-max", 20)
+        .flag("idle-timeout", "1h");
+    let bed = Bed::start([spec]).await;
+    let ask = [preface(), frame(1, 5, 1, &head("GET", "/ready"))].concat();
+    let mut squatters = Vec::new();
+    for _ in 0..30 {
+        let mut stream = open(bed.cluster.nodes[0].http(), &ask).await;
+        // The node's settings, which it sends once the connection has a place.
+        let admitted = timeout(Duration::from_secs(100), stream.read_u8()).await;
+        admitted.expect("it gets in").ok();
+        squatters.push(stream);
+    }
+    let client = stratum_lab::client::Client::new(bed.client(0).url()).with_key(key);
+    client.send(&numbered(now(), 0..10)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_small_reply_that_nobody_takes_has_a_deadline_too() {
+    let bed = Bed::start([node("all").flag("idle-timeout", "1s")]).await;
+    let ask = [preface(), frame(1, 5, 1, &head("GET", "/api/v1/status"))].concat();
+    let _stream = open(bed.cluster.nodes[0].http(), &ask).await;
+    let metrics = async || bed.client(0).metrics().await.unwrap_or_default();
+    eventually("it is dropped", metrics, |it| {
+        it.contains("reason=\"slow_reader\"")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn unfinished_handshakes_on_the_peer_port_make_room_for_new_ones() {
+    let bed = Bed::start([node("catalog").flag("memory", "128MiB")]).await;
+    let mut streams = Vec::new();
+    for _ in 0..100 {
+        streams.push(open(bed.cluster.nodes[0].peer(), b"\x16\x03\x01\x3e\x80\x01").await);
+    }
+    until_closed(&mut streams[0]).await;
+    let metrics = bed.client(0).metrics().await.unwrap();
+    assert!(metrics.contains("reason=\"crowded\""), "{metrics}");
+}
