@@ -2,8 +2,13 @@
 //!
 //! Memory alone is a poor guard against overload: gigabytes of queued requests are all answered
 //! after their senders have given up. So admission also asks each CPU pool whether it is behind.
+//!
+//! Each tenant has a *lane*, in which one of its jobs runs without waiting for another tenant's. The
+//! other threads are first come, first served. So one tenant alone can use them all, and none can
+//! keep another out.
 
 use std::{
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,16 +16,28 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
+use stratum_model::Tenant;
+use tokio::{select, sync::Semaphore};
 
 use crate::WriteError;
 
-/// As long as a refused client is told to stay away, so that the queue does not run dry meanwhile.
+/// Long enough that the queue does not run dry between refusals, and short beside a client's timeout.
 const WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// Has one permit.
+struct Lane(Arc<Semaphore>);
 
 pub(crate) struct CpuPool {
     threads: usize,
-    permits: Arc<Semaphore>,
+    /// All the threads but one.
+    shared: Arc<Semaphore>,
+    /// Every job holds a clone of its tenant's.
+    lanes: Mutex<HashMap<Tenant, Arc<Lane>>>,
+    /// Bounds the lanes that are in use at once.
+    lane_threads: Arc<Semaphore>,
+    /// Every job holds a clone.
+    jobs: Arc<()>,
     /// Every queued job holds a clone, so the count stays right even when a job is cancelled.
     queue: Arc<()>,
     /// A moving average.
@@ -31,20 +48,31 @@ impl CpuPool {
     pub fn new(threads: usize) -> Self {
         Self {
             threads,
-            permits: Arc::new(Semaphore::new(threads)),
+            shared: Arc::new(Semaphore::new(threads - 1)),
+            lanes: Mutex::default(),
+            lane_threads: Arc::new(Semaphore::new(threads + 1)),
+            jobs: Arc::new(()),
             queue: Arc::new(()),
             job_micros: AtomicU64::new(0),
         }
     }
 
-    pub fn is_behind(&self) -> bool {
+    /// Only for a tenant that has jobs waiting, and at least its share of them.
+    pub fn is_behind(&self, tenant: &Tenant) -> bool {
         let rounds = self.queued() / self.threads;
-        Duration::from_micros(rounds as u64 * self.job_micros.load(Relaxed)) > WAIT_MAX
+        if Duration::from_micros(rounds as u64 * self.job_micros.load(Relaxed)) <= WAIT_MAX {
+            return false;
+        }
+        let lanes = self.lanes.lock();
+        let jobs_in = |lane: &Arc<_>| Arc::strong_count(lane) - 1;
+        let tenants = lanes.values().filter(|lane| jobs_in(lane) > 0).count();
+        let own = lanes.get(tenant).map_or(0, jobs_in);
+        own > 1 && own >= self.jobs() / tenants.max(1)
     }
 
     /// Those that run and those that wait.
     pub fn jobs(&self) -> usize {
-        self.threads - self.permits.available_permits() + self.queued()
+        Arc::strong_count(&self.jobs) - 1
     }
 
     fn queued(&self) -> usize {
@@ -54,19 +82,30 @@ impl CpuPool {
     /// A panic in `job` is an error for it alone.
     pub async fn run<T: Send + 'static>(
         &self,
+        tenant: &Tenant,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, WriteError> {
-        let queued = self.queue.clone();
-        let permit = self
-            .permits
-            .clone()
-            .acquire_owned()
-            .await
-            .expect("the semaphore is never closed");
+        let (counted, queued) = (self.jobs.clone(), self.queue.clone());
+        let new_lane = || Arc::new(Lane(Arc::new(Semaphore::new(1))));
+        let lane = Arc::clone(
+            self.lanes
+                .lock()
+                .entry(tenant.clone())
+                .or_insert_with(new_lane),
+        );
+        let in_lane = async {
+            let own = lane.0.clone().acquire_owned().await;
+            (self.lane_threads.clone().acquire_owned().await, own.ok())
+        };
+        let permits = select! {
+            biased;
+            shared = self.shared.clone().acquire_owned() => (shared, None),
+            permits = in_lane => permits,
+        };
         drop(queued);
         let started = Instant::now();
         let done = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
+            let _held = (permits, lane, counted);
             job()
         });
         let done = done.await;
@@ -83,31 +122,36 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn is_behind_only_while_the_queue_is_long() {
-        let cpu_pool = CpuPool::new(1);
+    async fn is_behind_only_while_the_queue_is_long_and_only_for_whose_it_is() {
+        let (cpu_pool, noisy, quiet) =
+            (CpuPool::new(1), Tenant::default(), "quiet".parse().unwrap());
         cpu_pool.job_micros.store(400_000, Relaxed);
-        let _busy = cpu_pool.permits.acquire().await;
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let mut busy = Box::pin(cpu_pool.run(&noisy, move || released.recv()));
+        assert!(futures::poll!(&mut busy).is_pending());
         let mut jobs = Vec::new();
         for behind in [false, false, true] {
-            let mut job = Box::pin(cpu_pool.run(|| ()));
+            let mut job = Box::pin(cpu_pool.run(&noisy, || ()));
             assert!(futures::poll!(&mut job).is_pending());
             jobs.push(job);
             assert_eq!(
-                (cpu_pool.is_behind(), cpu_pool.jobs()),
+                (cpu_pool.is_behind(&noisy), cpu_pool.jobs()),
                 (behind, 1 + jobs.len())
             );
         }
-        drop(jobs);
-        assert!(!cpu_pool.is_behind());
+        assert!(!cpu_pool.is_behind(&quiet));
+        assert_eq!(cpu_pool.run(&quiet, || 7).await, Ok(7));
+        drop((jobs, release));
+        assert!(!cpu_pool.is_behind(&noisy));
     }
 
     #[tokio::test]
     async fn a_panic_fails_one_job() {
         let cpu_pool = CpuPool::new(1);
         assert!(matches!(
-            cpu_pool.run(|| panic!("a bug")).await,
+            cpu_pool.run(&Tenant::default(), || panic!("a bug")).await,
             Err(WriteError::Unavailable(_))
         ));
-        assert_eq!(cpu_pool.run(|| 7).await, Ok(7));
+        assert_eq!(cpu_pool.run(&Tenant::default(), || 7).await, Ok(7));
     }
 }

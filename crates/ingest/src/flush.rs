@@ -78,10 +78,10 @@ impl Flush {
 
 impl Flusher {
     /// Why a request that came now would only be refused later, if it would.
-    pub fn check_room(&self) -> Result<(), WriteError> {
+    pub fn check_room(&self, tenant: &Tenant) -> Result<(), WriteError> {
         if self.catalog.is_backlogged() {
             Err(BACKLOGGED)
-        } else if self.encoding.is_behind() {
+        } else if self.encoding.is_behind(tenant) {
             Err(WriteError::Overloaded("files are waiting to be encoded"))
         } else {
             Ok(())
@@ -168,7 +168,13 @@ impl Flusher {
             .count();
         let ids = FileIds::of(&identities(&members), &selection, Some(object.began));
         let outcome = match self
-            .encode(&members, selection.kept_rows, ids, flush.refused.clone())
+            .encode(
+                &object.tenant,
+                &members,
+                selection.kept_rows,
+                ids,
+                flush.refused.clone(),
+            )
             .await
         {
             Ok(Some(file)) => self.commit(object, flush, file, selection.ids).await,
@@ -204,6 +210,7 @@ impl Flusher {
     /// `None` if no row is kept.
     async fn encode(
         &self,
+        tenant: &Tenant,
         members: &[Member],
         kept_rows: Vec<Option<Vec<bool>>>,
         ids: FileIds,
@@ -231,7 +238,7 @@ impl Flusher {
                 .transpose()
         };
         self.encoding
-            .run(job)
+            .run(tenant, job)
             .instrument(span!("encode"))
             .await?
             .map_err(WriteError::unavailable)

@@ -82,8 +82,8 @@ impl Ingester {
 
     /// Comes before the first byte of a body is read. The caller charges the body to the
     /// reservation as it arrives.
-    pub fn admit(&self) -> Result<Reservation, WriteError> {
-        let (admission, flusher) = (self.find_room(), &self.batcher.flusher);
+    pub fn admit(&self, tenant: &Tenant) -> Result<Reservation, WriteError> {
+        let (admission, flusher) = (self.find_room(tenant), &self.batcher.flusher);
         // Degraded flushing would not help a node that waits for the bucket or for compaction.
         let is_computing = self.decoding.jobs() + flusher.encoding.jobs() >= self.cores;
         let is_crowded_out = admission.is_err() && is_computing;
@@ -96,13 +96,13 @@ impl Ingester {
         admission
     }
 
-    fn find_room(&self) -> Result<Reservation, WriteError> {
-        self.check_room()?;
-        self.batcher.flusher.check_room()?;
+    fn find_room(&self, tenant: &Tenant) -> Result<Reservation, WriteError> {
+        self.check_room(tenant)?;
+        self.batcher.flusher.check_room(tenant)?;
         let catalog = &self.batcher.flusher.catalog;
         catalog.clock().map_err(WriteError::unavailable)?;
         catalog.check_writable().map_err(WriteError::unavailable)?;
-        self.batcher.budget.admit()
+        self.batcher.budget.admit(tenant)
     }
 
     /// Stores all the records that `decode` finds, or none. Dropping the future changes nothing but
@@ -118,7 +118,7 @@ impl Ingester {
             async move {
                 // Again, since many requests may have been admitted together, or this one's body may
                 // have been slow.
-                ingester.check_room()?;
+                ingester.check_room(&envelope.tenant)?;
                 let request = ingester
                     .decode(memory, &envelope, decode)
                     .instrument(span!("decode"))
@@ -145,10 +145,10 @@ impl Ingester {
         self.batcher.tasks.wait().await;
     }
 
-    fn check_room(&self) -> Result<(), WriteError> {
+    fn check_room(&self, tenant: &Tenant) -> Result<(), WriteError> {
         if self.batcher.draining.is_cancelled() {
             Err(WriteError::unavailable("this node is shutting down"))
-        } else if self.decoding.is_behind() {
+        } else if self.decoding.is_behind(tenant) {
             Err(DECODING_IS_BEHIND)
         } else {
             Ok(())
@@ -182,7 +182,7 @@ impl Ingester {
             decode(&mut intake)?;
             intake.finish()
         };
-        let request = self.decoding.run(job).await??;
+        let request = self.decoding.run(&envelope.tenant, job).await??;
         for (reason, count) in request.identity.receipt.rejections.counts() {
             metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason)
                 .increment(count.into());

@@ -6,12 +6,12 @@ use stratum_dedup::{Digest, Identity, IdentityBuilder, Receipt};
 use stratum_format::{Rows, RowsBuilder};
 use stratum_model::{Log, Nanos, Origin, Rejection, Rejections, Signal, Span};
 
-use crate::{Reservation, WriteError};
+use crate::{Reservation, WriteError, cpu_limit::CpuLimit};
 
 /// Rows are charged this far ahead, so that most records cost no atomic operation.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
 /// A builder's columns double before they can be charged, so a large request is built in parts of
-/// about this size.
+/// about this size, besides their first resource.
 const PART_BYTES: usize = 4 << 20;
 /// Rows stay in memory while their file is sorted, built and uploaded. This covers that, and the
 /// allocator's slack.
@@ -28,7 +28,11 @@ pub struct Intake {
     newest_row: Nanos,
     unstamped_logs: Nanos,
     builder: RowsBuilder,
-    builder_has_origin: bool,
+    builder_has_resource: bool,
+    builder_has_scope: bool,
+    /// What the builder held once it had its first origin.
+    first_origin_bytes: usize,
+    pub(crate) cpu_limit: CpuLimit,
     parts: Vec<Rows>,
     memory: Reservation,
     part_bytes: usize,
@@ -61,7 +65,10 @@ impl Intake {
             newest_row: Nanos::MIN,
             unstamped_logs: 0,
             builder: RowsBuilder::new(signal),
-            builder_has_origin: false,
+            builder_has_resource: false,
+            builder_has_scope: false,
+            first_origin_bytes: 0,
+            cpu_limit: CpuLimit::for_decoding(),
             parts: Vec::new(),
             memory,
             part_bytes: 0,
@@ -79,13 +86,14 @@ impl Intake {
     /// Ends a block: records of one source that a forwarder keeps together, even if it puts them
     /// into another request. Without this, the request is one block.
     pub fn end_block(&mut self) {
+        (self.builder_has_resource, self.builder_has_scope) = (false, false);
         self.identity.end_block();
     }
 
     /// Must come before a record whose origin is not that of the last one, since an origin is read
-    /// once for its run.
+    /// once for its run. Its resource can change only with the block.
     pub fn change_origin(&mut self) {
-        self.builder_has_origin = false;
+        self.builder_has_scope = false;
     }
 
     /// A `time` of 0, which says that the log states none, is replaced with the time of arrival.
@@ -170,12 +178,19 @@ impl Intake {
         verdict: Result<(), Rejection>,
         push_row: impl FnOnce(&mut RowsBuilder),
     ) -> Result<(), WriteError> {
+        self.cpu_limit.check(!self.builder_has_scope)?;
         if let Err(rejection) = verdict {
             self.rejections.add(rejection);
             return Ok(());
         }
-        if !std::mem::replace(&mut self.builder_has_origin, true) {
+        if !self.builder_has_resource {
             self.builder.set_origin(origin);
+        } else if !self.builder_has_scope {
+            self.builder.set_scope(origin);
+        }
+        (self.builder_has_resource, self.builder_has_scope) = (true, true);
+        if self.builder.is_empty() {
+            self.first_origin_bytes = self.builder.memory_bytes();
         }
         push_row(&mut self.builder);
         self.newest_row = self.newest_row.max(time);
@@ -186,7 +201,7 @@ impl Intake {
             self.row_bytes_charged = row_bytes + CHARGE_STEP_BYTES;
             self.hold_buffers(self.buffer_bytes)?;
         }
-        if builder_bytes > PART_BYTES {
+        if builder_bytes > PART_BYTES + 2 * self.first_origin_bytes {
             self.end_part();
         }
         Ok(())
@@ -194,7 +209,7 @@ impl Intake {
 
     fn end_part(&mut self) {
         let part = std::mem::replace(&mut self.builder, RowsBuilder::new(self.signal)).finish();
-        self.builder_has_origin = false;
+        (self.builder_has_resource, self.builder_has_scope) = (false, false);
         self.part_bytes += part.memory_bytes();
         self.parts.push(part);
     }

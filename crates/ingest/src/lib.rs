@@ -13,6 +13,7 @@
 mod ack;
 mod batch;
 mod copies;
+mod cpu_limit;
 mod cpu_pool;
 mod error;
 mod flush;

@@ -5,8 +5,12 @@
 //! finish. When even that room runs out, one request may wait while the others drain: were all to
 //! wait they would deadlock, and were none to, a large request would never get through a stream of
 //! small ones.
+//!
+//! A tenant that holds little is not refused for what others hold. Its requests then go into a
+//! *reserve*, which is a small budget of its own.
 
 use std::{
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -14,6 +18,8 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
+use stratum_model::Tenant;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::WriteError;
@@ -29,6 +35,10 @@ pub(crate) struct Budget {
     /// Takes the place of `bytes_max` for a request that needs over half of that.
     peak_bytes_max: usize,
     used: AtomicUsize,
+    /// Of this and of its reserve together.
+    used_by_tenant: Mutex<HashMap<Tenant, Arc<AtomicUsize>>>,
+    /// `None` in a reserve.
+    reserve: Option<Arc<Budget>>,
     /// Held by the one request that waits.
     first_in_line: Semaphore,
     released: Notify,
@@ -37,21 +47,42 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(bytes_max: usize, peak_bytes_max: usize) -> Arc<Self> {
+        let reserve = Self::with(bytes_max / 8, 0, None);
+        Self::with(bytes_max, peak_bytes_max, Some(reserve))
+    }
+
+    fn with(bytes_max: usize, peak_bytes_max: usize, reserve: Option<Arc<Self>>) -> Arc<Self> {
         Arc::new(Self {
             bytes_max,
             peak_bytes_max: peak_bytes_max.max(bytes_max),
             used: AtomicUsize::new(0),
+            used_by_tenant: Mutex::default(),
+            reserve,
             first_in_line: Semaphore::new(1),
             released: Notify::new(),
             scarce: Notify::new(),
         })
     }
 
-    pub fn admit(self: &Arc<Self>) -> Result<Reservation, WriteError> {
+    pub fn admit(self: &Arc<Self>, tenant: &Tenant) -> Result<Reservation, WriteError> {
+        metrics::gauge!("stratum_ingest_memory_bytes").set(self.used.load(SeqCst) as f64);
+        let own = Arc::clone(
+            self.used_by_tenant
+                .lock()
+                .entry(tenant.clone())
+                .or_default(),
+        );
+        self.open(own.clone()).or_else(|full| match &self.reserve {
+            Some(reserve) if own.load(SeqCst) < reserve.bytes_max / 2 => reserve.open(own),
+            _ => Err(full),
+        })
+    }
+
+    fn open(self: &Arc<Self>, used_by_tenant: Arc<AtomicUsize>) -> Result<Reservation, WriteError> {
         let used = self.used.load(SeqCst);
-        metrics::gauge!("stratum_ingest_memory_bytes").set(used as f64);
         let mut reservation = Reservation {
             budget: self.clone(),
+            used_by_tenant,
             bytes: 0,
             expected_bytes: 0,
         };
@@ -78,6 +109,7 @@ impl Budget {
 /// One request's share of the memory for writes, given back when dropped.
 pub struct Reservation {
     budget: Arc<Budget>,
+    used_by_tenant: Arc<AtomicUsize>,
     bytes: usize,
     expected_bytes: usize,
 }
@@ -96,6 +128,10 @@ impl Reservation {
             return Ok(());
         }
         let budget = self.budget.clone();
+        if bytes > self.bytes_max() && budget.reserve.is_none() {
+            // It may fit once the others have made room.
+            return Err(FULL);
+        }
         if bytes > self.bytes_max() {
             let share = budget.peak_bytes_max >> 20;
             return Err(WriteError::TooLarge(format!(
@@ -136,8 +172,14 @@ impl Reservation {
         let fits = |used: &usize| bytes <= self.bytes || *used <= limit;
         let resize = |used: usize| (used - self.bytes).checked_add(bytes).filter(fits);
         let resized = budget.used.fetch_update(SeqCst, SeqCst, resize).is_ok();
-        if resized && std::mem::replace(&mut self.bytes, bytes) > bytes {
-            budget.released.notify_waiters();
+        if resized {
+            let before = std::mem::replace(&mut self.bytes, bytes);
+            // It wraps round to a subtraction.
+            self.used_by_tenant
+                .fetch_add(bytes.wrapping_sub(before), SeqCst);
+            if before > bytes {
+                budget.released.notify_waiters();
+            }
         }
         resized
     }
@@ -146,6 +188,7 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.budget.used.fetch_sub(self.bytes, SeqCst);
+        self.used_by_tenant.fetch_sub(self.bytes, SeqCst);
         self.budget.released.notify_waiters();
     }
 }
@@ -157,7 +200,7 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     async fn holding(budget: &Arc<Budget>, bytes: usize) -> Reservation {
-        let mut reservation = budget.admit().unwrap();
+        let mut reservation = budget.admit(&Tenant::default()).unwrap();
         reservation.resize(bytes).await.unwrap();
         reservation
     }
@@ -166,7 +209,7 @@ mod tests {
     async fn new_requests_are_refused_before_admitted_ones() {
         let budget = Budget::new(100 * MIB, 0);
         let mut held = holding(&budget, 80 * MIB).await;
-        assert_eq!(budget.admit().err(), Some(FULL));
+        assert_eq!(budget.admit(&Tenant::default()).err(), Some(FULL));
         assert_eq!(held.resize(99 * MIB).await, Ok(()));
         assert!(matches!(
             held.resize(101 * MIB).await,
@@ -183,16 +226,26 @@ mod tests {
         let mut large = holding(&budget, 10 * MIB).await;
         let mut growing = std::pin::pin!(large.resize(90 * MIB));
         assert!(futures::poll!(&mut growing).is_pending());
-        assert_eq!(budget.admit().err(), Some(FULL));
+        assert_eq!(budget.admit(&Tenant::default()).err(), Some(FULL));
         assert_eq!(small.resize(95 * MIB).await, Err(FULL));
         drop(small);
         assert_eq!(growing.await, Ok(()));
     }
 
     #[tokio::test]
+    async fn a_tenant_that_holds_little_is_not_refused_for_another() {
+        let (budget, quiet) = (Budget::new(160 * MIB, 400 * MIB), "quiet".parse().unwrap());
+        let _hoard = holding(&budget, 300 * MIB).await;
+        let mut own = budget.admit(&quiet).unwrap();
+        assert_eq!(own.resize(30 * MIB).await, Err(FULL), "and not too large");
+        assert_eq!(own.resize(11 * MIB).await, Ok(()));
+        assert_eq!(budget.admit(&quiet).err(), Some(FULL));
+    }
+
+    #[tokio::test]
     async fn a_guess_is_charged_within_reason() {
         let budget = Budget::new(80 * MIB, 0);
-        let mut reservation = budget.admit().unwrap();
+        let mut reservation = budget.admit(&Tenant::default()).unwrap();
         for (expected, charged) in [(4, 4), (1000, 10), (0, 1)] {
             reservation.expect(expected * MIB);
             reservation.resize(MIB).await.unwrap();
@@ -213,6 +266,13 @@ mod tests {
     async fn the_wait_ends_in_a_refusal() {
         let budget = Budget::new(100 * MIB, 0);
         let _held = holding(&budget, 50 * MIB).await;
-        assert_eq!(budget.admit().unwrap().resize(60 * MIB).await, Err(FULL));
+        assert_eq!(
+            budget
+                .admit(&Tenant::default())
+                .unwrap()
+                .resize(60 * MIB)
+                .await,
+            Err(FULL)
+        );
     }
 }

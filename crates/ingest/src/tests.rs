@@ -92,7 +92,7 @@ impl Cluster {
 
     fn member_at(&self, clock: Clock, times: &[Nanos]) -> (Member, PendingAnswer) {
         let identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None, true);
-        let memory = Budget::new(16 << 20, 0).admit().unwrap();
+        let memory = Budget::new(16 << 20, 0).admit(&Tenant::default()).unwrap();
         let mut intake = Intake::new(Signal::Logs, clock, identity, memory);
         for &time in times {
             push(&mut intake, "a", time).unwrap();
@@ -140,7 +140,9 @@ async fn write(ingester: &Ingester, body: &str, times: &[Nanos]) -> Result<Ack, 
     let (body, times) = (body.to_owned(), times.to_vec());
     let decode =
         move |intake: &mut Intake| times.iter().try_for_each(|&time| push(intake, &body, time));
-    ingester.write(ingester.admit()?, envelope(), decode).await
+    ingester
+        .write(ingester.admit(&Tenant::default())?, envelope(), decode)
+        .await
 }
 
 fn envelope() -> Envelope {
@@ -180,7 +182,11 @@ async fn write_blocks(ingester: &Ingester, bodies: &'static [&str], time: Nanos)
             .try_for_each(|body| push(intake, body, time).map(|()| intake.end_block()))
     };
     ingester
-        .write(ingester.admit().unwrap(), envelope(), decode)
+        .write(
+            ingester.admit(&Tenant::default()).unwrap(),
+            envelope(),
+            decode,
+        )
         .await
         .unwrap();
 }
@@ -290,7 +296,11 @@ async fn a_request_that_fails_halfway_stores_nothing() {
         |intake: &mut Intake| push(intake, "", 0).and(Err(WriteError::Malformed("".into())));
     assert!(
         ingester
-            .write(ingester.admit().unwrap(), envelope(), decode)
+            .write(
+                ingester.admit(&Tenant::default()).unwrap(),
+                envelope(),
+                decode
+            )
             .await
             .is_err()
     );
@@ -298,7 +308,11 @@ async fn a_request_that_fails_halfway_stores_nothing() {
         push(intake, "", 0)?;
     };
     let answer = ingester
-        .write(ingester.admit().unwrap(), envelope(), endless)
+        .write(
+            ingester.admit(&Tenant::default()).unwrap(),
+            envelope(),
+            endless,
+        )
         .await;
     assert!(matches!(answer, Err(WriteError::TooLarge(_))), "{answer:?}");
     write_all(&ingester, &["a"], cluster.now).await;
@@ -402,7 +416,7 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
     const FILES: u64 = 200_000;
     let cluster = Cluster::new().await;
     let ingester = cluster.ingester(Duration::ZERO);
-    let admitted = ingester.admit().unwrap();
+    let admitted = ingester.admit(&Tenant::default()).unwrap();
     let file = |_| Entry {
         object: cluster
             .catalog
@@ -436,7 +450,11 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         "at its commit"
     );
     assert_eq!(cluster.stored().await, (FILES, FILES));
-    assert_eq!(ingester.admit().err(), refusal, "before its body is read");
+    assert_eq!(
+        ingester.admit(&Tenant::default()).err(),
+        refusal,
+        "before its body is read"
+    );
 
     let snapshot = cluster.catalog.snapshot(None).await.unwrap();
     let two = snapshot
@@ -446,7 +464,11 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
     cluster.catalog.swap(two, Vec::new()).await.unwrap();
     assert_eq!(cluster.stored().await.1, FILES - 2);
     ingester
-        .write(ingester.admit().unwrap(), envelope(), decode)
+        .write(
+            ingester.admit(&Tenant::default()).unwrap(),
+            envelope(),
+            decode,
+        )
         .await
         .unwrap();
     assert_eq!(cluster.stored().await.1, FILES - 1);
@@ -458,16 +480,20 @@ async fn has_filters_after_refusals(busy_cores: usize) -> bool {
     let ingester = cluster.ingester(Duration::ZERO);
     let (gate, mut writes) = (Arc::new(Barrier::new(busy_cores + 1)), Vec::new());
     for _ in 0..busy_cores {
-        let (ingester, gate, memory) = (ingester.clone(), gate.clone(), ingester.admit().unwrap());
+        let (ingester, gate, memory) = (
+            ingester.clone(),
+            gate.clone(),
+            ingester.admit(&Tenant::default()).unwrap(),
+        );
         let decode = move |_: &mut Intake| Ok(_ = gate.wait());
         writes.push(tokio::spawn(async move {
             ingester.write(memory, envelope(), decode).await
         }));
     }
-    let mut hoard = ingester.admit().unwrap();
+    let mut hoard = ingester.admit(&Tenant::default()).unwrap();
     hoard.resize(13 << 20).await.unwrap();
     for _ in 0..100 {
-        assert!(ingester.admit().is_err());
+        assert!(ingester.admit(&Tenant::default()).is_err());
         tokio::task::yield_now().await;
     }
     drop(hoard);
@@ -550,4 +576,46 @@ async fn a_request_that_comes_as_its_batch_closes_is_stored_in_that_or_the_next(
         }
     }
     assert_eq!(cluster.stored().await, (ROUNDS, 2 * ROUNDS));
+}
+
+#[tokio::test]
+async fn a_resource_is_stored_once_for_all_its_scopes() {
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(Duration::ZERO);
+    // Stored again for each scope, it would be five times the memory for writes.
+    let decode = |intake: &mut Intake| {
+        let mut origin = Origin::default();
+        origin.resource.push((
+            "notes".into(),
+            stratum_model::Value::Text("x".repeat(80_000).into()),
+        ));
+        (0..1000).try_for_each(|scope: u32| {
+            origin.scope_name = scope.to_string().into();
+            intake.change_origin();
+            intake.push_log(&origin, &mut Log::default(), Default::default())
+        })
+    };
+    let memory = ingester.admit(&Tenant::default()).unwrap();
+    ingester.write(memory, envelope(), decode).await.unwrap();
+    assert_eq!(cluster.stored().await, (1, 1000));
+}
+
+#[tokio::test]
+async fn decoding_that_would_never_end_is_stopped() {
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(Duration::ZERO);
+    // No estimate knows of this work.
+    let endless = |intake: &mut Intake| {
+        intake.cpu_limit = crate::cpu_limit::CpuLimit::of(Duration::from_millis(50));
+        loop {
+            std::hint::black_box((0..100_000).map(std::hint::black_box).max());
+            push(intake, "", 0)?;
+        }
+    };
+    let memory = ingester.admit(&Tenant::default()).unwrap();
+    let error = ingester
+        .write(memory, envelope(), endless)
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("to decode"), "{error}");
 }

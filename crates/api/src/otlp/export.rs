@@ -17,7 +17,10 @@ use prost::Message;
 use stratum_ingest::{Ack, Envelope, Intake, Reservation, WriteError};
 use stratum_model::{Signal, Tenant};
 use stratum_net::discard;
-use tokio::time::timeout;
+use tokio::{
+    select,
+    time::{sleep, timeout},
+};
 
 use super::{
     compression::{Compression, REQUEST_BYTES_MAX, over_the_limit},
@@ -31,6 +34,8 @@ use crate::{Node, access::Allowance, failure::Failure};
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
 /// No OTLP client waits longer for a whole attempt. A stalled one must not hold memory for ever.
 const BODY_TIME_MAX: Duration = Duration::from_secs(60);
+/// A body that takes longer to arrive holds only its bytes, and not the guess at what it will need.
+const GUESS_TIME_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
@@ -117,10 +122,16 @@ pub async fn export(
             return Err(over_the_limit().into());
         }
         allowance.admit_write(Instant::now())?;
-        let mut memory = ingester.admit()?;
+        let mut memory = ingester.admit(&envelope.tenant)?;
         let reading = timeout(
             BODY_TIME_MAX,
-            read(&mut body, claimed_bytes, packing.growth(), &mut memory),
+            read(
+                &mut body,
+                claimed_bytes,
+                packing.growth(),
+                &allowance,
+                &mut memory,
+            ),
         );
         let bytes = reading
             .await
@@ -151,27 +162,43 @@ pub async fn export(
 async fn read(
     body: &mut BodyDataStream,
     claimed_bytes: u64,
-    growth: usize,
+    mut growth: usize,
+    allowance: &Allowance,
     memory: &mut Reservation,
 ) -> Result<Bytes, WriteError> {
     let mut bytes = Vec::new();
-    while let Some(chunk) = body.next().await {
+    let mut slow = std::pin::pin!(sleep(GUESS_TIME_MAX));
+    loop {
+        let chunk = select! {
+            biased;
+            chunk = body.next() => chunk,
+            () = &mut slow, if growth > 1 => {
+                growth = 1;
+                bytes.shrink_to_fit();
+                memory.expect(0);
+                memory.resize(bytes.len()).await?;
+                continue;
+            }
+        };
+        let Some(chunk) = chunk else {
+            return Ok(bytes.into());
+        };
         let chunk = chunk
             .map_err(|error| WriteError::unavailable(format!("the body was cut short: {error}")))?;
         let length = bytes.len() + chunk.len();
         if length > BODY_BYTES_MAX {
             return Err(over_the_limit());
         }
+        allowance.charge_write(chunk.len(), Instant::now());
         memory.expect(length * growth);
         memory.resize(length).await?;
         // Room is set aside only as far as it is charged: one byte written makes a whole huge page
         // resident.
-        if length > bytes.capacity() && length as u64 <= claimed_bytes {
+        if growth > 1 && length > bytes.capacity() && length as u64 <= claimed_bytes {
             bytes.reserve_exact((length * growth).min(claimed_bytes as usize) - bytes.len());
         }
         bytes.extend_from_slice(&chunk);
     }
-    Ok(bytes.into())
 }
 
 /// Gives the warning for the sender, if a field was skipped.
@@ -184,8 +211,19 @@ fn decode(
 ) -> Result<Option<String>, WriteError> {
     let body_bytes = body.len();
     let (message, compression) = (packing.unframe)(body, packing.compression)?;
-    let mut request = compression.undo(message, |bytes| intake.hold_buffers(body_bytes + bytes))?;
-    allowance.charge_write(request.len(), Instant::now());
+    let mut held_bytes = 0;
+    let request = compression.undo(message, |bytes| {
+        held_bytes = bytes;
+        intake.hold_buffers(body_bytes + bytes)
+    });
+    // The body was charged as it came. One that is refused for its size has cost the work all the same.
+    let plain_bytes = match &request {
+        Ok(request) => request.len(),
+        Err(WriteError::Overloaded(_)) => 0,
+        Err(_) => held_bytes,
+    };
+    allowance.charge_write(plain_bytes.saturating_sub(body_bytes), Instant::now());
+    let mut request = request?;
     let mut skipped_in_json = None;
     if packing.encoding == Encoding::Json {
         intake.hold_buffers(request.len() + json::protobuf_bytes_max(request.len()))?;

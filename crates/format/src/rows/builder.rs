@@ -27,6 +27,8 @@ pub struct RowsBuilder {
     /// What the current origin gives to each of its rows.
     origin_cells: [(Fixed, Cell); 5],
     origin_pairs: Range<u32>,
+    /// The types of the current resource's attributes.
+    resource_signature: String,
     signature: String,
     scratch: String,
     positions: Vec<usize>,
@@ -41,6 +43,7 @@ impl RowsBuilder {
             key_numbers: Default::default(),
             origin_cells: [(Fixed::Service, Cell::NULL); 5],
             origin_pairs: 0..0,
+            resource_signature: String::new(),
             signature: String::new(),
             scratch: String::new(),
             positions: Vec::new(),
@@ -95,10 +98,19 @@ impl RowsBuilder {
             &mut self.table,
             &service[..service.floor_char_boundary(SERVICE_BYTES_MAX)],
         );
+        self.origin_cells[0] = (Fixed::Service, service);
+        self.origin_cells[1] = (Fixed::Host, host.unwrap_or(Cell::NULL));
+        self.resource_signature.clone_from(&self.signature);
+        self.set_scope(origin);
+    }
+
+    /// As [`Self::set_origin`], for one whose resource is that of the last. It is not stored again.
+    pub fn set_scope(&mut self, origin: &Origin) {
+        self.signature.clone_from(&self.resource_signature);
         details::write_origin(origin, &mut self.signature);
         self.origin_cells = [
-            (Fixed::Service, service),
-            (Fixed::Host, host.unwrap_or(Cell::NULL)),
+            self.origin_cells[0],
+            self.origin_cells[1],
             (
                 Fixed::Origin,
                 self.shared.store(&mut self.table, &self.signature),

@@ -1,4 +1,4 @@
-//! A client without a key can neither exhaust a node nor keep others out.
+//! No client, with a key or without, can exhaust a node or keep others out.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -136,4 +136,26 @@ async fn unfinished_handshakes_on_the_peer_port_make_room_for_new_ones() {
     until_closed(&mut streams[0]).await;
     let metrics = bed.client(0).metrics().await.unwrap();
     assert!(metrics.contains("reason=\"crowded\""), "{metrics}");
+}
+
+/// Each announces a compressed body, sends most of it, and stalls.
+#[tokio::test]
+async fn stalled_exports_keep_out_neither_another_tenant_nor_for_long_their_own() {
+    let keys = KeyFile::new();
+    let (noisy, quiet) = (keys.add("noisy", "write"), keys.add("quiet", "write"));
+    let bed = Bed::start([keys.node("all").flag("memory", "1GiB")]).await;
+    let start = format!(
+        "POST /v1/logs HTTP/1.1\r\nAuthorization: Bearer {noisy}\r\nContent-Type: application/x-protobuf\r\n\
+         Content-Encoding: gzip\r\nContent-Length: 1300000\r\n\r\n"
+    );
+    let (export, mut stalled) = ([start.as_bytes(), &[0; 1_200_000]].concat(), Vec::new());
+    for _ in 0..10 {
+        stalled.push(open(bed.cluster.nodes[0].http(), &export).await);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let client = |key| bed.client(0).clone().with_key(key);
+    let (quiet, noisy, lines) = (client(quiet), client(noisy), numbered(now(), 0..10));
+    quiet.send(&lines).await.unwrap();
+    let is_stored = async || noisy.send(&lines).await.is_ok();
+    eventually("its own writes get in", is_stored, |it| *it).await;
 }
