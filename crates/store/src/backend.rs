@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     client::{ReqwestConnector, SpawnedReqwestConnector},
     local::LocalFileSystem,
     path::Path,
@@ -113,7 +113,9 @@ impl Backend {
                     prefix.clone(),
                 )))
             };
-        let builder = builder.with_bucket_name(bucket).with_allow_http(true);
+        let builder = verifying_uploads(builder)
+            .with_bucket_name(bucket)
+            .with_allow_http(true);
         // A connection is served by the runtime that opened it, and a lease must not meet one of a
         // busier runtime.
         let listings = SkipForeignKeys(ReqwestConnector::default());
@@ -123,9 +125,8 @@ impl Backend {
             control = control.with_http_connector(listings);
         }
         let control = client(control, 3)?;
-        // Data carries its own checksums, and its requests have deadlines that fit their size.
+        // Requests for data have deadlines that fit their size.
         let builder = builder
-            .with_unsigned_payload(true)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
             .with_config(
                 AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost),
@@ -137,6 +138,17 @@ impl Backend {
             control,
             ..Self::of(data)
         })
+    }
+}
+
+/// Has every PUT carry the SHA-256 of its body, so that the bucket refuses one that changed on its
+/// way. It goes in the signature, which all S3-compatible stores check, while many ignore checksum
+/// headers. Those serve where requests are not signed.
+fn verifying_uploads(builder: AmazonS3Builder) -> AmazonS3Builder {
+    let skips_signature = builder.get_config_value(&AmazonS3ConfigKey::SkipSignature);
+    match skips_signature.as_deref() {
+        None | Some("false") => builder.with_unsigned_payload(false),
+        Some(_) => builder.with_checksum_algorithm(Checksum::SHA256),
     }
 }
 
@@ -159,6 +171,45 @@ mod tests {
     };
 
     use super::*;
+
+    #[tokio::test]
+    async fn every_upload_carries_a_digest_for_the_bucket_to_verify() {
+        let keys = AmazonS3Builder::new()
+            .with_access_key_id("a")
+            .with_secret_access_key("b");
+        // The SHA-256 of "abc".
+        let cases = [
+            (
+                keys.with_unsigned_payload(true),
+                "x-amz-content-sha256: ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad",
+            ),
+            (
+                AmazonS3Builder::new().with_skip_signature(true),
+                "x-amz-checksum-sha256: ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=",
+            ),
+        ];
+        for (builder, header) in cases {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let endpoint = format!("http://{}", listener.local_addr().unwrap());
+            let backend = Backend::s3(builder.with_endpoint(endpoint), "bucket", 4).unwrap();
+            for client in [backend.data, backend.control] {
+                let refuse = async {
+                    let (mut connection, mut request) =
+                        (listener.accept().await.unwrap().0, Vec::new());
+                    while !request.ends_with(b"\r\n\r\nabc") {
+                        assert!(connection.read_buf(&mut request).await.unwrap() > 0);
+                    }
+                    let reply = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+                    connection.write_all(reply).await.unwrap();
+                    String::from_utf8(request).unwrap()
+                };
+                let path = Path::from("object");
+                let (put, request) = tokio::join!(client.put(&path, "abc".into()), refuse);
+                assert!(request.contains(header), "{request}");
+                assert!(StoreError::from(put.unwrap_err()).is_retryable());
+            }
+        }
+    }
 
     #[tokio::test]
     async fn a_burst_leaves_only_so_many_connections_open() {
