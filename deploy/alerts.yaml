@@ -66,9 +66,9 @@ groups:
         annotations: { summary: Over 5% of a node's requests to the bucket fail. }
 
       - alert: StratumDamagedData
-        expr: increase(stratum_store_checksum_mismatches_total[30m]) > 0
+        expr: increase(stratum_store_checksum_mismatches_total[30m]) > 0 or increase(stratum_store_lost_reads_total[30m]) > 0
         labels: { severity: ticket }
-        annotations: { summary: The bucket returned other bytes than were written. }
+        annotations: { summary: "An object is missing from the bucket, or has other bytes than were written." }
 
       - alert: StratumQueriesWaiting
         expr: histogram_quantile(0.99, sum by (kind, le) (rate(stratum_query_wait_seconds_bucket[5m]))) > 1

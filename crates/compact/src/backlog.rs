@@ -1,17 +1,21 @@
 //! Counts the files that await merging, and so knows which days need no thought.
 //!
 //! The policy treats each day by itself, and of thirty only one or two change. So a day is counted
-//! again only once its entries have changed, or it has ended.
+//! again only once its entries have changed, or a new day has begun, which ends one and lets
+//! setbacks lapse.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use stratum_catalog::{Fingerprint, Snapshot};
-use stratum_model::{Entry, Nanos, Signal, Tenant, TimeRange};
+use stratum_model::{DAY, Entry, Nanos, ObjectName, Signal, Tenant, TimeRange};
 
 use crate::{
     Config,
-    policy::{self, Limits, Observer},
+    policy::{self, Limits, Observer, Setbacks},
 };
 
 /// Of a stream's flushed files that nobody is merging, the policy sees only the oldest. This is
@@ -20,11 +24,11 @@ const FLUSHED_PLANNED_MAX: usize = 64 * Limits::INPUTS_MAX;
 
 type Counts = HashMap<(Tenant, Signal, TimeRange), Count>;
 
-#[derive(Clone, Copy)]
 struct Count {
-    /// The day's entries, and whether it was over.
-    basis: (Fingerprint, bool),
+    /// The day's entries, and the day on which they were counted.
+    basis: (Fingerprint, Nanos),
     files: usize,
+    set_aside: Vec<ObjectName>,
 }
 
 pub(crate) struct Backlog {
@@ -93,7 +97,7 @@ impl Backlog {
     }
 
     /// How many files are being merged or have yet to be, if nothing more is written. Unreadable
-    /// ones stay in the count.
+    /// ones stay in the count, and those that a setback has set aside do not.
     pub fn count(&self, snapshot: &Snapshot, now: Nanos) -> usize {
         let of_stream = |stream: Stream| {
             let merged: usize = stream.days.iter().map(|(_, files)| files).sum();
@@ -135,23 +139,46 @@ impl Backlog {
             .collect()
     }
 
+    /// The objects that setbacks have set aside. `streams` are what [`Self::unsettled`] just returned.
+    pub(crate) fn set_aside(&self, streams: &[Vec<Arc<Entry>>], now: Nanos) -> HashSet<ObjectName> {
+        let counts = self.counts.lock();
+        let of_days = counts.values().flat_map(|count| &count.set_aside).cloned();
+        of_days
+            .chain(self.set_aside_among(streams.iter().flatten(), now))
+            .collect()
+    }
+
+    fn set_aside_among<'a>(
+        &self,
+        entries: impl Iterator<Item = &'a Arc<Entry>>,
+        now: Nanos,
+    ) -> Vec<ObjectName> {
+        let setbacks = Setbacks::new(self.limits, now);
+        let set_aside = entries.filter(|entry| setbacks.is_set_aside(entry));
+        set_aside.map(|entry| entry.object.clone()).collect()
+    }
+
     fn streams<'a>(&self, snapshot: &'a Snapshot, now: Nanos) -> Vec<Stream<'a>> {
         let mut counts = self.counts.lock();
-        let earlier = std::mem::take(&mut *counts);
+        let mut earlier = std::mem::take(&mut *counts);
         let mut of_stream = |tenant: &'a Tenant, signal| {
             let mut days = Vec::new();
             for (day, fingerprint) in snapshot.days(tenant, signal) {
-                let (key, basis) = ((tenant.clone(), signal, day), (fingerprint, day.max < now));
-                let files = match earlier.get(&key) {
-                    Some(count) if count.basis == basis => count.files,
-                    _ => policy::backlog(
-                        &snapshot.of_day(tenant, signal, day).collect::<Vec<_>>(),
-                        now,
-                        self.limits,
-                    ),
-                };
-                counts.insert(key, Count { basis, files });
-                days.extend((files > 0).then_some((day, files)));
+                let (key, basis) = (
+                    (tenant.clone(), signal, day),
+                    (fingerprint, now.div_euclid(DAY)),
+                );
+                let known = earlier.remove(&key).filter(|count| count.basis == basis);
+                let count = known.unwrap_or_else(|| {
+                    let entries = Vec::from_iter(snapshot.of_day(tenant, signal, day));
+                    Count {
+                        basis,
+                        files: policy::backlog(&entries, now, self.limits),
+                        set_aside: self.set_aside_among(entries.iter(), now),
+                    }
+                });
+                days.extend((count.files > 0).then_some((day, count.files)));
+                counts.insert(key, count);
             }
             Stream {
                 tenant,

@@ -10,9 +10,10 @@ use std::{
 };
 
 use stratum_catalog::{Catalog, CatalogError};
+use stratum_meter::Pool;
+use stratum_model::Version;
 use stratum_store::Store;
 use tokio::{
-    sync::Semaphore,
     task::{self, JoinError, JoinSet},
     time::Instant,
 };
@@ -40,6 +41,8 @@ pub struct Compactor {
     config: Config,
     backlog: Arc<Backlog>,
     watchlist: Watchlist,
+    /// The first that it saw.
+    first_version: Option<Version>,
     tasks: JoinSet<Result<(), JobError>>,
     running: HashMap<task::Id, Running>,
 }
@@ -60,20 +63,14 @@ impl Running {
 
 impl Compactor {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
-        let cores = Arc::new(Semaphore::new(config.cores));
-        let worker = Worker {
-            catalog,
-            store,
-            limits: Limits::within(config.memory_bytes),
-            cores,
-            rules: Arc::default(),
-        };
+        let worker = Worker::new(catalog, store, config);
         let backlog = Arc::new(Backlog::new(config));
         Self {
             worker,
             config,
             backlog,
             watchlist: Watchlist::default(),
+            first_version: None,
             tasks: JoinSet::new(),
             running: HashMap::new(),
         }
@@ -82,6 +79,13 @@ impl Compactor {
     /// Has first merges sort rows into retention classes. Rows that are merged already keep theirs.
     pub fn with_retention_rules(mut self, rules: Vec<RetentionRule>) -> Self {
         self.worker.rules = rules.into();
+        self
+    }
+
+    /// Jobs are started by estimates, within the configured memory. This lets them really hold so many
+    /// `bytes` before any is stopped.
+    pub fn with_peak_memory(mut self, bytes: u64) -> Self {
+        self.worker.memory = Pool::new(bytes.max(Limits::LONE_JOB_BYTES_MIN));
         self
     }
 
@@ -129,6 +133,7 @@ impl Compactor {
             snapshot.dropped_before(),
             self.worker.limits,
         );
+        let first_version = *self.first_version.get_or_insert(snapshot.version());
         claimed.extend(
             self.running
                 .values()
@@ -139,13 +144,15 @@ impl Compactor {
         let started = Instant::now();
         let (backlog, mut watchlist) = (self.backlog.clone(), std::mem::take(&mut self.watchlist));
         let planning = task::spawn_blocking(move || {
-            let mut observer = watchlist.observe(claimed);
+            let mut observer = watchlist.observe(&claimed);
             let streams = backlog.unsettled(&snapshot, now, &observer);
             let jobs = streams
                 .iter()
                 .flat_map(|files| policy::plan(files, now, limits, &mut observer))
                 .collect();
             drop(observer);
+            // One that is claimed is having its last try.
+            watchlist.note_given_up(&backlog.set_aside(&streams, now) - &claimed);
             (watchlist, jobs)
         });
         let jobs;
@@ -162,10 +169,13 @@ impl Compactor {
                 slot,
                 wants_core: wants_core.clone(),
             };
+            // This process may have been started because the same job ended the last.
+            let is_suspect = job.inputs.iter().any(|input| {
+                input.object.began < first_version && !self.watchlist.has_survived(&input.object)
+            });
             let worker = self.worker.clone();
-            let task = self
-                .tasks
-                .spawn(async move { worker.run(&job, keep_since, &wants_core).await });
+            let run = async move { worker.run(&job, keep_since, is_suspect, &wants_core).await };
+            let task = self.tasks.spawn(run);
             self.running.insert(task.id(), running);
         }
         Ok(started.elapsed())
@@ -173,24 +183,37 @@ impl Compactor {
 
     /// Returns how long to pause.
     fn conclude(&mut self, ended: Result<(task::Id, Result<(), JobError>), JoinError>) -> Duration {
-        let (id, outcome) =
-            ended.unwrap_or_else(|panic| (panic.id(), Err(JobError::Bug(panic.to_string()))));
+        let (id, outcome) = ended.unwrap_or_else(|panic| {
+            // It has left no setback.
+            let inputs = self
+                .running
+                .get(&panic.id())
+                .into_iter()
+                .flat_map(|it| &it.job.inputs);
+            inputs.for_each(|input| self.watchlist.set_aside(input.object.clone()));
+            (panic.id(), Err(JobError::Bug(panic.to_string())))
+        });
         let (Some(Running { job, .. }), Err(error)) = (self.running.remove(&id), outcome) else {
             return PAUSE;
         };
         metrics::counter!("stratum_compact_merges_total", "step" => job.name(), "outcome" => "failed")
             .increment(1);
+        if let JobError::Unfetched { objects, .. } = &error {
+            objects
+                .iter()
+                .for_each(|it| self.watchlist.note_unfetched(it));
+        } else {
+            self.watchlist.note_survived(&job);
+        }
         if error.is_passing() {
             tracing::warn!(%error, "a merge failed, and will be tried again");
             return OUTAGE_PAUSE;
         }
-        tracing::error!(%error, "merging goes on without the files concerned, which stay in the catalog");
-        for input in job.inputs.iter().filter(|input| {
-            error
-                .culprit()
-                .is_none_or(|culprit| *culprit == input.object)
-        }) {
-            self.watchlist.set_aside(input.object.clone());
+        if let Some(culprit) = error.culprit() {
+            tracing::error!(%error, "merging goes on without that file, which stays in the catalog");
+            let is_undecodable = matches!(error, JobError::Format(_)) && error.damaged().is_some();
+            metrics::counter!("stratum_store_lost_reads_total").increment(is_undecodable.into());
+            self.watchlist.set_aside(culprit.clone());
         }
         PAUSE
     }

@@ -17,6 +17,10 @@ use crate::{
 
 /// What a row of a summary is first taken to need while it is built. It is from 100 bytes to 1,000.
 const MEMORY_PER_ROW_GUESS: u64 = 400;
+/// A service takes as much as so many rows.
+const ROWS_PER_SERVICE: u64 = 8;
+/// Only a summary of over this is ended in the middle of a file.
+const MEMORY_TO_CUT_A_FILE_MIN: u64 = 32 << 20;
 
 /// `rows_per_second` is how fast the store takes rows of the same times.
 pub(crate) fn derive(
@@ -54,7 +58,8 @@ fn summarize(
     new: impl Fn() -> Summarizer,
     rows_per_second: f64,
 ) -> Result<Vec<EncodedFile>, FormatError> {
-    let services = Vec::from_iter(rows_by_service(inputs)?);
+    let services = rows_by_service(inputs)?.into_iter();
+    let services = Vec::from_iter(services.map(|(name, rows)| (name, rows + ROWS_PER_SERVICE)));
     let (mut rest, mut summaries) = (&services[..], Vec::new());
     let (mut summarizer, mut memory_per_row) = (new(), MEMORY_PER_ROW_GUESS);
     while !rest.is_empty() {
@@ -76,12 +81,18 @@ fn summarize(
         let names = &*taken[0].0..=&*taken[taken.len() - 1].0;
         let mut finished = 0;
         for (entry, bytes) in inputs {
+            let mut bytes_max = memory_bytes;
             // Only a service that is too much by itself comes to this.
-            if summarizer.memory_bytes() as u64 > memory_bytes {
-                finished += summarizer.memory_bytes() as u64;
-                summaries.extend(std::mem::replace(&mut summarizer, new()).finish(rows_per_second));
-            }
-            summarizer.add_services(entry, bytes, &|service| names.contains(&service))?;
+            let end_if_full = |summarizer: &mut Summarizer| {
+                let used = summarizer.memory_bytes() as u64;
+                if used > bytes_max {
+                    finished += used;
+                    summaries.extend(std::mem::replace(summarizer, new()).finish(rows_per_second));
+                }
+                bytes_max = memory_bytes.max(MEMORY_TO_CUT_A_FILE_MIN);
+            };
+            let takes = |service: &str| names.contains(&service);
+            summarizer.add_by_row_group(entry, bytes, &takes, end_if_full)?;
         }
         let added = (finished + summarizer.memory_bytes() as u64).saturating_sub(used);
         memory_per_row = (added / taken.iter().map(|(_, rows)| rows).sum::<u64>()).max(100);
@@ -97,6 +108,7 @@ pub(crate) fn described_anew(job: &Job) -> impl Iterator<Item = Entry> {
     kept.map(|input| Entry {
         summarized: input.summarized || job.step == Step::Summarize,
         rederiving: None,
+        setback: None,
         ..Entry::clone(input)
     })
 }

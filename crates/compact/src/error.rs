@@ -2,6 +2,7 @@
 
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
+use stratum_meter::Exceeded;
 use stratum_model::ObjectName;
 use stratum_store::StoreError;
 
@@ -13,6 +14,14 @@ pub(crate) enum JobError {
     Catalog(#[from] CatalogError),
     #[error(transparent)]
     Format(#[from] FormatError),
+    /// The bucket may be out, or may fail for these objects alone.
+    #[error("could not read {} of its inputs: {error}", objects.len())]
+    Unfetched {
+        objects: Vec<ObjectName>,
+        error: StoreError,
+    },
+    #[error(transparent)]
+    Memory(#[from] Exceeded),
     #[error("{0}, which is a bug in Stratum")]
     Bug(String),
     #[error("could not start a thread: {0}")]
@@ -41,7 +50,17 @@ impl JobError {
 
     /// Whether it comes from an outage, and not from these inputs.
     pub fn is_passing(&self) -> bool {
-        matches!(self, Self::Store(_) | Self::Catalog(_) | Self::Thread(_))
-            && self.culprit().is_none()
+        matches!(
+            self,
+            Self::Store(_) | Self::Catalog(_) | Self::Thread(_) | Self::Unfetched { .. }
+        ) && self.culprit().is_none()
+    }
+
+    /// Whether the same job would fail again, though its inputs are sound.
+    pub fn is_setback(&self) -> bool {
+        matches!(
+            self,
+            Self::Memory(_) | Self::Bug(_) | Self::Format(FormatError::Encode(_))
+        )
     }
 }

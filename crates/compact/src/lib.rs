@@ -18,6 +18,7 @@ mod derive;
 mod error;
 mod merge;
 mod policy;
+mod read_back;
 mod slots;
 mod stand_in;
 mod watchlist;
@@ -27,6 +28,7 @@ pub use backlog::ClusterBacklog;
 pub use classes::RetentionRule;
 pub use compactor::Compactor;
 pub use config::Config;
+pub use read_back::check_object;
 pub use stand_in::stand_in;
 
 #[cfg(test)]

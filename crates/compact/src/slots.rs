@@ -13,6 +13,8 @@ use crate::{
 const SHORT_BYTES_MAX: u64 = 16 << 20;
 /// Counting those that wait for the bucket or the catalog.
 const MERGES_PER_CORE_MAX: usize = 4;
+/// More than any compactor has, so that nothing fits beside it.
+const ALL_MEMORY: u64 = 1 << 60;
 
 /// What a running merge holds.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +44,11 @@ impl Slot {
             _ => Lane::Long,
         };
         Self {
-            memory_bytes: job.memory_bytes(),
+            memory_bytes: if job.runs_alone {
+                ALL_MEMORY
+            } else {
+                job.memory_bytes()
+            },
             lane,
             step: job.step,
             wants_core: job.bytes() > SHORT_BYTES_MAX,

@@ -9,12 +9,14 @@ use std::{
 use stratum_model::{Entry, Nanos, ObjectName};
 use tokio::time::Instant;
 
-use crate::policy::Observer;
+use crate::policy::{Job, Observer};
 
 /// An unreadable file is tried again, in case it has been restored: after a quarter of the time for
 /// which it has been failing, within these bounds.
 const SHORTEST_WAIT: Duration = Duration::from_secs(10);
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
+/// Forgetting costs a doubtful setback at most.
+const SURVIVED_MAX: usize = 100_000;
 
 #[derive(Default)]
 pub(crate) struct Watchlist {
@@ -22,6 +24,10 @@ pub(crate) struct Watchlist {
     /// it.
     first_seen: HashMap<ObjectName, Instant>,
     unreadable: HashMap<ObjectName, Unreadable>,
+    /// The inputs of jobs that failed, and did not end this process.
+    survived: HashSet<ObjectName>,
+    /// Those that their setbacks set aside.
+    given_up: HashSet<ObjectName>,
 }
 
 struct Unreadable {
@@ -38,7 +44,46 @@ impl Watchlist {
             .insert(object, Unreadable { since, retry_at });
     }
 
+    /// For a file whose GET failed. The first time, that is taken for an outage.
+    pub fn note_unfetched(&mut self, object: &ObjectName) {
+        if self.unreadable.contains_key(object) {
+            tracing::error!(%object, "it keeps failing to be read, so merging goes on without it for now");
+            return self.set_aside(object.clone());
+        }
+        let (since, retry_at) = (Instant::now(), Instant::now());
+        self.unreadable
+            .insert(object.clone(), Unreadable { since, retry_at });
+    }
+
+    pub fn note_survived(&mut self, job: &Job) {
+        if self.survived.len() > SURVIVED_MAX {
+            self.survived.clear();
+        }
+        self.survived
+            .extend(job.inputs.iter().map(|input| input.object.clone()));
+    }
+
+    pub fn has_survived(&self, object: &ObjectName) -> bool {
+        self.survived.contains(object)
+    }
+
+    /// Takes all that setbacks have set aside, and logs those that are new.
+    pub fn note_given_up(&mut self, objects: HashSet<ObjectName>) {
+        for object in objects.difference(&self.given_up) {
+            tracing::error!(
+                %object,
+                "set aside for a week, since even the smallest job with it failed. Queries still read it. \
+                 A compactor with half as much --memory again would try it at once"
+            );
+        }
+        self.given_up = objects;
+    }
+
     pub fn files_set_aside(&self) -> usize {
+        self.given_up.len() + self.files_to_retry()
+    }
+
+    fn files_to_retry(&self) -> usize {
         let now = Instant::now();
         self.unreadable
             .values()
@@ -48,11 +93,11 @@ impl Watchlist {
 
     /// Whether a plan may find work later, even if no file is added or removed.
     pub fn is_waiting(&self) -> bool {
-        !self.first_seen.is_empty() || self.files_set_aside() > 0
+        !self.first_seen.is_empty() || self.files_to_retry() > 0
     }
 
     /// The observer for one plan. Files that it is not asked about are forgotten.
-    pub fn observe(&mut self, claimed: HashSet<ObjectName>) -> impl Observer {
+    pub fn observe<'a>(&'a mut self, claimed: &'a HashSet<ObjectName>) -> impl Observer {
         let now = Instant::now();
         // A file that has not failed again by then has been merged, or is gone.
         self.unreadable
@@ -69,7 +114,7 @@ impl Watchlist {
 struct Round<'a> {
     watchlist: &'a mut Watchlist,
     earlier: HashMap<ObjectName, Instant>,
-    claimed: HashSet<ObjectName>,
+    claimed: &'a HashSet<ObjectName>,
     now: Instant,
 }
 

@@ -1,7 +1,8 @@
 //! One job: claim, get, compute, put, swap.
 //!
 //! It may stop at any point. Until the swap its outputs are orphans, which the catalog's collector
-//! deletes.
+//! deletes. One that outgrows its memory or fails on its inputs leaves a setback in their entries, so
+//! that the next is smaller.
 
 use std::sync::{
     Arc,
@@ -12,16 +13,17 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
 use stratum_format::FormatError;
-use stratum_model::{DAY, Entry, Kind, Nanos, SECOND, TimeRange};
+use stratum_meter::{Account, Pool};
+use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, SECOND, Setback, TimeRange};
 use stratum_store::{Store, StoreError};
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
-    RetentionRule,
+    Config, RetentionRule, check_object,
     derive::{derive, described_anew},
     error::JobError,
     merge::{Output, check_rows, merge},
-    policy::{Job, Limits, Step},
+    policy::{Job, Limits, Setbacks, Step},
 };
 
 /// Enough to fetch a first merge in a round trip or two, and few enough to leave the network to
@@ -35,42 +37,102 @@ pub(crate) struct Worker {
     pub store: Store,
     pub limits: Limits,
     pub cores: Arc<Semaphore>,
+    /// What its jobs really hold.
+    pub memory: Arc<Pool>,
     pub rules: Arc<[RetentionRule]>,
 }
 
 impl Worker {
-    /// Losing the job to another compactor is no error. Nor is a damaged index, rollup or summary,
-    /// which can be made again.
-    ///
-    /// `wants_core` is set when its inputs are here, and cleared when its outputs are made.
-    pub async fn run(
-        &self,
-        job: &Job,
-        keep_since: Nanos,
-        wants_core: &AtomicBool,
-    ) -> Result<(), JobError> {
-        let outcome = self.compute_and_swap(job, keep_since, wants_core).await;
-        let damaged = outcome.as_ref().err().and_then(JobError::damaged);
-        let mut derived = job.inputs.iter().filter(|_| job.step == Step::Derived);
-        match derived.find(|input| Some(&input.object) == damaged) {
-            Some(damaged) => Ok(self.catalog.rederive(damaged).await?),
-            None => outcome,
+    pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
+        Self {
+            catalog,
+            store,
+            limits: Limits::within(config.memory_bytes),
+            cores: Arc::new(Semaphore::new(config.cores)),
+            memory: Pool::new(config.memory_bytes.max(Limits::LONE_JOB_BYTES_MIN)),
+            rules: Arc::default(),
         }
     }
 
-    async fn compute_and_swap(
+    /// Losing the job to another compactor is no error. Nor is a damaged index, rollup or summary,
+    /// which can be made again.
+    ///
+    /// A job `is_suspect` if it may have killed a compactor. `wants_core` is set when its inputs are
+    /// here, and cleared when its outputs are made.
+    pub async fn run(
         &self,
-        job: &Job,
+        planned: &Job,
         keep_since: Nanos,
+        is_suspect: bool,
         wants_core: &AtomicBool,
     ) -> Result<(), JobError> {
-        let Some(_claim) = self.catalog.claim(job.inputs.clone()).await else {
+        let Some(_claim) = self.catalog.claim(planned.inputs.clone()).await else {
             return Ok(());
         };
-        let outputs = match job.step {
-            Step::Replace => Vec::new(),
-            _ => self.compute(job, keep_since, wants_core).await?,
+        let setbacks = Setbacks::new(self.limits, self.catalog.clock()?.now);
+        let mut job = planned.clone();
+        let in_case = is_suspect.then(|| setbacks.after(planned, false));
+        let outcome = self.compute_and_swap(&mut job, keep_since, in_case, wants_core);
+        let Err(error) = outcome.await else {
+            return Ok(());
         };
+        if error.is_setback() {
+            let setback = setbacks.after(planned, true);
+            self.set_back(&mut job, |_| setback).await?;
+            let (step, inputs, first) = (job.name(), job.inputs.len(), &job.inputs[0].object);
+            tracing::warn!(step, inputs, %first, %error, "a job failed, and will not be tried again as it was");
+        } else if job.inputs != planned.inputs {
+            // It has killed nothing. A flushed file keeps some setback, or a tail would take it for new.
+            let before = |place: usize| planned.inputs[place].setback.unwrap_or_default();
+            self.set_back(&mut job, before).await?;
+        }
+        let mut derived = job.inputs.iter().filter(|_| job.step == Step::Derived);
+        match derived.find(|input| Some(&input.object) == error.damaged()) {
+            Some(damaged) => Ok(self.catalog.rederive(damaged).await?),
+            None => Err(error),
+        }
+    }
+
+    /// Gives the input at each place its `setback`. False if another compactor has taken them.
+    async fn set_back(
+        &self,
+        job: &mut Job,
+        setback: impl Fn(usize) -> Setback,
+    ) -> Result<bool, CatalogError> {
+        let marked = job.inputs.iter().enumerate().map(|(place, input)| Entry {
+            setback: Some(setback(place)),
+            ..Entry::clone(input)
+        });
+        let marked = Vec::from_iter(marked);
+        let outcome = self
+            .catalog
+            .swap(job.inputs.clone(), marked.clone())
+            .await?;
+        job.inputs = marked.into_iter().map(Arc::new).collect();
+        Ok(matches!(outcome, SwapOutcome::Swapped))
+    }
+
+    /// The setback `in_case` is recorded before the inputs are decoded, and goes with their entries.
+    async fn compute_and_swap(
+        &self,
+        job: &mut Job,
+        keep_since: Nanos,
+        in_case: Option<Setback>,
+        wants_core: &AtomicBool,
+    ) -> Result<(), JobError> {
+        let (memory, mut outputs) = (self.memory.open(job.memory_bytes()), Vec::new());
+        if job.step != Step::Replace {
+            memory.charge(job.bytes())?;
+            let inputs = self.get(job).await?;
+            if let Some(setback) = in_case
+                && !self.set_back(job, |_| setback).await?
+            {
+                return Ok(());
+            }
+            outputs = self
+                .compute(job, inputs, keep_since, memory.clone(), wants_core)
+                .await?;
+        }
         let mut entries = self.put(job, outputs).await?;
         let (files, bytes) = (entries.len(), entries.iter().map(|it| it.bytes).sum());
         match job.step {
@@ -101,10 +163,11 @@ impl Worker {
     async fn compute(
         &self,
         job: &Job,
+        inputs: Vec<(Arc<Entry>, Bytes)>,
         keep_since: Nanos,
+        memory: Arc<Account>,
         wants_core: &AtomicBool,
     ) -> Result<Vec<Output>, JobError> {
-        let inputs = self.get(job).await?;
         let rate = match job.step {
             Step::Summarize | Step::Rederive => Some(self.rows_per_second(job).await?),
             _ => None,
@@ -113,14 +176,21 @@ impl Worker {
         wants_core.store(true, Relaxed);
         let _core = self.cores.acquire().await;
         let (step, started) = (job.name(), Instant::now());
-        let outputs = in_background(job.step, move || -> Result<_, FormatError> {
-            match rate {
+        let priority = job.step;
+        let work = move || {
+            let outputs = match rate {
                 Some(rows_per_second) => derive(&job, &inputs, keep_since, rows_per_second),
                 None => merge(&job, &inputs, keep_since, &rules, limits),
-            }
-        });
-        let outputs = outputs.await??;
+            }?;
+            drop(inputs);
+            outputs
+                .iter()
+                .try_for_each(|output| read_back(&job, output))?;
+            Ok::<_, JobError>(outputs)
+        };
+        let outputs = in_background(priority, move || memory.run(work)).await;
         wants_core.store(false, Relaxed);
+        let outputs = outputs???;
         metrics::histogram!("stratum_compact_job_seconds", "step" => step)
             .record(started.elapsed());
         Ok(outputs)
@@ -138,17 +208,34 @@ impl Worker {
         Ok(rows as f64 / (times.max.abs_diff(times.min) as f64 / SECOND as f64).max(1.0))
     }
 
-    async fn get(&self, job: &Job) -> Result<Vec<(Arc<Entry>, Bytes)>, StoreError> {
+    async fn get(&self, job: &Job) -> Result<Vec<(Arc<Entry>, Bytes)>, JobError> {
         let get = |input: Arc<Entry>| async move {
-            let bytes = self.store.get(&input.object, input.bytes).await?;
-            Ok((input, bytes))
+            let bytes = self.store.get(&input.object, input.bytes).await;
+            (input, bytes)
         };
         let in_flight = transfers_in_flight(job.bytes() / job.inputs.len() as u64);
-        stream::iter(job.inputs.clone())
+        let mut gets = stream::iter(job.inputs.clone())
             .map(get)
-            .buffer_unordered(in_flight)
-            .try_collect()
-            .await
+            .buffer_unordered(in_flight);
+        let (mut inputs, mut objects, mut cause) = (Vec::new(), Vec::new(), None::<StoreError>);
+        // It goes on after a failure, to learn of all such inputs at once. But not through an outage.
+        while objects.len() < in_flight
+            && let Some((input, bytes)) = gets.next().await
+        {
+            match bytes {
+                Ok(bytes) => inputs.push((input, bytes)),
+                Err(error @ (StoreError::Missing(_) | StoreError::Damaged(_))) => {
+                    return Err(error.into());
+                }
+                Err(error) => {
+                    objects.push(input.object.clone());
+                    cause = Some(error);
+                }
+            }
+        }
+        cause.map_or(Ok(inputs), |error| {
+            Err(JobError::Unfetched { objects, error })
+        })
     }
 
     async fn put(&self, job: &Job, outputs: Vec<Output>) -> Result<Vec<Entry>, JobError> {
@@ -165,6 +252,26 @@ impl Worker {
             .try_collect()
             .await
     }
+}
+
+/// Nothing that a reader would refuse may replace what it accepts. The writer of data files checks
+/// their pages and footers against the readers' limits, which saves decoding every row again.
+fn read_back(job: &Job, output: &Output) -> Result<(), JobError> {
+    let kind = output.file.kind;
+    if kind == Kind::Data {
+        return Ok(());
+    }
+    let entry = output.entry(ObjectName {
+        kind,
+        ..job.inputs[0].object.clone()
+    });
+    check_object(&entry, &output.file.bytes).map_err(|error| {
+        let reason = match error {
+            FormatError::Damaged { reason, .. } => reason,
+            other => other.to_string(),
+        };
+        JobError::Bug(format!("a new {} cannot be read ({reason})", kind.folder()))
+    })
 }
 
 fn transfers_in_flight(bytes_each: u64) -> usize {

@@ -12,6 +12,7 @@ pub struct EncodedFile {
     pub kind: Kind,
     pub(crate) signal: Signal,
     pub(crate) rows: u64,
+    pub(crate) group_bytes: u32,
     pub times: TimeRanges,
     pub(crate) services: ServiceRange,
     pub(crate) part: Part,
@@ -26,6 +27,7 @@ impl EncodedFile {
             signal: self.signal,
             bytes: self.bytes.len() as u64,
             rows: self.rows,
+            group_bytes: self.group_bytes,
             times: self.times.clone(),
             services: self.services.clone(),
             part: self.part,
@@ -34,6 +36,7 @@ impl EncodedFile {
             summarized: false,
             retention_days: None,
             rederiving: None,
+            setback: None,
             footer: self.footer,
         }
     }
@@ -55,6 +58,7 @@ pub struct Description {
 
 impl Blocks {
     pub fn push(&mut self, bytes: &[u8]) -> Extent {
+        stratum_meter::checkpoint_before(bytes.len());
         let extent = Extent::of(self.0.len() as u64, bytes);
         self.0.extend_from_slice(bytes);
         extent
@@ -80,6 +84,7 @@ impl Blocks {
             signal,
             rows,
             times,
+            group_bytes: 0,
             services: ServiceRange::default(),
             part,
             footer,

@@ -33,6 +33,15 @@ pub(crate) fn seal(kind: Kind, footer: &impl Message) -> Vec<u8> {
     [&[version_of(kind)][..], &compress(footer)].concat()
 }
 
+/// Whether a footer is within the size that readers accept of an object with so many `rows`.
+pub(crate) fn can_be_opened(sealed: &[u8], rows: u64) -> bool {
+    compression::plain_length(&sealed[1..], opened_bytes_max(rows)).is_ok()
+}
+
+fn opened_bytes_max(rows: u64) -> u64 {
+    OPENED_BYTES_MAX.saturating_add(rows.saturating_mul(OPENED_BYTES_PER_ROW_MAX))
+}
+
 pub fn open<T: Message>(entry: &Entry, sealed: &[u8]) -> Result<T, FormatError> {
     open_unlisted(&entry.object, entry.rows, sealed)
 }
@@ -61,8 +70,10 @@ pub(crate) fn compress(value: &impl Message) -> Vec<u8> {
 }
 
 pub(crate) fn decompress<T: Message>(compressed: &[u8], rows: u64) -> Result<T, Damage> {
-    let bytes_max = OPENED_BYTES_MAX.saturating_add(rows.saturating_mul(OPENED_BYTES_PER_ROW_MAX));
-    decode(&compression::decompress(compressed, bytes_max)?)
+    decode(&compression::decompress(
+        compressed,
+        opened_bytes_max(rows),
+    )?)
 }
 
 pub fn decode<T: Message>(bytes: &[u8]) -> Result<T, Damage> {

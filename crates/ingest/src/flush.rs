@@ -20,6 +20,7 @@ use std::{sync::Arc, time::Duration};
 use stratum_catalog::{Catalog, CommitOutcome, Holder};
 use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
+use stratum_meter::Pool;
 use stratum_model::{Kind, Lineage, ObjectName, Tenant};
 use stratum_store::Store;
 use stratum_telemetry::span;
@@ -37,6 +38,9 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 /// Before asking again, when nothing else could be done. A commit takes about as long.
 const ASK_PAUSE: Duration = Duration::from_millis(80);
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
+/// What encoding may take: this for the open row group, and the next for the file and its copy.
+const ENCODER_BYTES: u64 = 96 << 20;
+const ENCODER_BYTES_PER_ROW_BYTE: u64 = 3;
 
 /// A request in a batch.
 pub(crate) struct Member {
@@ -183,7 +187,7 @@ impl Flusher {
                 .commit_ids(selection.ids)
                 .await
                 .map_err(WriteError::unavailable),
-            // Should one request break the encoder, halving finds it and spares the others.
+            // Should one request break the encoder or outgrow its memory, halving finds it and spares the others.
             Err(_) if members.len() > 1 => {
                 return flush
                     .groups
@@ -234,14 +238,13 @@ impl Flusher {
                 ..Lineage::default()
             };
             (!rows.is_empty())
-                .then(|| encode_flush(&rows, &lineage, is_degraded))
+                .then(|| encode_metered(&rows, &lineage, is_degraded))
                 .transpose()
         };
         self.encoding
             .run(tenant, job)
             .instrument(span!("encode"))
             .await?
-            .map_err(WriteError::unavailable)
     }
 
     async fn commit(
@@ -275,6 +278,26 @@ impl Flusher {
         }
         Ok(outcome)
     }
+}
+
+/// A file is mostly far smaller than its rows. But every row group holds the resources of its rows
+/// again, so a few large ones whose rows take turns would make a file of gigabytes.
+fn encode_metered(
+    rows: &[Rows],
+    lineage: &Lineage,
+    is_degraded: bool,
+) -> Result<EncodedFile, WriteError> {
+    let row_bytes: usize = rows.iter().map(Rows::memory_bytes).sum();
+    let memory = Pool::new(ENCODER_BYTES + ENCODER_BYTES_PER_ROW_BYTE * row_bytes as u64);
+    let encoded = memory
+        .open(0)
+        .run(|| encode_flush(rows, lineage, is_degraded));
+    let too_large = |exceeded| {
+        WriteError::TooLarge(format!(
+            "with its resources repeated in each row group, {exceeded}"
+        ))
+    };
+    encoded.map_err(too_large)?.map_err(WriteError::unavailable)
 }
 
 fn identities(members: &[Member]) -> Vec<&Identity> {

@@ -433,6 +433,8 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         summarized: false,
         retention_days: None,
         rederiving: None,
+        setback: None,
+        group_bytes: 0,
         footer: Default::default(),
     };
     cluster

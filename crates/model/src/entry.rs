@@ -13,6 +13,8 @@ pub struct Entry {
     pub bytes: u64,
     /// For an index its postings, for a rollup its cells, and for a summary its cells and text.
     pub rows: u64,
+    /// For data: the bytes of text in its largest row group, once decoded. 0 if that is not known.
+    pub group_bytes: u32,
     pub times: TimeRanges,
     /// For data.
     pub services: ServiceRange,
@@ -30,6 +32,8 @@ pub struct Entry {
     pub retention_days: Option<u32>,
     /// Its part in replacing derived objects, while that is under way.
     pub rederiving: Option<Rederiving>,
+    /// Whether compactors have failed on it.
+    pub setback: Option<Setback>,
     /// Where the object's table of contents is.
     pub footer: Extent,
 }
@@ -47,6 +51,8 @@ message!(Entry {
     11 summarized,
     12 rederiving,
     13 retention_days,
+    50 setback,
+    51 group_bytes,
 });
 
 impl Entry {
@@ -63,6 +69,19 @@ impl Entry {
         extents.all(|extent| extent.range().end <= self.bytes)
     }
 }
+
+/// Records that jobs which read an object have run out of memory, failed or been killed. It is in the
+/// entry so that every compactor takes smaller jobs from then on, whichever of them restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Setback {
+    /// The higher, the fewer inputs a job with this object may have.
+    pub level: u8,
+    /// The budget of the compactor that failed. One with much more starts afresh.
+    pub memory_bytes: u64,
+    /// When, in days since 1970.
+    pub day: i64,
+}
+message!(Setback { 1 level, 2 memory_bytes, 3 day });
 
 /// An entry's part in deriving indexes, rollups or summaries again, from data files that stay as
 /// they are. The old objects answer queries until the new ones are complete.

@@ -15,7 +15,7 @@ pub mod token;
 mod value;
 
 pub use digest::Digest;
-pub use entry::{Derivatives, Entry, Part, Rederiving, ServiceRange};
+pub use entry::{Derivatives, Entry, Part, Rederiving, ServiceRange, Setback};
 pub use ids::{InvalidTenant, SpanId, Tenant, TraceId, Version};
 pub use lineage::Lineage;
 pub use object::{Extent, Kind, ObjectName, checksum};

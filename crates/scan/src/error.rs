@@ -67,6 +67,9 @@ impl From<FormatError> for QueryError {
                 Self::Unavailable(error.to_string())
             }
             FormatError::Damaged { .. } | FormatError::Encode(_) => {
+                // Its checksums were right, so the store has reported nothing.
+                metrics::counter!("stratum_store_lost_reads_total").increment(1);
+                tracing::error!(%error, "an object cannot be decoded");
                 Self::Damaged(error.to_string())
             }
         }

@@ -17,6 +17,7 @@ use crate::{
     budget::Budget,
     error::{Result, StoreError},
     hedge::Hedger,
+    losses::Losses,
     reads::Reads,
     retry::{Failure, retry, within},
     throttle::Throttle,
@@ -39,6 +40,7 @@ pub(crate) struct Bucket {
     pub backend: Backend,
     pub throttle: Arc<Throttle>,
     pub budget: Arc<Budget>,
+    pub losses: Losses,
     gets_in_flight: Semaphore,
     hedger: Hedger,
 }
@@ -50,6 +52,7 @@ impl Bucket {
             hedger: Hedger::default(),
             throttle: Arc::default(),
             budget: Arc::default(),
+            losses: Losses::default(),
             backend,
         }
     }
@@ -89,7 +92,7 @@ impl Bucket {
             Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => {
                 Ok(Bytes::new())
             }
-            result => result,
+            result => result.inspect_err(|error| self.losses.report(error)),
         }
     }
 
@@ -168,7 +171,7 @@ impl Bucket {
         if whole.len() as u64 == bytes {
             Ok(whole.into())
         } else {
-            Err(StoreError::Damaged(object.clone()))
+            Err(StoreError::Damaged(object.clone())).inspect_err(|error| self.losses.report(error))
         }
     }
 

@@ -30,6 +30,8 @@ pub enum Fault {
     Stall,
     /// A GET's first byte is wrong.
     Flip,
+    /// The same, but another way each time.
+    Garble,
     /// A PUT is applied whatever its condition.
     IgnoreCondition,
 }
@@ -41,6 +43,7 @@ pub struct FaultyStore {
     clock_behind: Duration,
     delete_latency: Mutex<Duration>,
     rate: Mutex<Option<Rate>>,
+    failing_path: Mutex<Option<Path>>,
     standing_fault: Mutex<Option<(&'static str, Fault)>>,
 }
 
@@ -86,6 +89,11 @@ impl FaultyStore {
         *self.standing_fault.lock() = Some((spared, fault));
     }
 
+    /// From now on every request for this one object meets [`Fault::Error`].
+    pub fn fail_only(&self, path: &str) {
+        *self.failing_path.lock() = Some(path.into());
+    }
+
     /// Requests beyond this many a second are told to slow down.
     pub fn limit_rate(&self, per_second: Option<f64>) {
         *self.rate.lock() = per_second.map(|per_second| Rate {
@@ -119,6 +127,7 @@ impl FaultyStore {
             return Err(slow_down());
         }
         let fault = match *self.standing_fault.lock() {
+            _ if self.failing_path.lock().as_ref() == Some(path) => Some(Fault::Error),
             Some((spared, fault)) if !path.as_ref().starts_with(spared) => Some(fault),
             _ => self.faults.lock().pop_front(),
         };
@@ -187,6 +196,10 @@ impl ObjectStore for FaultyStore {
             Some(Fault::Stall) => half.chain(stream::pending()).boxed(),
             Some(Fault::Flip) => {
                 stream::iter([Ok(Bytes::from(vec![!body[0]])), Ok(body.slice(1..))]).boxed()
+            }
+            Some(Fault::Garble) => {
+                let first = body[0] ^ (self.faults_left() % 255 + 1) as u8;
+                stream::iter([Ok(Bytes::from(vec![first])), Ok(body.slice(1..))]).boxed()
             }
             _ => return Ok(reply),
         };

@@ -17,6 +17,7 @@ mod folder_listing;
 mod foreign;
 mod hedge;
 mod join;
+mod losses;
 mod probe;
 mod reader;
 mod reads;

@@ -13,7 +13,7 @@ use futures::{
 };
 use itertools::{Either, Itertools};
 use parking_lot::Mutex;
-use stratum_model::{Extent, ObjectName};
+use stratum_model::{Extent, ObjectName, checksum};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,6 +28,9 @@ use crate::{
 
 /// So that the throttle bounds the number of small GETs too.
 const GET_LOAD_BYTES_MIN: u64 = 32 << 10;
+/// An object is called damaged once so many replies in a row have the same wrong bytes.
+const SAME_REPLIES_FOR_DAMAGE: usize = 3;
+const WRONG_REPLIES_MAX: usize = 5;
 
 /// The outcome for each extent of one GET. One damaged extent does not fail a reader who wants only
 /// its neighbour.
@@ -273,9 +276,10 @@ impl Get {
         let wanted: u64 = self.extents.iter().map(|it| u64::from(it.length)).sum();
         let is_brief =
             self.cache.is_none() && 3 * wanted >= 2 * (self.range.end - self.range.start);
-        // Bytes that changed on the way will be right the second time. Bytes that changed in the
-        // bucket will not.
-        for _ in 0..2 {
+        // Bytes that changed in the bucket are wrong in the same way every time. Bytes that changed
+        // on the way are not.
+        let mut wrong_replies = Vec::new();
+        while wrong_replies.len() < WRONG_REPLIES_MAX {
             let joined = self
                 .reader
                 .bucket
@@ -294,11 +298,25 @@ impl Get {
                 }
             }
             if outcomes.iter().all(Result::is_ok) {
-                break;
+                return Ok(outcomes.into());
             }
             metrics::counter!("stratum_store_checksum_mismatches_total").increment(1);
+            let reply = checksum(&joined);
+            if wrong_replies.ends_with(&[reply; SAME_REPLIES_FOR_DAMAGE - 1]) {
+                self.reader
+                    .bucket
+                    .losses
+                    .report(&StoreError::Damaged(self.object.clone()));
+                return Ok(outcomes.into());
+            }
+            wrong_replies.push(reply);
         }
-        Ok(outcomes.into())
+        let spoilt = format!(
+            "replies for {} keep being damaged on their way",
+            self.object
+        );
+        let outcome = |it: Result<Bytes>| it.map_err(|_| StoreError::Unavailable(spoilt.clone()));
+        Ok(outcomes.into_iter().map(outcome).collect())
     }
 
     /// A slice keeps the whole of `joined` alive without being charged for it. So unless it `is_brief`

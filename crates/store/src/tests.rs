@@ -190,7 +190,10 @@ async fn reads_outlast_faults_and_count_every_attempt() {
     .await;
     check(&[Fault::Delay(Duration::from_secs(1)); 2], Ok(()), 2).await;
     check(&[Fault::Flip], Ok(()), 2).await;
-    check(&[Fault::Flip, Fault::Flip], Err("damaged"), 2).await;
+    check(&[Fault::Flip; 2], Ok(()), 3).await;
+    check(&[Fault::Flip; 3], Err("is damaged"), 3).await;
+    check(&[Fault::Garble; 4], Ok(()), 5).await;
+    check(&[Fault::Garble; 5], Err("unavailable"), 5).await;
     // The last request asks whether the object is shorter than it should be.
     check(
         &[Fault::Error; 20],

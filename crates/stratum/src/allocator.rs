@@ -17,11 +17,12 @@ use mimalloc::{
     MiMalloc, option_get, option_set,
     sys::{mi_option_arena_purge_min_size, mi_option_purge_delay},
 };
+use stratum_meter::Metered;
 
 use crate::machine;
 
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: Metered<MiMalloc> = Metered(MiMalloc);
 
 /// This much further from the limit than `NEAR_BYTES_MIN` asks, pages are kept from one large query
 /// to the next.

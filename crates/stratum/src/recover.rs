@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use stratum_catalog::{
     CatalogError, DataFiles, InDoubt, Opened, Progress, Recovery, Result, Upload,
 };
-use stratum_format::FormatError;
+use stratum_format::{FormatError, verify_checksums};
 use stratum_model::{Entry, Kind, ObjectName};
 use stratum_store::{Store, without_echo};
 use tokio::time::Instant;
 
-use crate::{flags::STORE_DEFAULT, verify::check_object};
+use crate::flags::STORE_DEFAULT;
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 /// Bytes can be damaged on their way, too.
@@ -152,7 +152,7 @@ impl DataFiles for Files {
             let whole = self.download(file).await?;
             let checked = stratum_format::describe(file, &whole).and_then(|described| {
                 let (entry, lineage) = (Arc::new(described.entry), described.lineage);
-                check_object(&upload.insert(Upload { entry, lineage }).entry, &whole)
+                verify_checksums(&upload.insert(Upload { entry, lineage }).entry, &whole).map(drop)
             });
             match checked {
                 Ok(()) => {

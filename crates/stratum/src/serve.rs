@@ -212,7 +212,8 @@ impl Server {
         let compaction = CancellationToken::new();
         if flags.has(Role::Compact) {
             let compactor =
-                Compactor::new(catalog.clone(), background_store, self.compact_config());
+                Compactor::new(catalog.clone(), background_store, self.compact_config())
+                    .with_peak_memory(Shares::of(self.memory_bytes, &flags.roles).compact_peak);
             self.background
                 .transfers
                 .spawn(compactor.run(compaction.clone()));
@@ -223,7 +224,10 @@ impl Server {
                 cores: self.cores.div_ceil(2),
             };
             let own = catalog.clone();
-            let compactor = move || Compactor::new(own.clone(), background_store.clone(), config);
+            let compactor = move || {
+                Compactor::new(own.clone(), background_store.clone(), config)
+                    .with_peak_memory(2 * config.memory_bytes)
+            };
             let standing_in =
                 stratum_compact::stand_in(catalog.clone(), compactor, compaction.clone());
             self.background.transfers.spawn(standing_in);

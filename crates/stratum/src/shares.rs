@@ -38,6 +38,9 @@ pub struct Shares {
     pub replies: u64,
     pub cache: u64,
     pub compact: u64,
+    /// What merges may really hold, where their estimates prove too low. It borrows from what is not
+    /// budgeted.
+    pub compact_peak: u64,
     /// Only a leader uses it, and only as ids pile up. Beside other roles it comes out of what is
     /// not budgeted.
     pub ids: u64,
@@ -61,6 +64,7 @@ impl Shares {
         } else {
             memory_bytes / 8
         };
+        let unbudgeted = memory_bytes.saturating_sub(BASE_BYTES) - budgeted;
         Self {
             ingest,
             ingest_peak: budgeted,
@@ -68,6 +72,7 @@ impl Shares {
             replies,
             cache,
             compact,
+            compact_peak: (compact + unbudgeted).min(budgeted + unbudgeted / 3),
             ids,
         }
     }

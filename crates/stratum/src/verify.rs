@@ -15,11 +15,11 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use stratum_catalog::Snapshot;
-use stratum_format::{Footer, FormatError, IndexFooter, RollupFooter, derived::verified};
+use stratum_compact::check_object;
+use stratum_format::FormatError;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, TimeRange, nanos};
 use stratum_search::{format_time, parse_time};
 use stratum_store::{Store, StoreError};
-use stratum_summary::SummaryFooter;
 use tokio::sync::Semaphore;
 
 use crate::{direct, flags::STORE_DEFAULT};
@@ -189,12 +189,15 @@ async fn check_round(
     progress: &mut Progress,
 ) -> (usize, Vec<Damage>, anyhow::Result<()>) {
     let memory = Semaphore::new(BYTES_AT_ONCE_MAX as usize);
+    let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from));
     let check = async |file: &Arc<Entry>| {
         let _held = memory
             .acquire_many(file.bytes.min(BYTES_AT_ONCE_MAX.into()) as u32)
             .await?;
         let whole = store.get(&file.object, file.bytes).await;
-        match whole.map(|bytes| check_object(file, &bytes)) {
+        let (file, _core) = (file.clone(), cores.acquire().await?);
+        let decode = move || whole.map(|bytes| check_object(&file, &bytes));
+        match tokio::task::spawn_blocking(decode).await? {
             Ok(Ok(())) => anyhow::Ok(None),
             Ok(Err(FormatError::Damaged { object, reason })) => {
                 Ok(Some(format!("{object} is damaged: {reason}")))
@@ -230,23 +233,4 @@ async fn check_round(
         }
     }
     (checked, damages, Ok(()))
-}
-
-/// Every byte that Stratum reads is under a checksum. Parquet's footer, which is there for other
-/// readers, is not.
-pub fn check_object(entry: &Entry, whole: &bytes::Bytes) -> Result<(), FormatError> {
-    let footer = verified(&entry.object, whole, entry.footer)?;
-    let extents: Vec<_> = match entry.object.kind {
-        Kind::Data => Footer::decode(entry, &footer)?.all_extents().collect(),
-        Kind::Index => IndexFooter::decode(entry, &footer)?.all_extents().collect(),
-        Kind::Rollup => RollupFooter::decode(entry, &footer)?
-            .blocks()
-            .iter()
-            .map(|block| block.extent)
-            .collect(),
-        Kind::Summary => SummaryFooter::decode(entry, &footer)?.extents().collect(),
-    };
-    extents
-        .into_iter()
-        .try_for_each(|extent| verified(&entry.object, whole, extent).map(drop))
 }

@@ -11,7 +11,8 @@ const SECONDS_BUCKETS: &[f64] = &[
     0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 5.0, 10.0, 30.0, 300.0,
 ];
 /// Prometheus sees no increase in a counter that first appears at 1, so these start at 0.
-const RARE_EVENTS: [&str; 2] = [
+const RARE_EVENTS: [&str; 3] = [
+    "stratum_store_lost_reads_total",
     "stratum_catalog_terms_total",
     "stratum_store_checksum_mismatches_total",
 ];

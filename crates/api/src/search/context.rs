@@ -3,7 +3,13 @@
 //! Invariant: however many scans an answer takes, they read one snapshot and share one
 //! deadline.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use arrow::{
     array::{ArrayRef, AsArray, RecordBatch},
@@ -125,6 +131,8 @@ pub struct SearchContext {
     watch: Option<Watch>,
     progress: Option<f64>,
     partial: bool,
+    /// Tries run side by side.
+    has_partial_try: AtomicBool,
     stale: bool,
     stats: Stats,
 }
@@ -208,6 +216,7 @@ async fn handle<T: Route>(
             progress: watch.is_some().then_some(1.0),
             watch,
             partial: false,
+            has_partial_try: AtomicBool::new(false),
             stale: false,
             stats: Stats::default(),
         };
@@ -405,14 +414,10 @@ impl SearchContext {
     pub async fn try_scan(&self, request: ScanRequest, timeout: Duration) -> Option<RecordBatch> {
         let mut options = self.options();
         options.timeout = timeout.min(options.timeout / 2);
-        let table = self
-            .queries
-            .engine
-            .scan(&self.tenant, request, options)
-            .await
-            .ok()?
-            .value;
-        concat_batches(&table.schema, &table.batches).ok()
+        let answer = self.queries.engine.scan(&self.tenant, request, options);
+        let answer = answer.await.ok()?;
+        self.has_partial_try.fetch_or(answer.partial, Relaxed);
+        concat_batches(&answer.value.schema, &answer.value.batches).ok()
     }
 
     /// For an answer that takes long enough to work out that it would hold up other requests.
@@ -461,7 +466,7 @@ impl SearchContext {
         self.queries.replies.respond(&SearchReply {
             particulars,
             snapshot: self.snapshot,
-            partial: self.partial,
+            partial: self.partial || self.has_partial_try.load(Relaxed),
             progress: self.progress,
             stale: self.stale,
             stats: (&self.stats).into(),

@@ -46,6 +46,8 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         summarized: false,
         retention_days: None,
         rederiving: None,
+        setback: None,
+        group_bytes: 0,
         footer: Default::default(),
     }
 }

@@ -37,6 +37,10 @@ impl Claims {
         is_free
     }
 
+    pub fn has(&self, id: u64) -> bool {
+        self.0.contains_key(&id)
+    }
+
     pub fn release(&mut self, id: u64) -> bool {
         self.0.remove(&id).is_some()
     }

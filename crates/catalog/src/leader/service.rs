@@ -151,7 +151,9 @@ impl Leader {
                     .iter()
                     .all(|entry| state.file_index().find(entry).is_some());
                 let objects = entries.iter().map(|entry| entry.object.clone()).collect();
-                Reply::Done(are_live && self.claims.lock().take(id, objects, now))
+                // The holder may have described its inputs anew.
+                let mut claims = self.claims.lock();
+                Reply::Done((are_live || claims.has(id)) && claims.take(id, objects, now))
             }
             Request::Release { id } => Reply::Done(self.claims.lock().release(id)),
             Request::Claimed => Reply::Claimed(self.claims.lock().claimed(now)),

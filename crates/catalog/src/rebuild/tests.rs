@@ -37,6 +37,8 @@ fn entry(file: &str) -> Arc<Entry> {
         summarized: false,
         retention_days: None,
         rederiving: None,
+        setback: None,
+        group_bytes: 0,
         footer: Extent::of(0, rows),
     })
 }

@@ -294,6 +294,8 @@ impl Worker {
             summarized: false,
             retention_days: None,
             rederiving: None,
+            setback: None,
+            group_bytes: 0,
             footer: Extent::of(0, format!("{rows:?}").as_bytes()),
         };
         self.dawdle().await;

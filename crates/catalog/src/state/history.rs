@@ -123,6 +123,8 @@ impl State {
         let mut file_index = FileIndex::default();
         for record in self.records_from(Position::after(after)) {
             let is_flushed = record.entry.object.kind == Kind::Data && record.entry.merges == 0;
+            // An entry with a setback describes a file that arrived earlier.
+            let is_flushed = is_flushed && record.entry.setback.is_none();
             if is_flushed && after < record.added && record.added <= version {
                 file_index.insert(record.position_while_live(), &record.entry);
             }

@@ -37,6 +37,8 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
         summarized: false,
         retention_days: None,
         rederiving: None,
+        setback: None,
+        group_bytes: 0,
         footer: Default::default(),
     })
 }

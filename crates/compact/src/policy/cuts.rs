@@ -3,7 +3,8 @@
 //! A first merge parts days, and strays from the bulk. Each day costs it three PUTs and leads to
 //! later merges, however few rows it has. So where a few rows trickle into each of many past days,
 //! they all go into one file that stays uncovered. Queries scan that, and the next first merge takes
-//! it in again, until a day has enough rows or no more come.
+//! it in again, until a day has enough rows or no more come. The same is done with the days that
+//! are too many for one merge.
 
 use std::collections::BTreeSet;
 
@@ -57,6 +58,7 @@ impl Cuts {
                 max: late.saturating_add(margin),
             };
             covered_days = days_to_cover(job, &times);
+            covered_days = at_most(limits.first_merge_days(), covered_days, job, &times);
             range_bytes_max = first_range_bytes(span, limits);
         }
         let share = range_bytes_max as f64 / job.bytes() as f64;
@@ -115,6 +117,21 @@ fn days_to_cover(job: &Job, times: &[Nanos]) -> Option<BTreeSet<Nanos>> {
     let days = ranges.flat_map(|range| (day_of(&range.min)..=day_of(&range.max)).take(64));
     let thin = days.filter(|day| !full.contains(day)).unique();
     (thin.take(THIN_DAYS_MIN).count() == THIN_DAYS_MIN).then_some(full)
+}
+
+/// Leaves no more than `days_max` of the `days` to cover, which are all if they are `None`.
+fn at_most(
+    days_max: usize,
+    days: Option<BTreeSet<Nanos>>,
+    job: &Job,
+    times: &[Nanos],
+) -> Option<BTreeSet<Nanos>> {
+    let day_of = |time: &Nanos| time.div_euclid(DAY);
+    let ranges = job.inputs.iter().flat_map(|input| input.times.ranges());
+    let spanned = ranges.flat_map(|range| day_of(&range.min)..=day_of(&range.max));
+    let are_many = spanned.unique().nth(days_max).is_some();
+    let days = days.or_else(|| are_many.then(|| times.iter().map(day_of).collect()))?;
+    Some(days.into_iter().rev().take(days_max).collect())
 }
 
 /// Dense data is cut into ranges of services, so that one job can take a range from all the first

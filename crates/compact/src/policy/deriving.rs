@@ -100,7 +100,10 @@ fn jobs(step: Step, mut files: Files, limits: Limits) -> Vec<Job> {
         let fits = Job::new(step, batch).memory_bytes() <= limits.memory_bytes;
         batch.chunks(if fits { batch.len() } else { 1 })
     });
-    fitting.map(|batch| Job::new(step, batch)).collect()
+    let memory_bytes = limits.memory_bytes.max(Limits::LONE_JOB_BYTES_MIN);
+    fitting
+        .map(|batch| Job::new(step, batch).within(memory_bytes))
+        .collect()
 }
 
 fn rows(files: &Files) -> u64 {

@@ -38,6 +38,10 @@ pub(crate) struct Job {
     pub range_bytes_max: u64,
     /// It cuts at these as well. They are in order.
     pub boundaries: Arc<[Boundary]>,
+    /// What its summary must do without, for the job to fit in a small compactor.
+    pub summary_shortfall_bytes: u64,
+    /// Whether it is to have all of the compactor's memory, since it has failed with less.
+    pub runs_alone: bool,
 }
 
 impl Job {
@@ -47,6 +51,8 @@ impl Job {
             inputs: inputs.iter().copied().cloned().collect(),
             range_bytes_max: u64::MAX,
             boundaries: Arc::default(),
+            summary_shortfall_bytes: 0,
+            runs_alone: false,
         }
     }
 
@@ -90,6 +96,16 @@ impl Job {
     /// What its summary may take while it is built.
     pub fn summary_memory_bytes(&self) -> u64 {
         limits::summary_memory(self.rows()) + limits::summary_memory_extra(self.rows())
+            - self.summary_shortfall_bytes
+    }
+
+    /// For a job that derives. With less room it builds more summaries, one after another.
+    pub fn within(mut self, memory_bytes: u64) -> Self {
+        if self.wanted().summary {
+            let excess = self.memory_bytes().saturating_sub(memory_bytes);
+            self.summary_shortfall_bytes = excess.min(self.summary_memory_bytes() / 8 * 7);
+        }
+        self
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -102,7 +118,7 @@ impl Job {
         let summarizes =
             matches!(self.step, Step::Summarize | Step::Rederive) && self.wanted().summary;
         let extra = u64::from(summarizes) * limits::summary_memory_extra(self.rows());
-        limits::row_group_memory(self.rows()) + extra + of_inputs
+        limits::row_group_memory(self.rows()) + extra + of_inputs - self.summary_shortfall_bytes
     }
 }
 

@@ -34,12 +34,21 @@ pub(crate) struct Limits {
 impl Limits {
     /// Each input is a GET, and a key in the swap that the catalog commits at once.
     pub const INPUTS_MAX: usize = 256;
+    /// What a merge of two small files takes. A compactor with a smaller budget borrows the rest,
+    /// for one job at a time.
+    pub const LONE_JOB_BYTES_MIN: u64 = 60 << 20;
+
     /// For a compactor with this much memory. The largest merge leaves room for small ones beside
     /// it.
     pub fn within(memory_bytes: u64) -> Self {
         let job_memory_bytes = memory_bytes / 8 * 5;
+        // Any two files that may merge must fit, with a row group of each and one being written.
+        let for_a_pair =
+            memory_bytes.max(Self::LONE_JOB_BYTES_MIN) - 3 * row_group_memory(u64::MAX);
         Self {
-            file_bytes: (job_memory_bytes / 4).clamp(1 << 20, FILE_BYTES_MAX),
+            file_bytes: (job_memory_bytes / 4)
+                .min(for_a_pair / 2)
+                .clamp(1 << 20, FILE_BYTES_MAX),
             memory_bytes,
             job_memory_bytes,
         }
@@ -59,6 +68,11 @@ impl Limits {
     /// Queries read the flushed files for as long as their merge takes, so it is kept short.
     pub fn first_merge_bytes(self) -> u64 {
         self.file_bytes / 4
+    }
+
+    /// A first merge keeps a file, an index and a rollup open for each day, in up to a megabyte.
+    pub fn first_merge_days(self) -> usize {
+        (self.memory_bytes >> 20).clamp(32, 256) as usize
     }
 
     /// The most postings, or cells, that one merge of indexes or rollups takes.
@@ -111,7 +125,9 @@ pub(super) fn memory_to_merge(file: &Entry) -> u64 {
             } else {
                 file.rows * MEMORY_TO_COVER_A_ROW
             };
-            2 * file.bytes + row_group_memory(file.rows) + to_cover
+            // Large records fill a row group as so many ordinary ones would.
+            let rows = file.rows.max(u64::from(file.group_bytes) / 1024);
+            2 * file.bytes + row_group_memory(rows) + to_cover
         }
     }
 }

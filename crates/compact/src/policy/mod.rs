@@ -12,10 +12,11 @@
 //!    (`tiers`). A pool too large for one file is divided by service as well (`levels`, `ranges`).
 //! 5. When they stop coming, the pool *settles*: each service ends in as few files as is worth it.
 //!
-//! Indexes, rollups and summaries merge by rules of their own (`derived`).
+//! Indexes, rollups and summaries merge by rules of their own (`derived`). Jobs that have failed are
+//! made smaller (`setbacks`).
 //! `simulation` plays workloads against it, and journal/compaction.md has the numbers.
 //!
-//! Invariant: merging ends. A first merge leaves fewer flushed files. Once a pool is quiet, each merge
+//! Invariant: merging ends. A first merge leaves fewer flushed files, or fewer days in them. Once a pool is quiet, each merge
 //! in it leaves fewer files, or cuts some at a boundary that they lay across.
 
 mod cuts;
@@ -26,6 +27,7 @@ mod levels;
 mod limits;
 mod pools;
 mod ranges;
+mod setbacks;
 #[cfg(test)]
 mod simulation;
 mod tiers;
@@ -41,6 +43,7 @@ use job::{Files, bytes};
 pub(crate) use job::{Job, Step};
 pub(crate) use limits::Limits;
 use limits::memory_to_merge;
+pub(crate) use setbacks::Setbacks;
 use stratum_model::{DAY, Entry, Kind, Nanos};
 use waiting::{
     FLUSHED_WAIT, LARGE_QUIET_DIVISOR, LOPSIDED_WAIT, QUIET_DIVISOR, QUIET_WAIT, THIN_FILES,
@@ -55,11 +58,13 @@ pub(crate) fn plan(
     limits: Limits,
     observer: &mut impl Observer,
 ) -> Vec<Job> {
-    let is_writing = files.iter().any(|file| file.merges == 0);
+    let setbacks = Setbacks::new(limits, now);
+    let is_tried = |file: &Entry| setbacks.inputs_max(file) > 0;
+    let is_writing = files.iter().any(|file| file.merges == 0 && is_tried(file));
     let is_data = |entry: &&Arc<Entry>| entry.object.kind == Kind::Data;
     let (mut flushed, rest): (Files, Files) =
         files.iter().partition(|it| is_data(it) && !it.covered);
-    flushed.retain(|file| !observer.is_taken(file));
+    flushed.retain(|file| is_tried(file) && !observer.is_taken(file));
     let mut jobs = first_merges(flushed, limits.live(), observer);
 
     let days = rest
@@ -73,16 +78,20 @@ pub(crate) fn plan(
         let (files, mut derived): (Files, Files) = entries.into_iter().partition(is_data);
         let is_wanted = Kind::ALL.map(|kind| files.iter().any(|it| it.wanted().includes(kind)));
         derived.retain(|object| deriving::may_merge(object, |kind| is_wanted[kind as usize]));
+        derived.retain(|object| setbacks.inputs_max(object) > 1);
         jobs.extend(derived::plan(derived, now, limits, is_writing, observer));
 
         let day = Day {
             is_over: day < now.div_euclid(DAY),
             is_writing,
             limits,
+            setbacks,
         };
         jobs.extend(day.plan(files, observer));
     }
-    jobs
+    jobs.into_iter()
+        .flat_map(|job| setbacks.split(job))
+        .collect()
 }
 
 /// What the plan for the covered files of one day and retention class goes by.
@@ -91,13 +100,16 @@ struct Day {
     is_over: bool,
     is_writing: bool,
     limits: Limits,
+    setbacks: Setbacks,
 }
 
 impl Day {
-    fn plan(self, files: Files, observer: &mut impl Observer) -> Vec<Job> {
+    fn plan(self, mut files: Files, observer: &mut impl Observer) -> Vec<Job> {
+        files.retain(|file| file.summarized || self.setbacks.inputs_max(file) > 0);
         let unsummarized = Unsummarized::among(&files, self.limits);
         let mut jobs = unsummarized.plan(self.is_writing, self.limits.live(), observer);
         let are_held = unsummarized.are_dense() || !jobs.is_empty();
+        files.retain(|file| self.setbacks.inputs_max(file) > 1);
         for pool in pools::of_day(files, self.limits) {
             let is_free = |file: &Entry, observer: &dyn Observer| {
                 (file.summarized || !are_held)
@@ -236,6 +248,8 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         summarized: false,
         retention_days: None,
         rederiving: None,
+        setback: None,
+        group_bytes: 0,
         footer: Default::default(),
     }
 }

@@ -245,11 +245,8 @@ impl World {
                 .iter()
                 .map(|job| job.1.memory_bytes())
                 .sum();
-            // Any two files may be merged, or a small compactor could never merge some.
-            let is_lone_pair =
-                matches!(&self.running[compactor][..], [(_, job, _)] if job.inputs.len() <= 2);
             assert!(
-                memory_bytes <= config.memory_bytes || is_lone_pair,
+                memory_bytes <= config.memory_bytes,
                 "{memory_bytes} of {} bytes, for {:?}",
                 config.memory_bytes,
                 self.running[compactor]

@@ -1,5 +1,7 @@
 //! Compactors at work on a real catalog and real files.
 
+mod limits;
+mod poison;
 mod stepping;
 
 use std::{collections::BTreeSet, iter::repeat_n, sync::Arc, time::Duration};
@@ -14,7 +16,6 @@ use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
 };
-use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
@@ -46,6 +47,8 @@ struct Cluster {
     /// Noon, three days ago.
     noon: Nanos,
     rules: Vec<RetentionRule>,
+    /// Whether flushes say what they decode to, as those of earlier releases did not.
+    records_sizes: bool,
 }
 
 impl Cluster {
@@ -64,6 +67,18 @@ impl Cluster {
             catalog,
             noon,
             rules: Vec::new(),
+            records_sizes: true,
+        }
+    }
+
+    fn worker(&self, memory_bytes: u64) -> Worker {
+        let config = Config {
+            memory_bytes,
+            cores: 1,
+        };
+        Worker {
+            rules: self.rules.clone().into(),
+            ..Worker::new(self.catalog.clone(), self.store.clone(), config)
         }
     }
 
@@ -91,15 +106,21 @@ impl Cluster {
         let mut rows = RowsBuilder::new(Signal::Logs);
         rows.set_origin(&Origin::default());
         logs.for_each(|log| rows.push_log(&log));
+        self.flush_rows(rows).await
+    }
+
+    async fn flush_rows(&self, rows: RowsBuilder) -> ObjectName {
         let file = encode_file(&[rows.finish()]).unwrap();
         let object = self
             .catalog
             .new_object(&Tenant::default(), Kind::Data)
             .unwrap();
         self.store.put(&object, file.bytes.clone()).await.unwrap();
+        let mut entry = file.entry(object.clone());
+        entry.group_bytes *= u32::from(self.records_sizes);
         let outcome = self
             .catalog
-            .commit(file.entry(object.clone()), Default::default())
+            .commit(entry, Default::default())
             .await
             .unwrap();
         assert!(matches!(outcome, CommitOutcome::Committed(_)));
@@ -252,20 +273,23 @@ async fn a_merge_that_writes_too_few_rows_is_not_swapped_in() {
     cluster.catalog.swap(flushed, vec![untrue]).await.unwrap();
 
     let job = Job::new(Step::First, &[&files().await[0]]);
-    let (catalog, store) = (cluster.catalog.clone(), cluster.store.clone());
-    let worker = Worker {
-        catalog,
-        store,
-        limits: Limits::within(CONFIG.memory_bytes),
-        cores: Semaphore::new(1).into(),
-        rules: Arc::default(),
-    };
-    let outcome = worker.run(&job, keep_since, &Default::default()).await;
+    let worker = cluster.worker(CONFIG.memory_bytes);
+    let outcome = worker
+        .run(&job, keep_since, false, &Default::default())
+        .await;
     assert!(
         matches!(&outcome, Err(JobError::Bug(why)) if why == "a merge of 2 rows wrote 1"),
         "{outcome:?}"
     );
-    assert_eq!(files().await, job.inputs);
+    let [file] = files().await.try_into().unwrap();
+    assert!(file.setback.is_some());
+    assert_eq!(
+        Entry {
+            setback: None,
+            ..Entry::clone(&file)
+        },
+        *job.inputs[0]
+    );
 }
 
 /// This catalog has no policy to count by, as when the policy would no longer start a merge that is

@@ -34,7 +34,7 @@ impl Observer for Clock {
 }
 
 impl Cluster {
-    async fn snapshot(&self) -> Snapshot {
+    pub(super) async fn snapshot(&self) -> Snapshot {
         self.catalog.snapshot(None).await.unwrap()
     }
 
@@ -48,14 +48,10 @@ impl Cluster {
     }
 
     async fn run(&self, job: &Job, memory_bytes: u64) {
-        let worker = Worker {
-            catalog: self.catalog.clone(),
-            store: self.store.clone(),
-            limits: Limits::within(memory_bytes),
-            cores: Semaphore::new(1).into(),
-            rules: self.rules.clone().into(),
-        };
-        let outcome = worker.run(job, Nanos::MIN, &Default::default()).await;
+        let worker = self.worker(memory_bytes);
+        let outcome = worker
+            .run(job, Nanos::MIN, false, &Default::default())
+            .await;
         outcome.unwrap();
     }
 
@@ -93,7 +89,7 @@ impl Cluster {
     }
 
     /// The rows that the rollups count, as a query sees them.
-    async fn rolled_up(&self, snapshot: &Snapshot) -> u64 {
+    pub(super) async fn rolled_up(&self, snapshot: &Snapshot) -> u64 {
         let mut rows = 0;
         for entry in entries(snapshot, Kind::Rollup) {
             let whole = self.store.get(&entry.object, entry.bytes).await.unwrap();

@@ -11,7 +11,7 @@ use parquet::{
     bloom_filter::Sbbf,
     column::page::{CompressedPage, Page, PageWriter},
     data_type::ByteArray,
-    errors::Result,
+    errors::{ParquetError, Result},
     file::{
         metadata::{
             ColumnChunkMetaData, ColumnChunkMetaDataBuilder, ColumnIndexBuilder,
@@ -31,8 +31,11 @@ use crate::{
     compression::{self, Effort},
 };
 
-/// More than a row group ever holds.
-pub(super) const PAGE_BYTES_MAX: usize = 64 << 20;
+/// Readers accept no larger page, and so none is written.
+///
+/// A row group's weight keeps its pages to about 40 MiB. Files exist from before that counted a
+/// pair's overhead, and their lists of keys reach 105 MB.
+pub(super) const PAGE_BYTES_MAX: usize = 128 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct Paging {
@@ -189,6 +192,12 @@ impl EncodedChunk {
     }
 
     fn push_page(&mut self, page: Page, plain_bytes: usize) -> Result<()> {
+        if plain_bytes > PAGE_BYTES_MAX {
+            let column = self.column.path();
+            return Err(ParquetError::General(format!(
+                "a page of {column} would have {plain_bytes} bytes, which no reader accepts"
+            )));
+        }
         let mut out = TrackedWrite::new(&mut self.bytes);
         let page = CompressedPage::new(page, plain_bytes);
         let written = SerializedPageWriter::new(&mut out).write_page(page)?;
@@ -363,4 +372,44 @@ fn with_length(page: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     write(page);
     let length = (page.len() - start) as u32;
     page[start - 4..start].copy_from_slice(&length.to_le_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::AsArray;
+    use parquet::schema::{parser::parse_message_type, types::SchemaDescriptor};
+
+    use super::*;
+    use crate::data::chunk::{Content, Decoder};
+
+    /// A chunk of one value in a dictionary, as lists of keys are stored.
+    fn write(page_bytes: usize) -> Result<EncodedChunk> {
+        let schema = parse_message_type("message m { required binary field; }")?;
+        let column = SchemaDescriptor::new(Arc::new(schema)).column(0);
+        let paging = Paging {
+            rows_max: 1,
+            prose_rows_max: 1,
+            prose_effort: Effort::Usual,
+        };
+        let mut dictionary = vec![0; page_bytes];
+        dictionary[..4].copy_from_slice(&(page_bytes as u32 - 4).to_le_bytes());
+        let mut chunk = ChunkWriter::new(column, &[1], paging);
+        chunk.write_coded(&dictionary, 1, &[0])?;
+        Ok(chunk.finish())
+    }
+
+    #[test]
+    fn a_page_is_written_only_if_it_can_be_read_and_the_largest_in_older_files_can() {
+        for bytes in [105_000_000, PAGE_BYTES_MAX] {
+            let chunk = write(bytes).unwrap().bytes.into();
+            let read = Decoder::of(Content::Bytes, false, true)
+                .decode(&chunk, 1, None)
+                .unwrap();
+            let values = read.as_any_dictionary().values().as_binary::<i32>();
+            assert_eq!(values.value(0).len(), bytes - 4);
+        }
+        assert!(write(PAGE_BYTES_MAX + 1).is_err());
+    }
 }

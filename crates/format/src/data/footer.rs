@@ -40,6 +40,8 @@ pub(super) struct Contents {
     pub filters: Filters,
     pub groups: Vec<Group>,
     pub lineage: Extent,
+    /// The weight of its largest row group. 0 in older files.
+    pub group_bytes: u32,
 }
 message!(Contents {
     1 signal,
@@ -50,6 +52,7 @@ message!(Contents {
     6 filters,
     7 groups,
     8 lineage,
+    50 group_bytes,
 });
 
 /// What is known of one attribute map's keys.
@@ -405,6 +408,7 @@ impl Contents {
             signal: self.signal,
             part: Part::WHOLE,
             rows: self.groups.iter().map(|group| u64::from(group.rows)).sum(),
+            group_bytes: self.group_bytes,
             times: TimeRanges::covering(times.copied()),
             services: ServiceRange::new(first, services.last().unwrap_or(first)),
             footer,

@@ -52,3 +52,4 @@ pub use footer::{Footer, Group, Segment};
 pub use lineage::{Described, describe, without_repeats};
 pub use merge::{MergeOptions, merge_files, rows_by_service, sample_times, visit_file};
 pub use reader::GroupReader;
+pub use whole_file::{check_file, verify_checksums};

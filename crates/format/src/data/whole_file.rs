@@ -61,3 +61,22 @@ impl<'a> WholeFile<'a> {
         copy::take((&self.footer, parquet.as_ref()?, self.bytes), group, output)
     }
 }
+
+/// Verifies every checksum of a `whole` data file.
+pub fn verify_checksums(entry: &Entry, whole: &Bytes) -> Result<Footer, FormatError> {
+    let footer = Footer::decode(entry, &verified(&entry.object, whole, entry.footer)?)?;
+    for extent in footer.all_extents() {
+        verified(&entry.object, whole, extent)?;
+    }
+    Ok(footer)
+}
+
+/// The same, and decodes every row.
+pub fn check_file(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
+    let file = WholeFile {
+        footer: verify_checksums(entry, whole)?.into(),
+        bytes: whole,
+        parquet_footer: OnceCell::new(),
+    };
+    (0..file.footer.groups().len()).try_for_each(|group| file.whole_rows(group).map(drop))
+}

@@ -57,6 +57,8 @@ pub(super) struct FileWriter {
     open_group: GroupBuilder,
     /// Bytes of text, before compression.
     open_weight: usize,
+    /// The greatest so far.
+    group_bytes: u32,
     /// Their times are known only when the group closes.
     open_segments: Vec<StoredSegment>,
     filters: Filters,
@@ -94,6 +96,7 @@ impl FileWriter {
                 prose_effort,
             },
             open_weight: 0,
+            group_bytes: 0,
             open_segments: Vec::new(),
             open_group: GroupBuilder::new(&schema.layout, filters),
             filters,
@@ -120,6 +123,7 @@ impl FileWriter {
         sources: &[&Source],
         places: &'p [RowRef],
     ) -> Result<&'p [RowRef], FormatError> {
+        stratum_meter::checkpoint();
         let mut rest = places;
         while let count @ 1.. = self.admit_segment(sources, rest) {
             rest = &rest[count..];
@@ -246,11 +250,13 @@ impl FileWriter {
                 &mut self.residual_keys[map as usize],
             );
         }
+        self.group_bytes = self.group_bytes.max(from.contents.group_bytes);
         self.push_group(group, copied.chunks, copied.filter);
         Ok(())
     }
 
     fn push_group(&mut self, group: Group, chunks: Vec<EncodedChunk>, bloom: Option<Vec<u8>>) {
+        stratum_meter::checkpoint();
         self.chunk_bytes += chunks.iter().map(|it| it.bytes.len() as u64).sum::<u64>();
         self.chunks.push(chunks);
         self.groups.push(group);
@@ -274,7 +280,9 @@ impl FileWriter {
         let bloom = filter::of_group(&self.open_group, self.filters);
         self.push_group(group, chunks, bloom);
         self.open_group.clear();
-        self.open_weight = 0;
+        self.group_bytes = self
+            .group_bytes
+            .max(std::mem::take(&mut self.open_weight) as u32);
         Ok(())
     }
 
@@ -306,8 +314,16 @@ impl FileWriter {
             filters: self.filters,
             groups: self.groups,
             lineage: file.write(lineage)?,
+            group_bytes: self.group_bytes,
         };
-        let footer = file.write(&sealed::seal(Kind::Data, &contents))?;
+        let sealed = sealed::seal(Kind::Data, &contents);
+        let rows = contents.groups.iter().map(|it| u64::from(it.rows)).sum();
+        if !sealed::can_be_opened(&sealed, rows) {
+            return Err(FormatError::Encode(
+                "no reader would accept a footer so large".into(),
+            ));
+        }
+        let footer = file.write(&sealed)?;
         file.finish(footer)?;
         bytes.shrink_to_fit();
         Ok(contents.describe(bytes.into(), footer))

@@ -1,10 +1,11 @@
 //! An index object's table of contents, and look-ups through it.
 
+use bytes::Bytes;
 use stratum_model::{DAY, Entry, Extent, Nanos, ObjectName, TimeRange};
 use stratum_wire::message;
 
 use super::{block, posting::Posting};
-use crate::{FormatError, Key, error::Damage, names::Names, sealed};
+use crate::{FormatError, Key, encoded::verified, error::Damage, names::Names, sealed};
 
 #[derive(Debug)]
 pub struct IndexFooter {
@@ -51,6 +52,19 @@ impl IndexFooter {
             object: entry.object.clone(),
             day_start: TimeRange::window(entry.times.hull().min, DAY).min,
             contents,
+        })
+    }
+
+    /// Verifies every checksum of a `whole` index, and decodes every block.
+    pub fn check(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
+        let part = |extent| verified(&entry.object, whole, extent);
+        let footer = Self::decode(entry, &part(entry.footer)?)?;
+        footer.trace_filter().map(part).transpose()?;
+        (0..footer.contents.blocks.len()).try_for_each(|block| {
+            // Wanting one key has all the postings decoded, and few kept.
+            let first = Key(footer.contents.blocks[block].0);
+            let bytes = part(footer.extent(block))?;
+            footer.postings(block, &bytes, |key| key == first).map(drop)
         })
     }
 

@@ -1,10 +1,11 @@
 //! A rollup object's table of contents.
 
+use bytes::Bytes;
 use stratum_model::{Entry, Extent, ObjectName, ServiceRange, TimeRange};
 use stratum_wire::message;
 
 use super::{Counts, Grain};
-use crate::{FormatError, error::Damage, sealed};
+use crate::{FormatError, encoded::verified, error::Damage, sealed};
 
 #[derive(Debug)]
 pub struct RollupFooter {
@@ -39,6 +40,19 @@ impl RollupFooter {
             object: entry.object.clone(),
             blocks,
         })
+    }
+
+    /// Verifies every checksum of a `whole` rollup, and decodes every block.
+    pub fn check(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
+        let part = |extent| verified(&entry.object, whole, extent);
+        let footer = Self::decode(entry, &part(entry.footer)?)?;
+        let mut blocks = footer.blocks.iter();
+        blocks.try_for_each(|block| footer.check_block(block, &part(block.extent)?))
+    }
+
+    /// Fails if [`Self::counts`] would.
+    pub fn check_block(&self, block: &RollupBlock, bytes: &[u8]) -> Result<(), FormatError> {
+        self.counts(block, bytes, &[], |_| false).map(drop)
     }
 
     pub fn blocks(&self) -> &[RollupBlock] {

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     EncodedFile, Fixed, FormatError, Severity,
     encoded::{Blocks, Description, verified},
-    names::Numbering,
+    names::{Names, Numbering},
     rows::Source,
 };
 
@@ -23,6 +23,8 @@ use crate::{
 /// every service is one segment, and one service over a long time is one block of each.
 const SEGMENT_CELLS: usize = 65_536;
 const BLOCK_CELLS: usize = 2_048;
+/// A block also ends with the span name that passes this. Its names are decoded all at once.
+const BLOCK_NAME_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Tally {
@@ -67,6 +69,7 @@ impl Tally {
     }
 
     fn count(&mut self, series: u32, severity: Severity, time: Nanos) {
+        stratum_meter::checkpoint();
         if severity.is_error() {
             self.cells
                 .entry((Grain::Exact, true))
@@ -156,7 +159,7 @@ impl Tally {
                     .to_vec();
                 add_up(&mut segment);
                 rows += segment.len() as u64;
-                for cells in segment.chunks(BLOCK_CELLS) {
+                for cells in blocks_of(&segment, &self.series, &self.names.names) {
                     let times = cells.iter().fold(TimeRange::EMPTY, |times, cell| {
                         times.hull(TimeRange::at(cell.time))
                     });
@@ -193,6 +196,26 @@ impl Tally {
         };
         (rows > 0).then(|| blocks.finish(&(footer,), description))
     }
+}
+
+/// `cells` are in order of series.
+fn blocks_of<'a>(
+    mut cells: &'a [Cell],
+    series: &[Series],
+    names: &Names,
+) -> impl Iterator<Item = &'a [Cell]> {
+    std::iter::from_fn(move || {
+        let (mut bytes, mut last) = (0, None);
+        let fitting = cells.iter().take(BLOCK_CELLS).take_while(|cell| {
+            let has_room = bytes < BLOCK_NAME_BYTES;
+            if last.replace(cell.series) != Some(cell.series) {
+                bytes += names.get(series[cell.series as usize].name).len();
+            }
+            has_room
+        });
+        let count = fitting.count();
+        cells.split_off(..count).filter(|block| !block.is_empty())
+    })
 }
 
 fn start_of(grain: Grain, time: Nanos) -> Nanos {

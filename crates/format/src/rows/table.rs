@@ -177,6 +177,7 @@ impl Table {
 
     #[inline]
     pub fn store(&mut self, text: &str) -> Cell {
+        stratum_meter::checkpoint();
         let start = self.text.len();
         self.text.push_str(text);
         assert!(
@@ -277,6 +278,8 @@ impl Table {
 
     /// The bytes of text in each row, shared values counted for every row that has them.
     pub fn row_weights(&self) -> Vec<u32> {
+        /// A Variant's numbers and offsets, which are most of a pair with a short key and no value.
+        const PAIR_BYTES: u32 = 4;
         let mut weights = vec![0u32; self.len()];
         for values in &self.fixed {
             if let Values::Texts(cells) = values {
@@ -289,9 +292,9 @@ impl Table {
         for attribute_map in &self.attribute_maps {
             let mut weights = weights.iter_mut();
             for (rows, pairs) in attribute_map.runs() {
-                let lengths = pairs
-                    .iter()
-                    .map(|pair| pair.value.length + attribute_map.keys[pair.key as usize].length);
+                let lengths = pairs.iter().map(|pair| {
+                    PAIR_BYTES + pair.value.length + attribute_map.keys[pair.key as usize].length
+                });
                 let length = lengths.fold(0, u32::saturating_add);
                 weights
                     .by_ref()

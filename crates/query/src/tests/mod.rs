@@ -20,3 +20,4 @@ mod shortcuts;
 mod summaries;
 mod tiny_files;
 mod traces;
+mod undecodable;

@@ -9,7 +9,9 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use stratum_format::{Column, Counts, Fixed, Grain, RollupBlock, RollupFooter, Severities};
+use stratum_format::{
+    Column, Counts, Fixed, FormatError, Grain, RollupBlock, RollupFooter, Severities,
+};
 use stratum_model::{Entry, Kind, TimeRange};
 use stratum_plan::{Counter, RollupPlan, Share};
 use tokio::sync::mpsc;
@@ -20,6 +22,9 @@ use crate::{Columns, QueryError, Result, Scan, producer::produce};
 const OBJECTS_AT_ONCE_MAX: usize = 256;
 /// With more of the finest blocks than this, the edges were not thin after all.
 const THIN_BLOCKS_MAX: usize = 128;
+/// States are held back until every block is known to decode. Rather than hold more than this, the
+/// remaining blocks are decoded twice.
+const HELD_BYTES_MAX: usize = 2 << 20;
 
 /// Reads the periods that a plan gives to rollups.
 pub(crate) struct RollupScan {
@@ -32,7 +37,7 @@ pub(crate) struct RollupScan {
 type Opened = (Arc<Entry>, Arc<RollupFooter>);
 
 /// The wanted blocks of one object, by their place in its footer.
-type Fetched = (Arc<RollupFooter>, Vec<(usize, Bytes)>);
+type Fetched = (Opened, Vec<(usize, Bytes)>);
 
 impl RollupScan {
     pub fn new(scan: &Scan, aggregation: &Arc<Aggregation>, plan: RollupPlan) -> Self {
@@ -55,11 +60,17 @@ impl RollupScan {
                 0
             };
             self.scan.query.count_as_left(rows);
-            // Nothing is sent until all is here and verified, so that the files can still answer
-            // instead.
-            match self.fetch_all(&memory).await {
-                Ok(fetched) => {
-                    self.send_states(fetched, &results).await?;
+            // Nothing is sent until all is here, verified and decoded, so that the files can still
+            // answer instead.
+            let sent = match self.fetch_all(&memory).await {
+                Ok(fetched) => match self.send_states(fetched, &results).await {
+                    damaged @ Err(QueryError::Damaged(_)) => damaged,
+                    other => Ok(other?),
+                },
+                Err(error) => Err(error),
+            };
+            match sent {
+                Ok(()) => {
                     self.scan.query.count_as_ruled_out(rows);
                     Ok(())
                 }
@@ -178,7 +189,7 @@ impl RollupScan {
             .map_err(QueryError::from);
         let bytes = bytes.inspect_err(|error| self.report(&entry, error))?;
         self.scan.counters.rollup_blocks_read.add(places.len());
-        Ok((footer, places.into_iter().zip(bytes).collect()))
+        Ok(((entry, footer), places.into_iter().zip(bytes).collect()))
     }
 
     fn report(&self, entry: &Arc<Entry>, error: &QueryError) {
@@ -208,24 +219,48 @@ impl RollupScan {
             .chain([Fixed::Time])
             .filter(is_read)
             .collect();
-        for (footer, blocks) in fetched {
-            for (place, bytes) in blocks {
-                let Ok(slot) = results.reserve().await else {
-                    return Ok(());
-                };
-                let _permit = self.scan.query.cpu_permit().await;
-                let block = &footer.blocks()[place];
-                let mut counts =
-                    footer.counts(block, &bytes, &self.times(block.grain), is_wanted)?;
-                if !columns.contains(&Fixed::Time) {
-                    counts.add_up_over_time();
+        let blocks = fetched.iter().flat_map(|(opened, blocks)| {
+            blocks
+                .iter()
+                .map(move |(place, bytes)| (opened, &opened.1.blocks()[*place], bytes))
+        });
+        let blocks = Vec::from_iter(blocks);
+        let damaged = |entry: &Arc<Entry>, error: FormatError| {
+            let error = error.into();
+            self.report(entry, &error);
+            error
+        };
+        let (mut held, mut held_bytes, mut are_sound) = (Vec::new(), 0, false);
+        for (number, &((entry, footer), block, bytes)) in blocks.iter().enumerate() {
+            let permit = self.scan.query.cpu_permit().await;
+            let counts = footer.counts(block, bytes, &self.times(block.grain), is_wanted);
+            let mut counts = counts.map_err(|error| damaged(entry, error))?;
+            if !columns.contains(&Fixed::Time) {
+                counts.add_up_over_time();
+            }
+            let mut cells = Weighted::of_rollup(&counts, &columns);
+            let interrupt = &self.scan.query.interrupt;
+            self.scan.filter.test_all(&mut cells, interrupt)?;
+            if cells.len() > 0 {
+                self.scan.counters.rollup_cells_used.add(cells.len());
+                let states = self.aggregation.states(&mut cells, interrupt)?;
+                held_bytes += states.get_array_memory_size();
+                held.push(states);
+            }
+            drop((permit, cells, counts));
+            let rest = &blocks[number + 1..];
+            if !are_sound && (rest.is_empty() || held_bytes > HELD_BYTES_MAX) {
+                for &((entry, footer), block, bytes) in rest {
+                    let _permit = self.scan.query.cpu_permit().await;
+                    (footer.check_block(block, bytes)).map_err(|error| damaged(entry, error))?;
                 }
-                let mut cells = Weighted::of_rollup(&counts, &columns);
-                let interrupt = &self.scan.query.interrupt;
-                self.scan.filter.test_all(&mut cells, interrupt)?;
-                if cells.len() > 0 {
-                    self.scan.counters.rollup_cells_used.add(cells.len());
-                    slot.send(self.aggregation.states(&mut cells, interrupt)?);
+                are_sound = true;
+            }
+            if are_sound {
+                for states in held.drain(..) {
+                    if results.send(states).await.is_err() {
+                        return Ok(());
+                    }
                 }
             }
         }

@@ -23,6 +23,7 @@ mod month;
 mod operation;
 mod overload;
 mod own_traces;
+mod poison;
 mod progress;
 mod python;
 mod real_data;

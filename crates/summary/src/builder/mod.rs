@@ -60,12 +60,27 @@ impl Summarizer {
         bytes: &Bytes,
         takes: &dyn Fn(&str) -> bool,
     ) -> Result<(), FormatError> {
+        self.add_by_row_group(entry, bytes, takes, |_| {})
+    }
+
+    /// The same, with a call of `before_group` ahead of each row group. That may take what has been
+    /// counted so far.
+    pub fn add_by_row_group(
+        &mut self,
+        entry: &Entry,
+        bytes: &Bytes,
+        takes: &dyn Fn(&str) -> bool,
+        mut before_group: impl FnMut(&mut Self),
+    ) -> Result<(), FormatError> {
         use Fixed::*;
         let columns: &[Fixed] = match self.signal {
             Signal::Logs => &[Time, Service, Host, Level, Body],
             Signal::Spans => &[Time, Service, Host, Status, Name, Kind, Duration, Events],
         };
-        visit_file(entry, bytes, columns, takes, |rows| self.add(rows, takes))
+        visit_file(entry, bytes, columns, takes, |rows| {
+            before_group(self);
+            self.add(rows, takes)
+        })
     }
 
     /// About the most that it takes, if it is finished now.

@@ -125,6 +125,7 @@ impl ServiceRows {
                 _ => seconds.push((row.time() / SECOND, 1)),
             }
             self.rows.push(code);
+            stratum_meter::checkpoint();
         }
         for (second, rows) in seconds {
             *self.seconds.entry(second).or_default() += rows;
@@ -160,6 +161,7 @@ impl ServiceRows {
 
     fn number(&mut self, field: Field) -> u32 {
         *self.field_numbers.entry(field).or_insert_with_key(|field| {
+            stratum_meter::checkpoint();
             self.fields.push(FieldValues::new(field.clone()));
             self.fields.len() as u32 - 1
         })
@@ -205,12 +207,15 @@ impl ServiceRows {
         })
     }
 
-    /// With what its segments and terms will take. Measured, that is 85 bytes a row and 2.4 for each
-    /// byte of its templates.
+    /// With what its segments and terms will take. Measured, that is 3 kB, 85 bytes a row and 2.4
+    /// for each byte of its templates.
     pub fn memory_bytes(&self) -> usize {
+        const BYTES_PER_SERVICE: usize = 3 << 10;
         const BYTES_PER_ROW: usize = 88;
         const BYTES_PER_TEMPLATE_BYTE: usize = 3;
-        self.rows.len() * BYTES_PER_ROW + self.templates.items().len() * BYTES_PER_TEMPLATE_BYTE
+        BYTES_PER_SERVICE
+            + self.rows.len() * BYTES_PER_ROW
+            + self.templates.items().len() * BYTES_PER_TEMPLATE_BYTE
     }
 
     /// Each second that has rows, and how many.

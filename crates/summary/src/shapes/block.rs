@@ -121,6 +121,19 @@ impl<'a> Block<'a> {
         Ok(Self { entry, stored })
     }
 
+    /// Unpacks every column.
+    pub fn check(&self) -> Result<(), Damage> {
+        let Stored {
+            streams,
+            contents,
+            attributes,
+            ticks,
+            rows,
+        } = &self.stored;
+        let mut columns = [streams, contents, attributes, ticks, rows].into_iter();
+        columns.try_for_each(|column| self.unpack(column).map(drop))
+    }
+
     pub fn rows(&self) -> Result<Vec<u32>, Damage> {
         self.unpack(&self.stored.rows)
     }

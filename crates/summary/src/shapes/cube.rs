@@ -92,6 +92,9 @@ impl Cube {
                 last_tick: of_day(ticks.end()),
                 cells: cells.len() as u64,
                 rows,
+                text_bytes: (templates.memory_bytes()
+                    + attributes.memory_bytes()
+                    + streams.memory_bytes()) as u64,
                 body: Default::default(),
                 header: Default::default(),
             },

@@ -20,6 +20,9 @@ const CELLS_ALWAYS_MERGED: u64 = 16_384;
 /// A cell takes 32 bytes while it is merged, so a merge needs at most four times its inputs, or 16 MB.
 const INPUT_BYTES_PER_CELL: usize = 8;
 const CELLS_MIN: usize = 512 << 10;
+/// Texts are stored without what neighbours share, and merged whole, in two copies. So they are
+/// bounded too, to as much memory as the cells.
+const TEXT_BYTES_PER_CELL: u64 = 16;
 
 /// A segment, and the whole object that it is in.
 type Input<'a> = (&'a SegmentEntry, &'a ObjectName, &'a Bytes);
@@ -33,7 +36,11 @@ pub(crate) fn merge_segments(
     let cells_max = (input_bytes / INPUT_BYTES_PER_CELL).clamp(CELLS_MIN, CELLS_MAX) as u64;
     inputs.sort_by_cached_key(|it| (it.0.name.place(), it.0.first_tick));
     for alike in inputs.chunk_by(|a, b| (&a.0.name, a.0.hour()) == (&b.0.name, b.0.hour())) {
-        let sizes = Vec::from_iter(alike.iter().map(|it| (it.0.cells, it.0.rows)));
+        let sizes = Vec::from_iter(
+            alike
+                .iter()
+                .map(|it| (it.0.cells, it.0.rows, it.0.text_bytes)),
+        );
         for group in choose(&sizes, cells_max) {
             write(match group[..] {
                 [alone] => copy(alike[alone])?,
@@ -50,24 +57,28 @@ pub(crate) fn merge_segments(
     Ok(())
 }
 
-/// From the cells and rows of some segments, the numbers of those that are to become each output.
-fn choose(sizes: &[(u64, u64)], cells_max: u64) -> Vec<Vec<usize>> {
-    let is_full = |cells: u64| cells > cells_max * 3 / 4;
-    let all: u64 = sizes.iter().map(|it| it.0).filter(|&it| !is_full(it)).sum();
-    let (mut groups, mut open) = (Vec::<Vec<usize>>::new(), None::<(usize, u64, u64)>);
-    for (number, &(cells, rows)) in sizes.iter().enumerate() {
+/// From the cells, rows and text bytes of some segments, the numbers of those that are to become each output.
+fn choose(sizes: &[(u64, u64, u64)], cells_max: u64) -> Vec<Vec<usize>> {
+    let text_max = cells_max * TEXT_BYTES_PER_CELL;
+    let is_full =
+        |&(cells, _, text): &(u64, u64, u64)| cells > cells_max * 3 / 4 || text > text_max * 3 / 4;
+    let all: u64 = sizes.iter().filter(|it| !is_full(it)).map(|it| it.0).sum();
+    let (mut groups, mut open) = (Vec::<Vec<usize>>::new(), None::<(usize, u64, u64, u64)>);
+    for (number, size @ &(cells, rows, text)) in sizes.iter().enumerate() {
         let stays =
-            is_full(cells) || cells > CELLS_ALWAYS_MERGED.max((all - cells) * SIZE_RATIO_MAX);
+            is_full(size) || cells > CELLS_ALWAYS_MERGED.max((all - cells) * SIZE_RATIO_MAX);
         match &mut open {
             _ if stays => groups.push(vec![number]),
             Some(it)
-                if it.1 + cells <= cells_max && it.2.saturating_add(rows) <= u32::MAX.into() =>
+                if it.1 + cells <= cells_max
+                    && it.3 + text <= text_max
+                    && it.2.saturating_add(rows) <= u32::MAX.into() =>
             {
                 groups[it.0].push(number);
-                (it.1, it.2) = (it.1 + cells, it.2 + rows);
+                (it.1, it.2, it.3) = (it.1 + cells, it.2 + rows, it.3 + text);
             }
             _ => {
-                open = Some((groups.len(), cells, rows));
+                open = Some((groups.len(), cells, rows, text));
                 groups.push(vec![number]);
             }
         }
@@ -142,7 +153,7 @@ mod tests {
     #[test]
     fn only_segments_of_like_size_are_rewritten() {
         let check = |thousands: &[u64], expected: &[&[usize]]| {
-            let sizes = Vec::from_iter(thousands.iter().map(|it| (it * 1_000, it * 1_000)));
+            let sizes = Vec::from_iter(thousands.iter().map(|it| (it * 1_000, it * 1_000, 0)));
             assert_eq!(choose(&sizes, 8_000_000), expected);
         };
         check(&[10, 1], &[&[0, 1]]);
@@ -150,5 +161,11 @@ mod tests {
         // Late rows.
         check(&[5, 4_000, 7], &[&[0, 2], &[1]]);
         check(&[7_000, 3_000, 3_000, 3_000], &[&[0], &[1, 2], &[3]]);
+    }
+
+    #[test]
+    fn segments_of_long_templates_are_not_unpacked_all_at_once() {
+        let sizes = [26, 3, 3, 3].map(|megabytes| (400, 400, megabytes * 1_000_000));
+        assert_eq!(choose(&sizes, CELLS_MIN as u64), [&[0][..], &[1, 2], &[3]]);
     }
 }

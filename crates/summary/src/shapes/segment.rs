@@ -72,6 +72,8 @@ pub struct SegmentEntry {
     /// Of its base.
     pub(crate) cells: u64,
     pub(crate) rows: u64,
+    /// What its templates and labels take once they are decoded. 0 in older summaries.
+    pub(crate) text_bytes: u64,
     pub(crate) body: Extent,
     pub(crate) header: Extent,
 }
@@ -89,7 +91,7 @@ pub(super) struct Header {
 }
 
 stratum_wire::message!(SegmentEntry {
-    1 name, 2 first_tick, 3 last_tick, 4 cells, 5 rows, 6 body, 7 header
+    1 name, 2 first_tick, 3 last_tick, 4 cells, 5 rows, 6 body, 7 header, 50 text_bytes
 });
 stratum_wire::message!(Header {
     1 attributes, 2 streams, 3 stream_groups, 4 contents, 5 templates, 6 projections
@@ -174,6 +176,18 @@ impl Segment {
             templates: header.templates,
             start: entry.body.offset,
         })
+    }
+
+    /// Decodes all of a segment, whose checksums have been verified.
+    pub(crate) fn check(entry: &SegmentEntry, header: &[u8], body: &[u8]) -> Result<(), Damage> {
+        let segment = Self::decode(entry, header)?;
+        let part =
+            |extent: Extent| &body[extent.range().start as usize..extent.range().end as usize];
+        for &extent in &segment.templates {
+            Block::decode(part(extent), true)?.visit(|_, _, _| {})?;
+        }
+        let mut blocks = segment.projections.iter().flat_map(|it| &it.blocks);
+        blocks.try_for_each(|block| super::block::Block::open(block, part(block.extent))?.check())
     }
 
     /// Its attribute sets.

@@ -10,7 +10,7 @@ use stratum_format::{
 use stratum_model::{Entry, Extent, MINUTE, Nanos, ObjectName, TimeRange};
 
 use super::Block;
-use crate::{Lookup, Resolution, SegmentEntry, SegmentName, interner::Arena};
+use crate::{Lookup, Resolution, Segment, SegmentEntry, SegmentName, interner::Arena};
 
 /// Gaps that are this near become one, so that a day has few.
 const GAPS_JOINED_WITHIN: Nanos = 10 * MINUTE;
@@ -94,6 +94,19 @@ impl SummaryFooter {
             labels: labels.into(),
             object: entry.object.clone(),
             contents,
+        })
+    }
+
+    /// Verifies every checksum of a `whole` summary, and decodes every block and segment.
+    pub fn check(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
+        let part = |extent| derived::verified(&entry.object, whole, extent);
+        let footer = Self::decode(entry, &part(entry.footer)?)?;
+        for extent in footer.extents() {
+            footer.block(&part(extent)?)?;
+        }
+        footer.all_segments().iter().try_for_each(|segment| {
+            let (header, body) = (part(segment.header)?, part(segment.body)?);
+            Segment::check(segment, &header, &body).map_err(|damage| footer.damaged(damage))
         })
     }
 

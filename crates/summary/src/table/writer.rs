@@ -23,6 +23,8 @@ use crate::{
 const BYTES_PER_WEIGHT: usize = 16;
 /// About 30 kB, decoded in a third of a millisecond.
 const BLOCK_WEIGHT: usize = 16_384;
+/// Beside its cells: a merge holds its entry and its header.
+const SEGMENT_WEIGHT: usize = 32;
 
 pub(crate) struct Writer {
     promoter: Promoter,
@@ -87,7 +89,7 @@ impl Writer {
     pub fn push_segment(&mut self, segment: EncodedSegment) {
         let objects = self.end_keys();
         objects.go_to(segment.entry.name.position());
-        objects.object_weight += segment.entry.cells as usize;
+        objects.object_weight += SEGMENT_WEIGHT + segment.entry.cells as usize;
         let entry = SegmentEntry {
             body: objects.bytes.push(&segment.body),
             ..segment.entry

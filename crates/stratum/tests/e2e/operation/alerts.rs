@@ -3,11 +3,11 @@
 use std::path::Path;
 use std::process::Command;
 
-use stratum_lab::s3::Faults;
+use stratum_lab::s3::{Family, Faults};
 
 use crate::access::KeyFile;
-use crate::bed::{Bed, eventually};
-use crate::records::{log, logs_of, now};
+use crate::bed::{Bed, eventually, metric, node, status_of};
+use crate::records::{HOUR, log, logs_of, now};
 
 const RULES: &str = include_str!("../../../../../deploy/alerts.yaml");
 const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
@@ -73,4 +73,35 @@ async fn a_node_has_every_metric_that_the_rules_use() {
             .collect::<Vec<_>>()
     };
     eventually("none is missing", missing, Vec::is_empty).await;
+}
+
+#[tokio::test]
+async fn a_query_that_meets_a_lost_file_is_counted_and_logged() {
+    let bed = Bed::start([node("ingest,query,catalog").flag("cache-size", "0")]).await;
+    bed.store(&logs_of("shop", [log(now(), "lost")])).await;
+    let [file] = bed.objects(&[Family::Data]).await.try_into().unwrap();
+    bed.bucket.lose(&file.path).await.unwrap();
+    let answer = bed.client(0).sql("SELECT max(body) FROM logs").await;
+    assert_eq!(status_of(answer), 503);
+    assert!(metric(&bed, "stratum_store_lost_reads_total").await > 0);
+    let name = file.path.rsplit('/').next().unwrap();
+    eventually(
+        "the log names it",
+        async || bed.log(0),
+        |log| log.contains(name),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn hints_say_when_a_try_was_partial() {
+    let bed = Bed::start([node("ingest,query,catalog").flag("cache-size", "0")]).await;
+    bed.store(&logs_of("shop", [log(now() - 5 * HOUR, "lost")]))
+        .await;
+    let [file] = bed.objects(&[Family::Data]).await.try_into().unwrap();
+    bed.bucket.lose(&file.path).await.unwrap();
+    // Only the try of earlier times meets the file.
+    let request = serde_json::json!({"query": "lost", "from": "now-1h", "allow_partial": true});
+    let reply = bed.client(0).search("/api/v1/search/hints", &request).await;
+    assert_eq!(reply.unwrap()["partial"], true);
 }

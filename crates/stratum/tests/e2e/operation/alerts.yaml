@@ -63,6 +63,17 @@ tests:
           - { labels: '{alertname="StratumQueriesFailing"}', value: 1 }
           - { labels: '{alertname="StratumReloadFailing"}', value: 1 }
 
+  - name: a file is lost
+    interval: 1m
+    input_series:
+      - { series: stratum_store_checksum_mismatches_total, values: 0x20 }
+      - { series: stratum_store_lost_reads_total, values: 0x10 1x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="StratumDamagedData", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{}', value: 1 }
+
   - name: no node has ever led
     interval: 1m
     input_series:
